@@ -29,5 +29,6 @@ Gaps and refusals are remembered only up to a bound, so older retries now get `O
 sent saved Kafka records to the dead-letter topic, because transactions leave many gaps. A Kafka offset never stands
 for another event, which the importer declares with `withImmutableInput()`.
 
-The clamp in `window` was documented, not changed, and the case now expects it. A fallible `window` would add error
-handling to every source with a derived window, for timestamps 292 million years ago.
+`window` now reports the overflow, and the case expects that again. Treating every window as fallible would add an
+error stage and eager evaluation to each source with a derived window. Such a source instead gets an implicit `min`,
+which ingest checks from the batch header, so the plans of the examples are unchanged. It refuses only timestamps 292 million years ago.

@@ -1,5 +1,6 @@
 package io.sealflow.model;
 
+import io.sealflow.api.Field;
 import io.sealflow.api.Schema;
 import io.sealflow.model.expression.Expressions;
 import io.sealflow.model.expression.Expressions.Lineage;
@@ -42,6 +43,32 @@ public record Source(
       }
     }
     return origin;
+  }
+
+  /** Returns whether {@code field} is a sent field, a copy of one or a window of one. */
+  public boolean isWindowOfSentField(String field) {
+    return sentSchema.indexOf(traceField(field, derived).field()) >= 0;
+  }
+
+  /**
+   * Returns the schema that ingest enforces. A timestamp gets the minimum below which one of its
+   * derived windows overflows, because such an event lies in no partition.
+   */
+  public Schema getIngestSchema() {
+    return new Schema(sentSchema.fields().stream().map(this::addWindowBound).toList());
+  }
+
+  private Field addWindowBound(Field field) {
+    long minTime = Long.MIN_VALUE;
+    for (NamedExpression named : derived) {
+      Lineage origin = traceField(named.name(), derived);
+      if (origin.field().equals(field.name())) {
+        minTime = Math.max(minTime, origin.mapping().getMinInput());
+      }
+    }
+    return minTime == Long.MIN_VALUE
+        ? field
+        : new Field(field.name(), field.type(), field.optional(), minTime, null);
   }
 
   /**

@@ -68,6 +68,16 @@ public record TimeMapping(List<Rounding> roundings) {
                 .toList()));
   }
 
+  /** For a mapping that only rounds down, returns the least timestamp that does not overflow. */
+  public long getMinInput() {
+    long time = Long.MIN_VALUE;
+    for (Rounding rounding : roundings.reversed()) {
+      long remainder = Math.floorMod(time, rounding.sizeMillis());
+      time += remainder == 0 ? 0 : rounding.sizeMillis() - remainder;
+    }
+    return time;
+  }
+
   /** Returns the largest window size, or 1 for the identity. */
   public long getGranularityMillis() {
     long granularity = 1;

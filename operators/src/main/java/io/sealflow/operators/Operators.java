@@ -8,6 +8,7 @@ import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.NamedExpression;
 import io.sealflow.operators.aggregate.AggregateFactories;
 import io.sealflow.operators.custom.CustomFactory;
+import io.sealflow.operators.expression.ExpressionProperties;
 import io.sealflow.operators.keyed.BuiltInFactory;
 import io.sealflow.operators.relational.DeduplicateLogic;
 import io.sealflow.operators.relational.JoinLogic;
@@ -54,7 +55,13 @@ public final class Operators {
       expressions.add(new Expression.FieldReference(sent.getField(index), index));
     }
     source.derived().forEach(field -> expressions.add(field.expression()));
-    return new MapOperator(source.name(), sent, expressions);
+    return new MapOperator(
+        source.name(),
+        sent,
+        expressions,
+        index ->
+            ExpressionProperties.canFail(expressions.get(index))
+                && !source.isWindowOfSentField(source.schema().getField(index).name()));
   }
 
   /**

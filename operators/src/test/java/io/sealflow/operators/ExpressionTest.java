@@ -72,6 +72,8 @@ class ExpressionTest {
           CAST(key AS bool) ; true, false, null
           CAST(time AS string) ; 1970-01-01T01:01:40Z, 1969-12-31T23:59:59.999Z, 1970-01-01T00:00:00Z
           window(time, '1h') ; 3600000, -3600000, 0
+          window(CAST(amount AS timestamp), '1h') ; -3600000, 9223372036854000000, OVERFLOW
+          window(CAST(amount AS timestamp), '2ms') ; -8, 9223372036854775806, -9223372036854775808
           time - hour ; 3700000, -1, 0
           round(ratio) ; 3.0, 0.0, NaN
           sqrt(key - 1) ; 1.0, INVALID_ARGUMENT, null

@@ -116,4 +116,35 @@ class RunCommandTest {
         .sorted()
         .toList();
   }
+
+  @Test
+  void reportsAWindowThatStartsBelowTheLeastTimestamp() throws IOException {
+    String pipeline =
+        """
+     pipeline: windows
+     sources:
+       events:
+         fields: {time: timestamp}
+         derived: {hour: "window(time, '1h')"}
+     components:
+       days: {type: map, input: events, select: {day: "CAST(window(time, '1d') AS int64)"}}
+     sinks: [days]
+     """;
+    long leastHour = -9_223_372_036_854_000_000L;
+    long leastDay = -9_223_372_036_828_800_000L;
+    Path input =
+        Files.writeString(
+            directory.resolve("events.csv"),
+            "time\n%d\n%d\n%d\n%d\n".formatted(leastHour - 1, leastHour, leastDay - 1, leastDay));
+
+    CommandResult result = run(pipeline, "events=" + input);
+
+    assertThat(result.status()).as(result.error()).isEqualTo(1);
+    assertThat(readSorted("rejected"))
+        .singleElement()
+        .asString()
+        .contains("\"line\":2", "OVERFLOW");
+    assertThat(readSorted("errors")).hasSize(2).allMatch(line -> line.contains("OVERFLOW"));
+    assertThat(readSorted("days")).containsExactly("{\"day\":" + leastDay + "}");
+  }
 }

@@ -36,6 +36,7 @@ public final class ExpressionProperties {
                   || (cast.operand().type() == FieldType.FLOAT64
                       && cast.type() != FieldType.STRING);
           case Expression.Call call -> canFunctionFail(call.function());
+          case Expression.Window _ -> true;
           default -> false;
         };
     return canNodeFail || expression.getOperands().stream().anyMatch(ExpressionProperties::canFail);

@@ -71,23 +71,21 @@ final class NumericFunctions {
         operand, to, to == FieldType.BOOL ? value -> value == 0 ? 0 : 1 : value -> value);
   }
 
-  /**
-   * Divides only when a timestamp leaves the previous row's window. The first window starts at
-   * {@code Long.MIN_VALUE}, as in the arithmetic of seals, so that the function never fails.
-   */
+  /** Divides only when a timestamp leaves the previous row's window. */
   static ValueEvaluator createWindow(ValueEvaluator operand, long sizeMillis) {
     return scope -> {
       ValueVector vector = operand.evaluate(scope);
       VectorBuilder result = new VectorBuilder(FieldType.TIMESTAMP, scope.getRowCount());
       long[] times = vector.column().values();
       long[] starts = result.getValues();
+      result.getFailures().addAll(vector.failures());
       long start = 0;
       for (int row = 0; row < starts.length; row++) {
         long time = times[row];
         if (time < start || Long.compareUnsigned(time - start, sizeMillis) >= 0) {
           long candidate = time - Math.floorMod(time, sizeMillis);
           if (candidate > time) {
-            starts[row] = Long.MIN_VALUE;
+            result.getFailures().add(row, ErrorCode.OVERFLOW);
             continue;
           }
           start = candidate;
@@ -95,7 +93,6 @@ final class NumericFunctions {
         starts[row] = start;
       }
       result.addNulls(vector.column());
-      result.getFailures().addAll(vector.failures());
       return result.build();
     };
   }

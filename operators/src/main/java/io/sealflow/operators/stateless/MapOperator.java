@@ -15,6 +15,7 @@ import io.sealflow.operators.expression.ValueVector;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * The built-in {@code map}, and the derived fields of a source. An expression that can fail is
@@ -36,6 +37,18 @@ public final class MapOperator implements StatelessOperator {
    * inputSchema} refers to an earlier output field at that index.
    */
   public MapOperator(String name, Schema inputSchema, List<Expression> expressions) {
+    this(
+        name,
+        inputSchema,
+        expressions,
+        index -> ExpressionProperties.canFail(expressions.get(index)));
+  }
+
+  /**
+   * Creates an operator for which {@code canFieldFail} tells, by index, which expressions can fail.
+   */
+  public MapOperator(
+      String name, Schema inputSchema, List<Expression> expressions, IntPredicate canFieldFail) {
     this.inputSchema = inputSchema;
     reporter = new ErrorReporter(name);
     outputColumns = new int[expressions.size()];
@@ -49,7 +62,7 @@ public final class MapOperator implements StatelessOperator {
             new ComputedField(
                 ExpressionCompiler.SCALAR.compileValue(expression),
                 ExpressionProperties.getReadColumns(expression),
-                ExpressionProperties.canFail(expression)));
+                canFieldFail.test(index)));
       }
     }
   }

@@ -95,7 +95,7 @@ public final class Planner {
   }
 
   private static Source createSource(io.sealflow.model.Source source) {
-    Schema schema = source.sentSchema();
+    Schema schema = source.getIngestSchema();
     SealSpec seal = source.seal() == null ? null : createSealSpec(source, source.seal());
     long timeout =
         source.sessionTimeout() == null ? Source.NO_TIMEOUT : source.sessionTimeout().toMillis();

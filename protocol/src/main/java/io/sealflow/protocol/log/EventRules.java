@@ -50,6 +50,10 @@ public final class EventRules {
     if (column.isNull(row)) {
       return "field '" + field.name() + "' is required, but is null";
     }
+    if (field.type() == FieldType.TIMESTAMP) {
+      return "OVERFLOW: field '%s' is %d ms, and a derived window of it would start below the least timestamp"
+          .formatted(field.name(), column.values()[row]);
+    }
     return "field '%s' is %s, outside%s%s"
         .formatted(
             field.name(),
