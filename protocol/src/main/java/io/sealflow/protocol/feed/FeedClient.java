@@ -24,6 +24,12 @@ public final class FeedClient implements Feeds {
   /** With more servers, rounds become longer, which bounds the message rate. */
   private static final int SERVERS_PER_TICK = 16;
 
+  /** A round lasts at least this many periods of each server, which bounds that server's polls. */
+  private static final int PERIODS_PER_ROUND = 2;
+
+  /** Well below the timeout after which a server drops the streams of a silent reader. */
+  private static final long MAX_ROUND_MILLIS = 3_000;
+
   private final EventLoop loop;
   private final Network network;
   private final LogLocator locator;
@@ -32,6 +38,7 @@ public final class FeedClient implements Feeds {
   private final FailoverPolicy entriesPolicy;
   private long nextId;
   private int ticksSinceRound;
+  private int serverCount;
   private long roundCount;
   private boolean isFlushScheduled;
 
@@ -85,6 +92,10 @@ public final class FeedClient implements Feeds {
     return loop;
   }
 
+  int getServerCount() {
+    return serverCount;
+  }
+
   FeedSession getSession(int nodeId) {
     return sessions.computeIfAbsent(nodeId, id -> new FeedSession(this, network.getPeer(id)));
   }
@@ -119,8 +130,16 @@ public final class FeedClient implements Feeds {
   }
 
   private void onTick() {
-    long activeSessionCount = sessions.values().stream().filter(FeedSession::hasStreams).count();
-    if (++ticksSinceRound <= activeSessionCount / SERVERS_PER_TICK) {
+    serverCount = 0;
+    long minRoundMillis = 0;
+    for (FeedSession session : sessions.values()) {
+      if (session.hasStreams()) {
+        serverCount++;
+        minRoundMillis = Math.max(minRoundMillis, PERIODS_PER_ROUND * session.getPeriodMillis());
+      }
+    }
+    if (++ticksSinceRound <= serverCount / SERVERS_PER_TICK
+        || ticksSinceRound * TICK.toMillis() < Math.min(minRoundMillis, MAX_ROUND_MILLIS)) {
       return;
     }
     ticksSinceRound = 0;

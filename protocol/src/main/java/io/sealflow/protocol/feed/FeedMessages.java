@@ -46,13 +46,19 @@ public final class FeedMessages implements MessageCatalog {
    * Opens streams and grants credit. The server closes every stream that is not listed.
    *
    * @param consumed for each open stream, the chunks that the reader has consumed
+   * @param serverCount the servers on which the reader has streams
    */
   @MessageType(id = 300, senders = Role.CONSUMER)
-  public record Poll(List<OpenStream> opens, List<ChunkCount> consumed) implements Message {}
+  public record Poll(List<OpenStream> opens, List<ChunkCount> consumed, int serverCount)
+      implements Message {}
 
-  /** Answers a {@link Poll} with the chunks that have been sent on each of its streams. */
+  /**
+   * Answers a {@link Poll} with the chunks that have been sent on each of its streams.
+   *
+   * @param periodMillis the interval at which the server sends chunks and answers
+   */
   @MessageType(id = 301)
-  public record Status(List<ChunkCount> sent) implements Message {}
+  public record Status(List<ChunkCount> sent, int periodMillis) implements Message {}
 
   @MessageType(id = 302)
   public record Data(long streamId, long chunkNumber, FeedChunk chunk) implements Message {}

@@ -23,6 +23,7 @@ final class FeedSession {
     private long receivedCount;
     private long consumedCount;
     private long unreportedBytes;
+    private boolean isOpen = true;
 
     private Stream(FeedSubscription subscription, int[] logIndexes) {
       this.subscription = subscription;
@@ -34,7 +35,7 @@ final class FeedSession {
     }
 
     boolean isOpen() {
-      return streams.containsKey(id);
+      return isOpen;
     }
 
     void recordConsumed(FeedChunk chunk) {
@@ -46,9 +47,15 @@ final class FeedSession {
     }
 
     void close() {
-      if (streams.remove(id) != null) {
+      if (isOpen) {
+        remove();
         requestPoll();
       }
+    }
+
+    private void remove() {
+      isOpen = false;
+      streams.remove(id);
     }
   }
 
@@ -59,6 +66,7 @@ final class FeedSession {
   private boolean isPollDue;
   private boolean isAnswerAwaited;
   private int unansweredRounds;
+  private long periodMillis;
 
   FeedSession(FeedClient client, Peer server) {
     this.client = client;
@@ -79,6 +87,11 @@ final class FeedSession {
 
   int getUnansweredRounds() {
     return unansweredRounds;
+  }
+
+  /** Returns the period that the server last announced, or 0. */
+  long getPeriodMillis() {
+    return periodMillis;
   }
 
   void sendProbe(Probe probe) {
@@ -108,12 +121,13 @@ final class FeedSession {
 
   void onStatus(Status status) {
     recordAnswer();
+    periodMillis = status.periodMillis();
     for (ChunkCount sent : status.sent()) {
       Stream stream = streams.get(sent.streamId());
       if (stream != null
           && (sent.count() == FeedMessages.UNKNOWN_STREAM || sent.count() > stream.receivedCount)) {
         // The next round opens a replacement.
-        streams.remove(stream.id);
+        stream.remove();
       }
     }
   }
@@ -135,7 +149,7 @@ final class FeedSession {
       consumed.add(new ChunkCount(stream.id, stream.consumedCount));
       stream.unreportedBytes = 0;
     }
-    server.send(new Poll(pendingOpens, consumed));
+    server.send(new Poll(pendingOpens, consumed, client.getServerCount()));
     pendingOpens = new ArrayList<>();
     isPollDue = false;
     isAnswerAwaited = true;

@@ -4,10 +4,12 @@ import io.sealflow.protocol.feed.FeedMessages.Probe;
 import io.sealflow.protocol.feed.FeedMessages.ProbeReply;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps one stream open on each server that its logs are routed to, and delivers their chunks. */
 final class FeedSubscription implements Feeds.Subscription {
@@ -21,6 +23,7 @@ final class FeedSubscription implements Feeds.Subscription {
   private final Consumer<FeedChunk> listener;
   private final Map<Integer, FeedSession.Stream> streamsByNode = new TreeMap<>();
   private final Queue<ReceivedChunk> undelivered = new ArrayDeque<>();
+  private int requiredLogIndex = Feeds.NO_LOG;
   private boolean isPaused;
   private boolean isClosed;
 
@@ -48,6 +51,14 @@ final class FeedSubscription implements Feeds.Subscription {
       client.getLoop().execute(this::deliverChunks);
     }
     isPaused = paused;
+  }
+
+  @Override
+  public void setRequiredLog(int logIndex) {
+    requiredLogIndex = logIndex;
+    if (logIndex != Feeds.NO_LOG) {
+      deliverChunks();
+    }
   }
 
   @Override
@@ -85,7 +96,7 @@ final class FeedSubscription implements Feeds.Subscription {
   void onRound(long round) {
     boolean isProbeRound = round % policy.roundsPerProbe() == 0;
     updateStreams(isProbeRound);
-    if (isProbeRound && undelivered.isEmpty()) {
+    if (isProbeRound && isWaiting()) {
       sendProbes();
     }
   }
@@ -103,8 +114,9 @@ final class FeedSubscription implements Feeds.Subscription {
    * @param reviewAll whether to choose a server again also for the logs that make progress
    */
   void updateStreams(boolean reviewAll) {
+    deliverChunks();
     // Each new stream comes with new credit, so opening one now would make the queue unbounded.
-    if (isClosed || !undelivered.isEmpty()) {
+    if (isClosed || !isWaiting()) {
       return;
     }
     boolean hasChanged =
@@ -132,11 +144,35 @@ final class FeedSubscription implements Feeds.Subscription {
                 nodeId, node -> client.getSession(node).openStream(this, view, positions)));
   }
 
+  /** Returns whether the listener needs a chunk that has not arrived. */
+  private boolean isWaiting() {
+    return undelivered.isEmpty() || requiredLogIndex != Feeds.NO_LOG;
+  }
+
   private void deliverChunks() {
-    while (!isPaused && !undelivered.isEmpty()) {
-      ReceivedChunk received = undelivered.remove();
-      received.stream.recordConsumed(received.chunk);
-      listener.accept(received.chunk);
+    for (ReceivedChunk next = removeNextChunk(); next != null; next = removeNextChunk()) {
+      next.stream.recordConsumed(next.chunk);
+      listener.accept(next.chunk);
     }
+  }
+
+  /** Closed streams may hold earlier entries of any log, so their chunks are never overtaken. */
+  private @Nullable ReceivedChunk removeNextChunk() {
+    if (!isPaused) {
+      return undelivered.poll();
+    }
+    if (requiredLogIndex == Feeds.NO_LOG) {
+      return null;
+    }
+    List<Integer> server = routes.getServer(requiredLogIndex);
+    FeedSession.Stream required = server.isEmpty() ? null : streamsByNode.get(server.get(0));
+    for (var iterator = undelivered.iterator(); iterator.hasNext(); ) {
+      ReceivedChunk received = iterator.next();
+      if (!received.stream.isOpen() || received.stream.equals(required)) {
+        iterator.remove();
+        return received;
+      }
+    }
+    return null;
   }
 }

@@ -8,6 +8,9 @@ public interface Feeds {
   /** Selects every present and future log of a group. */
   int ALL_LOGS = -1;
 
+  /** Selects no log. */
+  int NO_LOG = -2;
+
   /**
    * Starts reading.
    *
@@ -26,6 +29,14 @@ public interface Feeds {
   interface Subscription {
     /** While paused, the listener is not called, and the servers stop when their credit is used. */
     void setPaused(boolean paused);
+
+    /**
+     * Exempts the chunks that lead to the next entries of one log from the pause, while those of
+     * other servers stay encoded and hold their credit. May call the listener.
+     *
+     * @param logIndex {@link #NO_LOG} ends the exemption
+     */
+    void setRequiredLog(int logIndex);
 
     /** Returns whether an unread entry lies below the truncation offset of its log. */
     boolean isExpired();

@@ -110,6 +110,12 @@ final class LogRoutes {
     return hasChanged;
   }
 
+  /** Returns a list with the node that the log is read from, or an empty list. */
+  List<Integer> getServer(int logIndex) {
+    Route route = routes.get(logIndex);
+    return route == null ? List.of() : route.server;
+  }
+
   Map<Integer, Positions> getPositionsByServer() {
     return groupPositions(route -> route.server);
   }

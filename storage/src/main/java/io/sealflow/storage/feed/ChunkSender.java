@@ -27,6 +27,11 @@ final class ChunkSender {
   /** A prime, so that consecutive reads start at distant logs. */
   private static final int TURN_STRIDE = 7919;
 
+  /** With more shards, spans are larger, which amortizes the work for each shard. */
+  private static final int SHARDS_PER_SPAN = 32;
+
+  private static final int MAX_SPAN_SIZE_FACTOR = 8;
+
   private final CommittedLogs logs;
   private final Map<LogGroup, FeedEvaluator> evaluators = new HashMap<>();
   private long readCount;
@@ -40,8 +45,13 @@ final class ChunkSender {
   /** Returns whether the chunk ended at a limit, so that more entries may be waiting. */
   boolean sendChunk(CompiledPipeline pipeline, Cohort cohort) {
     ServedStream first = cohort.getStreams().getFirst();
-    EntrySpan span =
-        EntrySpan.read(logs, cohort.getStart(), cohort.getLimits(), readCount * TURN_STRIDE);
+    long[] limits = cohort.getLimits();
+    EntrySpan span = readSpan(cohort, limits);
+    if (span.isEmpty() && limits != null) {
+      // This node lacks the entries that would lead to the next cohort.
+      limits = null;
+      span = readSpan(cohort, null);
+    }
     if (span.isEmpty()) {
       return false;
     }
@@ -61,12 +71,23 @@ final class ChunkSender {
       sentBytes += chunk.getSizeBytes();
       stream.sendChunk(chunk, end);
     }
-    return span.isFull() || cohort.getLimits() != null;
+    return span.isFull() || limits != null;
   }
 
   void collectMetrics(Metrics.Samples samples) {
     samples.add("sealflow_feed_evaluated_rows_total", Map.of(), (double) evaluatedRowCount);
     samples.add("sealflow_feed_sent_bytes_total", Map.of(), (double) sentBytes);
+  }
+
+  private EntrySpan readSpan(Cohort cohort, long @Nullable [] limits) {
+    int maxShard = 0;
+    for (ServedStream stream : cohort.getStreams()) {
+      if (stream.getView() instanceof FeedView.Rows view) {
+        maxShard = Math.max(maxShard, view.shard());
+      }
+    }
+    int sizeFactor = Math.min(MAX_SPAN_SIZE_FACTOR, 1 + maxShard / SHARDS_PER_SPAN);
+    return EntrySpan.read(logs, cohort.getStart(), limits, readCount * TURN_STRIDE, sizeFactor);
   }
 
   /** Returns null if the span has no rows. */

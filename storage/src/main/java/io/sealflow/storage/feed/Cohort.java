@@ -1,57 +1,45 @@
 package io.sealflow.storage.feed;
 
 import io.sealflow.protocol.feed.FeedMessages.Positions;
-import io.sealflow.protocol.feed.FeedView;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Streams at the same offsets of the same logs, whose entries are read and evaluated once. */
 final class Cohort {
-  /** A cohort waits only for those that are at most this many entries of each log behind. */
-  private static final long MAX_MERGE_DISTANCE = 500;
-
   private final List<ServedStream> streams = new ArrayList<>();
+  private final StreamGroup group;
   private final Positions start;
-  private long @Nullable [] limits;
+  private final double lag;
+  private @Nullable Cohort next;
+  private boolean isDrained;
+  private long lastTurn = Long.MAX_VALUE;
 
-  private Cohort(Positions start) {
+  Cohort(StreamGroup group, Positions start, long[] committedOffsets) {
+    this.group = group;
     this.start = start;
+    long entryCount = 0;
+    for (int slot = 0; slot < committedOffsets.length; slot++) {
+      entryCount += Math.max(0, committedOffsets[slot] - start.offsets()[slot]);
+    }
+    lag = (double) entryCount / Math.max(1, committedOffsets.length);
+    isDrained = entryCount == 0;
   }
 
-  /**
-   * Groups the streams that have credit.
-   *
-   * @param hasBacklog whether the server is behind. Cohorts then never meet at the end of their
-   *     logs, and each one multiplies the work, so nearby cohorts are led to common offsets.
-   */
-  static Collection<Cohort> groupStreams(List<ServedStream> streams, boolean hasBacklog) {
-    Map<ServedStream.CohortKey, Cohort> cohorts = new LinkedHashMap<>();
-    for (ServedStream stream : streams) {
-      if (stream.hasCredit()) {
-        cohorts
-            .computeIfAbsent(stream.getCohortKey(), key -> new Cohort(key.positions()))
-            .streams
-            .add(stream);
-      }
-    }
-    if (hasBacklog) {
-      Map<List<Object>, List<Cohort>> cohortsByLogs = new LinkedHashMap<>();
-      for (Cohort cohort : cohorts.values()) {
-        if (cohort.streams.getFirst().getView() instanceof FeedView.Rows) {
-          List<Object> logs =
-              List.of(
-                  cohort.start.group(), Arrays.stream(cohort.start.logIndexes()).boxed().toList());
-          cohortsByLogs.computeIfAbsent(logs, _ -> new ArrayList<>()).add(cohort);
-        }
-      }
-      cohortsByLogs.values().forEach(Cohort::setCommonLimits);
-    }
-    return cohorts.values();
+  void addStream(ServedStream stream) {
+    streams.add(stream);
+    isDrained |= stream.isDrained();
+    lastTurn = Math.min(lastTurn, stream.getLastTurn());
+  }
+
+  /** Sets the nearest cohort with a smaller lag, which this one merges with when it reaches it. */
+  void setNext(Cohort nextCohort) {
+    next = nextCohort;
+  }
+
+  StreamGroup getGroup() {
+    return group;
   }
 
   List<ServedStream> getStreams() {
@@ -62,30 +50,28 @@ final class Cohort {
     return start;
   }
 
-  /** Returns the offsets at which the next read must stop, or null. */
+  /** Returns the mean number of unsent committed entries in a log. */
+  double getLag() {
+    return lag;
+  }
+
+  /** Returns whether the cohort has reached the ends of its logs in the current pass. */
+  boolean isDrained() {
+    return isDrained;
+  }
+
+  /** Returns the last turn of the stream that has waited longest. */
+  long getLastTurn() {
+    return lastTurn;
+  }
+
+  /** Returns the lowest offsets at which this cohort and the next can merge; null for the first. */
   long @Nullable [] getLimits() {
-    return limits;
-  }
-
-  private static void setCommonLimits(List<Cohort> cohorts) {
-    List<Cohort> remaining = new ArrayList<>(cohorts);
-    while (remaining.size() > 1) {
-      long leadingSum = remaining.stream().mapToLong(Cohort::sumOffsets).max().orElseThrow();
-      long[] limits = new long[remaining.getFirst().start.offsets().length];
-      List<Cohort> nearby =
-          remaining.stream()
-              .filter(
-                  cohort -> leadingSum - cohort.sumOffsets() <= MAX_MERGE_DISTANCE * limits.length)
-              .toList();
-      for (Cohort cohort : nearby) {
-        Arrays.setAll(limits, slot -> Math.max(limits[slot], cohort.start.offsets()[slot]));
-        cohort.limits = nearby.size() > 1 ? limits : null;
-      }
-      remaining.removeAll(nearby);
+    if (next == null) {
+      return null;
     }
-  }
-
-  private long sumOffsets() {
-    return Arrays.stream(start.offsets()).sum();
+    long[] limits = next.start.offsets().clone();
+    Arrays.setAll(limits, slot -> Math.max(limits[slot], start.offsets()[slot]));
+    return limits;
   }
 }

@@ -27,10 +27,12 @@ final class EntrySpan {
   private final Positions start;
   private final long[] endOffsets;
   private final List<Item> items = new ArrayList<>();
+  private final long sizeFactor;
   private long rowCount;
   private long byteCount;
 
-  private EntrySpan(Positions start) {
+  private EntrySpan(Positions start, int sizeFactor) {
+    this.sizeFactor = sizeFactor;
     this.start = start;
     endOffsets = start.offsets().clone();
   }
@@ -40,10 +42,15 @@ final class EntrySpan {
    *
    * @param limits the offsets at which to stop, or null
    * @param firstTurn varies the log that goes first
+   * @param sizeFactor multiplies the limits on rows and bytes
    */
   static EntrySpan read(
-      CommittedLogs logs, Positions start, long @Nullable [] limits, long firstTurn) {
-    EntrySpan span = new EntrySpan(start);
+      CommittedLogs logs,
+      Positions start,
+      long @Nullable [] limits,
+      long firstTurn,
+      int sizeFactor) {
+    EntrySpan span = new EntrySpan(start, sizeFactor);
     int activeCount = start.logIndexes().length;
     int[] activeSlots = new int[activeCount];
     LogId[] logIds = new LogId[activeCount];
@@ -77,7 +84,9 @@ final class EntrySpan {
 
   /** Returns whether a limit was reached, so that more entries may be waiting. */
   boolean isFull() {
-    return rowCount >= MAX_ROW_COUNT || byteCount >= MAX_BYTES || items.size() >= MAX_ENTRY_COUNT;
+    return rowCount >= MAX_ROW_COUNT * sizeFactor
+        || byteCount >= MAX_BYTES * sizeFactor
+        || items.size() >= MAX_ENTRY_COUNT;
   }
 
   Positions getEnd() {

@@ -22,28 +22,31 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Pushes a node's committed entries to its readers. Streams at the same offsets form a cohort whose
- * entries are read, decoded and evaluated once. A stream that lags is served by itself until it
- * reaches the committed offsets, where it joins the others again.
+ * Pushes a node's committed entries to its readers. In each period it makes one pass over the new
+ * entries and then sends each reader one frame, however many chunks the pass has produced.
  */
 public final class FeedServer {
-  private static final Duration TICK = Duration.ofMillis(20);
+  private static final int TICK_MILLIS = 20;
 
-  /** With more readers, ticks are skipped, which bounds the message rate. */
+  /** With more readers, a period has more ticks, which bounds the message rate. */
   private static final int READERS_PER_TICK = 20;
 
-  /** The pause between two evaluations of a backlog, in which appends are served. */
-  private static final Duration BACKLOG_DELAY = Duration.ofNanos(20_000);
+  /** The pause between two slices of a pass, in which appends are served. */
+  private static final Duration YIELD_DELAY = Duration.ofNanos(20_000);
 
   private final EventLoop loop;
   private final CommittedLogs logs;
   private final Supplier<@Nullable CompiledPipeline> pipelineSupplier;
   private final ChunkSender sender;
   private final Map<Peer, ReaderSession> sessions = new LinkedHashMap<>();
-  private final Queue<Cohort> pendingCohorts = new ArrayDeque<>();
-  private int skippedTickCount;
-  private boolean isServing;
-  private boolean hasBacklog;
+  private final CohortScheduler scheduler;
+  private final Queue<ReaderSession> unflushedSessions = new ArrayDeque<>();
+  private long tick;
+  private long passTick;
+  private int periodMillis = TICK_MILLIS;
+  private boolean hasStreamChanges;
+  private boolean isPassRunning;
+  private boolean isSliceScheduled;
 
   /**
    * Starts serving.
@@ -58,17 +61,20 @@ public final class FeedServer {
     this.pipelineSupplier = pipelineSupplier;
     loop = context.loop();
     sender = new ChunkSender(logs);
+    scheduler = new CohortScheduler(logs);
     context.network().setHandler(Poll.class, this::onPoll);
     context.network().setHandler(Probe.class, this::onProbe);
     context.metrics().addCollector(sender::collectMetrics);
-    loop.scheduleRepeating(TICK, this::onTick);
+    loop.scheduleRepeating(Duration.ofMillis(TICK_MILLIS), this::onTick);
   }
 
   private void onPoll(Peer reader, Poll poll) {
     CompiledPipeline pipeline = pipelineSupplier.get();
-    sessions
-        .computeIfAbsent(reader, ReaderSession::new)
-        .onPoll(poll, pipeline == null ? null : pipeline.getTopology(), loop.getMonotonicNanos());
+    ReaderSession session = sessions.computeIfAbsent(reader, ReaderSession::new);
+    hasStreamChanges |=
+        session.onPoll(
+            poll, pipeline == null ? null : pipeline.getTopology(), loop.getMonotonicNanos());
+    session.announcePeriod(periodMillis);
   }
 
   private void onProbe(Peer reader, Probe probe) {
@@ -94,41 +100,71 @@ public final class FeedServer {
   }
 
   private void onTick() {
-    long nowNanos = loop.getMonotonicNanos();
-    sessions.values().removeIf(session -> session.isExpired(nowNanos));
-    long readerCount = sessions.values().stream().filter(ReaderSession::hasStreams).count();
-    if (++skippedTickCount <= readerCount / READERS_PER_TICK) {
+    if (++tick - passTick < periodMillis / TICK_MILLIS) {
       return;
     }
-    skippedTickCount = 0;
-    sessions.values().forEach(ReaderSession::answerPoll);
-    if (!isServing) {
-      startPass();
+    passTick = tick;
+    long nowNanos = loop.getMonotonicNanos();
+    hasStreamChanges |= sessions.values().removeIf(session -> session.isExpired(nowNanos));
+    if (hasStreamChanges) {
+      updateStreams();
+    }
+    if (isPassRunning) {
+      requestFlush();
+    }
+    scheduler.beginPass();
+    isPassRunning = true;
+    if (!isSliceScheduled) {
+      runSlice();
     }
   }
 
-  private void startPass() {
+  private void updateStreams() {
     List<ServedStream> streams = new ArrayList<>();
     sessions.values().forEach(session -> streams.addAll(session.getStreams()));
-    pendingCohorts.addAll(Cohort.groupStreams(streams, hasBacklog));
-    isServing = true;
-    hasBacklog = false;
-    continuePass();
+    scheduler.setStreams(streams);
+    int readerCount = (int) sessions.values().stream().filter(ReaderSession::hasStreams).count();
+    periodMillis = TICK_MILLIS * (1 + readerCount / READERS_PER_TICK);
+    hasStreamChanges = false;
   }
 
-  /** Sends each cohort one chunk, and lets other work run after each full one. */
-  private void continuePass() {
+  private void requestFlush() {
+    if (unflushedSessions.isEmpty()) {
+      unflushedSessions.addAll(sessions.values());
+    }
+  }
+
+  private void runSlice() {
+    isSliceScheduled = !(flushSessions() && continuePass() && flushSessions());
+    if (isSliceScheduled) {
+      loop.schedule(YIELD_DELAY, this::runSlice);
+    }
+  }
+
+  /** Sends a bounded number of frames; returns whether all requested sessions are flushed. */
+  private boolean flushSessions() {
+    for (int frameCount = 0; frameCount < READERS_PER_TICK && !unflushedSessions.isEmpty(); ) {
+      frameCount += unflushedSessions.remove().flush(tick, periodMillis) ? 1 : 0;
+    }
+    return unflushedSessions.isEmpty();
+  }
+
+  /** Serves cohorts until one has a backlog; returns whether the pass has ended. */
+  private boolean continuePass() {
     CompiledPipeline pipeline = pipelineSupplier.get();
-    while (pipeline != null && !pendingCohorts.isEmpty()) {
-      if (sender.sendChunk(pipeline, pendingCohorts.remove())) {
-        hasBacklog = true;
-        loop.schedule(BACKLOG_DELAY, this::continuePass);
-        return;
+    while (isPassRunning) {
+      Cohort cohort = scheduler.selectCohort();
+      if (pipeline == null || cohort == null) {
+        isPassRunning = false;
+        requestFlush();
+      } else {
+        boolean hasBacklog = sender.sendChunk(pipeline, cohort);
+        scheduler.completeTurn(cohort, !hasBacklog);
+        if (hasBacklog) {
+          return false;
+        }
       }
     }
-    isServing = false;
-    if (hasBacklog) {
-      startPass();
-    }
+    return true;
   }
 }

@@ -4,6 +4,7 @@ import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.env.Principal;
 import io.sealflow.protocol.feed.FeedMessages;
 import io.sealflow.protocol.feed.FeedMessages.ChunkCount;
+import io.sealflow.protocol.feed.FeedMessages.Data;
 import io.sealflow.protocol.feed.FeedMessages.OpenStream;
 import io.sealflow.protocol.feed.FeedMessages.Poll;
 import io.sealflow.protocol.feed.FeedMessages.Status;
@@ -18,14 +19,25 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The streams of one reader. */
+/** The streams of one reader, and the chunks that wait to share a frame. */
 final class ReaderSession {
   private static final long TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
 
+  /** More queued data than this fills a frame by itself. */
+  private static final int MAX_QUEUED_BYTES = 256 << 10;
+
+  /** A reader with more servers gets frames less often from each, which bounds its message rate. */
+  private static final int SERVERS_PER_TICK = 24;
+
   private final Peer reader;
+  private final List<Data> queuedData = new ArrayList<>();
   private Map<Long, ServedStream> streams = new LinkedHashMap<>();
   private @Nullable Poll unansweredPoll;
   private long lastPollNanos;
+  private long queuedBytes;
+  private long nextFlushTick;
+  private int serverCount;
+  private int announcedPeriodMillis;
 
   ReaderSession(Peer reader) {
     this.reader = reader;
@@ -43,12 +55,19 @@ final class ReaderSession {
     return nowNanos - lastPollNanos > TIMEOUT_NANOS;
   }
 
-  void onPoll(Poll poll, @Nullable Topology topology, long nowNanos) {
+  boolean isWritable() {
+    return reader.isWritable();
+  }
+
+  /** Returns whether the set of streams may have changed. */
+  boolean onPoll(Poll poll, @Nullable Topology topology, long nowNanos) {
+    int previousCount = streams.size();
+    serverCount = poll.serverCount();
     lastPollNanos = nowNanos;
     unansweredPoll = poll;
     for (OpenStream open : poll.opens()) {
       if (topology != null && isPermitted(open, topology)) {
-        streams.putIfAbsent(open.streamId(), new ServedStream(reader, open));
+        streams.putIfAbsent(open.streamId(), new ServedStream(this, open));
       }
     }
     Map<Long, ServedStream> listedStreams = new LinkedHashMap<>();
@@ -60,10 +79,43 @@ final class ReaderSession {
       }
     }
     streams = listedStreams;
+    return !poll.opens().isEmpty() || streams.size() != previousCount;
   }
 
-  /** Answers the last poll; called at a tick, so that the answer shares a frame with chunks. */
-  void answerPoll() {
+  void queueData(Data data, long sizeBytes) {
+    queuedData.add(data);
+    queuedBytes += sizeBytes;
+    if (queuedBytes >= MAX_QUEUED_BYTES) {
+      sendQueuedData();
+    }
+  }
+
+  /** Answers at once if the reader would otherwise time out, because it assumes another period. */
+  void announcePeriod(int periodMillis) {
+    if (periodMillis != announcedPeriodMillis) {
+      sendQueuedData();
+      answerPoll(periodMillis);
+    }
+  }
+
+  /** Sends the queued chunks and the answer to the last poll; returns whether it sent a frame. */
+  boolean flush(long tick, int periodMillis) {
+    if (tick < nextFlushTick || (queuedData.isEmpty() && unansweredPoll == null)) {
+      return false;
+    }
+    nextFlushTick = tick + serverCount / SERVERS_PER_TICK;
+    sendQueuedData();
+    answerPoll(periodMillis);
+    return true;
+  }
+
+  private void sendQueuedData() {
+    queuedData.forEach(reader::send);
+    queuedData.clear();
+    queuedBytes = 0;
+  }
+
+  private void answerPoll(int periodMillis) {
     if (unansweredPoll == null) {
       return;
     }
@@ -75,7 +127,8 @@ final class ReaderSession {
               polled.streamId(),
               stream == null ? FeedMessages.UNKNOWN_STREAM : stream.getSentCount()));
     }
-    reader.send(new Status(sent));
+    reader.send(new Status(sent, periodMillis));
+    announcedPeriodMillis = periodMillis;
     unansweredPoll = null;
   }
 

@@ -1,6 +1,5 @@
 package io.sealflow.storage.feed;
 
-import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.feed.FeedMessages;
 import io.sealflow.protocol.feed.FeedMessages.Data;
@@ -8,7 +7,6 @@ import io.sealflow.protocol.feed.FeedMessages.OpenStream;
 import io.sealflow.protocol.feed.FeedMessages.Positions;
 import io.sealflow.protocol.feed.FeedView;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Queue;
 
 /**
@@ -16,33 +14,18 @@ import java.util.Queue;
  * with other chunk boundaries; the reader detects that from the offsets.
  */
 final class ServedStream {
-  /** Equal for streams that can be served from one read of the logs. */
-  record CohortKey(Class<?> viewType, Positions positions) {
-    @Override
-    public boolean equals(Object other) {
-      return other instanceof CohortKey key
-          && viewType == key.viewType
-          && positions.group().equals(key.positions.group())
-          && Arrays.equals(positions.logIndexes(), key.positions.logIndexes())
-          && Arrays.equals(positions.offsets(), key.positions.offsets());
-    }
-
-    @Override
-    public int hashCode() {
-      return positions.group().index() * 31 + Arrays.hashCode(positions.offsets());
-    }
-  }
-
-  private final Peer reader;
+  private final ReaderSession session;
   private final long id;
   private final FeedView view;
   private final Queue<Long> unconsumedSizes = new ArrayDeque<>();
   private Positions positions;
   private long sentCount;
   private long unconsumedBytes;
+  private long lastTurn;
+  private boolean isDrained;
 
-  ServedStream(Peer reader, OpenStream open) {
-    this.reader = reader;
+  ServedStream(ReaderSession session, OpenStream open) {
+    this.session = session;
     id = open.streamId();
     view = open.view();
     positions = open.start();
@@ -52,16 +35,32 @@ final class ServedStream {
     return view;
   }
 
-  CohortKey getCohortKey() {
-    return new CohortKey(view.getClass(), positions);
+  Positions getPositions() {
+    return positions;
   }
 
   long getSentCount() {
     return sentCount;
   }
 
+  long getLastTurn() {
+    return lastTurn;
+  }
+
+  void setLastTurn(long turn) {
+    lastTurn = turn;
+  }
+
+  boolean isDrained() {
+    return isDrained;
+  }
+
+  void setDrained(boolean drained) {
+    isDrained = drained;
+  }
+
   boolean hasCredit() {
-    return unconsumedBytes < FeedMessages.WINDOW_BYTES && reader.isWritable();
+    return unconsumedBytes < FeedMessages.WINDOW_BYTES && session.isWritable();
   }
 
   void recordConsumed(long consumedCount) {
@@ -71,10 +70,10 @@ final class ServedStream {
   }
 
   void sendChunk(FeedChunk chunk, Positions endPositions) {
-    reader.send(new Data(id, sentCount++, chunk));
     positions = endPositions;
     long sizeBytes = chunk.getSizeBytes();
     unconsumedSizes.add(sizeBytes);
     unconsumedBytes += sizeBytes;
+    session.queueData(new Data(id, sentCount++, chunk), sizeBytes);
   }
 }

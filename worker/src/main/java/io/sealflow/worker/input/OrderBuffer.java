@@ -16,9 +16,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The entries of one feed that wait for their cut.
  *
- * <p>A subscription interleaves its logs in another order than the cuts do, so the buffer can fill
- * up while the entry that the next cut needs is still missing. Pausing would then deadlock. The
- * buffer instead subscribes again, without the logs that are far ahead.
+ * <p>A subscription interleaves its logs in another order than the cuts do. Beyond a quarter of its
+ * limit, the buffer therefore accepts only chunks of the server that has the missing entry. If it
+ * fills up all the same, pausing would deadlock, so it subscribes again without the logs that are
+ * far ahead.
  */
 final class OrderBuffer {
   /** The start offset of a suspended log; no server has an entry there. */
@@ -37,14 +38,16 @@ final class OrderBuffer {
   private final List<LogBuffer> logs = new ArrayList<>();
   private Feeds.Subscription subscription;
   private long sizeBytes;
-  private long pauseBytes;
+  private long overflowBytes;
   private long receivedBytes;
+  private int requiredLogIndex;
+  private long requiredOffset;
 
   OrderBuffer(ShardContext context, int feed, GroupPosition start, long limitBytes) {
     this.context = context;
     this.feed = feed;
     this.limitBytes = limitBytes;
-    pauseBytes = limitBytes;
+    overflowBytes = limitBytes;
     received = new InputTracker(start);
     subscription = subscribe(start.group(), start.offsets());
   }
@@ -62,10 +65,13 @@ final class OrderBuffer {
     if (received.getOffset(logIndex) > offset) {
       return true;
     }
-    if (getLog(logIndex).isSuspended || sizeBytes > pauseBytes) {
+    if (getLog(logIndex).isSuspended || sizeBytes > overflowBytes) {
       resubscribe();
     }
-    return false;
+    requiredLogIndex = logIndex;
+    requiredOffset = offset;
+    subscription.setRequiredLog(logIndex);
+    return received.getOffset(logIndex) > offset;
   }
 
   /** Removes the oldest entry of a log, which has arrived; returns null if it has no row. */
@@ -78,8 +84,8 @@ final class OrderBuffer {
     log.entries.remove();
     log.sizeBytes -= entry.getSizeBytes();
     sizeBytes -= entry.getSizeBytes();
-    pauseBytes = Math.min(pauseBytes, getRaisedLimit());
-    subscription.setPaused(sizeBytes > pauseBytes);
+    overflowBytes = Math.min(overflowBytes, getRaisedLimit());
+    updatePause();
     return entry.rows();
   }
 
@@ -98,8 +104,15 @@ final class OrderBuffer {
       }
     }
     receivedBytes += chunk.getSizeBytes();
-    subscription.setPaused(sizeBytes > pauseBytes);
+    updatePause();
+    if (sizeBytes > overflowBytes || received.getOffset(requiredLogIndex) > requiredOffset) {
+      subscription.setRequiredLog(Feeds.NO_LOG);
+    }
     context.listener().onReady();
+  }
+
+  private void updatePause() {
+    subscription.setPaused(sizeBytes > limitBytes / 4);
   }
 
   private void resubscribe() {
@@ -114,8 +127,9 @@ final class OrderBuffer {
         offsets[logIndex] = UNREACHABLE_OFFSET;
       }
     }
-    pauseBytes = getRaisedLimit();
+    overflowBytes = getRaisedLimit();
     subscription = subscribe(position.group(), offsets);
+    updatePause();
   }
 
   /** Returns a limit that leaves room for the logs that are not suspended. */

@@ -37,16 +37,23 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Entry {@code offset} of each log holds the values {@code offset * ROW_COUNT} and following. */
-class FeedFailoverTest {
+class FeedTest {
   private static final LogGroup SINK_LOGS = new LogGroup(LogGroup.Kind.OUTPUT, 0);
   private static final int LOG_COUNT = 5;
   private static final int ROW_COUNT = 6;
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
 
   private final long[] committedOffsets = new long[3];
-  private int evaluatedRowCount;
+
+  /** The first value of each evaluated span. */
+  private final List<Long> evaluatedSpans = new ArrayList<>();
+
+  private int shardCount = 2;
+  private long evaluatedRowCount;
   private Simulation simulation;
 
   @Test
@@ -113,6 +120,102 @@ class FeedFailoverTest {
   }
 
   @Test
+  void evaluatesABacklogAboutTwiceForAnyNumberOfScatteredReaders() {
+    shardCount = 272;
+    startCluster(1, Principal.Role.NODE);
+    int entryCount = 60_000;
+    Arrays.fill(committedOffsets, entryCount);
+    long[] endOffsets = new long[shardCount];
+    for (int shard = 0; shard < shardCount; shard++) {
+      endOffsets[shard] = simulation.getRandom().nextInt(entryCount);
+      trackEndOffset(addReader(), 0, shard, endOffsets);
+    }
+    simulation.runUntil(
+        () -> Arrays.stream(endOffsets).allMatch(offset -> offset == entryCount), TIMEOUT);
+    assertThat(evaluatedRowCount).isLessThan(3L * entryCount * ROW_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {19, 60, 272})
+  void boundsTheFramesOfAServerForAnyNumberOfReaders(int readerCount) {
+    shardCount = readerCount;
+    startCluster(1, Principal.Role.NODE);
+    long[] endOffsets = new long[shardCount];
+    for (int shard = 0; shard < shardCount; shard++) {
+      trackEndOffset(addReader(), 0, shard, endOffsets);
+    }
+    simulation.runFor(Duration.ofSeconds(1));
+    long startFrameCount = simulation.getNetwork().getFrameCount();
+    int seconds = 2;
+    int entryCount = 60_000;
+    for (int tick = 1; tick <= 100; tick++) {
+      Arrays.fill(committedOffsets, tick * entryCount / 100);
+      simulation.runFor(Duration.ofSeconds(seconds).dividedBy(100));
+    }
+    assertThat(simulation.getNetwork().getFrameCount() - startFrameCount)
+        .isLessThan(2_000L * seconds);
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(endOffsets).containsOnly(entryCount);
+    assertThat(evaluatedRowCount).isEqualTo((long) entryCount * ROW_COUNT);
+  }
+
+  @Test
+  void servesCurrentReadersBeforeThoseThatCatchUp() {
+    shardCount = 20;
+    startCluster(1, Principal.Role.NODE);
+    long burstOffset = 100_000_000;
+    long endOffset = burstOffset + 30_000;
+    Arrays.fill(committedOffsets, burstOffset);
+    long[] endOffsets = new long[shardCount];
+    endOffsets[0] = burstOffset;
+    trackEndOffset(addReader(), 0, 0, endOffsets);
+    simulation.runFor(Duration.ofSeconds(1));
+    for (int shard = 1; shard < shardCount; shard++) {
+      endOffsets[shard] = shard * 1_000_000L;
+      // Node 0 serves logs 0 and 3, so half of the readers form another group.
+      trackEndOffset(addReader(), shard % 2 * 3, shard, endOffsets);
+    }
+    simulation.runUntil(() -> !evaluatedSpans.isEmpty(), TIMEOUT);
+    Arrays.fill(committedOffsets, endOffset);
+    simulation.runUntil(() -> endOffsets[0] == endOffset, TIMEOUT);
+    int[] burstTurns =
+        IntStream.range(0, evaluatedSpans.size())
+            .filter(turn -> evaluatedSpans.get(turn) >= burstOffset * ROW_COUNT)
+            .toArray();
+    int turnCount = burstTurns[burstTurns.length - 1] - burstTurns[0] + 1;
+    assertThat(turnCount).isBetween(burstTurns.length + 1, burstTurns.length * 5 / 4);
+  }
+
+  @Test
+  void deliversOnlyTheStreamOfTheRequiredLogWhilePaused() {
+    Feeds feeds = startCluster(1, Principal.Role.NODE);
+    long[] endOffsets = new long[LOG_COUNT];
+    Feeds.Subscription subscription =
+        feeds.subscribe(
+            SINK_LOGS,
+            Feeds.ALL_LOGS,
+            new FeedView.Rows(0, 0),
+            new long[0],
+            chunk -> {
+              for (FeedChunk.Range range : chunk.ranges()) {
+                assertThat(range.fromOffset()).isEqualTo(endOffsets[range.logIndex()]);
+                endOffsets[range.logIndex()] = range.toOffset();
+              }
+            });
+    subscription.setPaused(true);
+    Arrays.fill(committedOffsets, 100);
+    simulation.runFor(Duration.ofSeconds(1));
+    subscription.setRequiredLog(2);
+    assertThat(endOffsets).containsExactly(0, 0, 100, 0, 0);
+
+    // Log 2 fails over to node 0, whose stream is replaced while it has undelivered chunks.
+    simulation.getNode(2).crash();
+    Arrays.fill(committedOffsets, 200);
+    simulation.runFor(Duration.ofSeconds(3));
+    assertThat(endOffsets).containsExactly(200, 0, 200, 200, 0);
+  }
+
+  @Test
   void stopsSendingToAPausedReader() {
     Feeds feeds = startCluster(1, Principal.Role.CONSUMER);
     long[] entryCount = {0};
@@ -150,12 +253,20 @@ class FeedFailoverTest {
   private Feeds startCluster(long seed, Principal.Role readerRole) {
     simulation = new Simulation(seed);
     Arrays.fill(committedOffsets, 0);
-    CompiledPipeline pipeline = new ParityPipeline();
+    CompiledPipeline pipeline = new ModuloPipeline();
     for (int nodeId = 0; nodeId < 3; nodeId++) {
       CommittedLogs logs = new GeneratedLogs(nodeId);
       simulation.addNode(
           nodeId, NodeRole.INGEST, context -> new FeedServer(context, logs, () -> pipeline));
     }
+    return addReader(readerRole);
+  }
+
+  private Feeds addReader() {
+    return addReader(Principal.Role.NODE);
+  }
+
+  private Feeds addReader(Principal.Role readerRole) {
     SimulatedClient reader = simulation.addClient(new Principal(readerRole, "reader"));
     return new FeedClient(reader.getLoop(), reader.getNetwork(), new FixedLocator());
   }
@@ -175,6 +286,18 @@ class FeedFailoverTest {
         };
     feeds.subscribe(SINK_LOGS, Feeds.ALL_LOGS, new FeedView.Rows(0, shard), new long[0], listener);
     return valuesByLog;
+  }
+
+  /** Reads one log from {@code endOffsets[shard]} on, and keeps that element up to date. */
+  private static void trackEndOffset(Feeds feeds, int logIndex, int shard, long[] endOffsets) {
+    long[] startOffsets = new long[LOG_COUNT];
+    startOffsets[logIndex] = endOffsets[shard];
+    feeds.subscribe(
+        SINK_LOGS,
+        logIndex,
+        new FeedView.Rows(0, shard),
+        startOffsets,
+        chunk -> endOffsets[shard] = chunk.ranges().getLast().toOffset());
   }
 
   private static int countValues(List<List<Long>> valuesByLog) {
@@ -233,15 +356,16 @@ class FeedFailoverTest {
     }
   }
 
-  /** One ordered stage whose two shards receive the even and the odd values. */
-  private final class ParityPipeline implements CompiledPipeline, FeedEvaluator {
+  /** One stage whose shards receive the values by their remainder; ordered if it has two. */
+  private final class ModuloPipeline implements CompiledPipeline, FeedEvaluator {
     @Override
     public Topology getTopology() {
+      Stage.Mode mode = shardCount == 2 ? Stage.Mode.ORDER : Stage.Mode.SEAL;
       return new Topology(
-          "parity",
+          "modulo",
           List.of(),
           List.of(
-              new Stage("stage", Stage.Mode.ORDER, 2, List.of(), List.of(0), List.of(), List.of())),
+              new Stage("stage", mode, shardCount, List.of(), List.of(0), List.of(), List.of())),
           List.of(new Feed(SINK_LOGS, 0, false)),
           List.of(),
           List.of(new Sink("sink", Schema.of(), List.of(0), Sink.UNTIL_CONSUMED)));
@@ -266,9 +390,12 @@ class FeedFailoverTest {
     public Evaluation evaluate(Batch input) {
       evaluatedRowCount += input.rowCount();
       long[] values = input.getColumn(0).values();
+      evaluatedSpans.add(values[0]);
       return (_, shard) -> {
         int[] rows =
-            IntStream.range(0, input.rowCount()).filter(row -> values[row] % 2 == shard).toArray();
+            IntStream.range(0, input.rowCount())
+                .filter(row -> values[row] % shardCount == shard)
+                .toArray();
         return new ShardRows(input.gather(rows, 0, rows.length), rows);
       };
     }
