@@ -1,5 +1,7 @@
 package io.sealflow.operators;
 
+import io.sealflow.protocol.batch.BatchEncoder;
+import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import java.util.ArrayList;
@@ -18,17 +20,24 @@ import org.jspecify.annotations.Nullable;
 public final class Rows {
   private final int rowCount;
   private final @Nullable LazyColumn[] columns;
+  private final ArrayArena arena;
 
-  private Rows(int rowCount, @Nullable LazyColumn[] columns) {
+  private Rows(int rowCount, @Nullable LazyColumn[] columns, ArrayArena arena) {
+    this.arena = arena;
     this.rowCount = rowCount;
     this.columns = columns;
   }
 
   /** Returns a view of all columns of {@code batch}. */
   public static Rows of(Batch batch) {
+    return of(batch, ArrayArena.HEAP);
+  }
+
+  /** Returns a view whose gathered and computed columns are valid until {@code arena} is reset. */
+  public static Rows of(Batch batch, ArrayArena arena) {
     BitSet present = new BitSet();
     present.set(0, batch.columns().size());
-    return of(batch, present, batch.columns().size());
+    return of(batch, present, batch.columns().size(), arena);
   }
 
   /**
@@ -38,17 +47,26 @@ public final class Rows {
    * @param columnCount the size of the schema
    */
   public static Rows of(Batch batch, BitSet present, int columnCount) {
+    return of(batch, present, columnCount, ArrayArena.HEAP);
+  }
+
+  /** Returns a view of a pruned batch that allocates from {@code arena}. */
+  public static Rows of(Batch batch, BitSet present, int columnCount, ArrayArena arena) {
     @Nullable LazyColumn[] columns = new LazyColumn[columnCount];
     int position = 0;
     for (int index = present.nextSetBit(0); index >= 0; index = present.nextSetBit(index + 1)) {
       Column column = batch.getColumn(position++);
       columns[index] = new LazyColumn(() -> column, null);
     }
-    return new Rows(batch.rowCount(), columns);
+    return new Rows(batch.rowCount(), columns, arena);
   }
 
   public int getRowCount() {
     return rowCount;
+  }
+
+  public ArrayArena getArena() {
+    return arena;
   }
 
   public int getColumnCount() {
@@ -71,27 +89,36 @@ public final class Rows {
 
   /** Returns the column at {@code index}, with one value for each row of this view. */
   public Column getColumn(int index) {
+    return getLazyColumn(index).get();
+  }
+
+  private LazyColumn getLazyColumn(int index) {
     LazyColumn column = columns[index];
     if (column == null) {
       throw new IllegalStateException("column " + index + " is read but was pruned");
     }
-    return column.get();
+    return column;
   }
 
   /** Returns the rows {@code indexes[0]} to {@code indexes[count - 1]}. Retains the array. */
   public Rows select(int[] indexes, int count) {
-    Selection selection = new Selection(null, indexes, count);
+    Selection selection = new Selection(null, indexes, count, arena);
     @Nullable LazyColumn[] selected = new LazyColumn[columns.length];
     for (int index = 0; index < columns.length; index++) {
       LazyColumn column = columns[index];
       selected[index] = column == null ? null : column.select(selection);
     }
-    return new Rows(count, selected);
+    return new Rows(count, selected, arena);
   }
 
   /** Returns the rows at {@code indexes}, which ascend strictly. Retains the array. */
   public Rows filter(int[] indexes) {
-    return indexes.length == rowCount ? this : select(indexes, indexes.length);
+    return filter(indexes, indexes.length);
+  }
+
+  /** Returns the rows at the first {@code count} of {@code indexes}, which ascend strictly. */
+  public Rows filter(int[] indexes, int count) {
+    return count == rowCount ? this : select(indexes, count);
   }
 
   /** Returns the rows {@code from} to {@code to - 1}. */
@@ -104,14 +131,14 @@ public final class Rows {
       LazyColumn column = columns[index];
       sliced[index] = column == null ? null : new LazyColumn(() -> column.getRange(from, to), null);
     }
-    return new Rows(to - from, sliced);
+    return new Rows(to - from, sliced, arena);
   }
 
   /** Returns a view in which all columns except {@code indexes} are absent. */
   public Rows retainColumns(BitSet indexes) {
     @Nullable LazyColumn[] retained = new LazyColumn[columns.length];
     Arrays.setAll(retained, index -> indexes.get(index) ? columns[index] : null);
-    return new Rows(rowCount, retained);
+    return new Rows(rowCount, retained, arena);
   }
 
   /** Returns a view of the columns at {@code indexes}, in that order. */
@@ -120,14 +147,14 @@ public final class Rows {
     for (int index = 0; index < indexes.length; index++) {
       projected[index] = columns[indexes[index]];
     }
-    return new Rows(rowCount, projected);
+    return new Rows(rowCount, projected, arena);
   }
 
   /** Returns a view with one more column, computed on demand; null appends an absent column. */
   public Rows appendColumn(@Nullable Supplier<Column> supplier) {
     @Nullable LazyColumn[] extended = Arrays.copyOf(columns, columns.length + 1);
     extended[columns.length] = supplier == null ? null : new LazyColumn(supplier, null);
-    return new Rows(rowCount, extended);
+    return new Rows(rowCount, extended, arena);
   }
 
   /** Materializes all columns. */
@@ -144,8 +171,26 @@ public final class Rows {
     return project(indexes.stream().toArray()).toBatch();
   }
 
+  /** Encodes the rows {@code from} to {@code to - 1}, without materializing their selection. */
+  public byte[] encode(int from, int to, BatchEncoder encoder) {
+    encoder.beginBatch(to - from, columns.length);
+    for (int index = 0; index < columns.length; index++) {
+      getLazyColumn(index).writeRange(from, to, encoder);
+    }
+    return encoder.endBatch();
+  }
+
+  /** Returns {@code outer[inner[0]]} to {@code outer[inner[count - 1]]}. */
+  public static int[] composeIndexes(int[] outer, int[] inner, int count, ArrayArena arena) {
+    int[] composed = arena.allocateInts(count);
+    for (int row = 0; row < count; row++) {
+      composed[row] = outer[inner[row]];
+    }
+    return composed;
+  }
+
   private static Column sliceColumn(Column column, int from, int to) {
-    if (from == 0) {
+    if (from == 0 || column.isConstant()) {
       return column;
     }
     boolean[] nulls = column.nulls();
@@ -161,10 +206,12 @@ public final class Rows {
     private @Nullable Selection parent;
     private int[] indexes;
     private final int count;
+    private final ArrayArena arena;
     private final List<Selection> composedParents = new ArrayList<>(2);
     private final List<Selection> compositions = new ArrayList<>(2);
 
-    Selection(@Nullable Selection parent, int[] indexes, int count) {
+    Selection(@Nullable Selection parent, int[] indexes, int count, ArrayArena arena) {
+      this.arena = arena;
       this.parent = parent;
       this.indexes = indexes;
       this.count = count;
@@ -176,19 +223,14 @@ public final class Rows {
       if (position < 0) {
         position = compositions.size();
         composedParents.add(first);
-        compositions.add(new Selection(first, indexes, count));
+        compositions.add(new Selection(first, indexes, count, arena));
       }
       return compositions.get(position);
     }
 
     int[] getIndexes() {
       if (parent != null) {
-        int[] parentIndexes = parent.getIndexes();
-        int[] composed = new int[count];
-        for (int row = 0; row < count; row++) {
-          composed[row] = parentIndexes[indexes[row]];
-        }
-        indexes = composed;
+        indexes = composeIndexes(parent.getIndexes(), indexes, count, arena);
         parent = null;
       }
       return indexes;
@@ -215,7 +257,15 @@ public final class Rows {
     Column getRange(int from, int to) {
       return selection == null || value != null
           ? sliceColumn(get(), from, to)
-          : source.get().gather(selection.getIndexes(), from, to);
+          : source.get().gather(selection.getIndexes(), from, to, selection.arena);
+    }
+
+    void writeRange(int from, int to, BatchEncoder encoder) {
+      if (selection == null || value != null) {
+        encoder.writeColumn(sliceColumn(get(), from, to), null, 0);
+      } else {
+        encoder.writeColumn(source.get(), selection.getIndexes(), from);
+      }
     }
 
     @Override
@@ -223,7 +273,7 @@ public final class Rows {
       if (value == null) {
         Column column = source.get();
         value =
-            selection == null ? column : column.gather(selection.getIndexes(), 0, selection.count);
+            selection == null ? column : column.gather(selection.getIndexes(), 0, selection.count, selection.arena);
       }
       return value;
     }

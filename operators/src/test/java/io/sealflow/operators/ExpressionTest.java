@@ -2,6 +2,12 @@ package io.sealflow.operators;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealflow.protocol.batch.BatchCodec;
+import io.sealflow.protocol.batch.BatchDecoder;
+import java.math.BigInteger;
+import java.util.Random;
+import java.util.Arrays;
+import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.api.FieldType;
 import io.sealflow.model.Component;
 import io.sealflow.protocol.batch.Batch;
@@ -126,13 +132,50 @@ class ExpressionTest {
             "subject", "DIVISION_BY_ZERO", "{\"key\":0,\"time\":\"1970-01-01T00:00:00.005Z\"}");
   }
 
+  @ParameterizedTest
+  @CsvSource({"1", "2", "7", "1000", "86400000", "4294967295", "4294967296", "900000000000"})
+  void computesWindowsOfNearbyAndDistantTimes(long sizeMillis) {
+    Component component =
+        Fixtures.loadComponent(
+            "{type: map, input: events, select: {value: \"window(time, '%dms')\"}}"
+                .formatted(sizeMillis));
+    Random random = new Random(sizeMillis);
+    for (int round = 0; round < 640; round++) {
+      long base = new long[] {0, Long.MIN_VALUE, Long.MAX_VALUE, random.nextLong()}[round / 160];
+      List<List<Object>> rows = new ArrayList<>();
+      List<String> expected = new ArrayList<>();
+      for (int remaining = 1 + random.nextInt(20); remaining > 0; remaining--) {
+        long time = base + (random.nextLong() >>> round);
+        rows.add(Fixtures.createRow(0, "", 0, 0.0, time, 0));
+        BigInteger start = BigInteger.valueOf(time);
+        start = start.subtract(start.mod(BigInteger.valueOf(sizeMillis)));
+        expected.add(start.bitLength() < Long.SIZE ? start.toString() : "OVERFLOW");
+      }
+      assertThat(evaluateRows(component, rows)).isEqualTo(expected);
+    }
+  }
+
+  /** Evaluates in new arrays, and requires the same result in recycled and constant ones. */
   private static List<String> evaluateRows(Component component, List<List<Object>> rows) {
+    Batch input = Fixtures.createBatch(component.getInputs().getFirst().schema(), rows);
+    List<String> results = evaluateRows(component, Rows.of(input));
+    ArrayArena arena = new ArrayArena();
+    for (int index = 0; index < 20; index++) {
+      Arrays.fill(arena.allocateLongs(rows.size()), Long.MIN_VALUE);
+      Arrays.fill(arena.allocateInts(rows.size()), -1);
+    }
+    arena.reset();
+    Batch decoded = BatchDecoder.decode(BatchCodec.encode(input), arena);
+    assertThat(evaluateRows(component, Rows.of(decoded, arena))).isEqualTo(results);
+    return results;
+  }
+
+  private static List<String> evaluateRows(Component component, Rows input) {
     StatelessOperator operator = Operators.createStateless(component);
     List<Batch> errors = new ArrayList<>();
-    Batch input = Fixtures.createBatch(component.getInputs().getFirst().schema(), rows);
-    StatelessOperator.Result result = operator.apply(0, Rows.of(input), errors::add);
+    StatelessOperator.Result result = operator.apply(0, input, errors::add);
     assertThat(errors.isEmpty() || operator.canFail()).isTrue();
-    String[] texts = new String[rows.size()];
+    String[] texts = new String[input.getRowCount()];
     for (int row = 0; row < result.rows().getRowCount(); row++) {
       texts[result.inputRows() == null ? row : result.inputRows()[row]] =
           String.valueOf(result.rows().getColumn(0).getObject(row));

@@ -2,6 +2,8 @@ package io.sealflow.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import io.sealflow.protocol.batch.BatchCodec;
 import io.sealflow.api.FieldType;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
@@ -21,7 +23,7 @@ class FeedTest {
     FeedEvaluator evaluator =
         createEvaluator(
             "x: {type: aggregate, input: events, by: [key, hour], compute: {n: sum(value)}}", 1);
-    Batch fewKeys = createEvents(row -> row % 10);
+    List<byte[]> fewKeys = createEvents(row -> row % 10);
 
     assertThat(countRows(evaluator, fewKeys)).isEqualTo(10);
     countRows(evaluator, createEvents(row -> row / 2));
@@ -43,23 +45,23 @@ class FeedTest {
     for (int shard = 0; shard < 4; shard++) {
       FeedEvaluator.ShardRows rows = evaluation.getRows(0, shard);
       assertThat(rows.inputRows()).isSorted().hasSizeBetween(300, 450);
-      assertThat(rows.batch().getColumn(1).values())
+      assertThat(BatchCodec.decode(rows.batch()).getColumn(1).values())
           .startsWith(Arrays.stream(rows.inputRows()).asLongStream().toArray());
-      rowCount += rows.batch().rowCount();
+      rowCount += rows.rowCount();
     }
     assertThat(rowCount).isEqualTo(ROW_COUNT * 3 / 2);
   }
 
-  private static int countRows(FeedEvaluator evaluator, Batch events) {
-    return evaluator.evaluate(events).getRows(0, 0).batch().rowCount();
+  private static int countRows(FeedEvaluator evaluator, List<byte[]> events) {
+    return evaluator.evaluate(events).getRows(0, 0).rowCount();
   }
 
-  private static Batch createEvents(IntToLongFunction getKey) {
-    return Batch.of(
+  private static List<byte[]> createEvents(IntToLongFunction getKey) {
+    return List.of(BatchCodec.encode(Batch.of(
         ROW_COUNT,
         Column.of(FieldType.TIMESTAMP, new long[ROW_COUNT]),
         Column.of(FieldType.INT64, IntStream.range(0, ROW_COUNT).mapToLong(getKey).toArray()),
-        Column.of(FieldType.INT64, new long[ROW_COUNT]));
+        Column.of(FieldType.INT64, new long[ROW_COUNT]))));
   }
 
   private static FeedEvaluator createEvaluator(String components, int shardCount) {

@@ -1,5 +1,7 @@
 package io.sealflow.worker;
 
+import io.sealflow.protocol.batch.BatchBuilder;
+import io.sealflow.protocol.batch.BatchCodec;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.FeedEvaluator;
@@ -59,19 +61,15 @@ final class FakePipeline implements CompiledPipeline {
   public FeedEvaluator createEvaluator(LogGroup origin) {
     return new FeedEvaluator() {
       @Override
-      public BitSet getRequiredColumns() {
-        return BitSet.valueOf(new long[] {0b1111});
-      }
-
-      @Override
-      public Evaluation evaluate(Batch input) {
+      public Evaluation evaluate(List<byte[]> batches) {
+        Batch input = BatchBuilder.concatenate(batches.stream().map(BatchCodec::decode).toList());
         return (feed, shard) -> {
           int shardCount = getShardCount(TOPOLOGY.feeds().get(feed).stage());
           int[] rows =
               IntStream.range(0, input.rowCount())
                   .filter(row -> input.getColumn(0).values()[row] % shardCount == shard)
                   .toArray();
-          return new ShardRows(input.gather(rows, 0, rows.length), rows);
+          return new ShardRows(rows.length, BatchCodec.encode(input.gather(rows, 0, rows.length)), rows);
         };
       }
     };

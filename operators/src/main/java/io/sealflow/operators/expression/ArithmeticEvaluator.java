@@ -22,13 +22,13 @@ record ArithmeticEvaluator(
   public ValueVector evaluate(Scope scope) {
     ValueVector leftVector = left.evaluate(scope);
     ValueVector rightVector = right.evaluate(scope);
-    VectorBuilder result = new VectorBuilder(type, scope.getRowCount());
+    VectorBuilder result = new VectorBuilder(type, scope);
     leftVector.addHardFailures(result.getFailures());
     rightVector.addHardFailures(result.getFailures());
     long[] leftValues = leftVector.column().values();
     long[] rightValues = rightVector.column().values();
     boolean isExact =
-        type == FieldType.FLOAT64 || computeIntegers(leftValues, rightValues, result.getValues());
+        type == FieldType.FLOAT64 || computeIntegers(leftValues, rightValues, result.getValues(), scope.getRowCount());
     result.addNulls(leftVector.column());
     result.addNulls(rightVector.column());
     if (type == FieldType.FLOAT64) {
@@ -40,18 +40,18 @@ record ArithmeticEvaluator(
   }
 
   /** Returns false if any row may have overflowed or divided by zero. */
-  private boolean computeIntegers(long[] left, long[] right, long[] result) {
+  private boolean computeIntegers(long[] left, long[] right, long[] result, int rowCount) {
     return switch (operator) {
-      case ADD -> addIntegers(left, right, result);
-      case SUBTRACT -> subtractIntegers(left, right, result);
-      case MULTIPLY -> multiplyIntegers(left, right, result);
-      case DIVIDE, MODULO -> divideIntegers(left, right, result);
+      case ADD -> addIntegers(left, right, result, rowCount);
+      case SUBTRACT -> subtractIntegers(left, right, result, rowCount);
+      case MULTIPLY -> multiplyIntegers(left, right, result, rowCount);
+      case DIVIDE, MODULO -> divideIntegers(left, right, result, rowCount);
     };
   }
 
-  private static boolean addIntegers(long[] left, long[] right, long[] result) {
+  private static boolean addIntegers(long[] left, long[] right, long[] result, int rowCount) {
     long overflow = 0;
-    for (int row = 0; row < result.length; row++) {
+    for (int row = 0; row < rowCount; row++) {
       long sum = left[row] + right[row];
       overflow |= (left[row] ^ sum) & (right[row] ^ sum);
       result[row] = sum;
@@ -59,9 +59,9 @@ record ArithmeticEvaluator(
     return overflow >= 0;
   }
 
-  private static boolean subtractIntegers(long[] left, long[] right, long[] result) {
+  private static boolean subtractIntegers(long[] left, long[] right, long[] result, int rowCount) {
     long overflow = 0;
-    for (int row = 0; row < result.length; row++) {
+    for (int row = 0; row < rowCount; row++) {
       long difference = left[row] - right[row];
       overflow |= (left[row] ^ right[row]) & (left[row] ^ difference);
       result[row] = difference;
@@ -69,9 +69,9 @@ record ArithmeticEvaluator(
     return overflow >= 0;
   }
 
-  private static boolean multiplyIntegers(long[] left, long[] right, long[] result) {
+  private static boolean multiplyIntegers(long[] left, long[] right, long[] result, int rowCount) {
     long overflow = 0;
-    for (int row = 0; row < result.length; row++) {
+    for (int row = 0; row < rowCount; row++) {
       long product = left[row] * right[row];
       overflow |= Math.multiplyHigh(left[row], right[row]) ^ (product >> 63);
       result[row] = product;
@@ -79,10 +79,10 @@ record ArithmeticEvaluator(
     return overflow == 0;
   }
 
-  private boolean divideIntegers(long[] left, long[] right, long[] result) {
+  private boolean divideIntegers(long[] left, long[] right, long[] result, int rowCount) {
     boolean isExact = true;
     boolean isModulo = operator == ArithmeticOperator.MODULO;
-    for (int row = 0; row < result.length; row++) {
+    for (int row = 0; row < rowCount; row++) {
       long divisor = right[row];
       if (divisor == 0 || left[row] == Long.MIN_VALUE) {
         isExact = false;
@@ -94,7 +94,7 @@ record ArithmeticEvaluator(
   }
 
   private void recomputeExactly(ValueVector left, ValueVector right, VectorBuilder result) {
-    for (int row = 0; row < result.getValues().length; row++) {
+    for (int row = 0; row < result.getRowCount(); row++) {
       if (!result.isDefined(row)) {
         continue;
       }
@@ -122,7 +122,7 @@ record ArithmeticEvaluator(
 
   private void computeFloats(long[] left, long[] right, VectorBuilder result) {
     long[] values = result.getValues();
-    for (int row = 0; row < values.length; row++) {
+    for (int row = 0; row < result.getRowCount(); row++) {
       if (!result.isDefined(row)) {
         continue;
       }

@@ -1,5 +1,6 @@
 package io.sealflow.operators.expression;
 
+import io.sealflow.protocol.batch.ArrayArena;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -47,13 +48,22 @@ public final class Bitmaps {
     return bits;
   }
 
-  /** Returns the rows in the set, ascending. */
-  public static int[] toIndexes(long[] bits, int rowCount) {
+  public static int countRows(long[] bits, int rowCount) {
     int count = 0;
     for (int word = 0; word < bits.length; word++) {
       count += Long.bitCount(getDefinedBits(bits, word, rowCount));
     }
-    int[] indexes = new int[count];
+    return count;
+  }
+
+  /** Returns the rows in the set, ascending. */
+  public static int[] toIndexes(long[] bits, int rowCount) {
+    return toIndexes(bits, rowCount, ArrayArena.HEAP);
+  }
+
+  /** Returns the rows in the set, ascending, in the first {@link #countRows} elements. */
+  public static int[] toIndexes(long[] bits, int rowCount, ArrayArena arena) {
+    int[] indexes = arena.allocateInts(countRows(bits, rowCount));
     int position = 0;
     for (int word = 0; word < bits.length; word++) {
       for (long rest = getDefinedBits(bits, word, rowCount); rest != 0; rest &= rest - 1) {
@@ -87,7 +97,7 @@ public final class Bitmaps {
     return bits;
   }
 
-  private static long getDefinedBits(long[] bits, int word, int rowCount) {
+  static long getDefinedBits(long[] bits, int word, int rowCount) {
     return word == rowCount >>> 6 ? bits[word] & ((1L << rowCount) - 1) : bits[word];
   }
 }

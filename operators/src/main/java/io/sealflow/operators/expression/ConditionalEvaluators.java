@@ -40,7 +40,7 @@ final class ConditionalEvaluators {
       List<ValueEvaluator> results,
       ValueEvaluator otherwise) {
     return scope -> {
-      VectorBuilder result = new VectorBuilder(type, scope.getRowCount());
+      VectorBuilder result = new VectorBuilder(type, scope);
       long[] remaining = Bitmaps.createFull(scope.getRowCount());
       for (int branch = 0; branch < conditions.size(); branch++) {
         TruthVector condition = conditions.get(branch).evaluate(scope);
@@ -62,7 +62,7 @@ final class ConditionalEvaluators {
         return vector;
       }
       int rowCount = scope.getRowCount();
-      VectorBuilder result = new VectorBuilder(type, rowCount);
+      VectorBuilder result = new VectorBuilder(type, scope);
       long[] remaining = Bitmaps.createFull(rowCount);
       for (ValueEvaluator next : operands.subList(1, operands.size())) {
         long[] nullRows =

@@ -13,7 +13,10 @@ final class ConstantEvaluator implements ValueEvaluator {
     this.literal = literal;
     VectorBuilder builder = new VectorBuilder(literal.type(), 1);
     builder.setObject(0, literal.value());
-    column = builder.build().column();
+    Column value = builder.build().column();
+    column =
+        new Column(
+            value.type(), value.values(), value.nulls(), value.dictionary(), value.nulls() == null);
   }
 
   @Nullable Object getValue() {

@@ -42,7 +42,7 @@ public final class ExpressionCompiler {
       case Expression.Negate negate -> compileNegation(negate.operand());
       case Expression.Condition condition -> {
         ConditionEvaluator evaluator = compileCondition(condition);
-        yield scope -> evaluator.evaluate(scope).toValues(scope.getRowCount());
+        yield scope -> evaluator.evaluate(scope).toValues(scope);
       }
       case Expression.Case conditional ->
           ConditionalEvaluators.createCase(
@@ -56,7 +56,7 @@ public final class ExpressionCompiler {
           ConditionalEvaluators.createCoalesce(coalesce.type(), compileValues(coalesce.operands()));
       case Expression.Cast cast -> compileCast(cast.operand(), cast.type());
       case Expression.Window window ->
-          NumericFunctions.createWindow(compileValue(window.operand()), window.sizeMillis());
+          new WindowEvaluator(compileValue(window.operand()), window.sizeMillis());
       case Expression.Call call -> compileCall(call);
     };
   }

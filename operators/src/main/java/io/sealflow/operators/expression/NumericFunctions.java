@@ -71,32 +71,6 @@ final class NumericFunctions {
         operand, to, to == FieldType.BOOL ? value -> value == 0 ? 0 : 1 : value -> value);
   }
 
-  /** Divides only when a timestamp leaves the previous row's window. */
-  static ValueEvaluator createWindow(ValueEvaluator operand, long sizeMillis) {
-    return scope -> {
-      ValueVector vector = operand.evaluate(scope);
-      VectorBuilder result = new VectorBuilder(FieldType.TIMESTAMP, scope.getRowCount());
-      long[] times = vector.column().values();
-      long[] starts = result.getValues();
-      result.getFailures().addAll(vector.failures());
-      long start = 0;
-      for (int row = 0; row < starts.length; row++) {
-        long time = times[row];
-        if (time < start || Long.compareUnsigned(time - start, sizeMillis) >= 0) {
-          long candidate = time - Math.floorMod(time, sizeMillis);
-          if (candidate > time) {
-            result.getFailures().add(row, ErrorCode.OVERFLOW);
-            continue;
-          }
-          start = candidate;
-        }
-        starts[row] = start;
-      }
-      result.addNulls(vector.column());
-      return result.build();
-    };
-  }
-
   private static ValueVector castToFloat(ValueVector vector, int rowCount) {
     VectorBuilder result = new VectorBuilder(FieldType.FLOAT64, rowCount);
     long[] integers = vector.column().values();
@@ -136,7 +110,7 @@ final class NumericFunctions {
   private static ValueEvaluator createFloatCall(
       DoubleBinaryOperator function, List<ValueEvaluator> arguments) {
     return scope -> {
-      VectorBuilder result = new VectorBuilder(FieldType.FLOAT64, scope.getRowCount());
+      VectorBuilder result = new VectorBuilder(FieldType.FLOAT64, scope);
       List<Column> columns = evaluateArguments(arguments, scope, result);
       for (int row = 0; row < scope.getRowCount(); row++) {
         if (result.isDefined(row)) {
@@ -164,13 +138,13 @@ final class NumericFunctions {
   private static ValueEvaluator createExtreme(
       List<ValueEvaluator> arguments, FieldType type, int sign) {
     return scope -> {
-      VectorBuilder result = new VectorBuilder(type, scope.getRowCount());
+      VectorBuilder result = new VectorBuilder(type, scope);
       List<Column> columns = evaluateArguments(arguments, scope, result);
       long[] extremes = result.getValues();
-      System.arraycopy(columns.getFirst().values(), 0, extremes, 0, extremes.length);
+      System.arraycopy(columns.getFirst().values(), 0, extremes, 0, result.getRowCount());
       for (Column column : columns) {
         long[] values = column.values();
-        for (int row = 0; row < extremes.length; row++) {
+        for (int row = 0; row < result.getRowCount(); row++) {
           if (sign * CanonicalOrder.compareValues(type, values[row], extremes[row]) > 0) {
             extremes[row] = values[row];
           }
@@ -192,7 +166,7 @@ final class NumericFunctions {
   private static ValueEvaluator createUnary(
       ValueEvaluator operand, FieldType type, RowFunction function) {
     return scope -> {
-      VectorBuilder result = new VectorBuilder(type, scope.getRowCount());
+      VectorBuilder result = new VectorBuilder(type, scope);
       long[] values = evaluateArguments(List.of(operand), scope, result).getFirst().values();
       for (int row = 0; row < scope.getRowCount(); row++) {
         if (result.isDefined(row)) {

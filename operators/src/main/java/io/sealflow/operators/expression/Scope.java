@@ -1,5 +1,6 @@
 package io.sealflow.operators.expression;
 
+import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.operators.Rows;
 import java.util.List;
 
@@ -15,6 +16,10 @@ public record Scope(Rows rows, List<ValueVector> aggregates) {
 
   public int getRowCount() {
     return rows.getRowCount();
+  }
+
+  ArrayArena getArena() {
+    return rows.getArena();
   }
 
   public Scope select(int[] indexes) {

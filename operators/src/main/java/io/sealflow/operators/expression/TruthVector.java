@@ -31,8 +31,9 @@ public record TruthVector(long[] trueRows, long[] nullRows, Failures failures) {
     return new TruthVector(falseRows, nullRows, failures);
   }
 
-  ValueVector toValues(int rowCount) {
-    VectorBuilder result = new VectorBuilder(FieldType.BOOL, rowCount);
+  ValueVector toValues(Scope scope) {
+    int rowCount = scope.getRowCount();
+    VectorBuilder result = new VectorBuilder(FieldType.BOOL, scope);
     long[] values = result.getValues();
     for (int row = 0; row < rowCount; row++) {
       values[row] = Bitmaps.getBit(trueRows, row);

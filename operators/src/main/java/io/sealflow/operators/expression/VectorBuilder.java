@@ -14,6 +14,7 @@ public final class VectorBuilder {
   private static final int WIDE_BIT_COUNT = 128;
 
   private final FieldType type;
+  private final int rowCount;
   private final long[] values;
   private final Failures failures;
   private final List<String> dictionary = new ArrayList<>();
@@ -21,12 +22,26 @@ public final class VectorBuilder {
   private @Nullable BigInteger @Nullable [] wideValues;
 
   public VectorBuilder(FieldType type, int rowCount) {
+    this(type, rowCount, new long[rowCount]);
+  }
+
+  /** Creates a builder for the rows of {@code scope}, with an array of its arena. */
+  VectorBuilder(FieldType type, Scope scope) {
+    this(type, scope.getRowCount(), scope.getArena().allocateZeros(scope.getRowCount()));
+  }
+
+  private VectorBuilder(FieldType type, int rowCount, long[] values) {
     this.type = type;
-    this.values = new long[rowCount];
+    this.rowCount = rowCount;
+    this.values = values;
     this.failures = new Failures(rowCount);
   }
 
-  /** Returns the array of raw values, for direct writes. */
+  int getRowCount() {
+    return rowCount;
+  }
+
+  /** Returns the array of raw values, for direct writes. An arena's may exceed the row count. */
   public long[] getValues() {
     return values;
   }
@@ -34,7 +49,7 @@ public final class VectorBuilder {
   /** Returns the array of null flags, for direct writes. A null row must have the value 0. */
   public boolean[] getNulls() {
     if (nulls == null) {
-      nulls = new boolean[values.length];
+      nulls = new boolean[rowCount];
     }
     return nulls;
   }
@@ -73,7 +88,7 @@ public final class VectorBuilder {
     failures.add(row, ErrorCode.OVERFLOW);
     if (value.bitLength() < WIDE_BIT_COUNT) {
       if (wideValues == null) {
-        wideValues = new BigInteger[values.length];
+        wideValues = new BigInteger[rowCount];
       }
       wideValues[row] = value;
     }
@@ -82,7 +97,7 @@ public final class VectorBuilder {
   /** Makes each row null in which {@code operand} is null. Call after writing the values. */
   void addNulls(Column operand) {
     boolean[] operandNulls = operand.nulls();
-    for (int row = 0; operandNulls != null && row < values.length; row++) {
+    for (int row = 0; operandNulls != null && row < rowCount; row++) {
       if (operandNulls[row]) {
         setNull(row);
       }
@@ -91,17 +106,19 @@ public final class VectorBuilder {
 
   /** Copies the rows of {@code source} that are in the bitmap {@code rows}. */
   void copyRows(ValueVector source, long[] rows) {
-    Column column = source.column();
-    long[] sourceValues = column.values();
-    int[] indexes = Bitmaps.toIndexes(rows, values.length);
-    long dictionaryOffset = indexes.length == 0 ? 0 : addStrings(column.dictionary());
-    for (int row : indexes) {
-      values[row] = sourceValues[row] + dictionaryOffset;
+    if (Bitmaps.countRows(rows, rowCount) == 0) {
+      return;
     }
+    Column column = source.column();
+    copyValues(column.values(), addStrings(column.dictionary()), rows);
     if (column.nulls() == null && source.failures().isEmpty()) {
       return;
     }
-    for (int row : indexes) {
+    long[] specialRows =
+        source.failures().isEmpty()
+            ? Bitmaps.intersect(rows, Bitmaps.fromFlags(column.nulls(), rowCount))
+            : rows;
+    for (int row : Bitmaps.toIndexes(specialRows, rowCount)) {
       if (column.isNull(row)) {
         setNull(row);
       }
@@ -109,6 +126,20 @@ public final class VectorBuilder {
         setExactValue(row, source.getExactValue(row));
       }
       failures.add(row, source.failures().getCode(row));
+    }
+  }
+
+  private void copyValues(long[] source, long addend, long[] rows) {
+    for (int word = 0; word < rows.length; word++) {
+      long bits = Bitmaps.getDefinedBits(rows, word, rowCount);
+      if (bits == -1 && addend == 0) {
+        System.arraycopy(source, word << 6, values, word << 6, Long.SIZE);
+        continue;
+      }
+      for (; bits != 0; bits &= bits - 1) {
+        int row = (word << 6) + Long.numberOfTrailingZeros(bits);
+        values[row] = source[row] + addend;
+      }
     }
   }
 

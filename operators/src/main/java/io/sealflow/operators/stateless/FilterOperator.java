@@ -43,11 +43,12 @@ public final class FilterOperator implements StatelessOperator {
     TruthVector truth = condition.evaluate(Scope.of(rows));
     Failures failures = truth.failures();
     reporter.reportFailures(component.getInputs().getFirst().schema(), rows, failures, errors);
-    int[] selected =
-        Bitmaps.toIndexes(failures.removeFailedRows(truth.trueRows()), rows.getRowCount());
-    return new Result(
-        rows.filter(selected),
-        selected.length == rows.getRowCount() ? null : selected,
-        failures.getFailedRows());
+    long[] bits = failures.removeFailedRows(truth.trueRows());
+    int count = Bitmaps.countRows(bits, rows.getRowCount());
+    if (count == rows.getRowCount()) {
+      return Result.of(rows);
+    }
+    int[] selected = Bitmaps.toIndexes(bits, rows.getRowCount(), rows.getArena());
+    return new Result(rows.filter(selected, count), selected, failures.getFailedRows());
   }
 }

@@ -1,5 +1,8 @@
 package io.sealflow.planner.feed;
 
+import io.sealflow.protocol.batch.BatchDecoder;
+import io.sealflow.protocol.batch.BatchEncoder;
+import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.model.Component;
@@ -25,7 +28,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /** Computes the feeds of one origin: inline components, then pruning, combining and sharding. */
 public final class OriginEvaluator implements FeedEvaluator {
@@ -40,6 +42,8 @@ public final class OriginEvaluator implements FeedEvaluator {
   private final Map<Integer, FeedProgram> feeds = new HashMap<>();
   private final List<Map.Entry<String, List<String>>> demands = new ArrayList<>();
   private final BitSet requiredColumns;
+  private final ArrayArena arena = new ArrayArena();
+  private final BatchEncoder encoder = new BatchEncoder(0);
 
   public OriginEvaluator(Plan plan, LogGroup origin) {
     this.plan = plan;
@@ -123,13 +127,20 @@ public final class OriginEvaluator implements FeedEvaluator {
   }
 
   private static Column createMask(InlineProgram.Evaluation evaluation, Shuffle.Records records) {
-    long[] mask = new long[evaluation.getRows(records.stream()).getRowCount()];
+    Rows rows = evaluation.getRows(records.stream());
+    long[] mask = rows.getArena().allocateZeros(rows.getRowCount());
     for (int bit = 0; bit < records.subsets().size(); bit++) {
-      for (int row : evaluation.getIndexes(records.subsets().get(bit), records.stream())) {
-        mask[row] |= 1L << bit;
-      }
+      String subset = records.subsets().get(bit);
+      int[] indexes = evaluation.getIndexes(subset, records.stream());
+      setBit(mask, 1L << bit, indexes, evaluation.getRows(subset).getRowCount());
     }
     return Column.of(FieldType.INT64, mask);
+  }
+
+  private static void setBit(long[] mask, long bit, int[] rows, int count) {
+    for (int index = 0; index < count; index++) {
+      mask[rows[index]] |= bit;
+    }
   }
 
   private static Rows getErrors(InlineProgram.Evaluation evaluation) {
@@ -139,41 +150,15 @@ public final class OriginEvaluator implements FeedEvaluator {
   }
 
   @Override
-  public BitSet getRequiredColumns() {
-    return requiredColumns;
-  }
-
-  @Override
-  public Evaluation evaluate(Batch input) {
+  public Evaluation evaluate(List<byte[]> batches) {
+    arena.reset();
+    Batch input = BatchDecoder.decodeAll(batches, requiredColumns, arena);
     InlineProgram.Evaluation streams =
-        program.evaluate(Rows.of(input, requiredColumns, storedColumnCount));
+        program.evaluate(Rows.of(input, requiredColumns, storedColumnCount, arena));
     Map<Integer, FeedRows> results = new HashMap<>();
     return (feed, shard) ->
         results
             .computeIfAbsent(feed, _ -> Objects.requireNonNull(feeds.get(feed)).evaluate(streams))
-            .getShard(shard);
-  }
-
-  /** The rows of a feed; {@code shards} is null if every reader takes all of them. */
-  private record FeedRows(Rows rows, int @Nullable [][] shards, int @Nullable [] storedIndexes) {
-    static FeedRows divide(
-        Rows rows, int[] shardColumns, int shardCount, int @Nullable [] storedIndexes) {
-      return new FeedRows(
-          rows,
-          shardCount == 1
-              ? null
-              : Sharding.assignRows(rows.project(shardColumns).toBatch(), shardCount),
-          storedIndexes);
-    }
-
-    ShardRows getShard(int shard) {
-      if (shards == null) {
-        return new ShardRows(rows.toBatch(), storedIndexes);
-      }
-      int[] indexes = shards[shard];
-      return new ShardRows(
-          rows.select(indexes, indexes.length).toBatch(),
-          storedIndexes == null ? null : Batches.compose(storedIndexes, indexes));
-    }
+            .encodeShard(shard, encoder);
   }
 }

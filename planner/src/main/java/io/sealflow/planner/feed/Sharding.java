@@ -1,50 +1,79 @@
 package io.sealflow.planner.feed;
 
+import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.api.FieldType;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
-import java.util.Arrays;
 
 /**
  * Assigns rows to shards by a hash of their values. Checkpoints and replicas depend on the
  * function, so it must not change.
  */
-final class Sharding {
+public final class Sharding {
   private static final long MULTIPLIER = 0xd6e8feb86659fd93L;
   private static final long NEGATIVE_ZERO = Double.doubleToLongBits(-0.0);
 
   private Sharding() {}
 
-  /** Returns for each shard the ascending indexes of its rows. */
-  static int[][] assignRows(Batch keys, int shardCount) {
-    long[] hashes = new long[keys.rowCount()];
-    keys.columns().forEach(column -> mixColumn(column, hashes));
-    int[] rowCounts = new int[shardCount];
-    for (int row = 0; row < hashes.length; row++) {
-      hashes[row] = ((hashes[row] >>> Integer.SIZE) * shardCount) >>> Integer.SIZE;
-      rowCounts[(int) hashes[row]]++;
+  /**
+   * Row indexes grouped by shard.
+   *
+   * @param rows ascending within each shard
+   * @param starts for each shard its first position in {@code rows}, then the row count
+   */
+  record Assignment(int[] rows, int[] starts) {}
+
+  static Assignment assignRows(Batch keys, int shardCount, ArrayArena arena) {
+    int rowCount = keys.rowCount();
+    long[] shards = computeHashes(keys, arena);
+    int[] starts = new int[shardCount + 1];
+    for (int row = 0; row < rowCount; row++) {
+      shards[row] = ((shards[row] >>> Integer.SIZE) * shardCount) >>> Integer.SIZE;
+      starts[(int) shards[row] + 1]++;
     }
-    int[][] shards = new int[shardCount][];
-    Arrays.setAll(shards, shard -> new int[rowCounts[shard]]);
-    for (int row = hashes.length - 1; row >= 0; row--) {
-      int shard = (int) hashes[row];
-      shards[shard][--rowCounts[shard]] = row;
+    for (int shard = 0; shard < shardCount; shard++) {
+      starts[shard + 1] += starts[shard];
     }
-    return shards;
+    int[] rows = arena.allocateInts(rowCount);
+    scatterRows(shards, starts.clone(), rows, rowCount);
+    return new Assignment(rows, starts);
   }
 
-  private static void mixColumn(Column column, long[] hashes) {
-    long[] values = column.values();
-    if (column.type() == FieldType.STRING || column.type() == FieldType.FLOAT64) {
-      values = new long[hashes.length];
-      for (int row = 0; row < values.length; row++) {
-        values[row] = column.isNull(row) ? 0 : getComparableValue(column, row);
-      }
+  /** Returns a hash of each row. Its leading bits select the shard. */
+  public static long[] computeHashes(Batch keys) {
+    return computeHashes(keys, ArrayArena.HEAP);
+  }
+
+  private static long[] computeHashes(Batch keys, ArrayArena arena) {
+    long[] hashes = arena.allocateZeros(keys.rowCount());
+    for (Column column : keys.columns()) {
+      mixValues(getComparableValues(column, keys.rowCount(), arena), hashes, keys.rowCount());
     }
-    for (int row = 0; row < hashes.length; row++) {
+    return hashes;
+  }
+
+  private static void scatterRows(long[] shards, int[] positions, int[] rows, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      rows[positions[(int) shards[row]]++] = row;
+    }
+  }
+
+  private static void mixValues(long[] values, long[] hashes, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
       long hash = (hashes[row] + values[row]) * MULTIPLIER;
       hashes[row] = (hash ^ (hash >>> Integer.SIZE)) * MULTIPLIER;
     }
+  }
+
+  private static long[] getComparableValues(Column column, int rowCount, ArrayArena arena) {
+    if (column.type() != FieldType.STRING && column.type() != FieldType.FLOAT64) {
+      return column.values();
+    }
+    long[] values = arena.allocateLongs(rowCount);
+    for (int row = 0; row < rowCount; row++) {
+      values[row] = column.isNull(row) ? 0 : getComparableValue(column, row);
+    }
+    return values;
   }
 
   /** Dictionary indexes differ between batches, and -0.0 equals 0.0. */

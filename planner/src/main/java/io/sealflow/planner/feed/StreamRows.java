@@ -27,7 +27,10 @@ final class StreamRows {
     return rows;
   }
 
-  /** Returns for each row the index of the row in {@code ancestor} that it stems from. */
+  /**
+   * Returns for each row the index of the row in {@code ancestor} that it stems from. The array may
+   * be longer than the row count, and must not be modified.
+   */
   @SuppressWarnings("ReferenceEquality")
   int[] getIndexesIn(StreamRows ancestor) {
     int[] indexes = null;
@@ -35,8 +38,9 @@ final class StreamRows {
       if (step.parentIndexes != null) {
         indexes =
             indexes == null
-                ? Arrays.copyOf(step.parentIndexes, rows.getRowCount())
-                : Batches.compose(step.parentIndexes, indexes);
+                ? step.parentIndexes
+                : Rows.composeIndexes(
+                    step.parentIndexes, indexes, rows.getRowCount(), rows.getArena());
       }
     }
     return indexes == null ? Batches.getRange(0, rows.getRowCount()) : indexes;
@@ -48,8 +52,9 @@ final class StreamRows {
     long[] rootAndUnionIndexes = new long[rowCount];
     int unionIndex = 0;
     for (StreamRows branch : branches) {
-      for (int rootIndex : branch.getIndexesIn(root)) {
-        rootAndUnionIndexes[unionIndex] = ((long) rootIndex << Integer.SIZE) | unionIndex;
+      int[] branchIndexes = branch.getIndexesIn(root);
+      for (int row = 0; row < branch.rows.getRowCount(); row++) {
+        rootAndUnionIndexes[unionIndex] = ((long) branchIndexes[row] << Integer.SIZE) | unionIndex;
         unionIndex++;
       }
     }
@@ -58,7 +63,7 @@ final class StreamRows {
     int[] rootIndexes = new int[rowCount];
     Arrays.setAll(order, row -> (int) rootAndUnionIndexes[row]);
     Arrays.setAll(rootIndexes, row -> (int) (rootAndUnionIndexes[row] >>> Integer.SIZE));
-    Rows union = Rows.of(Batch.of(rowCount));
+    Rows union = Rows.of(Batch.of(rowCount), root.rows.getArena());
     for (int index = 0; index < branches.getFirst().rows.getColumnCount(); index++) {
       int column = index;
       boolean isPresent = branches.stream().allMatch(branch -> branch.rows.hasColumn(column));

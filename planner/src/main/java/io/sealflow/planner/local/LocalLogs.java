@@ -2,7 +2,6 @@ package io.sealflow.planner.local;
 
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchCodec;
-import io.sealflow.protocol.batch.EncodedBatch;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.FeedEvaluator;
 import io.sealflow.protocol.log.LogEntry;
@@ -40,10 +39,10 @@ final class LocalLogs {
 
   /** Returns the rows of {@code feed} for {@code shard}, encoded and decoded as on the network. */
   Batch evaluateFeed(int feed, int shard, List<LogEntry> entries) {
-    List<EncodedBatch> batches = new ArrayList<>();
+    List<byte[]> batches = new ArrayList<>();
     for (LogEntry entry : entries) {
       if (entry instanceof LogEntry.Rows rows) {
-        batches.add(EncodedBatch.parse(rows.batch()));
+        batches.add(rows.batch());
       }
     }
     if (batches.isEmpty()) {
@@ -51,8 +50,7 @@ final class LocalLogs {
     }
     LogGroup origin = pipeline.getTopology().feeds().get(feed).origin();
     FeedEvaluator evaluator = evaluators.computeIfAbsent(origin, pipeline::createEvaluator);
-    Batch input = EncodedBatch.decodeAll(batches, evaluator.getRequiredColumns());
-    return BatchCodec.decode(
-        BatchCodec.encode(evaluator.evaluate(input).getRows(feed, shard).batch()));
+    FeedEvaluator.ShardRows rows = evaluator.evaluate(batches).getRows(feed, shard);
+    return rows.rowCount() == 0 ? Batch.of(0) : BatchCodec.decode(rows.batch());
   }
 }

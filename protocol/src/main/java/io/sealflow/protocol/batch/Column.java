@@ -12,10 +12,20 @@ import org.jspecify.annotations.Nullable;
  * @param nulls null if no value is null
  * @param dictionary not empty for a string column, and empty otherwise. It may hold unused and
  *     equal strings, so different indexes do not imply different values.
+ * @param isConstant true only if {@code nulls} is null, and {@code values} is not empty and has one
+ *     value in all its elements. Any column may have false.
  */
 public record Column(
-    FieldType type, long[] values, boolean @Nullable [] nulls, String[] dictionary) {
+    FieldType type,
+    long[] values,
+    boolean @Nullable [] nulls,
+    String[] dictionary,
+    boolean isConstant) {
   public static final String[] NO_DICTIONARY = {};
+
+  public Column(FieldType type, long[] values, boolean @Nullable [] nulls, String[] dictionary) {
+    this(type, values, nulls, dictionary, false);
+  }
 
   /** Returns a column without nulls, of any type except string. */
   public static Column of(FieldType type, long[] values) {
@@ -50,17 +60,32 @@ public record Column(
 
   /** Returns the values at {@code rows[from]} to {@code rows[to - 1]}. */
   public Column gather(int[] rows, int from, int to) {
-    long[] gatheredValues = new long[to - from];
-    for (int index = 0; index < gatheredValues.length; index++) {
-      gatheredValues[index] = values[rows[from + index]];
+    return gather(rows, from, to, ArrayArena.HEAP);
+  }
+
+  /** As {@link #gather(int[], int, int)}, into an array of {@code arena}. */
+  public Column gather(int[] rows, int from, int to, ArrayArena arena) {
+    int count = to - from;
+    if (isConstant) {
+      return new Column(type, arena.getConstant(values[0], count), null, dictionary, count > 0);
     }
-    boolean[] gatheredNulls = null;
-    if (nulls != null) {
-      gatheredNulls = new boolean[to - from];
-      for (int index = 0; index < gatheredNulls.length; index++) {
-        gatheredNulls[index] = nulls[rows[from + index]];
-      }
+    long[] gatheredValues = arena.allocateLongs(count);
+    gatherValues(values, rows, from, gatheredValues, count);
+    return new Column(
+        type, gatheredValues, nulls == null ? null : gatherFlags(nulls, rows, from, to), dictionary);
+  }
+
+  static void gatherValues(long[] source, int[] rows, int from, long[] target, int count) {
+    for (int index = 0; index < count; index++) {
+      target[index] = source[rows[from + index]];
     }
-    return new Column(type, gatheredValues, gatheredNulls, dictionary);
+  }
+
+  private static boolean[] gatherFlags(boolean[] source, int[] rows, int from, int to) {
+    boolean[] target = new boolean[to - from];
+    for (int index = 0; index < target.length; index++) {
+      target[index] = source[rows[from + index]];
+    }
+    return target;
   }
 }

@@ -1,14 +1,53 @@
 package io.sealflow.protocol.batch;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Numbers distinct strings in the order of their first occurrence. */
 final class StringDictionary {
+  private static final int MAX_CACHED_BYTES = 2 * Long.BYTES - 1;
+  private static final int CACHE_INDEX_BITS = 6;
+  private static final int CACHE_ENTRY_WORDS = 3;
+  private static final long MULTIPLIER = 0x9e3779b97f4a7c15L;
+
   private final Map<String, Integer> indexes = new HashMap<>();
   private final List<String> strings = new ArrayList<>();
+
+  /** A direct-mapped cache of short strings: two words of bytes and length, then the index. */
+  private long @Nullable [] cache;
+
+  /**
+   * Returns the index of a string in UTF-8. The dictionaries of consecutive entries mostly repeat,
+   * so a short string is found by its bytes, without creating it. Reads up to 8 bytes beyond it.
+   */
+  int getOrAddIndex(byte[] bytes, int position, int length) {
+    if (length > MAX_CACHED_BYTES) {
+      return getOrAddIndex(new String(bytes, position, length, StandardCharsets.UTF_8));
+    }
+    if (cache == null) {
+      cache = new long[CACHE_ENTRY_WORDS << CACHE_INDEX_BITS];
+    }
+    long low = BitPacking.readLong(bytes, position) & getMask(length);
+    long high = (length + 1L) << (Long.SIZE - Byte.SIZE);
+    if (length > Long.BYTES) {
+      high |= BitPacking.readLong(bytes, position + Long.BYTES) & getMask(length - Long.BYTES);
+    }
+    int entry = CACHE_ENTRY_WORDS * (int) (((low + high) * MULTIPLIER) >>> -CACHE_INDEX_BITS);
+    if (cache[entry] != low || cache[entry + 1] != high) {
+      cache[entry] = low;
+      cache[entry + 1] = high;
+      cache[entry + 2] = getOrAddIndex(new String(bytes, position, length, StandardCharsets.UTF_8));
+    }
+    return (int) cache[entry + 2];
+  }
+
+  private static long getMask(int byteCount) {
+    return byteCount >= Long.BYTES ? -1L : (1L << (byteCount * Byte.SIZE)) - 1;
+  }
 
   int getOrAddIndex(String value) {
     Integer index = indexes.get(value);

@@ -1,20 +1,16 @@
 package io.sealflow.protocol.engine;
 
-import io.sealflow.protocol.batch.Batch;
-import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Computes all feeds of one origin, sharing the stateless components that they have in common. */
 public interface FeedEvaluator {
-  /** Returns the origin's columns that any feed reads. */
-  BitSet getRequiredColumns();
-
   /**
    * Starts an evaluation.
    *
-   * @param input rows from any entries of any logs of the origin, with only the required columns
+   * @param batches the encoded rows of at least one entry, from any logs of the origin
    */
-  Evaluation evaluate(Batch input);
+  Evaluation evaluate(List<byte[]> batches);
 
   /** Computes a feed when it is first requested. Valid until the next {@link #evaluate}. */
   interface Evaluation {
@@ -24,8 +20,9 @@ public interface FeedEvaluator {
   /**
    * The rows for one shard, in a layout that only the stage's engine knows.
    *
+   * @param batch the encoded rows, which stay valid; may be empty if {@code rowCount} is 0
    * @param inputRows for a stage in mode ORDER or INHERITED_ORDER, the ascending index in the input
    *     of each row; null otherwise
    */
-  record ShardRows(Batch batch, int @Nullable [] inputRows) {}
+  record ShardRows(int rowCount, byte[] batch, int @Nullable [] inputRows) {}
 }

@@ -2,6 +2,8 @@ package io.sealflow.protocol.batch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
+import java.util.Arrays;
 import io.sealflow.api.FieldType;
 import io.sealflow.protocol.wire.WireFormatException;
 import java.util.ArrayList;
@@ -43,14 +45,59 @@ class BatchCodecTest {
   }
 
   @Test
-  void concatenatesSelectedColumns() {
+  void concatenatesSelectedColumnsInRecycledArrays() {
     Random random = new Random(3);
-    List<Batch> batches =
-        IntStream.range(0, 65).mapToObj(bits -> createBatch(random, bits)).toList();
-    List<EncodedBatch> encoded =
-        batches.stream().map(BatchCodec::encode).map(EncodedBatch::parse).toList();
-    assertThat(getRows(EncodedBatch.decodeAll(encoded, BitSet.valueOf(new long[] {0b1001}))))
-        .isEqualTo(getRows(BatchBuilder.concatenate(batches).project(new int[] {0, 3})));
+    ArrayArena arena = new ArrayArena();
+    for (int round = 0; round < 1000; round++) {
+      List<Batch> batches = new ArrayList<>();
+      for (int remaining = 1 + random.nextInt(4); remaining > 0; remaining--) {
+        Batch batch = createBatch(random, random.nextBoolean() ? 0 : random.nextInt(65));
+        batches.addAll(Collections.nCopies(1 + random.nextInt(2), batch));
+      }
+      BitSet columns = BitSet.valueOf(new long[] {random.nextInt(1 << TYPES.size())});
+      arena.reset();
+      Batch decoded =
+          BatchDecoder.decodeAll(batches.stream().map(BatchCodec::encode).toList(), columns, arena);
+      assertThat(getRows(decoded))
+          .isEqualTo(getRows(BatchBuilder.concatenate(batches).project(columns.stream().toArray())));
+      assertThat(decoded.columns())
+          .filteredOn(Column::isConstant)
+          .allMatch(column -> Arrays.stream(column.values()).distinct().count() == 1);
+    }
+  }
+
+  @Test
+  void encodesSelectedRowsLikeGatheredRows() {
+    Random random = new Random(5);
+    BatchEncoder encoder = new BatchEncoder(0);
+    for (int round = 0; round < 2000; round++) {
+      Batch batch = createBatch(random, random.nextBoolean() ? 0 : round % 65);
+      int[] rows = new int[batch.rowCount() == 0 ? 0 : random.nextInt(100)];
+      Arrays.setAll(rows, index -> random.nextInt(batch.rowCount()));
+      int from = random.nextInt(rows.length + 1);
+      encoder.beginBatch(rows.length - from, TYPES.size());
+      for (Column column : BatchCodec.decode(BatchCodec.encode(batch)).columns()) {
+        encoder.writeColumn(column, rows, from);
+      }
+      assertThat(encoder.endBatch())
+          .isEqualTo(BatchCodec.encode(batch.gather(rows, from, rows.length)));
+    }
+  }
+
+  @Test
+  void distinguishesStringsThatDifferInOneByteOrInLength() {
+    BatchBuilder builder = new BatchBuilder(List.of(FieldType.STRING));
+    for (int length = 0; length < 20; length++) {
+      for (int position = -1; position < length; position++) {
+        char[] text = new char[length];
+        if (position >= 0) {
+          text[position] = 1;
+        }
+        builder.addRow(List.of(new String(text)));
+      }
+    }
+    Batch batch = builder.build();
+    assertThat(getRows(BatchCodec.decode(BatchCodec.encode(batch)))).isEqualTo(getRows(batch));
   }
 
   @Test

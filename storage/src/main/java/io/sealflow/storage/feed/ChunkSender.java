@@ -1,8 +1,5 @@
 package io.sealflow.storage.feed;
 
-import io.sealflow.protocol.batch.Batch;
-import io.sealflow.protocol.batch.BatchCodec;
-import io.sealflow.protocol.batch.EncodedBatch;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.FeedEvaluator;
 import io.sealflow.protocol.env.Metrics;
@@ -93,14 +90,13 @@ final class ChunkSender {
   /** Returns null if the span has no rows. */
   private FeedEvaluator.@Nullable Evaluation evaluateSpan(
       CompiledPipeline pipeline, EntrySpan span, LogGroup origin) {
-    List<EncodedBatch> batches = span.parseBatches();
+    List<byte[]> batches = span.getBatches();
     if (batches.isEmpty()) {
       return null;
     }
     FeedEvaluator evaluator = evaluators.computeIfAbsent(origin, pipeline::createEvaluator);
-    Batch input = EncodedBatch.decodeAll(batches, evaluator.getRequiredColumns());
-    evaluatedRowCount += input.rowCount();
-    return evaluator.evaluate(input);
+    evaluatedRowCount += span.getRowCount();
+    return evaluator.evaluate(batches);
   }
 
   private static FeedChunk createRowChunk(
@@ -113,14 +109,14 @@ final class ChunkSender {
     boolean isOrdered = mode == Stage.Mode.ORDER || mode == Stage.Mode.INHERITED_ORDER;
     FeedEvaluator.ShardRows rows =
         evaluation == null ? null : evaluation.getRows(view.feed(), view.shard());
-    if (rows == null || rows.batch().rowCount() == 0) {
+    if (rows == null || rows.rowCount() == 0) {
       return new FeedChunk(
           isOrdered ? span.getEntryRanges(NO_ROWS, 0) : logRanges, NO_BATCH, List.of());
     }
     List<FeedChunk.Range> ranges =
         isOrdered
-            ? span.getEntryRanges(Objects.requireNonNull(rows.inputRows()), rows.batch().rowCount())
+            ? span.getEntryRanges(Objects.requireNonNull(rows.inputRows()), rows.rowCount())
             : logRanges;
-    return new FeedChunk(ranges, BatchCodec.encode(rows.batch()), List.of());
+    return new FeedChunk(ranges, rows.batch(), List.of());
   }
 }

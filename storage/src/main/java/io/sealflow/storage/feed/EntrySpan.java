@@ -97,14 +97,19 @@ final class EntrySpan {
     return items.stream().map(Item::entry).toList();
   }
 
-  List<EncodedBatch> parseBatches() {
+  long getRowCount() {
+    return rowCount;
+  }
+
+  /** Returns the encoded batches that have rows. */
+  List<byte[]> getBatches() {
     List<byte[]> batches = new ArrayList<>(items.size());
     for (Item item : items) {
       if (item.rowCount > 0) {
         batches.add(item.batch);
       }
     }
-    return EncodedBatch.parseAll(batches);
+    return batches;
   }
 
   /** Returns one range for each log that advanced. */

@@ -2,6 +2,7 @@ package io.sealflow.storage.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.protocol.batch.Batch;
@@ -382,12 +383,8 @@ class FeedTest {
     }
 
     @Override
-    public BitSet getRequiredColumns() {
-      return BitSet.valueOf(new long[] {1});
-    }
-
-    @Override
-    public Evaluation evaluate(Batch input) {
+    public Evaluation evaluate(List<byte[]> batches) {
+      Batch input = BatchBuilder.concatenate(batches.stream().map(BatchCodec::decode).toList());
       evaluatedRowCount += input.rowCount();
       long[] values = input.getColumn(0).values();
       evaluatedSpans.add(values[0]);
@@ -396,7 +393,7 @@ class FeedTest {
             IntStream.range(0, input.rowCount())
                 .filter(row -> values[row] % shardCount == shard)
                 .toArray();
-        return new ShardRows(input.gather(rows, 0, rows.length), rows);
+        return new ShardRows(rows.length, BatchCodec.encode(input.gather(rows, 0, rows.length)), rows);
       };
     }
   }

@@ -93,7 +93,7 @@ final class PivaraSample {
       for (int feed : stage.feeds()) {
         LogGroup origin = topology.feeds().get(feed).origin();
         if (origin.kind() == LogGroup.Kind.SOURCE) {
-          byte[] rows = BatchCodec.encode(evaluateFeed(feed, origin));
+          byte[] rows = evaluateFeed(feed, origin);
           feedLines.add("rows of feed " + feed + ": " + describeBytes(rows));
           engine.acceptRows(feed, BatchCodec.decode(rows));
         }
@@ -119,11 +119,10 @@ final class PivaraSample {
             .toList());
   }
 
-  private Batch evaluateFeed(int feed, LogGroup origin) {
+  private byte[] evaluateFeed(int feed, LogGroup origin) {
     FeedEvaluator evaluator = pipeline.createEvaluator(origin);
     Batch events = createEvents(topology.sources().get(origin.index()));
-    int[] columns = evaluator.getRequiredColumns().stream().toArray();
-    return evaluator.evaluate(events.project(columns)).getRows(feed, 0).batch();
+    return evaluator.evaluate(List.of(BatchCodec.encode(events))).getRows(feed, 0).batch();
   }
 
   private static Batch createEvents(Source source) {

@@ -39,7 +39,7 @@ import java.util.stream.IntStream;
  */
 public final class EngineBenchmark {
   private static final long TICK_NANOS = 20_000_000;
-  private static final LogGroup CARD_EVENTS = new LogGroup(LogGroup.Kind.SOURCE, 0);
+  static final LogGroup CARD_EVENTS = new LogGroup(LogGroup.Kind.SOURCE, 0);
 
   private final CompiledPipeline pipeline;
   private final Topology topology;
@@ -59,15 +59,26 @@ public final class EngineBenchmark {
   }
 
   public static void main(String[] arguments) {
-    WorkloadKind kind = WorkloadKind.valueOf(arguments[0].toUpperCase(Locale.ROOT));
     long millis = 1000 * Long.parseLong(arguments[1]);
+    Workload workload = createWorkload(arguments[0], millis);
+    EngineBenchmark benchmark = new EngineBenchmark(workload, parseOptions(arguments, 2));
+    benchmark.run(workload.getSource(Workload.CARD_EVENTS), millis * 1_000_000);
+    benchmark.printResults();
+  }
+
+  static Map<String, String> parseOptions(String[] arguments, int firstIndex) {
     Map<String, String> options = new HashMap<>();
-    for (String option : List.of(arguments).subList(2, arguments.length)) {
+    for (String option : List.of(arguments).subList(firstIndex, arguments.length)) {
       options.put(option.split("=")[0], option.split("=")[1]);
     }
+    return options;
+  }
+
+  static Workload createWorkload(String name, long millis) {
+    WorkloadKind kind = WorkloadKind.valueOf(name.toUpperCase(Locale.ROOT));
     boolean isPivara = kind == WorkloadKind.PIVARA;
     long start = WorkloadSettings.getDefaultStartMillis(kind);
-    Workload workload =
+    return
         new Workload(
             new WorkloadSettings(
                 kind,
@@ -82,9 +93,6 @@ public final class EngineBenchmark {
                 isPivara ? 1000 : 100,
                 0,
                 millis));
-    EngineBenchmark benchmark = new EngineBenchmark(workload, options);
-    benchmark.run(workload.getSource(Workload.CARD_EVENTS), millis * 1_000_000);
-    benchmark.printResults();
   }
 
   private void run(SourceLoad load, long endNanos) {
@@ -106,7 +114,7 @@ public final class EngineBenchmark {
     }
   }
 
-  private static List<EncodedBatch> generateEntries(SourceLoad load, long nanos) {
+  private static List<byte[]> generateEntries(SourceLoad load, long nanos) {
     return IntStream.range(0, load.producerCount())
         .mapToObj(
             producer ->
@@ -114,17 +122,14 @@ public final class EngineBenchmark {
                     producer,
                     load.countSequences(producer, nanos - TICK_NANOS),
                     load.countSequences(producer, nanos)))
-        .map(events -> EncodedBatch.parse(BatchCodec.encode(events.batch())))
+        .map(events -> BatchCodec.encode(events.batch()))
         .toList();
   }
 
-  private void serveEntries(List<EncodedBatch> entries) {
-    Batch input =
-        measure(
-            "codec: decode entries",
-            () -> EncodedBatch.decodeAll(entries, evaluator.getRequiredColumns()));
-    eventCount += input.rowCount();
-    FeedEvaluator.Evaluation evaluation = evaluator.evaluate(input);
+  private void serveEntries(List<byte[]> entries) {
+    eventCount += entries.stream().mapToInt(EncodedBatch::readRowCount).sum();
+    FeedEvaluator.Evaluation evaluation =
+        measure("codec: decode entries", () -> evaluator.evaluate(entries));
     for (int index = 0; index < topology.feeds().size(); index++) {
       Feed feed = topology.feeds().get(index);
       if (feed.origin().equals(CARD_EVENTS)) {
@@ -138,8 +143,10 @@ public final class EngineBenchmark {
   private void serveShard(FeedEvaluator.Evaluation evaluation, int feed, int shard) {
     int stage = topology.feeds().get(feed).stage();
     String name = topology.stages().get(stage).name();
-    Batch rows = measure("feed: " + name, () -> evaluation.getRows(feed, shard).batch());
-    byte[] bytes = measure("codec: encode feeds", () -> BatchCodec.encode(rows));
+    byte[] bytes = measure("feed: " + name, () -> evaluation.getRows(feed, shard).batch());
+    if (bytes.length == 0) {
+      return;
+    }
     shuffledBytes += bytes.length;
     Batch decoded = measure("codec: decode feeds", () -> BatchCodec.decode(bytes));
     StageEngine engine = getEngines(stage).get(shard);

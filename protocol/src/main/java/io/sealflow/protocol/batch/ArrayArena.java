@@ -1,0 +1,134 @@
+package io.sealflow.protocol.batch;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/**
+ * Allocates the arrays for the work on one batch, and reuses them for the next one. A new array has
+ * to be fetched from main memory and cleared, which costs more than most loops over a column
+ * (journal/feed-speed.md). Not thread-safe, except for {@link #HEAP}.
+ */
+public final class ArrayArena {
+  /** Allocates ordinary arrays of exactly the requested length, which stay valid. */
+  public static final ArrayArena HEAP = new ArrayArena(0);
+
+  /** With {@link #MAX_ARRAYS_PER_CLASS}, bounds the memory that an arena retains. */
+  private static final int SIZE_CLASS_COUNT = 16;
+
+  private static final int MAX_ARRAYS_PER_CLASS = 96;
+  private static final int CACHED_CONSTANT_COUNT = 16;
+
+  private final int maxLength;
+  private final Pool<long[]> longs = new Pool<>(long[]::new);
+  private final Pool<int[]> ints = new Pool<>(int[]::new);
+  private final long[][] constants = new long[CACHED_CONSTANT_COUNT][];
+  private int nextConstantIndex;
+
+  public ArrayArena() {
+    this(getCapacity(SIZE_CLASS_COUNT - 1));
+  }
+
+  private ArrayArena(int maxLength) {
+    this.maxLength = maxLength;
+  }
+
+  /** Returns at least {@code length} elements with arbitrary values, valid until {@link #reset}. */
+  public long[] allocateLongs(int length) {
+    return isPooled(length) ? longs.allocate(getSizeClass(length)) : new long[length];
+  }
+
+  /** As {@link #allocateLongs}, but the first {@code length} elements are 0. */
+  public long[] allocateZeros(int length) {
+    long[] values = allocateLongs(length);
+    if (isPooled(length)) {
+      Arrays.fill(values, 0, length, 0);
+    }
+    return values;
+  }
+
+  /** Returns at least {@code length} elements with arbitrary values, valid until {@link #reset}. */
+  public int[] allocateInts(int length) {
+    return isPooled(length) ? ints.allocate(getSizeClass(length)) : new int[length];
+  }
+
+  /**
+   * Returns at least {@code length} elements that all equal {@code value}. The array is shared,
+   * must not be modified, and stays valid after {@link #reset}.
+   */
+  public long[] getConstant(long value, int length) {
+    if (!isPooled(length)) {
+      return createConstant(value, length);
+    }
+    for (long[] constant : constants) {
+      if (constant != null && constant[0] == value && constant.length >= length) {
+        return constant;
+      }
+    }
+    long[] constant = createConstant(value, getCapacity(getSizeClass(length)));
+    constants[nextConstantIndex] = constant;
+    nextConstantIndex = (nextConstantIndex + 1) % CACHED_CONSTANT_COUNT;
+    return constant;
+  }
+
+  /** Makes all allocated arrays available again. */
+  public void reset() {
+    longs.reset();
+    ints.reset();
+  }
+
+  private boolean isPooled(int length) {
+    return length > 0 && length <= maxLength;
+  }
+
+  private static long[] createConstant(long value, int length) {
+    long[] values = new long[length];
+    if (value != 0) {
+      Arrays.fill(values, value);
+    }
+    return values;
+  }
+
+  /**
+   * Somewhat more than a power of two, so that a batch that ends just beyond a round row limit
+   * fits, and so that consecutive arrays do not map to the same cache sets.
+   */
+  private static int getCapacity(int sizeClass) {
+    return (1 << sizeClass) + (1 << sizeClass >> 3) + 40;
+  }
+
+  private static int getSizeClass(int length) {
+    int sizeClass = Math.max(4, Integer.SIZE - 1 - Integer.numberOfLeadingZeros(length));
+    return length <= getCapacity(sizeClass) ? sizeClass : sizeClass + 1;
+  }
+
+  private static final class Pool<T> {
+    private final IntFunction<T> factory;
+    private final List<List<T>> arraysByClass = new ArrayList<>();
+    private final int[] usedCounts = new int[SIZE_CLASS_COUNT];
+
+    Pool(IntFunction<T> factory) {
+      this.factory = factory;
+      for (int sizeClass = 0; sizeClass < SIZE_CLASS_COUNT; sizeClass++) {
+        arraysByClass.add(new ArrayList<>());
+      }
+    }
+
+    T allocate(int sizeClass) {
+      List<T> arrays = arraysByClass.get(sizeClass);
+      if (usedCounts[sizeClass] == arrays.size()) {
+        T array = factory.apply(getCapacity(sizeClass));
+        if (arrays.size() == MAX_ARRAYS_PER_CLASS) {
+          return array;
+        }
+        arrays.add(array);
+      }
+      return arrays.get(usedCounts[sizeClass]++);
+    }
+
+    void reset() {
+      Arrays.fill(usedCounts, 0);
+    }
+  }
+}

@@ -1,0 +1,15 @@
+package io.sealflow.protocol.batch;
+
+/** The least and the greatest of some values. */
+public record ValueRange(long min, long max) {
+  /** Returns the range of the first {@code count} values, or 0 to 0 if there is none. */
+  public static ValueRange of(long[] values, int count) {
+    long min = count == 0 ? 0 : values[0];
+    long max = min;
+    for (int index = 0; index < count; index++) {
+      min = Math.min(min, values[index]);
+      max = Math.max(max, values[index]);
+    }
+    return new ValueRange(min, max);
+  }
+}
