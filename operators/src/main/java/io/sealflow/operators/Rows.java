@@ -1,8 +1,8 @@
 package io.sealflow.operators;
 
-import io.sealflow.protocol.batch.BatchEncoder;
 import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.BatchEncoder;
 import io.sealflow.protocol.batch.Column;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -273,7 +273,9 @@ public final class Rows {
       if (value == null) {
         Column column = source.get();
         value =
-            selection == null ? column : column.gather(selection.getIndexes(), 0, selection.count, selection.arena);
+            selection == null
+                ? column
+                : column.gather(selection.getIndexes(), 0, selection.count, selection.arena);
       }
       return value;
     }

@@ -2,20 +2,20 @@ package io.sealflow.operators;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sealflow.protocol.batch.BatchCodec;
-import io.sealflow.protocol.batch.BatchDecoder;
-import java.math.BigInteger;
-import java.util.Random;
-import java.util.Arrays;
-import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.api.FieldType;
 import io.sealflow.model.Component;
+import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.BatchCodec;
+import io.sealflow.protocol.batch.BatchDecoder;
 import io.sealflow.protocol.batch.Column;
+import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -133,12 +133,11 @@ class ExpressionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1", "2", "7", "1000", "86400000", "4294967295", "4294967296", "900000000000"})
-  void computesWindowsOfNearbyAndDistantTimes(long sizeMillis) {
+  @CsvSource({"1ms,1", "2ms,2", "7ms,7", "1s,1000", "49d,4233600000", "50d,4320000000"})
+  void computesWindowsOfNearbyAndDistantTimes(String size, long sizeMillis) {
     Component component =
         Fixtures.loadComponent(
-            "{type: map, input: events, select: {value: \"window(time, '%dms')\"}}"
-                .formatted(sizeMillis));
+            "{type: map, input: events, select: {value: \"window(time, '%s')\"}}".formatted(size));
     Random random = new Random(sizeMillis);
     for (int round = 0; round < 640; round++) {
       long base = new long[] {0, Long.MIN_VALUE, Long.MAX_VALUE, random.nextLong()}[round / 160];

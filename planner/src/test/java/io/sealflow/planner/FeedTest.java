@@ -2,14 +2,14 @@ package io.sealflow.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
-import io.sealflow.protocol.batch.BatchCodec;
 import io.sealflow.api.FieldType;
 import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.BatchCodec;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.engine.FeedEvaluator;
 import io.sealflow.protocol.log.LogGroup;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -57,11 +57,14 @@ class FeedTest {
   }
 
   private static List<byte[]> createEvents(IntToLongFunction getKey) {
-    return List.of(BatchCodec.encode(Batch.of(
-        ROW_COUNT,
-        Column.of(FieldType.TIMESTAMP, new long[ROW_COUNT]),
-        Column.of(FieldType.INT64, IntStream.range(0, ROW_COUNT).mapToLong(getKey).toArray()),
-        Column.of(FieldType.INT64, new long[ROW_COUNT]))));
+    return List.of(
+        BatchCodec.encode(
+            Batch.of(
+                ROW_COUNT,
+                Column.of(FieldType.TIMESTAMP, new long[ROW_COUNT]),
+                Column.of(
+                    FieldType.INT64, IntStream.range(0, ROW_COUNT).mapToLong(getKey).toArray()),
+                Column.of(FieldType.INT64, new long[ROW_COUNT]))));
   }
 
   private static FeedEvaluator createEvaluator(String components, int shardCount) {

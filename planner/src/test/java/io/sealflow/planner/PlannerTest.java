@@ -7,12 +7,15 @@ import io.sealflow.analyzer.Analysis;
 import io.sealflow.analyzer.Analyzer;
 import io.sealflow.analyzer.Coordination;
 import io.sealflow.model.load.PipelineLoader;
+import io.sealflow.planner.feed.OriginEvaluator;
 import io.sealflow.planner.plan.OperatorCatalog;
 import io.sealflow.planner.plan.Planner;
+import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.log.LogGroup;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -30,11 +33,7 @@ class PlannerTest {
 
     assertThat(topology.stages()).map(Stage::mode).containsExactly(Stage.Mode.SEAL);
     assertThat(topology.feeds()).hasSize(1);
-    assertThat(
-            compiled
-                .createEvaluator(new LogGroup(LogGroup.Kind.SOURCE, 0))
-                .getRequiredColumns()
-                .stream())
+    assertThat(getDecodedColumns(compiled).stream())
         .map(column -> topology.sources().getFirst().schema().getField(column).name())
         .containsExactlyInAnyOrder(
             "event_id", "event_time", "merchant_id", "amount_cents", "status");
@@ -46,11 +45,7 @@ class PlannerTest {
         new PipelineCompiler().compile(Bundles.load(getPath("sequence"), List.of(), Map.of()));
     var schema = compiled.getTopology().sources().getFirst().schema();
 
-    assertThat(
-            compiled
-                .createEvaluator(new LogGroup(LogGroup.Kind.SOURCE, 0))
-                .getRequiredColumns()
-                .stream())
+    assertThat(getDecodedColumns(compiled).stream())
         .map(column -> schema.getField(column).name())
         .containsExactly("event_id", "merchant_id");
   }
@@ -141,6 +136,12 @@ class PlannerTest {
     PlannerOptions options =
         PlannerOptions.parse(Map.of("shards", "4", "coordination", coordination));
     return Planner.createPlan(PIVARA, catalog, options).topology();
+  }
+
+  private static BitSet getDecodedColumns(CompiledPipeline pipeline) {
+    var evaluator =
+        (OriginEvaluator) pipeline.createEvaluator(new LogGroup(LogGroup.Kind.SOURCE, 0));
+    return evaluator.getRequiredColumns();
   }
 
   private static Stage findStage(Topology topology, String component) {

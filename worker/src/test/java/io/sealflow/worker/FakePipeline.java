@@ -1,8 +1,8 @@
 package io.sealflow.worker;
 
+import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.batch.BatchCodec;
-import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.FeedEvaluator;
 import io.sealflow.protocol.engine.StageEngine;
@@ -12,7 +12,6 @@ import io.sealflow.protocol.topology.Output;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -69,7 +68,8 @@ final class FakePipeline implements CompiledPipeline {
               IntStream.range(0, input.rowCount())
                   .filter(row -> input.getColumn(0).values()[row] % shardCount == shard)
                   .toArray();
-          return new ShardRows(rows.length, BatchCodec.encode(input.gather(rows, 0, rows.length)), rows);
+          return new ShardRows(
+              rows.length, BatchCodec.encode(input.gather(rows, 0, rows.length)), rows);
         };
       }
     };

@@ -28,7 +28,8 @@ record ArithmeticEvaluator(
     long[] leftValues = leftVector.column().values();
     long[] rightValues = rightVector.column().values();
     boolean isExact =
-        type == FieldType.FLOAT64 || computeIntegers(leftValues, rightValues, result.getValues(), scope.getRowCount());
+        type == FieldType.FLOAT64
+            || computeIntegers(leftValues, rightValues, result.getValues(), scope.getRowCount());
     result.addNulls(leftVector.column());
     result.addNulls(rightVector.column());
     if (type == FieldType.FLOAT64) {

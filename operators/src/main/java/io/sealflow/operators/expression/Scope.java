@@ -1,7 +1,7 @@
 package io.sealflow.operators.expression;
 
-import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.operators.Rows;
+import io.sealflow.protocol.batch.ArrayArena;
 import java.util.List;
 
 /**

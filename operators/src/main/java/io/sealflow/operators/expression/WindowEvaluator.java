@@ -1,9 +1,9 @@
 package io.sealflow.operators.expression;
 
-import io.sealflow.operators.ErrorCode;
-import io.sealflow.protocol.batch.ValueRange;
 import io.sealflow.api.FieldType;
+import io.sealflow.operators.ErrorCode;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.batch.ValueRange;
 
 /** The function {@code window}. It fails if the start of the window is not an int64. */
 record WindowEvaluator(ValueEvaluator operand, long sizeMillis) implements ValueEvaluator {

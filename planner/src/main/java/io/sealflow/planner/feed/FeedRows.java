@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The rows of a feed, in the order of their shards.
  *
- * @param shardStarts each shard's first row, then the row count; null if every reader takes all rows
+ * @param shardStarts each shard's first row, then the row count; null if every reader takes all
+ *     rows
  * @param storedIndexes for an ordered stage, the stored row that each row stems from
  */
 record FeedRows(Rows rows, int @Nullable [] shardStarts, int @Nullable [] storedIndexes) {
@@ -36,7 +37,7 @@ record FeedRows(Rows rows, int @Nullable [] shardStarts, int @Nullable [] stored
     int to = shardStarts == null ? rows.getRowCount() : shardStarts[shard + 1];
     return new ShardRows(
         to - from,
-        to == from ? NO_BATCH : rows.encode(from, to, encoder),
+        to == from && shard > 0 ? NO_BATCH : rows.encode(from, to, encoder),
         storedIndexes == null ? null : Arrays.copyOfRange(storedIndexes, from, to));
   }
 }

@@ -1,8 +1,5 @@
 package io.sealflow.planner.feed;
 
-import io.sealflow.protocol.batch.BatchDecoder;
-import io.sealflow.protocol.batch.BatchEncoder;
-import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.model.Component;
@@ -14,8 +11,11 @@ import io.sealflow.planner.plan.Plan;
 import io.sealflow.planner.plan.Shuffle;
 import io.sealflow.planner.plan.StagePlan;
 import io.sealflow.planner.plan.Task;
+import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
+import io.sealflow.protocol.batch.BatchDecoder;
+import io.sealflow.protocol.batch.BatchEncoder;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.engine.FeedEvaluator;
 import io.sealflow.protocol.log.LogGroup;
@@ -147,6 +147,11 @@ public final class OriginEvaluator implements FeedEvaluator {
     BatchBuilder errors = new BatchBuilder(ErrorSink.SCHEMA);
     evaluation.getErrors().forEach(batch -> errors.addRange(batch, 0, batch.rowCount()));
     return Rows.of(errors.build());
+  }
+
+  /** Returns the origin's columns that any feed reads; no other one is decoded. */
+  public BitSet getRequiredColumns() {
+    return requiredColumns;
   }
 
   @Override

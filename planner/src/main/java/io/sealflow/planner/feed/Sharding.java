@@ -1,7 +1,7 @@
 package io.sealflow.planner.feed;
 
-import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.api.FieldType;
+import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 

@@ -84,7 +84,8 @@ public final class BatchEncoder {
   }
 
   /** Returns null if no row is null. */
-  private @Nullable BitSet findNullRows(boolean @Nullable [] nulls, int @Nullable [] rows, int from) {
+  private @Nullable BitSet findNullRows(
+      boolean @Nullable [] nulls, int @Nullable [] rows, int from) {
     if (nulls == null) {
       return null;
     }

@@ -72,7 +72,10 @@ public record Column(
     long[] gatheredValues = arena.allocateLongs(count);
     gatherValues(values, rows, from, gatheredValues, count);
     return new Column(
-        type, gatheredValues, nulls == null ? null : gatherFlags(nulls, rows, from, to), dictionary);
+        type,
+        gatheredValues,
+        nulls == null ? null : gatherFlags(nulls, rows, from, to),
+        dictionary);
   }
 
   static void gatherValues(long[] source, int[] rows, int from, long[] target, int count) {

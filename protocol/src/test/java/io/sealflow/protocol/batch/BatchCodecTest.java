@@ -2,12 +2,12 @@ package io.sealflow.protocol.batch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Collections;
-import java.util.Arrays;
 import io.sealflow.api.FieldType;
 import io.sealflow.protocol.wire.WireFormatException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -59,7 +59,8 @@ class BatchCodecTest {
       Batch decoded =
           BatchDecoder.decodeAll(batches.stream().map(BatchCodec::encode).toList(), columns, arena);
       assertThat(getRows(decoded))
-          .isEqualTo(getRows(BatchBuilder.concatenate(batches).project(columns.stream().toArray())));
+          .isEqualTo(
+              getRows(BatchBuilder.concatenate(batches).project(columns.stream().toArray())));
       assertThat(decoded.columns())
           .filteredOn(Column::isConstant)
           .allMatch(column -> Arrays.stream(column.values()).distinct().count() == 1);

@@ -78,21 +78,20 @@ public final class EngineBenchmark {
     WorkloadKind kind = WorkloadKind.valueOf(name.toUpperCase(Locale.ROOT));
     boolean isPivara = kind == WorkloadKind.PIVARA;
     long start = WorkloadSettings.getDefaultStartMillis(kind);
-    return
-        new Workload(
-            new WorkloadSettings(
-                kind,
-                1,
-                2_000_000,
-                120,
-                300_000,
-                20_000_000,
-                0,
-                isPivara ? 1 : 360,
-                start,
-                isPivara ? 1000 : 100,
-                0,
-                millis));
+    return new Workload(
+        new WorkloadSettings(
+            kind,
+            1,
+            2_000_000,
+            120,
+            300_000,
+            20_000_000,
+            0,
+            isPivara ? 1 : 360,
+            start,
+            isPivara ? 1000 : 100,
+            0,
+            millis));
   }
 
   private void run(SourceLoad load, long endNanos) {

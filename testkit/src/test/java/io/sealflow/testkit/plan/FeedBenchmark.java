@@ -19,8 +19,8 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Measures the time per event of the feeds that read {@code card_events}, on entries that are not in
- * the processor cache, in spans as a feed server forms them. Prints the fastest of its rounds.
+ * Measures the time per event of the feeds that read {@code card_events}, on entries that are not
+ * in the processor cache, in spans as a feed server forms them. Prints the fastest of its rounds.
  * Arguments: the workload, the round count, the rows of a span, and planner options as {@code
  * name=value}.
  */
@@ -45,13 +45,15 @@ public final class FeedBenchmark {
     Map<String, String> options = EngineBenchmark.parseOptions(arguments, 3);
     FeedBenchmark benchmark =
         new FeedBenchmark(
-            new PipelineCompiler().compile(Bundles.create(workload.getFiles(), List.of(), options)));
+            new PipelineCompiler()
+                .compile(Bundles.create(workload.getFiles(), List.of(), options)));
     List<List<byte[]>> spans =
         generateSpans(workload.getSource(Workload.CARD_EVENTS), Integer.parseInt(arguments[2]));
     Map<String, Long> fastestNanos = new TreeMap<>();
     for (int round = Integer.parseInt(arguments[1]); round > 0; round--) {
       benchmark.runRound(spans);
-      benchmark.nanosByActivity.forEach((name, nanos) -> fastestNanos.merge(name, nanos, Math::min));
+      benchmark.nanosByActivity.forEach(
+          (name, nanos) -> fastestNanos.merge(name, nanos, Math::min));
     }
     double eventCount =
         spans.stream().flatMap(List::stream).mapToLong(EncodedBatch::readRowCount).sum();
