@@ -2,10 +2,10 @@ package io.sealflow.storage.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.batch.BatchCodec;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.engine.CompiledPipeline;
@@ -32,7 +32,6 @@ import io.sealflow.simulator.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -393,7 +392,8 @@ class FeedTest {
             IntStream.range(0, input.rowCount())
                 .filter(row -> values[row] % shardCount == shard)
                 .toArray();
-        return new ShardRows(rows.length, BatchCodec.encode(input.gather(rows, 0, rows.length)), rows);
+        return new ShardRows(
+            rows.length, BatchCodec.encode(input.gather(rows, 0, rows.length)), rows);
       };
     }
   }
