@@ -12,11 +12,16 @@ public final class Checksums {
   }
 
   public static int computeCrc32c(byte[] bytes, int offset, int length) {
-    return computeCrc32c(ByteBuffer.wrap(bytes), offset, length);
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, offset, length);
+    return (int) checksum.getValue();
   }
 
   /** Leaves the position of {@code source} unchanged. */
   public static int computeCrc32c(ByteBuffer source, int position, int length) {
+    if (source.hasArray()) {
+      return computeCrc32c(source.array(), source.arrayOffset() + position, length);
+    }
     CRC32C checksum = new CRC32C();
     checksum.update(source.slice(position, length));
     return (int) checksum.getValue();

@@ -48,7 +48,7 @@ final class CodecFactory {
           (value, writer) -> writer.writeUnsigned(((Enum<?>) value).ordinal()),
           reader -> constants[reader.readBounded(constants.length - 1)]);
     } else if (type.isRecord()) {
-      return createRecordCodec(type);
+      return AppendCodecs.specializeCodec(type, createRecordCodec(type));
     } else if (type.isSealed()) {
       return createUnionCodec(type.getPermittedSubclasses());
     }
@@ -141,7 +141,7 @@ final class CodecFactory {
         reader -> codecs[reader.readBounded(codecs.length - 1)].read(reader));
   }
 
-  private static Codec createRecordCodec(Class<?> type) {
+  static Codec createRecordCodec(Class<?> type) {
     RecordComponent[] components = type.getRecordComponents();
     Codec[] codecs = new Codec[components.length];
     Field[] fields = new Field[components.length];

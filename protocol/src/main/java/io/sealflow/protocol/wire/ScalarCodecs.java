@@ -8,12 +8,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The encodings of the types that are not composed of other types. */
 final class ScalarCodecs {
+  private static final long[] NO_LONGS = {};
   private static final Map<Class<?>, Codec> CODECS = new HashMap<>();
 
   static {
     register(
-        Codec.<Boolean>of(
-            "bool", (value, out) -> out.writeByte(value ? 1 : 0), in -> in.readBounded(1) == 1),
+        Codec.<Boolean>of("bool", ScalarCodecs::writeBoolean, ScalarCodecs::readBoolean),
         boolean.class,
         Boolean.class);
     register(
@@ -52,7 +52,15 @@ final class ScalarCodecs {
     }
   }
 
-  private static int readInt(WireReader reader) {
+  static void writeBoolean(boolean value, WireWriter writer) {
+    writer.writeByte(value ? 1 : 0);
+  }
+
+  static boolean readBoolean(WireReader reader) {
+    return reader.readBounded(1) == 1;
+  }
+
+  static int readInt(WireReader reader) {
     long value = reader.readSigned();
     if (value != (int) value) {
       throw new WireFormatException("the value " + value + " exceeds 32 bits");
@@ -99,15 +107,16 @@ final class ScalarCodecs {
     return values;
   }
 
-  private static void writeLongs(long[] values, WireWriter writer) {
+  static void writeLongs(long[] values, WireWriter writer) {
     writer.writeUnsigned(values.length);
     for (long value : values) {
       writer.writeSigned(value);
     }
   }
 
-  private static long[] readLongs(WireReader reader) {
-    long[] values = new long[reader.readCount()];
+  static long[] readLongs(WireReader reader) {
+    int count = reader.readCount();
+    long[] values = count == 0 ? NO_LONGS : new long[count];
     for (int index = 0; index < values.length; index++) {
       values[index] = reader.readSigned();
     }

@@ -20,10 +20,21 @@ public final class WireReader {
   }
 
   public int readByte() {
-    return buffer[skip(1)] & 0xff;
+    if (position >= limit) {
+      throw createEndException(1);
+    }
+    return buffer[position++] & 0xff;
   }
 
   public long readUnsigned() {
+    // Most numbers take one byte, and this part is small enough to be inlined everywhere.
+    if (position < limit && buffer[position] >= 0) {
+      return buffer[position++];
+    }
+    return readMultiByteNumber();
+  }
+
+  private long readMultiByteNumber() {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE; shift += 7) {
       int next = readByte();
@@ -44,8 +55,7 @@ public final class WireReader {
   public int readBounded(int max) {
     long value = readUnsigned();
     if (value < 0 || value > max) {
-      throw new WireFormatException(
-          "the value " + value + " before position " + position + " exceeds its limit " + max);
+      throw createLimitException(value, max);
     }
     return (int) value;
   }
@@ -63,14 +73,13 @@ public final class WireReader {
 
   public String readString() {
     int length = readCount();
-    return new String(buffer, skip(length), length, StandardCharsets.UTF_8);
+    return length == 0 ? "" : new String(buffer, skip(length), length, StandardCharsets.UTF_8);
   }
 
   /** Passes {@code count} bytes and returns the position of the first. */
   public int skip(int count) {
     if (count > limit - position) {
-      throw new WireFormatException(
-          count + " bytes are expected at position " + position + ", but the end is at " + limit);
+      throw createEndException(count);
     }
     position += count;
     return position - count;
@@ -86,5 +95,15 @@ public final class WireReader {
 
   public boolean hasRemaining() {
     return position < limit;
+  }
+
+  private WireFormatException createLimitException(long value, int max) {
+    return new WireFormatException(
+        "the value " + value + " before position " + position + " exceeds its limit " + max);
+  }
+
+  private WireFormatException createEndException(int count) {
+    return new WireFormatException(
+        count + " bytes are expected at position " + position + ", but the end is at " + limit);
   }
 }

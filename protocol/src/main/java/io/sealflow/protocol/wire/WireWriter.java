@@ -47,7 +47,11 @@ public final class WireWriter {
   }
 
   public void writeString(String text) {
-    writeBytes(text.getBytes(StandardCharsets.UTF_8));
+    if (text.isEmpty()) {
+      writeByte(0);
+    } else {
+      writeBytes(text.getBytes(StandardCharsets.UTF_8));
+    }
   }
 
   /**

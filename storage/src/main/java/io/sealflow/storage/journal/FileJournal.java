@@ -9,13 +9,13 @@ import io.sealflow.protocol.log.EntrySizes;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.log.LogGroup;
 import io.sealflow.protocol.log.LogId;
+import io.sealflow.protocol.log.LogMap;
 import io.sealflow.protocol.log.LogPosition;
 import io.sealflow.protocol.wire.WireReader;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -32,6 +32,7 @@ public final class FileJournal implements Journal {
   private static final Duration MAINTENANCE_PERIOD = Duration.ofMillis(100);
   private static final long MAX_QUEUED_BYTES = 32 << 20;
   private static final long MAX_COPIED_BYTES_PER_PERIOD = 4 << 20;
+  private static final int EVICTION_STEP_COUNT = 16;
 
   /** Bounds the index, which takes about 80 bytes of heap for each record. */
   private static final long MAX_RECORD_COUNT = Runtime.getRuntime().maxMemory() / 400;
@@ -39,12 +40,13 @@ public final class FileJournal implements Journal {
   private final JournalSettings settings;
   private final JournalFiles files;
   private final GroupCommitter committer;
-  private final Map<LogId, LogIndex> indexes = new LinkedHashMap<>();
+  private final LogMap<LogIndex> indexes = new LogMap<>();
   private final ArrayDeque<JournalRecord> cache = new ArrayDeque<>();
   private final List<Consumer<LogPosition>> corruptionListeners = new ArrayList<>();
   private byte[] readBuffer = NO_PAYLOAD;
   private long cachedBytes;
   private boolean recycling;
+  private boolean wasSyncRequested;
 
   /** The bytes left before writers lose their credit, as of the last maintenance. */
   private long headroomBytes;
@@ -76,10 +78,10 @@ public final class FileJournal implements Journal {
     samples.add("sealflow_journal_used_bytes", Map.of(), (double) files.getUsedBytes());
     samples.add("sealflow_journal_live_bytes", Map.of(), (double) liveBytes);
     Map<String, Long> groupBytes = new TreeMap<>();
-    indexes.forEach(
-        (log, index) ->
-            groupBytes.merge(
-                log.group().kind() + "-" + log.group().index(), index.getLiveBytes(), Long::sum));
+    for (LogIndex index : indexes.getValues()) {
+      LogGroup group = index.log.group();
+      groupBytes.merge(group.kind() + "-" + group.index(), index.getLiveBytes(), Long::sum);
+    }
     groupBytes.forEach(
         (group, bytes) ->
             samples.add(
@@ -93,22 +95,23 @@ public final class FileJournal implements Journal {
   @Override
   public void append(LogId log, long offset, long tag, LogEntry entry) {
     int byteCount = (int) EntrySizes.estimateBytes(entry);
-    JournalRecord record = new JournalRecord(JournalRecord.Type.ENTRY, log, offset, tag, byteCount);
+    LogIndex index = getOrCreateIndex(log);
+    JournalRecord record =
+        new JournalRecord(JournalRecord.Type.ENTRY, index.log, offset, tag, byteCount);
     record.pendingEntry = entry;
-    applyRecord(record);
+    index.apply(record);
     committer.enqueue(record);
     record.cachedEntry = entry;
     cache.add(record);
-    cachedBytes += getCachedBytes(entry);
-    while (cachedBytes > settings.cacheBytes()) {
-      JournalRecord evicted = cache.removeFirst();
-      cachedBytes -= getCachedBytes(requireNonNull(evicted.cachedEntry));
-      evicted.cachedEntry = null;
+    cachedBytes += record.accountedBytes;
+    if (cachedBytes > settings.cacheBytes()) {
+      evictEntries();
     }
   }
 
   @Override
   public void sync(Runnable onDurable) {
+    wasSyncRequested = true;
     committer.sync(onDurable);
   }
 
@@ -170,7 +173,7 @@ public final class FileJournal implements Journal {
 
   @Override
   public void dropLog(LogId log) {
-    if (indexes.containsKey(log)) {
+    if (indexes.get(log) != null) {
       addRecord(JournalRecord.Type.DROP_LOG, log, 0, NO_PAYLOAD);
     }
   }
@@ -189,7 +192,7 @@ public final class FileJournal implements Journal {
 
   @Override
   public List<LogId> getLogs() {
-    return indexes.keySet().stream().sorted().toList();
+    return indexes.getValues().stream().map(index -> index.log).toList();
   }
 
   @Override
@@ -238,8 +241,13 @@ public final class FileJournal implements Journal {
     return index == null ? null : index.findEntry(offset);
   }
 
-  private static long getCachedBytes(LogEntry entry) {
-    return RecordFormat.HEADER_BYTES + EntrySizes.estimateBytes(entry);
+  /** Evicts many entries in one loop, in which their cache misses overlap. */
+  private void evictEntries() {
+    while (cachedBytes > settings.cacheBytes() - settings.cacheBytes() / EVICTION_STEP_COUNT) {
+      JournalRecord evicted = cache.removeFirst();
+      cachedBytes -= evicted.accountedBytes;
+      evicted.cachedEntry = null;
+    }
   }
 
   private void addRecord(JournalRecord.Type type, LogId log, long offset, byte[] payload) {
@@ -250,10 +258,19 @@ public final class FileJournal implements Journal {
   }
 
   private void applyRecord(JournalRecord record) {
-    indexes.computeIfAbsent(record.log, _ -> new LogIndex()).apply(record);
+    getOrCreateIndex(record.log).apply(record);
     if (record.type == JournalRecord.Type.DROP_LOG) {
-      indexes.remove(record.log);
+      indexes.set(record.log, null);
     }
+  }
+
+  private LogIndex getOrCreateIndex(LogId log) {
+    LogIndex index = indexes.get(log);
+    if (index == null) {
+      index = new LogIndex(log);
+      indexes.set(log, index);
+    }
+    return index;
   }
 
   /** Returns a copy of the payload of a live record, or null if it is corrupt. */
@@ -286,6 +303,8 @@ public final class FileJournal implements Journal {
   }
 
   private void runMaintenance() {
+    committer.setSyncExpected(wasSyncRequested);
+    wasSyncRequested = false;
     if (committer.getWrittenBytes() != measuredWrittenBytes || !hasCredit()) {
       measureSpace();
     }

@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 final class GroupCommitter {
   static final RecordCodec<LogEntry> ENTRY_CODEC = RecordCodec.of(LogEntry.class);
   private static final int MAX_GROUP_BYTES = 4 << 20;
+  private static final int MAX_UNREQUESTED_BYTES = 256 << 10;
 
   private record Waiter(long recordCount, Runnable onDurable) {}
 
@@ -22,7 +23,7 @@ final class GroupCommitter {
   private final long minSyncIntervalNanos;
   private final ArrayDeque<JournalRecord> queue = new ArrayDeque<>();
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
-  private final WireWriter entryWriter = new WireWriter();
+  private final WireWriter recordWriter = new WireWriter();
   private ByteBuffer buffer = ByteBuffer.allocateDirect(4096);
   private long queuedBytes;
   private long enqueuedCount;
@@ -30,6 +31,7 @@ final class GroupCommitter {
   private long nextCommitNanos;
   private long syncCount;
   private long writtenBytes;
+  private boolean isSyncExpected;
 
   /** Whether a group commit is scheduled or in flight. */
   private boolean busy = true;
@@ -54,6 +56,15 @@ final class GroupCommitter {
     scheduleCommit();
   }
 
+  /**
+   * Sets whether calls of {@link #sync} are frequent. Records that nobody waits for then join the
+   * next requested group commit, instead of causing an fsync of their own.
+   */
+  void setSyncExpected(boolean expected) {
+    isSyncExpected = expected;
+    scheduleCommit();
+  }
+
   long getQueuedBytes() {
     return queuedBytes;
   }
@@ -67,7 +78,8 @@ final class GroupCommitter {
   }
 
   private void scheduleCommit() {
-    if (busy || (queue.isEmpty() && waiters.isEmpty())) {
+    boolean canWait = queue.isEmpty() || (isSyncExpected && queuedBytes < MAX_UNREQUESTED_BYTES);
+    if (busy || (waiters.isEmpty() && canWait)) {
       return;
     }
     busy = true;
@@ -84,17 +96,17 @@ final class GroupCommitter {
       finishCommit(0);
       return;
     }
-    byte[] payload = encodePayload(queue.getFirst());
+    encodePayload(queue.getFirst());
     JournalFile file = files.getFileFor(queue.getFirst().getSize());
     int groupPosition = file.writePosition;
     int previousCount = file.records.size();
     buffer.clear();
     do {
-      writeRecord(queue.removeFirst(), payload, file, groupPosition);
+      writeRecord(queue.removeFirst(), file, groupPosition);
       if (queue.isEmpty() || buffer.position() >= MAX_GROUP_BYTES) {
         break;
       }
-      payload = encodePayload(queue.getFirst());
+      encodePayload(queue.getFirst());
     } while (files.hasRoom(file, queue.getFirst().getSize()));
     queuedBytes -= buffer.position();
     writtenBytes += buffer.position();
@@ -105,25 +117,28 @@ final class GroupCommitter {
     files.syncFile(file, () -> finishCommit(recordCount));
   }
 
-  /** Returns an array that starts with the payload, and is valid until the next call. */
-  private byte[] encodePayload(JournalRecord record) {
+  /** Fills {@link #recordWriter} with room for the header, and the payload. */
+  private void encodePayload(JournalRecord record) {
+    recordWriter.reset();
+    recordWriter.reserve(RecordFormat.HEADER_BYTES);
     if (record.pendingEntry == null) {
-      return requireNonNull(record.pendingPayload);
+      byte[] payload = requireNonNull(record.pendingPayload);
+      int position = recordWriter.reserve(payload.length);
+      System.arraycopy(payload, 0, recordWriter.getBuffer(), position, payload.length);
+    } else {
+      ENTRY_CODEC.encode(record.pendingEntry, recordWriter);
     }
-    entryWriter.reset();
-    ENTRY_CODEC.encode(record.pendingEntry, entryWriter);
-    queuedBytes += entryWriter.size() - record.payloadLength;
-    record.payloadLength = entryWriter.size();
-    return entryWriter.getBuffer();
+    queuedBytes += recordWriter.size() - record.getSize();
+    record.payloadLength = recordWriter.size() - RecordFormat.HEADER_BYTES;
   }
 
-  private void writeRecord(
-      JournalRecord record, byte[] payload, JournalFile file, int groupPosition) {
+  private void writeRecord(JournalRecord record, JournalFile file, int groupPosition) {
     if (buffer.remaining() < record.getSize()) {
       buffer =
           ByteBuffer.allocateDirect(2 * (buffer.position() + record.getSize())).put(buffer.flip());
     }
-    RecordFormat.writeRecord(buffer, record, payload, file.salt, groupPosition);
+    RecordFormat.writeHeader(recordWriter.getBuffer(), record, file.salt, groupPosition);
+    buffer.put(recordWriter.getBuffer(), 0, record.getSize());
     record.assignFile(file, file.writePosition);
     file.writePosition += record.getSize();
   }

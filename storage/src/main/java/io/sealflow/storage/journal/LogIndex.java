@@ -1,5 +1,6 @@
 package io.sealflow.storage.journal;
 
+import io.sealflow.protocol.log.LogId;
 import java.util.Arrays;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -9,9 +10,12 @@ final class LogIndex {
   private static final int PAGE_BITS = 7;
   private static final int PAGE_SIZE = 1 << PAGE_BITS;
 
+  final LogId log;
   private final TreeMap<Long, @Nullable JournalRecord[]> pages = new TreeMap<>();
 
-  // A direct-mapped cache of pages, so that a lagging reader does not evict the writer's page.
+  // The page of the latest append, and a direct-mapped cache of pages for readers that lag.
+  private long lastPageNumber = -1;
+  private @Nullable JournalRecord @Nullable [] lastPage;
   private final long[] recentPageNumbers = {-1, -1, -1, -1};
   private final @Nullable JournalRecord[] @Nullable [] recentPages =
       new JournalRecord[recentPageNumbers.length][];
@@ -21,6 +25,10 @@ final class LogIndex {
   private long startOffset;
   private long endOffset;
   private long liveBytes;
+
+  LogIndex(LogId log) {
+    this.log = log;
+  }
 
   /** Applies a new or replayed record. */
   void apply(JournalRecord record) {
@@ -52,7 +60,8 @@ final class LogIndex {
   }
 
   @Nullable JournalRecord findEntry(long offset) {
-    @Nullable JournalRecord[] page = offset < 0 ? null : findPage(offset >> PAGE_BITS);
+    @Nullable JournalRecord[] page =
+        offset < startOffset || offset >= endOffset ? null : findPage(offset >> PAGE_BITS);
     return page == null ? null : page[(int) (offset % PAGE_SIZE)];
   }
 
@@ -82,12 +91,17 @@ final class LogIndex {
       pages.put(record.offset >> PAGE_BITS, page);
       Arrays.fill(recentPageNumbers, -1);
     }
+    lastPageNumber = record.offset >> PAGE_BITS;
+    lastPage = page;
     int slot = (int) (record.offset % PAGE_SIZE);
-    page[slot] = replaceRecord(page[slot], record);
+    page[slot] = replaceRecord(record.offset < endOffset ? page[slot] : null, record);
     endOffset = Math.max(endOffset, record.offset + 1);
   }
 
   private @Nullable JournalRecord @Nullable [] findPage(long pageNumber) {
+    if (pageNumber == lastPageNumber) {
+      return lastPage;
+    }
     int slot = (int) pageNumber & (recentPages.length - 1);
     if (pageNumber != recentPageNumbers[slot]) {
       recentPageNumbers[slot] = pageNumber;
@@ -103,6 +117,8 @@ final class LogIndex {
     var affected = pages.subMap(fromOffset >> PAGE_BITS, true, toOffset >> PAGE_BITS, true);
     affected.values().removeIf(page -> removeEntries(page, fromOffset, toOffset));
     Arrays.fill(recentPageNumbers, -1);
+    lastPageNumber = -1;
+    lastPage = null;
     if (toOffset >= endOffset) {
       endOffset = startOffset;
       if (!pages.isEmpty()) {

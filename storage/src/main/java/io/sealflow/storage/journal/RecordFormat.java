@@ -28,23 +28,22 @@ final class RecordFormat {
 
   private RecordFormat() {}
 
-  static void writeRecord(
-      ByteBuffer target, JournalRecord record, byte[] payload, long salt, int groupPosition) {
-    int start = target.position();
-    target
-        .putLong(salt)
-        .putInt(0)
-        .putInt(Checksums.computeCrc32c(payload, 0, record.payloadLength))
-        .putInt(record.payloadLength)
-        .putInt(groupPosition)
-        .putShort((short) record.type.ordinal())
-        .putShort((short) record.log.group().kind().ordinal())
-        .putInt(record.log.group().index())
-        .putInt(record.log.index())
-        .putLong(record.offset)
-        .putLong(record.tag)
-        .put(payload, 0, record.payloadLength);
-    target.putInt(start + HEADER_CHECKSUM, computeHeaderChecksum(target, start));
+  /** Fills the header of {@code bytes}, in which the payload follows it. */
+  static void writeHeader(byte[] bytes, JournalRecord record, long salt, int groupPosition) {
+    ByteBuffer header =
+        ByteBuffer.wrap(bytes)
+            .putLong(salt)
+            .putInt(0)
+            .putInt(Checksums.computeCrc32c(bytes, HEADER_BYTES, record.payloadLength))
+            .putInt(record.payloadLength)
+            .putInt(groupPosition)
+            .putShort((short) record.type.ordinal())
+            .putShort((short) record.log.group().kind().ordinal())
+            .putInt(record.log.group().index())
+            .putInt(record.log.index())
+            .putLong(record.offset)
+            .putLong(record.tag);
+    header.putInt(HEADER_CHECKSUM, computeHeaderChecksum(header, 0));
   }
 
   /** Returns whether a whole record with valid checksums starts at {@code position}. */

@@ -8,6 +8,7 @@ import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.log.EntrySizes;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.log.LogId;
+import io.sealflow.protocol.log.LogMap;
 import io.sealflow.protocol.log.LogMessages;
 import io.sealflow.protocol.log.LogMessages.Acknowledgement;
 import io.sealflow.protocol.log.LogMessages.Append;
@@ -15,14 +16,12 @@ import io.sealflow.protocol.log.LogMessages.AppendStatus;
 import io.sealflow.protocol.log.LogMessages.SegmentId;
 import io.sealflow.protocol.log.PeerOutbox;
 import io.sealflow.protocol.log.ProducerProgress;
-import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.LogAccess;
 import io.sealflow.storage.journal.Journal;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +35,9 @@ final class AppendHandler {
 
   /** An append whose segment this node does not know yet. */
   private record DeferredAppend(Peer peer, Append append, long byteCount, long receivedNanos) {}
+
+  /** The offset of a tail that is acknowledged once the journal is synced. */
+  private record PendingAcknowledgement(WriterSession session, long segmentNumber, long offset) {}
 
   /** A replica's contact with the writer of its log. */
   private static final class WriterSession {
@@ -56,7 +58,7 @@ final class AppendHandler {
   private final ClusterMetadata metadata;
   private final Journal journal;
   private final PeerOutbox<Acknowledgement> outbox;
-  private final Map<LogId, WriterSession> sessions = new LinkedHashMap<>();
+  private final LogMap<WriterSession> sessions = new LogMap<>();
   private final ArrayDeque<DeferredAppend> deferredAppends = new ArrayDeque<>();
   private final List<WriterSession> unacknowledgedSessions = new ArrayList<>();
   private long deferredBytes;
@@ -74,7 +76,7 @@ final class AppendHandler {
   }
 
   void addReplica(LogReplica replica) {
-    sessions.put(replica.log, new WriterSession(replica));
+    sessions.set(replica.log, new WriterSession(replica));
   }
 
   /** Handles the deferred appends again, after a record has changed, and drops expired ones. */
@@ -123,13 +125,13 @@ final class AppendHandler {
   List<SegmentId> findSilentSegments() {
     long nowNanos = context.loop().getMonotonicNanos();
     List<SegmentId> silent = new ArrayList<>();
-    for (WriterSession session : sessions.values()) {
+    for (WriterSession session : sessions.getValues()) {
       SegmentTail tail = session.replica.getTail();
-      if (tail == null || session.replica.getRecord().status() != WrittenLog.Status.OPEN) {
+      if (tail == null || !session.replica.isOpen()) {
         continue;
       }
-      if (session.segmentNumber != tail.segment.number()) {
-        session.segmentNumber = tail.segment.number();
+      if (session.segmentNumber != tail.segmentNumber) {
+        session.segmentNumber = tail.segmentNumber;
         session.silentSinceNanos = nowNanos;
       } else if (nowNanos - session.silentSinceNanos >= SILENCE_NANOS) {
         silent.add(new SegmentId(session.replica.log, session.segmentNumber));
@@ -154,7 +156,12 @@ final class AppendHandler {
   /** Returns false if the append must wait for newer metadata. */
   private boolean handleAppend(Peer peer, Append append, long nowNanos) {
     WriterSession session = sessions.get(append.log());
-    if (session == null || append.segmentNumber() > session.replica.getRecord().version()) {
+    if (session == null) {
+      return false;
+    }
+    SegmentTail tail = session.replica.getTail();
+    if ((tail == null || tail.segmentNumber != append.segmentNumber())
+        && append.segmentNumber() > session.replica.getRecord().version()) {
       return false;
     }
     if (!peer.equals(session.peer)
@@ -163,20 +170,20 @@ final class AppendHandler {
       rejectAppend(peer, append, AppendStatus.INVALID, reason);
       return true;
     }
-    SegmentTail tail = session.replica.getTail();
-    if (tail == null || tail.segment.number() != append.segmentNumber() || isFenced(session)) {
+    if (tail == null || tail.segmentNumber != append.segmentNumber() || isFenced(session)) {
       rejectAppend(peer, append, AppendStatus.FENCED, "");
       return true;
     }
     session.peer = peer;
     session.lastHeardNanos = nowNanos;
     session.silentSinceNanos = nowNanos;
+    session.replica.commitEntries(append.committedOffset());
     if (hasRestarted(tail)) {
-      session.replica.commitEntries(append.committedOffset());
       rejectAppend(peer, append, AppendStatus.RESTARTED, "");
       return true;
     }
     storeEntries(tail, append);
+    // The tail may have passed a gap, and reached entries that are committed.
     session.replica.commitEntries(append.committedOffset());
     String violation = tail.getViolation();
     if (violation != null) {
@@ -213,23 +220,28 @@ final class AppendHandler {
 
   private void syncTails() {
     long startNanos = context.loop().getMonotonicNanos();
+    List<PendingAcknowledgement> pending = new ArrayList<>(unacknowledgedSessions.size());
     for (WriterSession session : unacknowledgedSessions) {
       session.acknowledgementQueued = false;
       SegmentTail tail = session.replica.getTail();
       if (tail != null && !isFenced(session) && !hasRestarted(tail)) {
-        long offset = tail.getOffset();
-        journal.sync(() -> acknowledgeOffset(session, tail, offset, startNanos));
+        pending.add(new PendingAcknowledgement(session, tail.segmentNumber, tail.getOffset()));
       }
     }
     unacknowledgedSessions.clear();
+    journal.sync(() -> sendAcknowledgements(pending, startNanos));
+  }
+
+  private void sendAcknowledgements(List<PendingAcknowledgement> pending, long startNanos) {
+    acknowledgementCount += pending.size();
+    acknowledgementNanos += pending.size() * (context.loop().getMonotonicNanos() - startNanos);
+    for (PendingAcknowledgement next : pending) {
+      acknowledgeOffset(next.session(), next.segmentNumber(), next.offset());
+    }
   }
 
   /** {@code offset} was reached before any fence, so a recovery learns at least this tail. */
-  private void acknowledgeOffset(
-      WriterSession session, SegmentTail tail, long offset, long startNanos) {
-    acknowledgementCount++;
-    acknowledgementNanos += context.loop().getMonotonicNanos() - startNanos;
-    long segmentNumber = tail.segment.number();
+  private void acknowledgeOffset(WriterSession session, long segmentNumber, long offset) {
     if (session.peer != null) {
       outbox.add(
           session.peer,
@@ -253,12 +265,11 @@ final class AppendHandler {
   }
 
   private static boolean isFenced(WriterSession session) {
-    return session.replica.getRecord().status() != WrittenLog.Status.OPEN;
+    return !session.replica.isOpen();
   }
 
   /** A later incarnation may have an old disk and has forgotten any fence, so it never votes. */
   private boolean hasRestarted(SegmentTail tail) {
-    int index = tail.segment.indexOfNode(context.node().id());
-    return tail.segment.replicas().get(index).incarnation() != context.incarnation();
+    return tail.incarnation != context.incarnation();
   }
 }

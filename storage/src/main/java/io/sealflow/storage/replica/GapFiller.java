@@ -2,6 +2,7 @@ package io.sealflow.storage.replica;
 
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.log.LogId;
+import io.sealflow.protocol.log.LogMap;
 import io.sealflow.protocol.log.LogMessages.FetchEntries;
 import io.sealflow.protocol.log.LogMessages.FetchedEntries;
 import io.sealflow.protocol.log.WrittenLog;
@@ -26,7 +27,7 @@ final class GapFiller {
   private final NodeContext context;
   private final ClusterMetadata metadata;
   private final Journal journal;
-  private final Map<LogId, LogReplica> replicas;
+  private final LogMap<LogReplica> replicas;
   private final Consumer<LogReplica> onFilled;
   private final Set<LogReplica> waitingReplicas = new LinkedHashSet<>();
   private final Map<LogId, Fetch> fetches = new LinkedHashMap<>();
@@ -40,7 +41,7 @@ final class GapFiller {
       NodeContext context,
       ClusterMetadata metadata,
       Journal journal,
-      Map<LogId, LogReplica> replicas,
+      LogMap<LogReplica> replicas,
       Consumer<LogReplica> onFilled) {
     this.context = context;
     this.metadata = metadata;
@@ -52,7 +53,7 @@ final class GapFiller {
 
   /** Starts to fill the gaps of {@code replica}, if it has any. */
   void checkReplica(LogReplica replica) {
-    if (!fetches.containsKey(replica.log)) {
+    if (replica.mayHaveGap() && !fetches.containsKey(replica.log)) {
       waitingReplicas.add(replica);
     }
     while (fetches.size() < MAX_FETCH_COUNT && !waitingReplicas.isEmpty()) {

@@ -11,6 +11,7 @@ import io.sealflow.protocol.log.CommittedLogs;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.log.LogGroup;
 import io.sealflow.protocol.log.LogId;
+import io.sealflow.protocol.log.LogMap;
 import io.sealflow.protocol.log.LogMessages;
 import io.sealflow.protocol.log.LogMessages.FetchEntries;
 import io.sealflow.protocol.log.LogMessages.LogUpdate;
@@ -50,7 +51,7 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
   private final Journal journal;
   private final AppendHandler appendHandler;
   private final GapFiller gapFiller;
-  private final Map<LogId, LogReplica> replicas = new HashMap<>();
+  private final LogMap<LogReplica> replicas = new LogMap<>();
   private final List<LogReplica> sortedReplicas = new ArrayList<>();
 
   /** By log, the controller that awaits the tail of a fenced replica. */
@@ -92,7 +93,7 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
 
   @Override
   public boolean isRecovering(LogId log) {
-    return !registered || (replicas.containsKey(log) && appendHandler.isCommitUnknown(log));
+    return !registered || (replicas.get(log) != null && appendHandler.isCommitUnknown(log));
   }
 
   @Override
@@ -157,7 +158,7 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
               : null;
       replica = new LogReplica(log, nodeId, journal, source);
       replica.applyRecord(metadata.getWrittenLog(log));
-      replicas.put(log, replica);
+      replicas.set(log, replica);
       sortedReplicas.add(replica);
       sortedReplicas.sort(Comparator.comparing(other -> other.log));
       appendHandler.addReplica(replica);
@@ -260,7 +261,7 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
   }
 
   private void collectMetrics(Metrics.Samples samples) {
-    samples.add("sealflow_ingest_logs", Map.of(), replicas.size());
+    samples.add("sealflow_ingest_logs", Map.of(), sortedReplicas.size());
     appendHandler.collectMetrics(samples);
     samples.add("sealflow_ingest_repairing_logs", Map.of(), gapFiller.getFetchCount());
     samples.add(

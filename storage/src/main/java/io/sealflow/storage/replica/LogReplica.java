@@ -49,6 +49,11 @@ final class LogReplica {
   private final Map<Long, Long> verifiedOffsets = new HashMap<>();
 
   private WrittenLog record;
+  private boolean isOpen;
+
+  /** Whether no entry below the tail is missing. The tail's advance keeps that true. */
+  private boolean isComplete;
+
   private @Nullable SegmentTail tail;
   private long committedOffset;
   private long savedCheckpointOffset;
@@ -75,19 +80,26 @@ final class LogReplica {
     return tail;
   }
 
+  /** Returns false while the log is closed or being recovered. */
+  boolean isOpen() {
+    return isOpen;
+  }
+
   long getCommittedOffset() {
     return committedOffset;
   }
 
-  /** Adopts {@code newRecord} unless it is older than the present one. */
+  /** Adopts {@code newRecord} if it is newer than the present one. */
   void applyRecord(WrittenLog newRecord) {
-    if (newRecord.version() < record.version()) {
+    if (newRecord.version() <= record.version()) {
       return;
     }
+    resumeVerification();
     if (newRecord.epoch() != record.epoch()) {
       recoveryTarget = 0;
     }
     record = newRecord;
+    isOpen = record.status() == WrittenLog.Status.OPEN;
     verifiedOffsets.keySet().retainAll(record.segments().stream().map(Segment::number).toList());
     Segment open = record.getOpenSegment();
     if (open == null && record.baseOffset() < committedOffset) {
@@ -138,15 +150,26 @@ final class LogReplica {
     if (offset >= committedOffset || (tail != null && offset >= tail.getOffset())) {
       return null;
     }
+    if (tail != null && offset >= tail.startOffset) {
+      return readEntry(tail.epoch, offset);
+    }
     Segment segment = record.findSegment(offset);
     return segment == null ? null : readEntry(segment.epoch(), offset);
   }
 
+  /** Returns false if {@link #findGap} is sure to find nothing. */
+  boolean mayHaveGap() {
+    return !isComplete || (tail != null && tail.getOffset() < getTargetOffset());
+  }
+
   /** Returns the next entries that this node should hold but lacks, the open segment's first. */
   @Nullable FetchEntries findGap() {
-    long targetOffset = Math.max(committedOffset, recoveryTarget);
+    long targetOffset = getTargetOffset();
     if (tail != null && tail.getOffset() < targetOffset && tail.getViolation() == null) {
       return createFetch(tail.segment, tail.getOffset(), targetOffset);
+    }
+    if (isComplete) {
+      return null;
     }
     for (Segment segment : record.segments()) {
       if (segment.indexOfNode(nodeId) >= 0) {
@@ -156,6 +179,7 @@ final class LogReplica {
         }
       }
     }
+    isComplete = true;
     return null;
   }
 
@@ -174,11 +198,12 @@ final class LogReplica {
    * no other copy, so the tail returns to it, and is untrusted until it has grown again.
    */
   void handleLostEntry(long offset) {
+    isComplete = false;
     verifiedOffsets.clear();
     if (tail != null && offset >= tail.getCheckpointOffset() && offset < tail.getOffset()) {
       longestTailOffset = Math.max(longestTailOffset, tail.getOffset());
       Checkpoint checkpoint = tail.getCheckpoint();
-      tail = new SegmentTail(log, tail.segment, record.baseState(), journal, source);
+      tail = new SegmentTail(log, tail.segment, nodeId, record.baseState(), journal, source);
       tail.restoreCheckpoint(checkpoint);
       tail.advanceOverStoredEntries();
     }
@@ -212,6 +237,7 @@ final class LogReplica {
     boolean progressed = false;
     Checkpoint checkpoint = reply.checkpoint();
     if (tail != null && checkpoint != null) {
+      resumeVerification();
       long previousOffset = tail.getOffset();
       tail.restoreCheckpoint(checkpoint);
       if (tail.getOffset() > previousOffset) {
@@ -245,8 +271,16 @@ final class LogReplica {
     return true;
   }
 
+  /** Makes {@link #findGap} check the journal again, from the present tail on. */
+  private void resumeVerification() {
+    if (isComplete && tail != null) {
+      verifiedOffsets.put(tail.segmentNumber, tail.getOffset());
+    }
+    isComplete = false;
+  }
+
   private SegmentTail loadTail(Segment segment) {
-    SegmentTail loaded = new SegmentTail(log, segment, record.baseState(), journal, source);
+    SegmentTail loaded = new SegmentTail(log, segment, nodeId, record.baseState(), journal, source);
     byte[] attachment = journal.getAttachment(log);
     if (attachment != null) {
       loaded.restoreCheckpoint(CHECKPOINT_CODEC.decode(attachment));
@@ -266,6 +300,10 @@ final class LogReplica {
             attachment.length / CHECKPOINT_BYTES_PER_ENTRY,
             MIN_CHECKPOINT_INTERVAL_ENTRIES,
             MAX_CHECKPOINT_INTERVAL_ENTRIES);
+  }
+
+  private long getTargetOffset() {
+    return Math.max(committedOffset, recoveryTarget);
   }
 
   private long getRequiredEnd(Segment segment) {

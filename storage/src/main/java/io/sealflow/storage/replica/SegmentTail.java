@@ -7,7 +7,6 @@ import io.sealflow.protocol.log.ProducerState;
 import io.sealflow.protocol.log.WrittenLog.Segment;
 import io.sealflow.protocol.topology.Source;
 import io.sealflow.storage.journal.Journal;
-import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,24 +18,45 @@ final class SegmentTail {
   private static final byte[] NO_BATCH = {};
   private static final LogEntry NO_ROWS = new LogEntry.Rows(NO_BATCH);
 
+  /** An entry from {@link #checkpointOffset} to the tail, without its rows. */
+  private static final class UncommittedEntry {
+    final LogEntry entry;
+    @Nullable UncommittedEntry next;
+
+    UncommittedEntry(LogEntry entry) {
+      this.entry = entry;
+    }
+  }
+
   final Segment segment;
+
+  // Copies from the segment. An append finds the cache cold, so it reads few objects.
+  final long segmentNumber;
+  final long epoch;
+  final long startOffset;
+
+  /** The start of this node that the segment lists. */
+  final long incarnation;
+
   private final LogId log;
   private final Journal journal;
   private final @Nullable Source source;
 
-  /** The entries from {@link #checkpointOffset} to the tail, without their rows. */
-  private final ArrayDeque<LogEntry> uncommittedEntries = new ArrayDeque<>();
-
+  private @Nullable UncommittedEntry firstUncommitted;
+  private @Nullable UncommittedEntry lastUncommitted;
+  private long tailOffset;
+  private long tailMarksOffset;
   private ProducerState tailState;
 
   private long checkpointOffset;
-  private ProducerState checkpointState;
+  private ProducerState checkpointState = ProducerState.INITIAL;
   private long marksOffset;
   private @Nullable String violation;
 
   SegmentTail(
       LogId log,
       Segment segment,
+      int nodeId,
       ProducerState startState,
       Journal journal,
       @Nullable Source source) {
@@ -44,10 +64,14 @@ final class SegmentTail {
     this.segment = segment;
     this.journal = journal;
     this.source = source;
-    checkpointOffset = segment.startOffset();
-    checkpointState = startState;
+    segmentNumber = segment.number();
+    epoch = segment.epoch();
+    startOffset = segment.startOffset();
+    incarnation = segment.replicas().get(segment.indexOfNode(nodeId)).incarnation();
+    tailOffset = startOffset;
+    tailMarksOffset = startOffset;
     tailState = startState;
-    marksOffset = checkpointOffset;
+    commitAllEntries();
   }
 
   /** Stores an entry of this segment unless it is a duplicate or, at the tail, invalid. */
@@ -57,7 +81,7 @@ final class SegmentTail {
     }
     if (!isStored(offset)
         && (offset == getOffset() ? acceptEntry(entry) : findViolation(entry) == null)) {
-      journal.append(log, offset, segment.epoch(), entry);
+      journal.append(log, offset, epoch, entry);
     }
     advanceOverStoredEntries();
   }
@@ -74,28 +98,31 @@ final class SegmentTail {
   /** Moves the tail to {@code checkpoint} if that belongs to this segment and is ahead. */
   void restoreCheckpoint(Checkpoint checkpoint) {
     if (checkpoint.epoch() == segment.epoch() && checkpoint.offset() > getOffset()) {
-      uncommittedEntries.clear();
-      checkpointOffset = checkpoint.offset();
-      checkpointState = checkpoint.state();
-      tailState = checkpointState;
-      marksOffset = checkpointOffset;
+      tailOffset = checkpoint.offset();
+      tailMarksOffset = tailOffset;
+      tailState = checkpoint.state();
+      commitAllEntries();
     }
   }
 
   /** Advances the checkpoint over the entries below {@code committedOffset}. */
   void commitEntries(long committedOffset) {
-    while (checkpointOffset < committedOffset && !uncommittedEntries.isEmpty()) {
-      LogEntry entry = uncommittedEntries.removeFirst();
+    if (committedOffset >= tailOffset) {
+      commitAllEntries();
+    }
+    while (checkpointOffset < committedOffset && firstUncommitted != null) {
+      LogEntry entry = firstUncommitted.entry;
+      firstUncommitted = firstUncommitted.next;
       checkpointOffset++;
       if (entry instanceof LogEntry.Mark) {
         marksOffset = checkpointOffset;
       }
-      checkpointState = committedOffset >= getOffset() ? tailState : checkpointState.apply(entry);
+      checkpointState = checkpointState.apply(entry);
     }
   }
 
   long getOffset() {
-    return checkpointOffset + uncommittedEntries.size();
+    return tailOffset;
   }
 
   ProducerState getState() {
@@ -120,8 +147,30 @@ final class SegmentTail {
     return violation;
   }
 
+  private void commitAllEntries() {
+    firstUncommitted = null;
+    lastUncommitted = null;
+    checkpointOffset = tailOffset;
+    checkpointState = tailState;
+    marksOffset = tailMarksOffset;
+  }
+
+  private void addUncommitted(LogEntry entry) {
+    UncommittedEntry added = new UncommittedEntry(entry);
+    if (lastUncommitted == null) {
+      firstUncommitted = added;
+    } else {
+      lastUncommitted.next = added;
+    }
+    lastUncommitted = added;
+    tailOffset++;
+    if (entry instanceof LogEntry.Mark) {
+      tailMarksOffset = tailOffset;
+    }
+  }
+
   private boolean isStored(long offset) {
-    return journal.getTag(log, offset, -1) == segment.epoch();
+    return journal.getTag(log, offset, -1) == epoch;
   }
 
   /** An entry that must not follow the tail must not follow any later entry either. */
@@ -133,7 +182,7 @@ final class SegmentTail {
     violation = findViolation(entry);
     if (violation == null) {
       tailState = tailState.apply(entry);
-      uncommittedEntries.add(
+      addUncommitted(
           switch (entry) {
             case LogEntry.Events events ->
                 new LogEntry.Events(

@@ -1,0 +1,123 @@
+package io.sealflow.protocol.wire;
+
+import static java.util.Objects.requireNonNull;
+
+import io.sealflow.protocol.log.LogEntry;
+import io.sealflow.protocol.log.LogGroup;
+import io.sealflow.protocol.log.LogId;
+import io.sealflow.protocol.log.LogMessages.Acknowledgement;
+import io.sealflow.protocol.log.LogMessages.Append;
+import io.sealflow.protocol.log.LogMessages.AppendStatus;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Encodes without reflection the records that every log entry needs on its way to a replica. The
+ * bytes equal those of the derived codecs.
+ */
+final class AppendCodecs {
+  private static final LogGroup.Kind[] KINDS = LogGroup.Kind.values();
+  private static final AppendStatus[] STATUSES = AppendStatus.values();
+
+  private AppendCodecs() {}
+
+  /** Returns the direct codec of {@code type}, or {@code derived} if it has none. */
+  static Codec specializeCodec(Class<?> type, Codec derived) {
+    String layout = derived.layout();
+    if (type == LogId.class) {
+      return Codec.of(layout, AppendCodecs::writeLog, AppendCodecs::readLog);
+    } else if (type == LogEntry.Events.class) {
+      return Codec.of(layout, AppendCodecs::writeEvents, AppendCodecs::readEvents);
+    } else if (type == Acknowledgement.class) {
+      return Codec.of(
+          layout, AppendCodecs::writeAcknowledgement, AppendCodecs::readAcknowledgement);
+    } else if (type == Append.class) {
+      Codec entryCodec = CodecFactory.getCodec(LogEntry.class);
+      return Codec.<Append>of(
+          layout,
+          (append, writer) -> writeAppend(append, entryCodec, writer),
+          reader -> readAppend(entryCodec, reader));
+    }
+    return derived;
+  }
+
+  private static void writeLog(LogId log, WireWriter writer) {
+    writer.writeUnsigned(log.group().kind().ordinal());
+    writer.writeSigned(log.group().index());
+    writer.writeSigned(log.index());
+  }
+
+  private static LogId readLog(WireReader reader) {
+    LogGroup.Kind kind = KINDS[reader.readBounded(KINDS.length - 1)];
+    return new LogId(
+        new LogGroup(kind, ScalarCodecs.readInt(reader)), ScalarCodecs.readInt(reader));
+  }
+
+  private static void writeEvents(LogEntry.Events events, WireWriter writer) {
+    writer.writeSigned(events.firstSequence());
+    writer.writeSigned(events.lastSequence());
+    ScalarCodecs.writeLongs(events.refusedSequences(), writer);
+    ScalarCodecs.writeLongs(events.skippedRanges(), writer);
+    writer.writeBytes(events.batch());
+  }
+
+  private static LogEntry.Events readEvents(WireReader reader) {
+    return new LogEntry.Events(
+        reader.readSigned(),
+        reader.readSigned(),
+        ScalarCodecs.readLongs(reader),
+        ScalarCodecs.readLongs(reader),
+        reader.readBytes());
+  }
+
+  private static void writeAppend(Append append, Codec entryCodec, WireWriter writer) {
+    writeLog(append.log(), writer);
+    writer.writeSigned(append.segmentNumber());
+    writer.writeSigned(append.committedOffset());
+    writer.writeSigned(append.firstOffset());
+    writer.writeUnsigned(append.entries().size());
+    for (LogEntry entry : append.entries()) {
+      entryCodec.write(entry, writer);
+    }
+    ScalarCodecs.writeBoolean(append.acknowledgementRequested(), writer);
+  }
+
+  private static Append readAppend(Codec entryCodec, WireReader reader) {
+    LogId log = readLog(reader);
+    long segmentNumber = reader.readSigned();
+    long committedOffset = reader.readSigned();
+    long firstOffset = reader.readSigned();
+    List<LogEntry> entries = new ArrayList<>(2);
+    for (int remaining = reader.readCount(); remaining > 0; remaining--) {
+      entries.add((LogEntry) requireNonNull(entryCodec.read(reader)));
+    }
+    return new Append(
+        log,
+        segmentNumber,
+        committedOffset,
+        firstOffset,
+        entries,
+        ScalarCodecs.readBoolean(reader));
+  }
+
+  private static void writeAcknowledgement(Acknowledgement acknowledgement, WireWriter writer) {
+    writeLog(acknowledgement.log(), writer);
+    writer.writeSigned(acknowledgement.segmentNumber());
+    writer.writeUnsigned(acknowledgement.status().ordinal());
+    writer.writeSigned(acknowledgement.durableOffset());
+    ScalarCodecs.writeBoolean(acknowledgement.hasCredit(), writer);
+    ScalarCodecs.writeBoolean(acknowledgement.rollAdvised(), writer);
+    writer.writeString(acknowledgement.reason());
+  }
+
+  private static Acknowledgement readAcknowledgement(WireReader reader) {
+    return new Acknowledgement(
+        readLog(reader),
+        reader.readSigned(),
+        STATUSES[reader.readBounded(STATUSES.length - 1)],
+        reader.readSigned(),
+        ScalarCodecs.readBoolean(reader),
+        ScalarCodecs.readBoolean(reader),
+        reader.readString());
+  }
+}
