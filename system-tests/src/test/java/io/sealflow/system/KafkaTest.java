@@ -8,6 +8,7 @@ import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.Producer;
 import io.sealflow.node.ClusterLayout;
 import io.sealflow.node.LocalCluster;
+import io.sealflow.protocol.log.ProducerState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -20,6 +21,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -48,12 +50,17 @@ class KafkaTest {
         memos:
           fields: {id: int64}
           producers: 1
+        scans:
+          fields: {id: {type: int64, min: 0}, time: timestamp}
+          seal: [time]
+          producers: 1
       components:
         copies: {type: map, input: cards, select: {id: id}}
         counts: {type: aggregate, input: cards, by: [second], compute: {n: count(*)}}
         note_copies: {type: map, input: notes, select: {id: id}}
         memo_copies: {type: map, input: memos, select: {id: id}}
-      sinks: [copies, counts, note_copies, memo_copies]
+        scan_copies: {type: map, input: scans, select: {id: id}}
+      sinks: [copies, counts, note_copies, memo_copies, scan_copies]
       """;
   private static final int PARTITION_COUNT = 3;
   private static final int KILL_COUNT = 3;
@@ -183,6 +190,55 @@ class KafkaTest {
     try (ChildProcess importer = startConnector("import", "memos", "memos", "--no-seal")) {
       assertThat(importer.waitForExit().error()).contains("memos-0", "--producer-prefix");
     }
+  }
+
+  /**
+   * A dead letter that exceeds its topic's limit stops the import between saving and committing.
+   */
+  @Test
+  void restartAfterThousandsOfRefusalsListsNoSavedRecordAsADeadLetter() throws Exception {
+    int recordCount = 20_000;
+    broker.createTopic("scans", 1);
+    broker
+        .admin
+        .createTopics(
+            List.of(
+                new NewTopic("scans.small", 1, (short) 1)
+                    .configs(Map.of("max.message.bytes", "100"))))
+        .all()
+        .get();
+    try (var producer = broker.createTransactionalProducer("scans")) {
+      producer.beginTransaction();
+      for (long id = 0; id < recordCount; id++) {
+        producer.send(
+            new ProducerRecord<>("scans", formatEvent(id % 2 == 0 ? id : -1, START_MILLIS + id)));
+      }
+      producer.commitTransaction();
+    }
+    try (ChildProcess importer =
+        startConnector(
+            "import", "scans", "scans", "--no-seal", "--dead-letter-topic=scans.small")) {
+      assertThat(importer.waitForExit().status()).isNotZero();
+    }
+    try (Producer producer = pipeline.openProducers("scans", 1).getFirst()) {
+      assertThat(producer.getLastSavedSequence())
+          .isGreaterThan(2 * ProducerState.MAX_REFUSED_RANGES);
+      producer.seal(START_MILLIS + producer.getLastSavedSequence()).join();
+    }
+
+    try (ChildProcess importer = startConnector("import", "scans", "scans", "--no-seal")) {
+      waitUntil(
+          "the dead letters are written",
+          () -> {
+            importer.checkRunning();
+            return broker.readCommitted("scans.dead-letter").size() >= recordCount / 2;
+          });
+    }
+
+    assertThat(broker.readCommitted("scans.dead-letter"))
+        .hasSize(recordCount / 2)
+        .allMatch(record -> getHeader(record, "sealflow-code").equals("INVALID_EVENT"));
+    assertThat(pipeline.readDrained("scan_copies")).hasSize(recordCount / 2);
   }
 
   private static void sendMemos(int partition, int count) {

@@ -75,8 +75,11 @@ public final class KafkaImporter {
           commitOffsets(reader, writer);
           nextCommitNanos = System.nanoTime() + COMMIT_PERIOD.toNanos();
         }
-        var records = reader.poll(POLL_TIMEOUT);
-        imports.forEach((partition, target) -> target.sendRecords(records.records(partition)));
+        if (imports.values().stream().allMatch(target -> target.findUnsentOffset().isEmpty())) {
+          var records = reader.poll(POLL_TIMEOUT);
+          imports.forEach((partition, target) -> target.setRecords(records.records(partition)));
+        }
+        imports.values().forEach(PartitionImport::sendSlice);
         imports.values().forEach(PartitionImport::awaitOutcomes);
       }
     } finally {
@@ -132,10 +135,12 @@ public final class KafkaImporter {
   private void commitOffsets(
       KafkaConsumer<byte[], byte[]> reader, KafkaProducer<byte[], byte[]> writer) {
     Map<TopicPartition, OffsetAndMetadata> offsets = new LinkedHashMap<>();
-    imports
-        .keySet()
-        .forEach(
-            partition -> offsets.put(partition, new OffsetAndMetadata(reader.position(partition))));
+    imports.forEach(
+        (partition, target) ->
+            offsets.put(
+                partition,
+                new OffsetAndMetadata(
+                    target.findUnsentOffset().orElseGet(() -> reader.position(partition)))));
     writer.beginTransaction();
     for (var deadLetter : deadLetters) {
       var unused = writer.send(deadLetter);

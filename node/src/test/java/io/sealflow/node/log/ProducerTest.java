@@ -140,10 +140,28 @@ class ProducerTest {
   }
 
   @Test
+  void successorKnowsTheOutcomeOfEveryRecentSequenceNumber() {
+    Producer producer = cluster.openProducer();
+    producer.seal(100);
+    int count = ProducerState.RECENT_SEQUENCE_COUNT;
+    for (int sequence = 0; sequence < 2 * count; sequence++) {
+      producer.send(List.of(sequence, sequence % 2 == 0 ? 50 : 150, 1));
+    }
+    cluster.await(producer.seal(200));
+
+    Producer successor = cluster.openProducer();
+    SendResult result = cluster.await(successor.sendBatch(count, createBatch(count, count, 0)));
+
+    assertThat(result.refusals())
+        .hasSize(count / 2)
+        .allMatch(refusal -> refusal.row() % 2 == 0 && refusal.code() == Code.WINDOW_SEALED);
+  }
+
+  @Test
   void saysSoWhenARetrysOutcomeIsNoLongerKnown() {
     Producer producer = openProducer(OPTIONS.withImmutableInput());
     producer.seal(100);
-    for (int sequence = 0; sequence < 4 * ProducerState.MAX_REFUSED_RANGES; sequence++) {
+    for (int sequence = 0; sequence < 2 * ProducerState.RECENT_SEQUENCE_COUNT; sequence++) {
       producer.send(List.of(sequence, sequence % 2 == 0 ? 50 : 150, 1));
     }
     assertThat(getFailure(producer.send(0, List.of(0, 50, 1))).getCode())
@@ -157,7 +175,7 @@ class ProducerTest {
     Producer producer = cluster.openProducer();
     producer.seal(100);
     List<Integer> refusedValues = isLate ? List.of(0, 50, 1) : List.of(0, 150, 1001);
-    for (int sequence = 0; sequence < 4 * ProducerState.MAX_REFUSED_RANGES; sequence++) {
+    for (int sequence = 0; sequence < 2 * ProducerState.RECENT_SEQUENCE_COUNT; sequence++) {
       producer.send(sequence % 2 == 0 ? refusedValues : List.of(sequence, 150, 1));
     }
     assertThat(getFailure(producer.send(0, List.of(0, 150, 1))).getCode())

@@ -15,6 +15,10 @@ public record ProducerState(
     long lastSequence, SealMap marks, SequenceRanges refused, SequenceRanges skipped) {
   public static final long NO_SEQUENCE = -1;
   public static final int MAX_REFUSED_RANGES = 256;
+
+  /** Refusals among this many last sequence numbers are remembered, however many runs they form. */
+  public static final int RECENT_SEQUENCE_COUNT = 8192;
+
   public static final int MAX_SKIPPED_RANGES = 1024;
   public static final ProducerState INITIAL =
       new ProducerState(NO_SEQUENCE, SealMap.EMPTY, SequenceRanges.EMPTY, SequenceRanges.EMPTY);
@@ -28,8 +32,12 @@ public record ProducerState(
       return new ProducerState(
           events.lastSequence(),
           marks,
-          refused.addRanges(events.refusedSequences(), 1, MAX_REFUSED_RANGES),
-          skipped.addRanges(events.skippedRanges(), 2, MAX_SKIPPED_RANGES));
+          refused.addRanges(
+              events.refusedSequences(),
+              1,
+              MAX_REFUSED_RANGES,
+              events.lastSequence() - RECENT_SEQUENCE_COUNT + 1),
+          skipped.addRanges(events.skippedRanges(), 2, MAX_SKIPPED_RANGES, Long.MAX_VALUE));
     }
     return this;
   }

@@ -24,11 +24,12 @@ public record SequenceRanges(long[] bounds, long lastForgottenSequence) {
   }
 
   /**
-   * Adds ranges above all members, and forgets all but the last {@code maxRangeCount}.
+   * Adds ranges above all members, and forgets all but the last {@code maxRangeCount} and those
+   * that end at or after {@code minRetainedSequence}.
    *
    * @param values the ascending ranges; each is {@code stride} values from its first to its last
    */
-  SequenceRanges addRanges(long[] values, int stride, int maxRangeCount) {
+  SequenceRanges addRanges(long[] values, int stride, int maxRangeCount, long minRetainedSequence) {
     if (values.length == 0) {
       return this;
     }
@@ -41,7 +42,10 @@ public record SequenceRanges(long[] bounds, long lastForgottenSequence) {
       }
       merged[length - 1] = values[index + stride - 1];
     }
-    int start = Math.max(0, length - 2 * maxRangeCount);
+    int start = 0;
+    while (start < length - 2 * maxRangeCount && merged[start + 1] < minRetainedSequence) {
+      start += 2;
+    }
     return new SequenceRanges(
         Arrays.copyOfRange(merged, start, length),
         start == 0 ? lastForgottenSequence : merged[start - 1]);
