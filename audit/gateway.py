@@ -44,7 +44,7 @@ class Gateway:
         if request["operation"] == "open":
             path = f"/v1/sources/{request['source']}/producers/{request['producer']}"
             self._producer_paths[request["handle"]] = path
-            progress = json.loads(self._send_request("GET", path)[0])
+            progress = json.loads(self._send_request("PUT", path)[0])
             sealed_times = [parse_time(progress["sealed_before"])] * KEY_COUNT
             return {"last_saved": progress["next_sequence"] - 1, "sealed_times": sealed_times}
         path = self._producer_paths[request["handle"]]

@@ -2,15 +2,16 @@ package io.sealflow.cli;
 
 import io.sealflow.api.FieldType;
 import io.sealflow.cli.run.InputFiles;
+import io.sealflow.cli.run.InputNumbering;
 import io.sealflow.cli.run.InputSender;
 import io.sealflow.cli.run.RejectionFile;
+import io.sealflow.client.AdminClient;
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.model.Values;
 import java.io.FileInputStream;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -49,8 +50,14 @@ final class ProduceCommand implements Callable<Integer> {
       names = "--first-sequence",
       paramLabel = "N",
       description =
-          "The sequence number of line 1. Repeating a command with the same number saves no record twice. Default: after the last saved.")
+          "The sequence number of line 1. Default: the earlier number if the same files were sent before, else after the last saved.")
   private @Nullable Long firstSequence;
+
+  @Option(
+      names = "--new-input",
+      description =
+          "Save every line, even if the same files were sent before or the previous input was interrupted.")
+  private boolean isNewInput;
 
   @Option(
       names = "--max-lateness",
@@ -78,46 +85,80 @@ final class ProduceCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    if (isNewInput && firstSequence != null) {
+      throw new CommandException(ExitStatus.USAGE, "--new-input excludes --first-sequence");
+    }
     List<Path> files = new ArrayList<>();
     for (Path path : paths.equals(List.of(Path.of("-"))) ? List.<Path>of() : paths) {
       files.addAll(InputFiles.listFiles(path));
     }
     Long sealTime =
         sealBefore == null ? null : (Long) Values.parseValue(FieldType.TIMESTAMP, sealBefore);
-    ProducerOptions options =
-        ProducerOptions.of(source, producerName)
-            .withMaxBufferedEvents(InputSender.MAX_BUFFERED_EVENTS);
-    if (maxLateness != null) {
-      options = options.withAutoSeal(ProducerOptions.AutoSeal.EVENT_TIME, maxLateness);
-    }
-    try (SealflowClient client = clusterOptions.connect();
-        Producer producer = client.openProducer(options).join();
-        RejectionFile rejections = new RejectionFile(rejectedPath)) {
-      InputSender sender = sendInputs(files, producer, rejections);
-      if (sealsAll) {
-        producer.sealAll().join();
-      } else if (sealTime != null) {
-        producer.seal(sealTime).join();
-      }
-      spec.commandLine()
-          .getOut()
-          .printf(
-              "%d saved, %d already saved, %d rejected%n",
-              sender.getSavedCount(), sender.getDuplicateCount(), rejections.getCount());
-      if (rejections.getCount() > 0) {
-        throw new CommandException(
-            ExitStatus.INVALID_INPUT, rejections.describeRejections(rejectedPath));
+    Long fingerprint = InputFiles.computeFingerprint(files);
+    try (SealflowClient client = clusterOptions.connect()) {
+      AdminClient admin = client.getAdminClient();
+      var history = admin.describeProducer(source, producerName).join().history();
+      try (Producer producer = client.openProducer(createOptions()).join();
+          RejectionFile rejections = new RejectionFile(rejectedPath)) {
+        long nextSequence = producer.getLastSavedSequence() + 1;
+        InputNumbering numbering =
+            new InputNumbering(
+                history,
+                nextSequence,
+                changed -> admin.storeInputs(source, producerName, changed).join());
+        long sequence = chooseFirstSequence(numbering, fingerprint, nextSequence);
+        numbering.beginInput(fingerprint, sequence);
+        InputSender sender = sendInputs(files, producer, sequence, rejections);
+        if (sealsAll) {
+          producer.sealAll().join();
+        } else if (sealTime != null) {
+          producer.seal(sealTime).join();
+        }
+        spec.commandLine()
+            .getOut()
+            .printf(
+                "%d saved, %d already saved, %d rejected%n",
+                sender.getSavedCount(), sender.getDuplicateCount(), rejections.getCount());
+        numbering.completeInput(sequence);
+        if (rejections.getCount() > 0) {
+          throw new CommandException(
+              ExitStatus.INVALID_INPUT, rejections.describeRejections(rejectedPath));
+        }
       }
     }
     return ExitStatus.SUCCESS;
   }
 
-  private InputSender sendInputs(List<Path> files, Producer producer, RejectionFile rejections)
+  private ProducerOptions createOptions() {
+    ProducerOptions options =
+        ProducerOptions.of(source, producerName)
+            .withMaxBufferedEvents(InputSender.MAX_BUFFERED_EVENTS);
+    return maxLateness == null
+        ? options
+        : options.withAutoSeal(ProducerOptions.AutoSeal.EVENT_TIME, maxLateness);
+  }
+
+  private long chooseFirstSequence(
+      InputNumbering numbering, @Nullable Long fingerprint, long nextSequence) {
+    if (firstSequence != null) {
+      return firstSequence;
+    }
+    long sequence =
+        isNewInput ? nextSequence : numbering.findFirstSequence(fingerprint, nextSequence);
+    if (sequence < nextSequence) {
+      spec.commandLine()
+          .getErr()
+          .println(
+              "These files were sent before; saving only what is missing. --new-input saves them again.");
+    }
+    return sequence;
+  }
+
+  private InputSender sendInputs(
+      List<Path> files, Producer producer, long startSequence, RejectionFile rejections)
       throws IOException {
-    PrintWriter progress = spec.commandLine().getErr();
-    InputSender sender = new InputSender(rejections, progress);
-    long sequence = firstSequence != null ? firstSequence : producer.getLastSavedSequence() + 1;
-    progress.println("Sending; to retry without duplicates, pass --first-sequence " + sequence);
+    InputSender sender = new InputSender(rejections, spec.commandLine().getErr());
+    long sequence = startSequence;
     if (files.isEmpty()) {
       sender.sendInput("standard input", System.in, producer, sequence);
     }

@@ -16,6 +16,7 @@ import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.control.ControlRequest;
 import io.sealflow.protocol.control.ControllerClient;
 import io.sealflow.protocol.control.Done;
+import io.sealflow.protocol.control.ProducerRequests;
 import io.sealflow.protocol.control.SealExplanation;
 import io.sealflow.protocol.control.SubscriptionRequests.DeleteSubscription;
 import io.sealflow.protocol.env.EventLoop;
@@ -122,6 +123,18 @@ public final class AdminClient {
   public CompletableFuture<SealExplanation> explainSeal(
       String source, @Nullable SealKey key, long before) {
     return sendCall(new ExplainSeal(source, key, before));
+  }
+
+  /** Describes a producer name without opening a session or adding it to the producer set. */
+  public CompletableFuture<ProducerRequests.ProducerDescription> describeProducer(
+      String source, String producer) {
+    return sendCall(new ProducerRequests.DescribeProducer(source, producer));
+  }
+
+  /** Replaces the input history of a producer whose session the caller has opened. */
+  public CompletableFuture<Done> storeInputs(
+      String source, String producer, ProducerRequests.InputHistory history) {
+    return sendCall(new ProducerRequests.StoreInputs(source, producer, history));
   }
 
   /** Adds a member. Nothing more closes until it seals. */

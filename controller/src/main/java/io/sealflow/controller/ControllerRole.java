@@ -11,6 +11,7 @@ import io.sealflow.controller.leader.LeaderNetwork;
 import io.sealflow.controller.leader.LeaderTerm;
 import io.sealflow.controller.leader.LogCloser;
 import io.sealflow.controller.seal.ProducerMembership;
+import io.sealflow.controller.seal.ProducerService;
 import io.sealflow.controller.seal.SealExplainer;
 import io.sealflow.controller.seal.SealProgress;
 import io.sealflow.controller.seal.SessionMonitor;
@@ -108,6 +109,7 @@ public final class ControllerRole implements AutoCloseable {
     new StepCommitter(leader, progress, membership);
     new SessionMonitor(leader, progress, membership);
     new SealExplainer(leader, progress);
+    new ProducerService(leader, progress);
     new ShardPlacer(leader, shardReports, declaredNodes);
     new Truncator(leader, shardReports, progress);
     new SubscriptionService(leader);

@@ -2,11 +2,13 @@ package io.sealflow.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealflow.client.Producer;
 import io.sealflow.node.ClusterLayout;
 import io.sealflow.node.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,18 +34,10 @@ class ClusterCommandsTest {
       assertThat(execute("deploy", other).status()).isEqualTo(1);
       assertThat(execute("produce", "events", events).output()).startsWith("3 saved");
       assertThat(execute("consume", "totals").output()).isEmpty();
-      assertThat(
-              execute(
-                      "produce",
-                      "events",
-                      events,
-                      "--first-sequence",
-                      0,
-                      "--seal-before",
-                      3_600_000)
-                  .output())
+      assertThat(execute("produce", "events", events, "--seal-before", 3_600_000).output())
           .startsWith("0 saved, 3 already saved");
-      assertThat(execute("produce", "events", events, "--rejected", rejected).status())
+      assertThat(
+              execute("produce", "events", events, "--new-input", "--rejected", rejected).status())
           .isEqualTo(1);
       assertThat(Files.readAllLines(rejected))
           .hasSize(3)
@@ -67,6 +61,47 @@ class ClusterCommandsTest {
       assertThat(execute("consume", "total").error()).contains("UNKNOWN_SINK", "totals");
     }
     assertThat(execute("consume", "totals").status()).isEqualTo(3);
+  }
+
+  @Test
+  void produceSavesNoLineTwiceAfterAnInterruption() throws Exception {
+    String text =
+        """
+     pipeline: ids
+     sources: {events: {fields: {id: int64}, producers: 1}}
+     components: {ids: {type: map, input: events, select: {id: id}}}
+     sinks: [ids]
+     """;
+    Path first = Files.writeString(directory.resolve("first.csv"), "id\n1\n2\n");
+    Path second = Files.writeString(directory.resolve("second.csv"), "id\n3\n\"4\n");
+    try (var pipeline =
+        new DeployedPipeline(
+            LocalCluster.start(directory.resolve("cluster"), new ClusterLayout(1, 3, 3)),
+            text,
+            1)) {
+      assertThat(execute("produce", "events", first).output()).startsWith("2 saved");
+      assertThat(execute("produce", "events", second).error()).contains("not closed");
+      assertThat(execute("produce", "events", first).output())
+          .startsWith("0 saved, 2 already saved");
+
+      Files.writeString(second, "id\n3\n4\n");
+      CommandResult ambiguous = execute("produce", "events", second);
+      assertThat(ambiguous.status()).isEqualTo(1);
+      assertThat(ambiguous.error()).contains("interrupted after 2 lines", "--first-sequence 3");
+      assertThat(execute("produce", "events", second, "--first-sequence", 3).output())
+          .startsWith("1 saved, 1 already saved");
+
+      Path third = Files.writeString(directory.resolve("third.csv"), "id\n5\n\"6\n");
+      execute("produce", "events", third);
+      try (Producer other = pipeline.openProducers("events", 1).getFirst()) {
+        other.send(List.of(6L)).join();
+      }
+      assertThat(execute("produce", "events", third).error()).contains("cannot be resumed");
+
+      assertThat(pipeline.readDrained("ids"))
+          .map(List::getFirst)
+          .containsExactlyInAnyOrder(1L, 2L, 3L, 4L, 5L, 6L);
+    }
   }
 
   private CommandResult execute(Object... arguments) {

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The HTTP API of two gateway processes. Each test has a source of its own. */
 class GatewayTest {
   private static final List<String> SOURCES =
-      List.of("roles", "limits", "retries", "rejections", "ranges", "pages");
+      List.of("roles", "limits", "retries", "rejections", "ranges", "pages", "names");
   private static final String SOURCE =
       """
         %s:
@@ -68,21 +68,24 @@ class GatewayTest {
     GatewayClient consumer = createClient("consumer", "reader");
     String subscription = "/v1/sinks/roles_counts/subscriptions/audit";
 
-    assertThat(producer.post(getPath("roles", "/events"), createEvents(0, 1)).status())
+    assertThat(
+            producer
+                .post(getPath("roles", "/events?first_sequence=0"), createEvents(0, 1))
+                .status())
         .isEqualTo(200);
     assertThat(consumer.get("/v1/sinks/roles_counts").status()).isEqualTo(200);
     assertThat(consumer.get("/v1/status").status()).isEqualTo(200);
     for (Reply reply :
         List.of(
             producer.post("/v1/sources/roles/producers/1/seal", SEAL_ALL),
-            producer.post(getPath("limits", "/events"), createEvents(0, 1)),
+            producer.post(getPath("limits", "/events?first_sequence=0"), createEvents(0, 1)),
             producer.get("/v1/sinks/roles_counts"),
             producer.send("PUT", subscription, ""),
             producer.send("DELETE", subscription, ""),
             producer.get("/"),
             producer.get("/v1/status"),
             consumer.get(getPath("roles", "")),
-            consumer.post(getPath("roles", "/events"), createEvents(1, 2)),
+            consumer.post(getPath("roles", "/events?first_sequence=1"), createEvents(1, 2)),
             consumer.post(getPath("roles", "/seal"), SEAL_ALL),
             admin.send(
                 "POST", getPath("roles", "/seal"), SEAL_ALL, "Sec-Fetch-Site", "cross-site"))) {
@@ -94,7 +97,8 @@ class GatewayTest {
 
   @Test
   void savesNothingOfAnOversizedOrInvalidRequest() throws Exception {
-    String events = getPath("limits", "/events");
+    String path = getPath("limits", "/events");
+    String events = path + "?first_sequence=0";
     String seal = getPath("limits", "/seal");
 
     checkFailure(admin.post(events, createEvents(0, 100_001)), 413, "BODY_TOO_LARGE");
@@ -105,9 +109,10 @@ class GatewayTest {
     for (Reply reply :
         List.of(
             admin.post(events, "[" + createEvents(0, 1) + "]"),
-            admin.post(events + "?first_sequense=0", createEvents(0, 1)),
-            admin.post(events + "?first_sequence=-1", createEvents(0, 1)),
-            admin.post(events + "?first_sequence=", createEvents(0, 1)),
+            admin.post(path + "?first_sequense=0", createEvents(0, 1)),
+            admin.post(path + "?first_sequence=-1", createEvents(0, 1)),
+            admin.post(path + "?first_sequence=", createEvents(0, 1)),
+            admin.post(path, createEvents(0, 1)),
             admin.post(seal, ""),
             admin.post(seal, "{\"before\": \"noon\"}"),
             admin.post(seal, "{\"before\": \"end\", \"key\": [1]}"),
@@ -119,7 +124,7 @@ class GatewayTest {
     }
     checkFailure(admin.get("/v1/sinks/limits_counts?cursor=x"), 400, "INVALID_CURSOR");
     checkFailure(admin.get("/v1/sinks/absent"), 404, "UNKNOWN_SINK");
-    checkFailure(admin.post(getPath("absent", "/events"), ""), 404, "NOT_FOUND");
+    checkFailure(admin.post(getPath("absent", "/events?first_sequence=0"), ""), 404, "NOT_FOUND");
     assertThat(admin.get(getPath("limits", "")).body())
         .isEqualTo("{\"next_sequence\":0,\"sealed_before\":\"start\"}\n");
     checkCounts(admin.post(events, createEvents(0, 100_000)), 100_000, 0);
@@ -174,19 +179,41 @@ class GatewayTest {
     assertThat(retry.body())
         .isEqualTo(
             reply.body().replace("\"saved\":1,\"duplicates\":0", "\"saved\":0,\"duplicates\":1"));
-    checkFailure(admin.post(getPath("rejections", "/events"), "{\"id\": 1}"), 422, "INVALID_EVENT");
+    checkFailure(
+        admin.post(getPath("rejections", "/events?first_sequence=5"), "{\"id\": 1}"),
+        422,
+        "INVALID_EVENT");
+  }
+
+  @Test
+  void describesAnUnknownOrFormerProducerWithoutAddingIt() throws Exception {
+    String guest = "/v1/sources/names/producers/guest";
+    assertThat(admin.get(guest).body())
+        .isEqualTo("{\"next_sequence\":0,\"sealed_before\":\"start\",\"member\":false}\n");
+    assertThat(pipeline.client.getAdminClient().explainSeal("names", null, 0).join().producers())
+        .hasSize(1);
+
+    assertThat(admin.send("PUT", guest, "").status()).isEqualTo(200);
+    assertThat(admin.get(guest).body()).doesNotContain("member");
+    checkCounts(admin.post(guest + "/events?first_sequence=0", createEvents(0, 3)), 3, 0);
+    pipeline.client.getAdminClient().removeProducer("names", "guest").join();
+    assertThat(admin.get(guest).body()).contains("\"next_sequence\":3,", "\"member\":false");
+
+    admin.post(getPath("names", "/seal"), SEAL_ALL);
+    assertThat(pipeline.readDrained("names_counts")).hasSize(3);
   }
 
   @Test
   void sealsOnlyTheNamedKeys() throws Exception {
-    admin.post(getPath("ranges", "/events"), createEvents(0, 10));
+    admin.post(getPath("ranges", "/events?first_sequence=0"), createEvents(0, 10));
     admin.post(
         getPath("ranges", "/seal"),
         "{\"before\": \"2026-01-01T11:00:00Z\", \"keys\": [1], \"ranges\": [[5, 7]]}");
 
     assertThat(pipeline.readDrained("ranges_counts").stream().map(List::getFirst))
         .containsExactlyInAnyOrder(1L, 5L, 6L, 7L);
-    JsonNode outcome = admin.post(getPath("ranges", "/events"), createEvents(0, 10)).parseBody();
+    JsonNode outcome =
+        admin.post(getPath("ranges", "/events?first_sequence=10"), createEvents(0, 10)).parseBody();
     assertThat(outcome.findValuesAsText("id")).containsExactly("1", "5", "6", "7");
     assertThat(outcome.path("saved").asInt()).isEqualTo(6);
   }
@@ -195,7 +222,7 @@ class GatewayTest {
   void readsEachRecordOnceByCursorAndBySubscription() throws Exception {
     String sink = "/v1/sinks/pages_counts";
     assertThat(admin.send("PUT", sink + "/subscriptions/retainer", "").status()).isEqualTo(200);
-    admin.post(getPath("pages", "/events"), createEvents(0, 250));
+    admin.post(getPath("pages", "/events?first_sequence=0"), createEvents(0, 250));
     admin.post(getPath("pages", "/seal"), SEAL_ALL);
     pipeline.waitUntilDrained();
 

@@ -1,13 +1,20 @@
 package io.sealflow.cli.run;
 
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
+import org.jspecify.annotations.Nullable;
 
 /** Expands the paths that users name as input. */
 public final class InputFiles {
@@ -32,6 +39,27 @@ public final class InputFiles {
    */
   public static int countFiles(Map<String, List<Path>> inputs) {
     return Math.max(1, inputs.values().stream().mapToInt(List::size).sum());
+  }
+
+  /** Returns a hash of the real paths and contents, or null unless all inputs are regular files. */
+  public static @Nullable Long computeFingerprint(List<Path> files) throws IOException {
+    if (files.isEmpty() || !files.stream().allMatch(Files::isRegularFile)) {
+      return null;
+    }
+    MessageDigest digest;
+    try {
+      digest = MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException exception) {
+      throw new IllegalStateException(exception);
+    }
+    try (OutputStream output = new DigestOutputStream(OutputStream.nullOutputStream(), digest)) {
+      for (Path file : files) {
+        output.write(
+            (file.toRealPath() + "\0" + Files.size(file) + "\0").getBytes(StandardCharsets.UTF_8));
+        Files.copy(file, output);
+      }
+    }
+    return ByteBuffer.wrap(digest.digest()).getLong();
   }
 
   private static boolean isHidden(Path relativePath) {

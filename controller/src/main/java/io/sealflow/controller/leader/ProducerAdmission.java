@@ -1,5 +1,7 @@
 package io.sealflow.controller.leader;
 
+import io.sealflow.protocol.control.ControlException;
+import io.sealflow.protocol.env.Principal;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import java.util.function.Consumer;
 
@@ -14,4 +16,13 @@ public interface ProducerAdmission {
    */
   void admitProducer(
       String source, String producer, boolean hasSessionTimeout, Consumer<ProducerRecord> onMember);
+
+  /** Throws PERMISSION_DENIED unless {@code principal} may act as {@code producer}. */
+  static void authorizeProducer(Principal principal, String source, String producer) {
+    if (!principal.canProduce(source, producer)) {
+      throw new ControlException(
+          ControlException.Code.PERMISSION_DENIED,
+          "%s may not act as producer '%s' of source '%s'".formatted(principal, producer, source));
+    }
+  }
 }

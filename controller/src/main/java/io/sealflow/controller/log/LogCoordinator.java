@@ -109,12 +109,7 @@ public final class LogCoordinator implements LogCloser {
   }
 
   private void handleJoin(LogRequests.JoinSource request, IncomingCall<LogDescription> call) {
-    if (!call.getPrincipal().canProduce(request.source(), request.producer())) {
-      throw new ControlException(
-          ControlException.Code.PERMISSION_DENIED,
-          "%s may not act as producer '%s' of source '%s'"
-              .formatted(call.getPrincipal(), request.producer(), request.source()));
-    }
+    ProducerAdmission.authorizeProducer(call.getPrincipal(), request.source(), request.producer());
     admission.admitProducer(
         request.source(),
         request.producer(),

@@ -135,13 +135,8 @@ public final class ProducerMembership implements ProducerAdmission {
           request.source(), request.producer(), hasSessionTimeout, _ -> call.reply(new Done()));
       return;
     }
-    if (entry == null) {
-      throw new ControlException(
-          Code.NOT_FOUND,
-          "source '%s' has no producer '%s'".formatted(request.source(), request.producer()));
-    }
     addRequest(
-        new Name(source.getIndex(), request.producer()),
+        new Name(source.getIndex(), source.requireProducer(request.producer()).record.name()),
         new Request(State.REMOVED, true, _ -> call.reply(new Done())));
   }
 

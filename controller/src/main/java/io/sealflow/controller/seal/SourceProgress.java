@@ -1,5 +1,6 @@
 package io.sealflow.controller.seal;
 
+import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.log.LogPosition;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.ProducerRecord;
@@ -44,6 +45,16 @@ final class SourceProgress {
 
   @Nullable ProducerEntry findProducer(String name) {
     return producersByName.get(name);
+  }
+
+  ProducerEntry requireProducer(String name) {
+    ProducerEntry entry = findProducer(name);
+    if (entry == null) {
+      throw new ControlException(
+          ControlException.Code.NOT_FOUND,
+          "source '%s' has no producer '%s'".formatted(source.name(), name));
+    }
+    return entry;
   }
 
   boolean hasProducerIn(ProducerRecord.State state) {

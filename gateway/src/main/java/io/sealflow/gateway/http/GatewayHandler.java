@@ -116,6 +116,7 @@ public final class GatewayHandler implements HttpHandler {
               new Route(
                   "GET", "/v1/status", List.of(), (request, _, _) -> status.sendStatus(request)),
               new Route("GET", PRODUCER, List.of(), producers::describeProducer),
+              new Route("PUT", PRODUCER, List.of(), producers::openSession),
               new Route(
                   "POST", PRODUCER + "/events", List.of("first_sequence"), producers::saveEvents),
               new Route("POST", PRODUCER + "/seal", List.of(), producers::saveMark),

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** The endpoints of producers. */
 final class ProducerEndpoints {
   private static final long MAX_SEQUENCE = 999_999_999_999_999_999L;
-  private static final long AFTER_LAST_SAVED = -1;
+  private static final long ABSENT = -1;
   private static final int MAX_RECORD_COUNT = 100_000;
   private static final String WINDOW_SEALED = ProducerException.Code.WINDOW_SEALED.name();
 
@@ -43,7 +43,21 @@ final class ProducerEndpoints {
     sessions = new ProducerSessions(client);
   }
 
+  /** Adds no member. A member's exact progress is known only after its session has been fenced. */
   void describeProducer(Request request, String sourceName, String name) throws IOException {
+    authorizeProducer(request, sourceName, name);
+    var description = client.getAdminClient().describeProducer(sourceName, name).join();
+    if (description.isMember()) {
+      openSession(request, sourceName, name);
+    } else {
+      Map<String, Object> body =
+          describeProgress(description.lastSequence(), description.sealedBefore());
+      body.put("member", false);
+      request.sendJson(200, body);
+    }
+  }
+
+  void openSession(Request request, String sourceName, String name) throws IOException {
     authorizeProducer(request, sourceName, name);
     sessions.runTask(
         sourceName,
@@ -70,20 +84,23 @@ final class ProducerEndpoints {
   /** Parses the whole body first, so that nothing of an unreadable body is saved. */
   void saveEvents(Request request, String sourceName, String name) throws IOException {
     Source source = authorizeProducer(request, sourceName, name);
-    long firstSequence = request.getNumber("first_sequence", AFTER_LAST_SAVED, MAX_SEQUENCE);
+    long firstSequence = request.getNumber("first_sequence", ABSENT, MAX_SEQUENCE);
+    if (firstSequence == ABSENT) {
+      throw new IllegalArgumentException(
+          "first_sequence is required, so that a repeated request saves nothing twice;"
+              + " pass next_sequence of the previous response, or of a GET of the producer");
+    }
     List<ParsedRows> batches = parseBody(request, source);
     sessions.runTask(
         sourceName,
         name,
-        firstSequence == AFTER_LAST_SAVED ? Mode.AT_MOST_ONCE : Mode.IDEMPOTENT,
+        Mode.IDEMPOTENT,
         producer -> {
           Map<Long, Map<String, Object>> rejections = new TreeMap<>();
           RecordSender sender =
               new RecordSender(
                   producer,
-                  firstSequence == AFTER_LAST_SAVED
-                      ? producer.getLastSavedSequence() + 1
-                      : firstSequence,
+                  firstSequence,
                   (rejection, values) ->
                       rejections.put(
                           rejection.line(),
@@ -159,9 +176,14 @@ final class ProducerEndpoints {
   }
 
   private static Map<String, Object> describeProgress(Producer producer) {
+    return describeProgress(
+        producer.getLastSavedSequence(), producer.getSealedRegion().getMinTime());
+  }
+
+  private static Map<String, Object> describeProgress(long lastSequence, long sealedBefore) {
     Map<String, Object> body = new LinkedHashMap<>();
-    body.put("next_sequence", producer.getLastSavedSequence() + 1);
-    body.put("sealed_before", formatSealedTime(producer.getSealedRegion().getMinTime()));
+    body.put("next_sequence", lastSequence + 1);
+    body.put("sealed_before", formatSealedTime(sealedBefore));
     return body;
   }
 

@@ -32,9 +32,7 @@ final class ProducerSessions {
     /** Replaces the session, because a fenced one reports outdated progress. */
     NEW_SESSION,
     /** Runs again in a new session. */
-    IDEMPOTENT,
-    /** Fails with PRODUCER_FENCED. */
-    AT_MOST_ONCE
+    IDEMPOTENT
   }
 
   private static final class Session {
@@ -68,7 +66,7 @@ final class ProducerSessions {
       if (mode == Mode.NEW_SESSION) {
         session.end();
       }
-      boolean mayRetry = mode == Mode.IDEMPOTENT && session.producer != null;
+      boolean mayRetry = session.producer != null;
       try {
         runInSession(session, options, task);
       } catch (ProducerException failure) {

@@ -15,6 +15,7 @@ public sealed interface MetadataRecord
         ShardPlacement,
         Truncation,
         SinkSubscription,
-        ClusterIdentity {
+        ClusterIdentity,
+        ProducerInputs {
   RecordKey getKey();
 }

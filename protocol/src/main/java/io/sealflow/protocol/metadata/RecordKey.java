@@ -19,7 +19,8 @@ public record RecordKey(Kind kind, int first, int second, String name)
     SHARD_PLACEMENT,
     TRUNCATION,
     SUBSCRIPTION,
-    CLUSTER_IDENTITY
+    CLUSTER_IDENTITY,
+    PRODUCER_INPUTS
   }
 
   private static final Comparator<RecordKey> ORDER =

@@ -1,0 +1,47 @@
+package io.sealflow.protocol.control;
+
+import io.sealflow.protocol.env.Principal;
+import io.sealflow.protocol.metadata.ProducerInputs.Input;
+import io.sealflow.protocol.wire.MessageCatalog;
+import io.sealflow.protocol.wire.MessageType;
+import java.util.List;
+
+/** The calls about one producer name that open no session and change no producer set. */
+public final class ProducerRequests implements MessageCatalog {
+  /** Describes a name, which need not be known. */
+  @MessageType(id = 260, senders = Principal.Role.PRODUCER)
+  public record DescribeProducer(String source, String producer)
+      implements ControlRequest<ProducerDescription> {
+    @Override
+    public Class<ProducerDescription> getReplyType() {
+      return ProducerDescription.class;
+    }
+  }
+
+  /**
+   * What the controllers know of a name.
+   *
+   * @param lastSequence the last saved sequence number; for a member, only a lower bound
+   * @param sealedBefore the time before which a new session starts with all keys sealed; for a
+   *     member, only a lower bound
+   */
+  public record ProducerDescription(
+      boolean isMember, long lastSequence, long sealedBefore, InputHistory history) {}
+
+  /**
+   * The inputs of a name, oldest first.
+   *
+   * @param isResumable whether the name has sent nothing but the last input since that began
+   */
+  public record InputHistory(long revision, List<Input> inputs, boolean isResumable) {}
+
+  /** Replaces the history of a name with an open session. Fails with CONFLICT if it is outdated. */
+  @MessageType(id = 261, senders = Principal.Role.PRODUCER)
+  public record StoreInputs(String source, String producer, InputHistory history)
+      implements ControlRequest<Done> {
+    @Override
+    public Class<Done> getReplyType() {
+      return Done.class;
+    }
+  }
+}
