@@ -6,10 +6,14 @@ import io.sealflow.client.SealflowClient;
 import io.sealflow.client.SinkConsumer;
 import io.sealflow.gateway.SinkCopier;
 import io.sealflow.gateway.format.JsonLinesWriter;
+import io.sealflow.protocol.log.LogPosition;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -69,19 +73,37 @@ final class ConsumeCommand implements Callable<Integer> {
         return ExitStatus.SUCCESS;
       }
       try (SinkConsumer consumer = client.openConsumer(options).join()) {
-        spec.commandLine().getErr().println("cursor: " + printRecords(consumer));
+        CompletableFuture<List<LogPosition>> ends =
+            follows
+                ? new CompletableFuture<>()
+                : client.getAdminClient().waitUntilProcessed(STALL_TIMEOUT);
+        spec.commandLine().getErr().println("cursor: " + printRecords(consumer, ends));
+        if (ends.isCompletedExceptionally()) {
+          throw new CommandException(
+              ExitStatus.CLUSTER_FAILURE,
+              "the records of some saved events may be missing, because "
+                  + ends.exceptionNow().getMessage());
+        }
       }
     }
     return ExitStatus.SUCCESS;
   }
 
-  private Cursor printRecords(SinkConsumer consumer) throws IOException, InterruptedException {
+  private static boolean isFinished(SinkConsumer consumer, Future<List<LogPosition>> ends) {
+    return ends.isDone()
+        && consumer.hasCaughtUp()
+        && (ends.state() != Future.State.SUCCESS || consumer.hasReached(ends.resultNow()));
+  }
+
+  /** Prints while the pipeline works, because a subscription may have to free the disk for it. */
+  private Cursor printRecords(SinkConsumer consumer, Future<List<LogPosition>> ends)
+      throws IOException, InterruptedException {
     PrintWriter output = spec.commandLine().getOut();
     JsonLinesWriter writer = new JsonLinesWriter(output, consumer.getSchema());
     SinkCopier copier = new SinkCopier(consumer, writer, maxRecordCount, includesCursors);
     Cursor committed = copier.getCursor();
     long commitNanos = System.nanoTime();
-    while (!copier.isAtLimit() && (follows || !consumer.hasCaughtUp())) {
+    while (!copier.isAtLimit() && !isFinished(consumer, ends)) {
       copier.copyBatch();
       if (output.checkError()) {
         throw new IOException("cannot write to standard output");
@@ -90,7 +112,9 @@ final class ConsumeCommand implements Callable<Integer> {
       if (elapsedNanos > COMMIT_PERIOD.toNanos() && !copier.getCursor().equals(committed)) {
         committed = commitCursor(consumer, copier.getCursor());
         commitNanos = System.nanoTime();
-      } else if (!follows && elapsedNanos > STALL_TIMEOUT.toNanos()) {
+      } else if (!ends.isDone() && copier.getCursor().equals(committed)) {
+        commitNanos = System.nanoTime();
+      } else if (elapsedNanos > STALL_TIMEOUT.toNanos()) {
         throw new CommandException(
             ExitStatus.CLUSTER_FAILURE,
             "the sink's replicas do not answer; continue with --cursor " + committed);

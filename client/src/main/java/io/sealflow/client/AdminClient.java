@@ -1,5 +1,6 @@
 package io.sealflow.client;
 
+import io.sealflow.protocol.control.AdminRequests;
 import io.sealflow.protocol.control.AdminRequests.AcceptLoss;
 import io.sealflow.protocol.control.AdminRequests.Deploy;
 import io.sealflow.protocol.control.AdminRequests.DownloadChunk;
@@ -32,7 +33,9 @@ import io.sealflow.protocol.topology.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -103,17 +106,17 @@ public final class AdminClient {
    * with CONFLICT if alarms have stopped a shard. Producers must have stopped sending.
    */
   public CompletableFuture<List<LogPosition>> waitUntilDrained(Duration timeout) {
-    DrainCheck check = new DrainCheck(loop);
-    return pollUntil(
-        timeout,
-        "the pipeline had not drained",
-        () ->
-            getStatus()
-                .thenCompose(
-                    cluster ->
-                        nodeQueries
-                            .queryNodes(DrainCheck.getQueriedNodes(cluster))
-                            .thenApply(nodes -> check.examineRound(cluster, nodes))));
+    return pollNodes(timeout, new DrainCheck(loop)::examineRound);
+  }
+
+  /**
+   * Like {@link #waitUntilDrained}, but producers may continue. If they do, it ends 2 s after every
+   * shard has read the input that was saved before this call. Fails with UNAVAILABLE once the
+   * pipeline has made no progress for {@code stallTimeout}.
+   */
+  public CompletableFuture<List<LogPosition>> waitUntilProcessed(Duration stallTimeout) {
+    return pollNodes(
+        ControllerClient.NO_TIMEOUT, new BacklogCheck(loop, stallTimeout)::examineRound);
   }
 
   /**
@@ -187,6 +190,21 @@ public final class AdminClient {
       return PollResult.ofPending("the shards are not placed");
     }
     return PollResult.ofValue(status);
+  }
+
+  private <T> CompletableFuture<T> pollNodes(
+      Duration timeout,
+      BiFunction<ClusterStatus, Map<Integer, AdminRequests.NodeStatus>, PollResult<T>> examine) {
+    return pollUntil(
+        timeout,
+        "the pipeline had not drained",
+        () ->
+            getStatus()
+                .thenCompose(
+                    cluster ->
+                        nodeQueries
+                            .queryNodes(DrainCheck.getQueriedNodes(cluster))
+                            .thenApply(nodes -> examine.apply(cluster, nodes))));
   }
 
   private <T> CompletableFuture<T> pollUntil(

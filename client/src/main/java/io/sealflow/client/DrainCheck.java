@@ -70,15 +70,17 @@ final class DrainCheck {
         && loop.getMonotonicNanos() - drainedSinceNanos < OPEN_LOG_DELAY.toNanos()) {
       return PollResult.ofPending("producers are still connected");
     }
-    return PollResult.ofValue(
-        ends.offsets().entrySet().stream()
-            .filter(end -> end.getKey().group().kind() == LogGroup.Kind.OUTPUT)
-            .map(end -> new LogPosition(end.getKey(), end.getValue()))
-            .toList());
+    return PollResult.ofValue(getOutputEnds(ends.offsets()));
   }
 
-  private static Map<LogId, Long> collectEnds(
-      ClusterStatus cluster, Map<Integer, NodeStatus> nodes) {
+  static List<LogPosition> getOutputEnds(Map<LogId, Long> ends) {
+    return ends.entrySet().stream()
+        .filter(end -> end.getKey().group().kind() == LogGroup.Kind.OUTPUT)
+        .map(end -> new LogPosition(end.getKey(), end.getValue()))
+        .toList();
+  }
+
+  static Map<LogId, Long> collectEnds(ClusterStatus cluster, Map<Integer, NodeStatus> nodes) {
     Map<LogId, Long> ends = new TreeMap<>();
     Stream.concat(
             cluster.sources().stream().flatMap(source -> source.logs().stream()),
@@ -158,17 +160,21 @@ final class DrainCheck {
   }
 
   private static boolean isDrained(Topology topology, ShardStatus status, Map<LogId, Long> ends) {
+    return status.alarm() == null
+        && !status.hasPendingWork()
+        && hasReadInputs(topology, status, ends);
+  }
+
+  static boolean hasReadInputs(Topology topology, ShardStatus status, Map<LogId, Long> ends) {
     Stage stage = topology.stages().get(status.stage());
     Set<LogGroup> origins =
         stage.feeds().stream()
             .map(feed -> topology.feeds().get(feed).origin())
             .collect(Collectors.toSet());
     boolean readsOneLog = stage.mode() == Stage.Mode.INHERITED_ORDER;
-    return status.alarm() == null
-        && !status.hasPendingWork()
-        && ends.entrySet().stream()
-            .filter(end -> origins.contains(end.getKey().group()))
-            .filter(end -> !readsOneLog || end.getKey().index() == status.shard())
-            .allMatch(end -> status.getInputOffset(end.getKey()) >= end.getValue());
+    return ends.entrySet().stream()
+        .filter(end -> origins.contains(end.getKey().group()))
+        .filter(end -> !readsOneLog || end.getKey().index() == status.shard())
+        .allMatch(end -> status.getInputOffset(end.getKey()) >= end.getValue());
   }
 }

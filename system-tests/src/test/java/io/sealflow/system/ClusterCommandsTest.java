@@ -3,15 +3,21 @@ package io.sealflow.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.client.Producer;
+import io.sealflow.client.ProducerOptions;
 import io.sealflow.node.ClusterLayout;
 import io.sealflow.node.LocalCluster;
+import io.sealflow.protocol.metadata.NodeRole;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterCommandsTest {
   private static final String HEADER = "event_id,event_time,merchant_id,amount_cents,status\n";
@@ -101,6 +107,48 @@ class ClusterCommandsTest {
       assertThat(pipeline.readDrained("ids"))
           .map(List::getFirst)
           .containsExactlyInAnyOrder(1L, 2L, 3L, 4L, 5L, 6L);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void consumeWaitsForTheOutputOfSavedEvents(boolean isInputLive) throws Exception {
+    String text =
+        """
+     pipeline: counts
+     sources: {events: {fields: {id: int64, time: timestamp}, seal: [time], producers: 1}}
+     components: {counts: {type: aggregate, input: events, by: [time], compute: {n: count(*)}}}
+     sinks: [counts]
+     """;
+    ProducerOptions options =
+        ProducerOptions.of("events", "0")
+            .withAutoSeal(
+                isInputLive ? ProducerOptions.AutoSeal.WALL_CLOCK : ProducerOptions.AutoSeal.NONE,
+                Duration.ZERO);
+    try (var pipeline =
+        new DeployedPipeline(
+            LocalCluster.start(directory.resolve("cluster"), new ClusterLayout(1, 3, 3)),
+            text,
+            1)) {
+      String credential =
+          execute("credentials", "--role", "consumer", "--name", "reader").output().strip();
+      List<Integer> workerIds = pipeline.getNodeIds(NodeRole.WORKER).subList(0, 2);
+      workerIds.forEach(pipeline.cluster::pause);
+      try (Producer first = pipeline.openProducers("events", 1).getFirst()) {
+        first.send(List.of(1L, 5L));
+        first.seal(10).join();
+      }
+      try (Producer _ = pipeline.client.openProducer(options).join()) {
+        var result =
+            CompletableFuture.supplyAsync(
+                () -> execute("consume", "counts", "--credential", credential),
+                Thread.ofPlatform()::start);
+        Thread.sleep(4000);
+        workerIds.forEach(pipeline.cluster::resume);
+
+        assertThat(result.join().status()).as(result.join().error()).isZero();
+        assertThat(result.join().output()).contains("\"n\":1").hasLineCount(1);
+      }
     }
   }
 

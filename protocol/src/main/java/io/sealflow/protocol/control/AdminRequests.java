@@ -42,7 +42,7 @@ public final class AdminRequests implements MessageCatalog {
   }
 
   /** Returns the state of the cluster. */
-  @MessageType(id = 233, senders = Role.ADMIN)
+  @MessageType(id = 233, senders = Role.CONSUMER)
   public record GetClusterStatus() implements ControlRequest<ClusterStatus> {
     @Override
     public Class<ClusterStatus> getReplyType() {
@@ -110,7 +110,7 @@ public final class AdminRequests implements MessageCatalog {
   }
 
   /** Asks any node directly, not through a call, for its {@link NodeStatus}. */
-  @MessageType(id = 238, senders = Role.ADMIN)
+  @MessageType(id = 238, senders = Role.CONSUMER)
   public record GetNodeStatus(long queryId) implements Message {}
 
   /** The shard replicas and producer logs of one node. */
