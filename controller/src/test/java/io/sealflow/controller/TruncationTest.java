@@ -18,6 +18,8 @@ import io.sealflow.protocol.env.Principal;
 import io.sealflow.protocol.log.LogPosition;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.RecordKey;
+import io.sealflow.protocol.metadata.RetentionSample;
 import io.sealflow.protocol.metadata.SinkSubscription;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.Sink;
@@ -228,6 +230,25 @@ class TruncationTest {
     getSubscription("first");
     cluster.runForSeconds(100);
     assertOutputTruncation(100);
+  }
+
+  @Test
+  void retentionContinuesAcrossLeaderChangesWithBoundedMetadata() {
+    start(1, 600_000);
+    for (int round = 1; round <= 120; round++) {
+      outputOffset = round;
+      if (round % 10 == 0) {
+        cluster.simulation.getNode(cluster.waitFor(cluster.admin.getStatus()).leaderId()).restart();
+      }
+      cluster.runForSeconds(10);
+      assertThat(cluster.getMetadata().getTruncationOffset(OUTPUT_GROUP.getLog(0)))
+          .isBetween(Math.max(0L, round - 62), Math.max(0L, round - 59));
+    }
+    assertThat(
+            cluster
+                .getMetadata()
+                .getRecords(RecordKey.Kind.RETENTION_SAMPLE, RetentionSample.class))
+        .hasSizeLessThan(65);
   }
 
   private void start(long seed, long retentionMillis) {

@@ -11,7 +11,6 @@ import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.ShardPlacement;
-import io.sealflow.protocol.metadata.SinkSubscription;
 import io.sealflow.protocol.metadata.Truncation;
 import io.sealflow.protocol.metadata.WrittenLogRecord;
 import io.sealflow.protocol.topology.Stage;
@@ -40,7 +39,7 @@ public final class Truncator {
   private final LogLocator locator;
   private final ShardReports reports;
   private final SealProgress progress;
-  private final SinkRetention retention = new SinkRetention();
+  private final SinkRetention retention;
   private boolean isCommitting;
 
   public Truncator(LeaderContext context, ShardReports reports, SealProgress progress) {
@@ -48,6 +47,7 @@ public final class Truncator {
     this.reports = reports;
     this.progress = progress;
     metadata = context.getMetadata();
+    retention = new SinkRetention(metadata);
     locator = metadata.createLogLocator(null);
     context
         .getLoop()
@@ -83,7 +83,7 @@ public final class Truncator {
             .forEach(end -> committedEnds.merge(end.log(), end.offset(), Math::max));
       }
     }
-    addSinkLimits(topology, committedEnds, limits);
+    addSinkLimits(topology, committedEnds, limits, transaction);
     for (LogGroup group : getGroups(topology)) {
       addTruncation(group, limits, committedEnds, transaction);
     }
@@ -144,15 +144,19 @@ public final class Truncator {
   }
 
   private void addSinkLimits(
-      Topology topology, Map<LogId, Long> committedEnds, Map<LogId, Long> limits) {
-    long nowNanos = context.getLoop().getMonotonicNanos();
+      Topology topology,
+      Map<LogId, Long> committedEnds,
+      Map<LogId, Long> limits,
+      Transaction transaction) {
+    long wallClockMillis = context.getLoop().getWallClockMillis();
     for (int sink = 0; sink < topology.sinks().size(); sink++) {
-      List<SinkSubscription> subscriptions =
-          metadata.getRecords(RecordKey.Kind.SUBSCRIPTION, sink, SinkSubscription.class);
-      for (LogId log : SubscriptionService.getSinkLogs(metadata, sink)) {
-        LogPosition end = new LogPosition(log, committedEnds.getOrDefault(log, 0L));
-        limits.merge(
-            log, retention.getLimit(topology, sink, subscriptions, end, nowNanos), Math::min);
+      List<LogPosition> ends =
+          SubscriptionService.getSinkLogs(metadata, sink).stream()
+              .map(log -> new LogPosition(log, committedEnds.getOrDefault(log, 0L)))
+              .toList();
+      long[] sinkLimits = retention.computeLimits(sink, ends, wallClockMillis, transaction);
+      for (int index = 0; index < sinkLimits.length; index++) {
+        limits.merge(ends.get(index).log(), sinkLimits[index], Math::min);
       }
     }
   }

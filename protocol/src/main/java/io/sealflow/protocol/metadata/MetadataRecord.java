@@ -16,6 +16,7 @@ public sealed interface MetadataRecord
         Truncation,
         SinkSubscription,
         ClusterIdentity,
-        ProducerInputs {
+        ProducerInputs,
+        RetentionSample {
   RecordKey getKey();
 }

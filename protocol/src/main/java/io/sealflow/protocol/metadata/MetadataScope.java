@@ -13,7 +13,13 @@ public enum MetadataScope {
     return switch (kind) {
       case NODE, DEPLOYMENT, CLUSTER_IDENTITY -> true;
       case PRODUCER_SET, WRITTEN_LOG, SHARD_PLACEMENT, TRUNCATION -> this != WRITER;
-      case BUNDLE_CHUNK, PRODUCER, MEMBERSHIP_CHANGE, SUBSCRIPTION, PRODUCER_INPUTS -> this == NODE;
+      case BUNDLE_CHUNK,
+          PRODUCER,
+          MEMBERSHIP_CHANGE,
+          SUBSCRIPTION,
+          PRODUCER_INPUTS,
+          RETENTION_SAMPLE ->
+          this == NODE;
     };
   }
 }

@@ -20,7 +20,8 @@ public record RecordKey(Kind kind, int first, int second, String name)
     TRUNCATION,
     SUBSCRIPTION,
     CLUSTER_IDENTITY,
-    PRODUCER_INPUTS
+    PRODUCER_INPUTS,
+    RETENTION_SAMPLE
   }
 
   private static final Comparator<RecordKey> ORDER =
