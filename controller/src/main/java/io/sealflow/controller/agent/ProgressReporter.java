@@ -19,9 +19,9 @@ final class ProgressReporter {
 
   private static final int MAX_INTERVALS_PER_REPORT = 64_000;
 
-  private record SentMarks(long offset, SealMap marks) {}
+  private record SentMarks(long epoch, long offset, SealMap marks) {}
 
-  private static final SentMarks NOTHING_SENT = new SentMarks(0, SealMap.EMPTY);
+  private static final SentMarks NOTHING_SENT = new SentMarks(0, 0, SealMap.EMPTY);
 
   private final EventLoop loop;
   private final ProducerProgress.Provider provider;
@@ -52,8 +52,10 @@ final class ProgressReporter {
     int intervalCount = 0;
     for (ProducerProgress progress : provider.getProducerProgress()) {
       SentMarks sent = sentMarks.getOrDefault(progress.log(), NOTHING_SENT);
-      if (progress.marksOffset() > sent.offset() && intervalCount < MAX_INTERVALS_PER_REPORT) {
-        SentMarks current = new SentMarks(progress.marksOffset(), progress.marks());
+// In another epoch the log may belong to another name, whose marks start empty.
+sent = sent.epoch() == progress.epoch() ? sent : NOTHING_SENT;
+if (progress.marksOffset() > sent.offset() && intervalCount < MAX_INTERVALS_PER_REPORT) {
+        SentMarks current = new SentMarks(progress.epoch(), progress.marksOffset(), progress.marks());
         LogReport report = createReport(progress, sent, current);
         sentMarks.put(progress.log(), current);
         intervalCount += report.marks().getIntervalCount();

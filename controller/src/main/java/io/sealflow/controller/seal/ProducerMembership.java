@@ -1,5 +1,7 @@
 package io.sealflow.controller.seal;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import io.sealflow.controller.agent.Throttle;
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.leader.LeaderContext.IncomingCall;
@@ -37,15 +39,15 @@ import org.slf4j.LoggerFactory;
  */
 public final class ProducerMembership implements ProducerAdmission {
   private static final Logger LOG = LoggerFactory.getLogger(ProducerMembership.class);
-  private static final int MAX_PRODUCER_COUNT = 65_536;
+  private static final int MAX_MEMBER_COUNT = 65_536;
   private static final int MAX_HISTORY_LENGTH = 4096;
 
   private static final int MAX_INTERVALS_PER_BATCH = 2000;
 
   private record Name(int source, String producer) {}
 
-  private record Request(
-      State state, boolean hasSessionTimeout, Consumer<ProducerRecord> onCommitted) {}
+  /** {@code onCommitted} gets null for the removal of a name that has been retired meanwhile. */
+private record Request( State state, boolean hasSessionTimeout, Consumer<@Nullable ProducerRecord> onCommitted) {}
 
   private final LeaderContext context;
   private final ClusterMetadata metadata;
@@ -78,7 +80,7 @@ public final class ProducerMembership implements ProducerAdmission {
       String producer,
       boolean hasSessionTimeout,
       Consumer<ProducerRecord> onMember) {
-    Request request = new Request(State.MEMBER, hasSessionTimeout, onMember);
+    Request request = new Request(State.MEMBER, hasSessionTimeout, record -> onMember.accept(Objects.requireNonNull(record)));
     SourceProgress sourceProgress = progress.findSource(source);
     Name name = new Name(sourceProgress.getIndex(), producer);
     ProducerEntry entry = sourceProgress.findProducer(producer);
@@ -118,11 +120,11 @@ public final class ProducerMembership implements ProducerAdmission {
 
   private void validateNewProducer(SourceProgress source, String producer) {
     TopologyLookup.validateName("producer", producer);
-    if (source.getProducers().size() + requests.size() >= MAX_PRODUCER_COUNT) {
+    if (source.getMemberCount() + requests.size() >= MAX_MEMBER_COUNT) {
       throw new ControlException(
           Code.INVALID_REQUEST,
-          "source '%s' has reached the limit of %d producer names; reuse a name"
-              .formatted(source.getSource().name(), MAX_PRODUCER_COUNT));
+          "source '%s' has reached the limit of %d members; remove one first"
+              .formatted(source.getSource().name(), MAX_MEMBER_COUNT));
     }
   }
 
@@ -172,17 +174,19 @@ public final class ProducerMembership implements ProducerAdmission {
   private void completeRequests(Name name) {
     ProducerEntry entry = progress.getSources().get(name.source()).findProducer(name.producer());
     Deque<Request> queue = requests.get(name);
-    while (entry != null && queue != null && isSatisfied(queue.getFirst(), entry.record)) {
+    ProducerRecord record = entry == null ? null : entry.record;
+while (queue != null && isSatisfied(queue.getFirst(), record)) {
       Request request = queue.removeFirst();
       if (queue.isEmpty()) {
         requests.remove(name);
       }
-      request.onCommitted().accept(entry.record);
+      request.onCommitted().accept(record);
       queue = requests.get(name);
     }
   }
 
-  private static boolean isSatisfied(Request request, ProducerRecord record) {
+  private static boolean isSatisfied(Request request, @Nullable ProducerRecord record) {
+if (record == null) { return request.state() != State.MEMBER; }
     return switch (request.state()) {
       case MEMBER -> record.isMember() && record.hasSessionTimeout() == request.hasSessionTimeout();
       case EXPIRED -> !record.isMember() || !record.hasSessionTimeout();
@@ -192,7 +196,7 @@ public final class ProducerMembership implements ProducerAdmission {
 
   private void addChanges(SourceProgress source, Transaction transaction, List<LogId> openLogs) {
     ProducerSet set = metadata.getProducerSet(source.getIndex());
-    int producerCount = set.producerCount();
+    LogAllocation allocation = new LogAllocation(context, source, transaction, producer -> requests.containsKey(new Name(source.getIndex(), producer)));
     long version = set.membershipVersion();
     SealMap closed = metadata.getClosure(source.getIndex()).region();
     // Each change stores the closed region, so a fragmented one limits the size of the batch.
@@ -204,10 +208,7 @@ public final class ProducerMembership implements ProducerAdmission {
       }
       ProducerEntry entry = source.findProducer(name.producer());
       ProducerRecord previous =
-          entry == null
-              ? new ProducerRecord(
-                  name.source(), producerCount++, name.producer(), State.REMOVED, closed, 0, true)
-              : entry.record;
+          entry == null ? allocation.allocateLog(name.producer()) : entry.record;
       ProducerRecord changed = changeState(previous, pending.getValue().getFirst(), closed);
       WrittenLog log = metadata.getWrittenLog(changed.getLog());
       if (!changed.isMember()) {
@@ -226,7 +227,8 @@ public final class ProducerMembership implements ProducerAdmission {
       addHistory(transaction, changed, previous.isMember(), ++version);
     }
     if (version != set.membershipVersion()) {
-      transaction.put(new ProducerSet(source.getIndex(), version, producerCount));
+      allocation.forgetOldestNames();
+transaction.put(new ProducerSet(source.getIndex(), version, allocation.getLogCount()));
     }
   }
 

@@ -125,8 +125,7 @@ public final class StepCommitter {
     if (advance == null) {
       return new Done();
     }
-    long memberCount =
-        source.getProducers().stream().filter(producer -> producer.record.isMember()).count();
+    int memberCount = source.getMemberCount();
     if (memberCount > 0) {
       throw new ControlException(
           Code.CONFLICT,

@@ -17,6 +17,6 @@ public sealed interface MetadataRecord
         SinkSubscription,
         ClusterIdentity,
         ProducerInputs,
-        RetentionSample {
+        RetentionSample, RetiredProducer {
   RecordKey getKey();
 }

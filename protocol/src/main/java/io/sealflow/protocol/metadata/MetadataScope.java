@@ -18,7 +18,7 @@ public enum MetadataScope {
           MEMBERSHIP_CHANGE,
           SUBSCRIPTION,
           PRODUCER_INPUTS,
-          RETENTION_SAMPLE ->
+          RETENTION_SAMPLE, RETIRED_PRODUCER ->
           this == NODE;
     };
   }
