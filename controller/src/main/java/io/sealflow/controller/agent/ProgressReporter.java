@@ -52,10 +52,11 @@ final class ProgressReporter {
     int intervalCount = 0;
     for (ProducerProgress progress : provider.getProducerProgress()) {
       SentMarks sent = sentMarks.getOrDefault(progress.log(), NOTHING_SENT);
-// In another epoch the log may belong to another name, whose marks start empty.
-sent = sent.epoch() == progress.epoch() ? sent : NOTHING_SENT;
-if (progress.marksOffset() > sent.offset() && intervalCount < MAX_INTERVALS_PER_REPORT) {
-        SentMarks current = new SentMarks(progress.epoch(), progress.marksOffset(), progress.marks());
+      // In another epoch the log may belong to another name, whose marks start empty.
+      sent = sent.epoch() == progress.epoch() ? sent : NOTHING_SENT;
+      if (progress.marksOffset() > sent.offset() && intervalCount < MAX_INTERVALS_PER_REPORT) {
+        SentMarks current =
+            new SentMarks(progress.epoch(), progress.marksOffset(), progress.marks());
         LogReport report = createReport(progress, sent, current);
         sentMarks.put(progress.log(), current);
         intervalCount += report.marks().getIntervalCount();

@@ -1,105 +1,158 @@
 package io.sealflow.controller.seal;
 
-import io.sealflow.protocol.metadata.WrittenLogRecord;
-import io.sealflow.protocol.log.WrittenLog;
-import io.sealflow.controller.store.Transaction;
-import io.sealflow.protocol.seal.SealMap;
-import io.sealflow.protocol.metadata.RetiredProducer;
-import io.sealflow.protocol.metadata.RecordKey;
-import java.util.random.RandomGenerator;
-import java.util.Queue;
-import io.sealflow.protocol.log.ProducerState;
-import io.sealflow.protocol.metadata.ProducerRecord;
-import io.sealflow.protocol.metadata.ProducerInputs;
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
-import io.sealflow.protocol.metadata.MembershipChange;
-import java.util.List;
 import io.sealflow.controller.leader.LeaderContext;
-import java.util.Comparator;
-import java.util.stream.Collectors;
+import io.sealflow.controller.store.Transaction;
+import io.sealflow.protocol.log.ProducerState;
+import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ClusterMetadata;
-import java.util.BitSet;
-import java.util.ArrayDeque;
+import io.sealflow.protocol.metadata.MembershipChange;
+import io.sealflow.protocol.metadata.ProducerInputs;
+import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.metadata.ProducerRecord.State;
+import io.sealflow.protocol.metadata.RecordKey;
+import io.sealflow.protocol.metadata.RetiredProducer;
+import io.sealflow.protocol.metadata.WrittenLogRecord;
+import io.sealflow.protocol.seal.SealMap;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Assigns logs to the new names of one source in one transaction. A name takes over the log of a former member that the membership history
- * no longer mentions, so the number of logs does not grow with the number of names.
+ * Assigns logs to the new names of one source in one transaction. A name takes over the log of a
+ * former member that the membership history no longer mentions, so the number of logs does not grow
+ * with the number of names.
  */
 final class LogAllocation {
-private static final int MAX_RETIRED_COUNT = 65_536;
+  private static final int MAX_RETIRED_COUNT = 65_536;
 
-private final ClusterMetadata metadata;
-private final SourceProgress source;
-private final Transaction transaction;
-private final RandomGenerator random;
-private final Predicate<String> hasRequest;
-private @Nullable Queue<ProducerRecord> reusableRecords;
-private int logCount;
-private int retiredCount;
+  private final ClusterMetadata metadata;
+  private final SourceProgress source;
+  private final Transaction transaction;
+  private final RandomGenerator random;
+  private final Predicate<String> hasRequest;
+  private @Nullable Queue<ProducerRecord> reusableRecords;
+  private int logCount;
+  private int retiredCount;
 
-/** Retires and forgets no name for which {@code hasRequest} holds. */
-LogAllocation(LeaderContext context, SourceProgress source, Transaction transaction, Predicate<String> hasRequest) {
- this.source = source;
- this.transaction = transaction;
- this.hasRequest = hasRequest;
- metadata = context.getMetadata();
- random = context.getLoop().getRandom();
- logCount = metadata.getProducerSet(source.getIndex()).producerCount();
-}
+  /** Retires and forgets no name for which {@code hasRequest} holds. */
+  LogAllocation(
+      LeaderContext context,
+      SourceProgress source,
+      Transaction transaction,
+      Predicate<String> hasRequest) {
+    this.source = source;
+    this.transaction = transaction;
+    this.hasRequest = hasRequest;
+    metadata = context.getMetadata();
+    random = context.getLoop().getRandom();
+    logCount = metadata.getProducerSet(source.getIndex()).producerCount();
+  }
 
-/** Returns the state of the sequence numbers of a name that has no log. */
-static ProducerState getRetiredState(ClusterMetadata metadata, int source, String name) {
- RetiredProducer retired = metadata.getRecord(RetiredProducer.getKey(source, name), RetiredProducer.class);
- return retired == null ? ProducerState.INITIAL : retired.state();
-}
+  /** Returns the state of the sequence numbers of a name that has no log. */
+  static ProducerState getRetiredState(ClusterMetadata metadata, int source, String name) {
+    RetiredProducer retired =
+        metadata.getRecord(RetiredProducer.getKey(source, name), RetiredProducer.class);
+    return retired == null ? ProducerState.INITIAL : retired.state();
+  }
 
-int getLogCount() { return logCount; }
+  int getLogCount() {
+    return logCount;
+  }
 
-/** Returns the record that {@code name} has before it joins. */
-ProducerRecord allocateLog(String name) {
- reusableRecords = reusableRecords == null ? findReusableRecords() : reusableRecords;
- ProducerRecord former = reusableRecords.poll();
- ProducerRecord record = new ProducerRecord(source.getIndex(), former == null ? logCount++ : former.index(), name, State.REMOVED, SealMap.EMPTY, former == null ? 0 : former.endOffset(), true);
- WrittenLog log = metadata.getWrittenLog(record.getLog());
- if (former != null) {
-  ProducerState state = log.baseState();
-  transaction.put(new RetiredProducer(source.getIndex(), former.name(), metadata.getProducerSet(source.getIndex()).membershipVersion(),
-    new ProducerState(state.lastSequence(), SealMap.EMPTY, state.refused(), state.skipped())));
-  retiredCount++;
- }
- ProducerState state = getRetiredState(metadata, source.getIndex(), name);
- transaction.delete(RetiredProducer.getKey(source.getIndex(), name));
- if (!state.equals(log.baseState()) || former != null) {
-  // No delayed call of the former member can name this writer id as its predecessor.
-  transaction.put(new WrittenLogRecord(new WrittenLog(log.id(), log.version() + 1, log.epoch(), log.status(), random.nextLong() | 1, log.segments(), log.baseOffset(), state)));
- }
- return record;
-}
+  /** Returns the record that {@code name} has before it joins. */
+  ProducerRecord allocateLog(String name) {
+    reusableRecords = reusableRecords == null ? findReusableRecords() : reusableRecords;
+    ProducerRecord former = reusableRecords.poll();
+    ProducerRecord record =
+        new ProducerRecord(
+            source.getIndex(),
+            former == null ? logCount++ : former.index(),
+            name,
+            State.REMOVED,
+            SealMap.EMPTY,
+            former == null ? 0 : former.endOffset(),
+            true);
+    WrittenLog log = metadata.getWrittenLog(record.getLog());
+    if (former != null) {
+      ProducerState state = log.baseState();
+      transaction.put(
+          new RetiredProducer(
+              source.getIndex(),
+              former.name(),
+              metadata.getProducerSet(source.getIndex()).membershipVersion(),
+              new ProducerState(
+                  state.lastSequence(), SealMap.EMPTY, state.refused(), state.skipped())));
+      retiredCount++;
+    }
+    ProducerState state = getRetiredState(metadata, source.getIndex(), name);
+    transaction.delete(RetiredProducer.getKey(source.getIndex(), name));
+    if (!state.equals(log.baseState()) || former != null) {
+      // No delayed call of the former member can name this writer id as its predecessor.
+      transaction.put(
+          new WrittenLogRecord(
+              new WrittenLog(
+                  log.id(),
+                  log.version() + 1,
+                  log.epoch(),
+                  log.status(),
+                  random.nextLong() | 1,
+                  log.segments(),
+                  log.baseOffset(),
+                  state)));
+    }
+    return record;
+  }
 
-/** Deletes the longest retired names beyond {@link #MAX_RETIRED_COUNT}. */
-void forgetOldestNames() {
- if (retiredCount == 0) { return; }
- List<RetiredProducer> retired = metadata.getRecords(RecordKey.Kind.RETIRED_PRODUCER, source.getIndex(), RetiredProducer.class);
- int excessCount = retired.size() + retiredCount - MAX_RETIRED_COUNT;
- if (excessCount > 0) {
-  retired.stream().filter(producer -> !hasRequest.test(producer.name())).sorted(Comparator.comparingLong(RetiredProducer::membershipVersion)).limit(excessCount)
-   .forEach(producer -> transaction.delete(producer.getKey()).delete(ProducerInputs.getKey(source.getIndex(), producer.name())));
- }
-}
+  /** Deletes the longest retired names beyond {@link #MAX_RETIRED_COUNT}. */
+  void forgetOldestNames() {
+    if (retiredCount == 0) {
+      return;
+    }
+    List<RetiredProducer> retired =
+        metadata.getRecords(
+            RecordKey.Kind.RETIRED_PRODUCER, source.getIndex(), RetiredProducer.class);
+    int excessCount = retired.size() + retiredCount - MAX_RETIRED_COUNT;
+    if (excessCount > 0) {
+      retired.stream()
+          .filter(producer -> !hasRequest.test(producer.name()))
+          .sorted(Comparator.comparingLong(RetiredProducer::membershipVersion))
+          .limit(excessCount)
+          .forEach(
+              producer ->
+                  transaction
+                      .delete(producer.getKey())
+                      .delete(ProducerInputs.getKey(source.getIndex(), producer.name())));
+    }
+  }
 
-private Queue<ProducerRecord> findReusableRecords() {
- BitSet retainedIndexes = new BitSet();
- metadata.getRecords(RecordKey.Kind.MEMBERSHIP_CHANGE, source.getIndex(), MembershipChange.class).forEach(change -> retainedIndexes.set(change.producerIndex()));
- List<ProducerRecord> records = metadata.getProducers(source.getIndex());
- // One expired name stays, because it keeps time from closing beyond the wall clock.
- records.stream().filter(record -> record.state() == State.EXPIRED).findFirst().ifPresent(record -> retainedIndexes.set(record.index()));
- return records.stream().filter(record -> !record.isMember() && !retainedIndexes.get(record.index()) && !hasRequest.test(record.name()) && canReopen(metadata.getWrittenLog(record.getLog())))
-   .collect(Collectors.toCollection(ArrayDeque::new));
-}
+  private Queue<ProducerRecord> findReusableRecords() {
+    BitSet retainedIndexes = new BitSet();
+    metadata
+        .getRecords(RecordKey.Kind.MEMBERSHIP_CHANGE, source.getIndex(), MembershipChange.class)
+        .forEach(change -> retainedIndexes.set(change.producerIndex()));
+    List<ProducerRecord> records = metadata.getProducers(source.getIndex());
+    // One expired name stays, because it keeps time from closing beyond the wall clock.
+    records.stream()
+        .filter(record -> record.state() == State.EXPIRED)
+        .findFirst()
+        .ifPresent(record -> retainedIndexes.set(record.index()));
+    return records.stream()
+        .filter(
+            record ->
+                !record.isMember()
+                    && !retainedIndexes.get(record.index())
+                    && !hasRequest.test(record.name())
+                    && canReopen(metadata.getWrittenLog(record.getLog())))
+        .collect(Collectors.toCollection(ArrayDeque::new));
+  }
 
-private static boolean canReopen(WrittenLog log) {
- return log.status() == WrittenLog.Status.CLOSED && log.epoch() != WrittenLog.LOST_EPOCH;
-}
+  private static boolean canReopen(WrittenLog log) {
+    return log.status() == WrittenLog.Status.CLOSED && log.epoch() != WrittenLog.LOST_EPOCH;
+  }
 }

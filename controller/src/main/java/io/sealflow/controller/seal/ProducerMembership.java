@@ -1,7 +1,5 @@
 package io.sealflow.controller.seal;
 
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import io.sealflow.controller.agent.Throttle;
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.leader.LeaderContext.IncomingCall;
@@ -29,7 +27,9 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,7 +47,8 @@ public final class ProducerMembership implements ProducerAdmission {
   private record Name(int source, String producer) {}
 
   /** {@code onCommitted} gets null for the removal of a name that has been retired meanwhile. */
-private record Request( State state, boolean hasSessionTimeout, Consumer<@Nullable ProducerRecord> onCommitted) {}
+  private record Request(
+      State state, boolean hasSessionTimeout, Consumer<@Nullable ProducerRecord> onCommitted) {}
 
   private final LeaderContext context;
   private final ClusterMetadata metadata;
@@ -80,7 +81,11 @@ private record Request( State state, boolean hasSessionTimeout, Consumer<@Nullab
       String producer,
       boolean hasSessionTimeout,
       Consumer<ProducerRecord> onMember) {
-    Request request = new Request(State.MEMBER, hasSessionTimeout, record -> onMember.accept(Objects.requireNonNull(record)));
+    Request request =
+        new Request(
+            State.MEMBER,
+            hasSessionTimeout,
+            record -> onMember.accept(Objects.requireNonNull(record)));
     SourceProgress sourceProgress = progress.findSource(source);
     Name name = new Name(sourceProgress.getIndex(), producer);
     ProducerEntry entry = sourceProgress.findProducer(producer);
@@ -175,7 +180,7 @@ private record Request( State state, boolean hasSessionTimeout, Consumer<@Nullab
     ProducerEntry entry = progress.getSources().get(name.source()).findProducer(name.producer());
     Deque<Request> queue = requests.get(name);
     ProducerRecord record = entry == null ? null : entry.record;
-while (queue != null && isSatisfied(queue.getFirst(), record)) {
+    while (queue != null && isSatisfied(queue.getFirst(), record)) {
       Request request = queue.removeFirst();
       if (queue.isEmpty()) {
         requests.remove(name);
@@ -186,7 +191,9 @@ while (queue != null && isSatisfied(queue.getFirst(), record)) {
   }
 
   private static boolean isSatisfied(Request request, @Nullable ProducerRecord record) {
-if (record == null) { return request.state() != State.MEMBER; }
+    if (record == null) {
+      return request.state() != State.MEMBER;
+    }
     return switch (request.state()) {
       case MEMBER -> record.isMember() && record.hasSessionTimeout() == request.hasSessionTimeout();
       case EXPIRED -> !record.isMember() || !record.hasSessionTimeout();
@@ -196,7 +203,12 @@ if (record == null) { return request.state() != State.MEMBER; }
 
   private void addChanges(SourceProgress source, Transaction transaction, List<LogId> openLogs) {
     ProducerSet set = metadata.getProducerSet(source.getIndex());
-    LogAllocation allocation = new LogAllocation(context, source, transaction, producer -> requests.containsKey(new Name(source.getIndex(), producer)));
+    LogAllocation allocation =
+        new LogAllocation(
+            context,
+            source,
+            transaction,
+            producer -> requests.containsKey(new Name(source.getIndex(), producer)));
     long version = set.membershipVersion();
     SealMap closed = metadata.getClosure(source.getIndex()).region();
     // Each change stores the closed region, so a fragmented one limits the size of the batch.
@@ -228,7 +240,7 @@ if (record == null) { return request.state() != State.MEMBER; }
     }
     if (version != set.membershipVersion()) {
       allocation.forgetOldestNames();
-transaction.put(new ProducerSet(source.getIndex(), version, allocation.getLogCount()));
+      transaction.put(new ProducerSet(source.getIndex(), version, allocation.getLogCount()));
     }
   }
 

@@ -48,7 +48,10 @@ public final class ProducerService {
     SourceProgress source = progress.findSource(request.source());
     ProducerEntry entry = source.findProducer(request.producer());
     WrittenLog log = entry == null ? null : metadata.getWrittenLog(entry.record.getLog());
-    ProducerState state = log == null ? LogAllocation.getRetiredState(metadata, source.getIndex(), request.producer()) : log.baseState();
+    ProducerState state =
+        log == null
+            ? LogAllocation.getRetiredState(metadata, source.getIndex(), request.producer())
+            : log.baseState();
     ProducerInputs stored = getInputs(source, request.producer());
     transaction.require(stored.getKey()).require(RecordKey.ofProducerSet(source.getIndex()));
     return new ProducerDescription(

@@ -24,7 +24,7 @@ final class SourceProgress {
   private final List<ProducerEntry> producers = new ArrayList<>();
   private final Map<String, ProducerEntry> producersByName = new HashMap<>();
   private final IntersectionTree memberMarks = new IntersectionTree();
-private int memberCount;
+  private int memberCount;
 
   SourceProgress(int index, Source source) {
     this.index = index;
@@ -58,28 +58,30 @@ private int memberCount;
     return entry;
   }
 
-  int getMemberCount() { return memberCount; }
+  int getMemberCount() {
+    return memberCount;
+  }
 
-boolean hasProducerIn(ProducerRecord.State state) {
+  boolean hasProducerIn(ProducerRecord.State state) {
     return producers.stream().anyMatch(producer -> producer.record.state() == state);
   }
 
   /** Takes a committed record. The records of new producers come in the order of their indexes. */
   void setRecord(ProducerRecord record, long nowNanos) {
     if (record.index() == producers.size()) {
- producers.add(new ProducerEntry(record, nowNanos));
-} else {
- ProducerRecord previous = producers.get(record.index()).record;
- memberCount -= previous.isMember() ? 1 : 0;
- if (!previous.name().equals(record.name())) {
-  producersByName.remove(previous.name());
-  producers.set(record.index(), new ProducerEntry(record, nowNanos));
- }
-}
-memberCount += record.isMember() ? 1 : 0;
-ProducerEntry producer = producers.get(record.index());
-producersByName.put(record.name(), producer);
-producer.record = record;
+      producers.add(new ProducerEntry(record, nowNanos));
+    } else {
+      ProducerRecord previous = producers.get(record.index()).record;
+      memberCount -= previous.isMember() ? 1 : 0;
+      if (!previous.name().equals(record.name())) {
+        producersByName.remove(previous.name());
+        producers.set(record.index(), new ProducerEntry(record, nowNanos));
+      }
+    }
+    memberCount += record.isMember() ? 1 : 0;
+    ProducerEntry producer = producers.get(record.index());
+    producersByName.put(record.name(), producer);
+    producer.record = record;
     producer.sessionStartNanos = nowNanos;
     updateMemberMarks(producer);
   }

@@ -17,6 +17,7 @@ public sealed interface MetadataRecord
         SinkSubscription,
         ClusterIdentity,
         ProducerInputs,
-        RetentionSample, RetiredProducer {
+        RetentionSample,
+        RetiredProducer {
   RecordKey getKey();
 }

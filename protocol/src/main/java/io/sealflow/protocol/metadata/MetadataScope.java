@@ -18,7 +18,8 @@ public enum MetadataScope {
           MEMBERSHIP_CHANGE,
           SUBSCRIPTION,
           PRODUCER_INPUTS,
-          RETENTION_SAMPLE, RETIRED_PRODUCER ->
+          RETENTION_SAMPLE,
+          RETIRED_PRODUCER ->
           this == NODE;
     };
   }

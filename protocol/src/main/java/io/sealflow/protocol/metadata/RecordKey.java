@@ -21,7 +21,9 @@ public record RecordKey(Kind kind, int first, int second, String name)
     SUBSCRIPTION,
     CLUSTER_IDENTITY,
     PRODUCER_INPUTS,
-    RETENTION_SAMPLE, RETIRED_PRODUCER }
+    RETENTION_SAMPLE,
+    RETIRED_PRODUCER
+  }
 
   private static final Comparator<RecordKey> ORDER =
       Comparator.comparing(RecordKey::kind)
