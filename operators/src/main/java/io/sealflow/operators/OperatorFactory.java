@@ -26,5 +26,10 @@ public interface OperatorFactory {
     return Optional.empty();
   }
 
+  /** Returns whether {@link OperatorOptions#isSpeculative} may be set. */
+  default boolean canSpeculate() {
+    return false;
+  }
+
   StatefulOperator createOperator(OperatorOptions options, OperatorOutput output);
 }

@@ -12,9 +12,10 @@ import org.jspecify.annotations.Nullable;
  *     which it was caused, errors in canonical order. Set it to fold before the partition closes.
  * @param timeField under release {@code prefix} the first {@code order_by} field, which drives
  *     timers and state expiry; null otherwise
+ * @param isSpeculative whether all rows pass through {@link Speculation} first
  */
 public record OperatorOptions(
-    List<String> windowFields, boolean isOutputHeld, @Nullable String timeField) {
+    List<String> windowFields, boolean isOutputHeld, @Nullable String timeField, boolean isSpeculative) {
   /** No windows, no held output and no timers. */
-  public static final OperatorOptions DEFAULT = new OperatorOptions(List.of(), false, null);
+  public static final OperatorOptions DEFAULT = new OperatorOptions(List.of(), false, null, false);
 }

@@ -21,6 +21,11 @@ public interface StatefulOperator {
     throw new UnsupportedOperationException(getClass().getSimpleName() + " has no combiner");
   }
 
+  /** Returns the speculation of an operator that has {@link OperatorOptions#isSpeculative}. */
+  default Speculation getSpeculation() {
+    throw new UnsupportedOperationException(getClass().getSimpleName() + " cannot speculate");
+  }
+
   /**
    * Starts to close the partitions that {@code selector} matches. Only {@link #continueClose} may
    * be called until it returns true. Costs one {@code matchWindow} per open window if none closes.

@@ -19,6 +19,14 @@ interface Accumulator {
    */
   void addRows(Slots slots, Column argument, long[] mask, @Nullable VectorBuilder running);
 
+  /** Returns the bitmap of those rows in {@code mask} that {@link #retractRows} could not undo. */
+  default long[] findIrreversibleRows(Slots slots, Column argument, long[] mask) {
+    return mask;
+  }
+
+  /** Undoes the addition of the reversible rows in the bitmap {@code mask}. */
+  default void retractRows(Slots slots, Column argument, long[] mask) {}
+
   /** Returns the fields of the partial state. */
   List<Field> getPartialFields();
 

@@ -35,6 +35,7 @@ public final class AggregateFactories {
         component.signature(),
         List.of(getReadColumns(gate, compute)),
         canFail,
+        false,
         !component.running() && list.isCombinable()
             ? () -> new GroupCombiner(gate, list, rows -> rows)
             : null,
@@ -55,10 +56,11 @@ public final class AggregateFactories {
         component.signature(),
         List.of(getReadColumns(gate, all)),
         canFail,
-        isCombinable ? () -> new GroupCombiner(gate, list, createPrefilter(component, list)) : null,
+        list.isCombinable() && RelaxedCondition.of(component.when()).isPresent(),
+        isCombinable ? () -> new GroupCombiner(gate, list, new ThresholdPrefilter(component.when(), list)) : null,
         context ->
             new ThresholdLogic(
-                component, list, createPrefilter(component, list), isSelectConstant, context));
+                component, list, isSelectConstant, context));
   }
 
   /** A distinct is a threshold that every record satisfies. */
@@ -66,34 +68,6 @@ public final class AggregateFactories {
     Expression always = new Expression.Literal(FieldType.BOOL, true);
     return createThreshold(
         new Component.Threshold(component.signature(), component.by(), always, List.of()));
-  }
-
-  /**
-   * Drops the rows that pass the FILTER of no aggregate, where they cannot make {@code when} true:
-   * it must read only aggregates and not hold for an empty group. Such rows then create no state.
-   */
-  private static UnaryOperator<Rows> createPrefilter(
-      Component.Threshold component, AggregateList list) {
-    Expression when = component.when();
-    List<Expression> filters =
-        list.declared().stream().flatMap(each -> Stream.ofNullable(each.filter())).toList();
-    if (filters.size() < list.declared().size()
-        || !ExpressionProperties.getUngroupedColumns(when).isEmpty()
-        || ExpressionProperties.canFail(when)
-        || filters.stream().anyMatch(ExpressionProperties::canFail)) {
-      return rows -> rows;
-    }
-    Scope emptyGroup = new Scope(Rows.of(Batch.of(1)), list.getEmptyValues());
-    TruthVector truth =
-        new ExpressionCompiler(list.declared()).compileCondition(when).evaluate(emptyGroup);
-    if (Bitmaps.isSet(truth.trueRows(), 0)) {
-      return rows -> rows;
-    }
-    ConditionEvaluator anyFilter =
-        ExpressionCompiler.SCALAR.compileCondition(new Expression.Or(filters));
-    return rows ->
-        rows.filter(
-            Bitmaps.toIndexes(anyFilter.evaluate(Scope.of(rows)).trueRows(), rows.getRowCount()));
   }
 
   private static List<Expression> getExpressions(List<NamedExpression> fields) {

@@ -1,5 +1,6 @@
 package io.sealflow.operators.aggregate;
 
+import io.sealflow.model.expression.Expressions;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.model.expression.AggregateFunction;
@@ -142,6 +143,35 @@ final class AggregateState {
         });
   }
 
+  /**
+   * Adds the rows that {@link #retractRows} can undo, except those in the bitmap {@code excluded}.
+   * Returns the bitmap of the rows that were not added. The aggregates must be combinable.
+   */
+  long[] addReversibleRows(Slots slots, Rows rows, long[] excluded) {
+    Arguments chunk = evaluateArguments(rows, new Failures(rows.getRowCount()));
+    long[] skipped = excluded;
+    for (int index = 0; index < aggregates.size(); index++) {
+      long[] irreversible =
+          accumulators
+              .get(index)
+              .findIrreversibleRows(slots, chunk.values().get(index), chunk.masks().get(index));
+      skipped = Bitmaps.unite(skipped, irreversible);
+    }
+    for (int index = 0; index < aggregates.size(); index++) {
+      long[] mask = Bitmaps.subtract(chunk.masks().get(index), skipped);
+      accumulators.get(index).addRows(slots, chunk.values().get(index), mask, null);
+    }
+    return skipped;
+  }
+
+  /** Undoes {@link #addReversibleRows}. */
+  void retractRows(Slots slots, Rows rows) {
+    Arguments chunk = evaluateArguments(rows, new Failures(rows.getRowCount()));
+    for (int index = 0; index < aggregates.size(); index++) {
+      accumulators.get(index).retractRows(slots, chunk.values().get(index), chunk.masks().get(index));
+    }
+  }
+
   /** Adds partial rows, whose state starts at {@code firstColumn}; returns as {@link #addRows}. */
   List<ValueVector> mergePartials(Slots slots, Batch partials, int firstColumn, boolean isRunning) {
     Iterator<Column> columns = partials.columns().listIterator(firstColumn);
@@ -204,7 +234,10 @@ final class AggregateState {
       case SUM ->
           aggregate.type() == FieldType.FLOAT64
               ? new FloatSumAccumulator(layout.addFlag(), layout.addWord())
-              : new IntegerSumAccumulator(layout);
+              : new IntegerSumAccumulator(
+                  layout,
+                  aggregate.filter() == null
+                      && !Expressions.isNullable(Objects.requireNonNull(aggregate.argument())));
       case MIN -> new ExtremeAccumulator(layout, aggregate.type(), false);
       case MAX -> new ExtremeAccumulator(layout, aggregate.type(), true);
       case AVG -> throw new IllegalArgumentException("avg must be expanded to sum and count");

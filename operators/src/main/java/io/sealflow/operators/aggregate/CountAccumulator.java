@@ -23,6 +23,18 @@ record CountAccumulator(int word) implements Accumulator {
   }
 
   @Override
+  public long[] findIrreversibleRows(Slots slots, Column argument, long[] mask) {
+    return Bitmaps.createEmpty(slots.getCount());
+  }
+
+  @Override
+  public void retractRows(Slots slots, Column argument, long[] mask) {
+    for (int row : Bitmaps.toIndexes(mask, slots.getCount())) {
+      slots.getWords(row)[slots.getOffset(row) + word]--;
+    }
+  }
+
+  @Override
   public List<Field> getPartialFields() {
     return List.of(Field.of("count", FieldType.INT64));
   }

@@ -37,6 +37,25 @@ final class ExtremeAccumulator implements Accumulator {
     }
   }
 
+  /** A row that leaves the extreme as it is needs no undoing. */
+  @Override
+  public long[] findIrreversibleRows(Slots slots, Column argument, long[] mask) {
+    Column extremes = readValues(slots, type).column();
+    long[] changingRows = mask.clone();
+    for (int row : Bitmaps.toIndexes(mask, slots.getCount())) {
+      if (!extremes.isNull(row)) {
+        int order =
+            type == FieldType.STRING
+                ? CanonicalOrder.compareStrings(argument.getString(row), extremes.getString(row))
+                : CanonicalOrder.compareValues(type, argument.values()[row], extremes.values()[row]);
+        if (isMaximum ? order <= 0 : order >= 0) {
+          Bitmaps.clearBit(changingRows, row);
+        }
+      }
+    }
+    return changingRows;
+  }
+
   @Override
   public List<Field> getPartialFields() {
     return List.of(Field.of("extreme", type).withOptional(true));

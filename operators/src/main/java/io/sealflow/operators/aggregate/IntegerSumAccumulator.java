@@ -20,7 +20,11 @@ final class IntegerSumAccumulator implements Accumulator {
   private final int lowWord;
   private final int carryWord;
 
-  IntegerSumAccumulator(StateLayout layout) {
+  /** Whether every row has a value, so that the sum is never null after a row. */
+  private final boolean isEveryRowIncluded;
+
+  IntegerSumAccumulator(StateLayout layout, boolean isEveryRowIncluded) {
+    this.isEveryRowIncluded = isEveryRowIncluded;
     hasValue = layout.addFlag();
     lowWord = layout.addWord();
     carryWord = layout.addWord();
@@ -38,6 +42,27 @@ final class IntegerSumAccumulator implements Accumulator {
       if (running != null) {
         writeValue(words, offset, row, running);
       }
+    }
+  }
+
+  /** A retraction does not make the sum null again. */
+  @Override
+  public long[] findIrreversibleRows(Slots slots, Column argument, long[] mask) {
+    long[] firstValues = Bitmaps.createEmpty(slots.getCount());
+    for (int row = 0; !isEveryRowIncluded && row < slots.getCount(); row++) {
+      if (!hasValue.isSet(slots.getWords(row), slots.getOffset(row))) {
+        firstValues[row >>> 6] |= Bitmaps.getBit(mask, row) << row;
+      }
+    }
+    return firstValues;
+  }
+
+  @Override
+  public void retractRows(Slots slots, Column argument, long[] mask) {
+    for (int row : Bitmaps.toIndexes(mask, slots.getCount())) {
+      // Long.MIN_VALUE cannot be negated, so this adds ~value + 1.
+      addValue(slots.getWords(row), slots.getOffset(row), ~argument.values()[row]);
+      addValue(slots.getWords(row), slots.getOffset(row), 1);
     }
   }
 

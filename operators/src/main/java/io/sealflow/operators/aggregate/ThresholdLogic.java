@@ -1,5 +1,8 @@
 package io.sealflow.operators.aggregate;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.sealflow.operators.Speculation;
 import io.sealflow.model.Component;
 import io.sealflow.operators.ErrorCode;
 import io.sealflow.operators.Rows;
@@ -27,12 +30,13 @@ import java.util.stream.IntStream;
  */
 final class ThresholdLogic implements OperatorLogic {
   private final OperatorContext context;
-  private final UnaryOperator<Rows> prefilter;
+  private final ThresholdPrefilter prefilter;
   private final AggregateState aggregates;
   private final StateLayout.Flag hasCrossed;
   private final PartitionTable table;
   private final ConditionEvaluator when;
   private final GroupProjection projection;
+  private final @Nullable Speculation speculation;
 
   /** If so, a failure of {@code select} names the group, because the crossing record may vary. */
   private final boolean isSelectConstantInGroup;
@@ -40,16 +44,24 @@ final class ThresholdLogic implements OperatorLogic {
   ThresholdLogic(
       Component.Threshold component,
       AggregateList list,
-      UnaryOperator<Rows> prefilter,
       boolean isSelectConstantInGroup,
       OperatorContext context) {
     this.context = context;
-    this.prefilter = prefilter;
+    prefilter = new ThresholdPrefilter(component.when(), list);
     this.isSelectConstantInGroup = isSelectConstantInGroup;
     StateLayout layout = new StateLayout();
     hasCrossed = layout.addFlag();
     aggregates = new AggregateState(list, layout, context);
-    table = context.createTable(layout, null);
+    if (context.isSpeculative()) {
+      RelaxedCondition relaxed = RelaxedCondition.of(component.when()).orElseThrow();
+      AggregateState bounds = new AggregateState(relaxed.getAggregates(), layout, null);
+      table = context.createTable(layout, null);
+      var state = new ThresholdSpeculation.SharedState(table, hasCrossed, aggregates);
+      speculation = new ThresholdSpeculation(context.getGate(), prefilter, state, relaxed, bounds);
+    } else {
+      table = context.createTable(layout, null);
+      speculation = null;
+    }
     ExpressionCompiler compiler = new ExpressionCompiler(list.declared());
     when = compiler.compileCondition(component.when());
     projection =
@@ -76,6 +88,11 @@ final class ThresholdLogic implements OperatorLogic {
       selectFailures.addSelected(emitCrossings(scope, crossings), arguments.inputRows());
     }
     reportFailures(rows, failures, selectFailures);
+  }
+
+  @Override
+  public Speculation getSpeculation() {
+    return Objects.requireNonNull(speculation);
   }
 
   @Override

@@ -24,6 +24,7 @@ public record BuiltInFactory(
     Signature signature,
     List<BitSet> readColumns,
     boolean canFail,
+    boolean canSpeculate,
     @Nullable Supplier<Combiner> combiners,
     Function<OperatorContext, OperatorLogic> logic)
     implements OperatorFactory {
@@ -35,7 +36,7 @@ public record BuiltInFactory(
       readColumns.add(new BitSet());
       readColumns.getLast().set(0, input.schema().size());
     }
-    return new BuiltInFactory(signature, readColumns, false, null, logic);
+    return new BuiltInFactory(signature, readColumns, false, false, null, logic);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.sealflow.operators.keyed;
 
+import io.sealflow.operators.Speculation;
 import io.sealflow.operators.PartitionSelector;
 import io.sealflow.operators.Rows;
 import io.sealflow.operators.StatefulOperator;
@@ -46,6 +47,11 @@ public class KeyedOperator implements StatefulOperator {
   @Override
   public void mergePartials(Rows partials) {
     visitChunks(partials, logic::mergeChunk);
+  }
+
+  @Override
+  public Speculation getSpeculation() {
+    return logic.getSpeculation();
   }
 
   @Override

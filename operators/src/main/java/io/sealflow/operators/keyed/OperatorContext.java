@@ -43,6 +43,10 @@ public final class OperatorContext {
     return signature;
   }
 
+  public boolean isSpeculative() {
+    return options.isSpeculative();
+  }
+
   public Gate getGate() {
     return gate;
   }

@@ -1,5 +1,6 @@
 package io.sealflow.operators.keyed;
 
+import io.sealflow.operators.Speculation;
 import io.sealflow.operators.Rows;
 
 /** What distinguishes one stateful component from another. {@link KeyedOperator} drives it. */
@@ -10,6 +11,10 @@ public interface OperatorLogic {
   /** Applies a chunk of partial rows, if the component has a combiner. */
   default void mergeChunk(Rows partials) {
     throw new UnsupportedOperationException(getClass().getSimpleName() + " has no combiner");
+  }
+
+  default Speculation getSpeculation() {
+    throw new UnsupportedOperationException(getClass().getSimpleName() + " cannot speculate");
   }
 
   default void advanceTime(long timeMillis) {}

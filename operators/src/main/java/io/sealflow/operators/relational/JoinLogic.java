@@ -67,7 +67,7 @@ public final class JoinLogic implements OperatorLogic {
     }
     List<BitSet> readColumns =
         List.of(factory.getReadColumns(LEFT), Gate.of(signature).getColumns(RIGHT));
-    return new BuiltInFactory(signature, readColumns, false, null, factory.logic());
+    return new BuiltInFactory(signature, readColumns, false, false, null, factory.logic());
   }
 
   @Override

@@ -13,7 +13,22 @@ import java.util.List;
 
 /** Operations on batches and on arrays of row indexes. */
 public final class Batches {
+  private static final int COLUMN_OVERHEAD_BYTES = 96;
+  private static final int STRING_OVERHEAD_BYTES = 48;
+
   private Batches() {}
+
+  /** Estimates the heap that {@code batch} occupies. */
+  static long getMemoryBytes(Batch batch) {
+    long byteCount = 0;
+    for (Column column : batch.columns()) {
+      byteCount += COLUMN_OVERHEAD_BYTES + (long) Long.BYTES * column.values().length;
+      for (String string : column.dictionary()) {
+        byteCount += STRING_OVERHEAD_BYTES + string.length();
+      }
+    }
+    return byteCount;
+  }
 
   /** Returns the indexes {@code from} to {@code to - 1}. */
   public static int[] getRange(int from, int to) {

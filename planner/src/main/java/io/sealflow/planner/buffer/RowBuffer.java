@@ -23,8 +23,6 @@ import java.util.Set;
  */
 public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
   private static final RecordCodec<SpilledRun> RUN_CODEC = RecordCodec.of(SpilledRun.class);
-  private static final int COLUMN_OVERHEAD_BYTES = 96;
-  private static final int STRING_OVERHEAD_BYTES = 48;
 
   /** The most rows of one spill, which bounds the duration of the call. */
   private static final int SPILL_ROW_COUNT = 1 << 19;
@@ -187,13 +185,7 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
 
   private Chunk createChunk(Batch source, int[] rows) {
     Batch batch = pool.gather(source, rows);
-    long byteCount = 0;
-    for (Column column : batch.columns()) {
-      byteCount += COLUMN_OVERHEAD_BYTES + (long) Long.BYTES * column.values().length;
-      for (String string : column.dictionary()) {
-        byteCount += STRING_OVERHEAD_BYTES + string.length();
-      }
-    }
+    long byteCount = Batches.getMemoryBytes(batch);
     addMemory(byteCount);
     return new Chunk(
         new Run.Range(batch, 0, batch.rowCount()), region.getMinimums(batch), byteCount);

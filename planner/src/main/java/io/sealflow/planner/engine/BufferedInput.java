@@ -1,5 +1,8 @@
 package io.sealflow.planner.engine;
 
+import org.jspecify.annotations.Nullable;
+import java.io.DataOutput;
+import io.sealflow.operators.Speculation;
 import io.sealflow.api.Schema;
 import io.sealflow.model.SortKey;
 import io.sealflow.operators.expression.RadixSorter;
@@ -39,6 +42,7 @@ final class BufferedInput {
   private final RowOrder leadingOrder;
   private final List<Reader> readers = new ArrayList<>();
   private final RowBuffer buffer;
+  private final @Nullable SpeculativeInput speculativeInput;
 
   BufferedInput(
       List<Member> members,
@@ -78,6 +82,16 @@ final class BufferedInput {
             wait.resolve(sources),
             context.spillDirectory(),
             context.memoryBudget());
+    Speculation speculation = first.runner().getSpeculation();
+    speculativeInput =
+        speculation == null
+            ? null
+            : new SpeculativeInput(
+                speculation,
+                readers.getFirst().port(),
+                commonGate.stream().mapToInt(layout::requireColumn).toArray(),
+                buffer,
+                context.memoryBudget());
   }
 
   /** Returns whether the order starts with a sealed timestamp, on which few rows tie. */
@@ -134,6 +148,10 @@ final class BufferedInput {
   void accept(Batch shuffled) {
     int[] rows = shuffleLayout.findRows(shuffled, maskBits);
     Batch batch = shuffled.project(columns);
+    if (speculativeInput != null) {
+      speculativeInput.acceptRows(Batches.select(batch, rows));
+      return;
+    }
     if (first.input().handling() != Task.Handling.UNSEALED_READ) {
       buffer.add(batch, rows);
       return;
@@ -142,6 +160,13 @@ final class BufferedInput {
     boolean[] closed = buffer.getRegion().findClosed(reads);
     getPort().deliver(Batches.select(reads, Batches.findRows(closed, true)));
     buffer.add(Batches.select(reads, Batches.findRows(closed, false)));
+  }
+
+  /** Returns the work that must precede the release of what {@code sources} close. */
+  Work prepareRelease(Map<String, SealMap> sources) {
+    return speculativeInput == null
+        ? Work.DONE
+        : speculativeInput.prepareRelease(wait.resolve(sources));
   }
 
   SortedRows release(Map<String, SealMap> sources) {
@@ -174,7 +199,23 @@ final class BufferedInput {
     }
   }
 
+  void writeSnapshot(DataOutput output) throws IOException {
+    buffer.writeSnapshot(output);
+    if (speculativeInput != null) {
+      speculativeInput.writeSnapshot(output);
+    }
+  }
+
   void readSnapshot(DataInput input, Map<String, SealMap> sources) throws IOException {
     buffer.readSnapshot(input, wait.resolve(sources));
+    if (speculativeInput != null) {
+      speculativeInput.readSnapshot(input);
+    }
+  }
+
+  void closeSpeculation() {
+    if (speculativeInput != null) {
+      speculativeInput.close();
+    }
   }
 }

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardEngine implements StageEngine {
   /** Covers the snapshot and the spill files that it refers to. */
-  private static final int SNAPSHOT_VERSION = 1;
+  private static final int SNAPSHOT_VERSION = 2;
 
   private static final RecordCodec<ClosedSources> SOURCES_CODEC =
       RecordCodec.of(ClosedSources.class);
@@ -63,6 +63,7 @@ public final class ShardEngine implements StageEngine {
           new TaskRunner(
               task,
               plan.catalog().createFactory(task.analysis().component()),
+              StageInputs.isSortExclusive(stagePlan, task),
               outputs,
               stagePlan.orderOutputs().get(task.getName()),
               sources,
@@ -87,6 +88,7 @@ public final class ShardEngine implements StageEngine {
       }
     }
     for (List<BufferedInput> merged : writes.values()) {
+      phases.add(() -> merged.getFirst().prepareRelease(sources));
       phases.add(
           merged.size() == 1
               ? () -> merged.getFirst().deliverClosedRows(sources)
@@ -163,7 +165,7 @@ public final class ShardEngine implements StageEngine {
     output.writeInt(SNAPSHOT_VERSION);
     Batches.writeBytes(SOURCES_CODEC.encode(new ClosedSources(sources)), output);
     for (BufferedInput input : inputs.getBufferedInputs()) {
-      input.getBuffer().writeSnapshot(output);
+      input.writeSnapshot(output);
     }
     for (TaskRunner runner : runners) {
       runner.writeSnapshot(output);
@@ -199,6 +201,7 @@ public final class ShardEngine implements StageEngine {
 
   @Override
   public void close() {
+    inputs.getBufferedInputs().forEach(BufferedInput::closeSpeculation);
     getBuffers().forEach(RowBuffer::close);
   }
 

@@ -1,5 +1,6 @@
 package io.sealflow.planner.engine;
 
+import io.sealflow.planner.plan.StagePlan;
 import io.sealflow.planner.engine.BufferedInput.Member;
 import io.sealflow.planner.plan.Shuffle;
 import io.sealflow.planner.plan.Task;
@@ -40,6 +41,31 @@ final class StageInputs {
     }
   }
 
+  /** Returns whether {@code task} sorts its only input, in a buffer that no other task shares. */
+  static boolean isSortExclusive(StagePlan plan, Task task) {
+    Task.Input input = task.inputs().getFirst();
+    if (task.inputs().size() > 1 || input.handling() != Task.Handling.SORT) {
+      return false;
+    }
+    Shuffle.Port ownPort = new Shuffle.Port(plan.tasks().indexOf(task), 0);
+    return plan.shuffles().stream()
+        .map(Shuffle::getPorts)
+        .filter(ports -> ports.contains(ownPort))
+        .flatMap(List::stream)
+        .filter(port -> !port.equals(ownPort))
+        .noneMatch(
+            port -> {
+              Task other = plan.tasks().get(port.task());
+              Task.Input otherInput = other.inputs().get(port.input());
+              return isBuffered(otherInput)
+                  && other.getSortIdentity(otherInput).equals(task.getSortIdentity(input));
+            });
+  }
+
+  private static boolean isBuffered(Task.Input input) {
+    return input.handling() != Task.Handling.IMMEDIATE && input.handling() != Task.Handling.FOLD;
+  }
+
   private Consumer<Batch> createRoute(Shuffle.Partials partials) {
     Consumer<Batch> records = createRoute(partials.records());
     Consumer<Batch> merge = runners.get(partials.getTask())::mergePartials;
@@ -55,7 +81,7 @@ final class StageInputs {
       TaskRunner runner = runners.get(port.task());
       Task task = runner.getTask();
       Task.Input input = task.inputs().get(port.input());
-      if (input.handling() == Task.Handling.IMMEDIATE || input.handling() == Task.Handling.FOLD) {
+      if (!isBuffered(input)) {
         InputPort target = new InputPort(runner, input, layout);
         targets.add(target::deliver);
       } else {

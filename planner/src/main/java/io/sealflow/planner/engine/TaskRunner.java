@@ -1,5 +1,6 @@
 package io.sealflow.planner.engine;
 
+import io.sealflow.operators.Speculation;
 import io.sealflow.analyzer.SealTerm;
 import io.sealflow.api.Schema;
 import io.sealflow.model.Component;
@@ -41,17 +42,20 @@ final class TaskRunner {
   private final @Nullable PartitionCloser deleter;
   private final List<int[]> gateColumns;
   private final StatefulOperator operator;
+  private final boolean isSpeculative;
   private boolean isApplyingWrites;
 
   /**
    * Creates the operator.
    *
+   * @param isSortExclusive whether the task sorts its only input, and no other task shares that
    * @param orderOutput the output that records the inputs, if any
    * @param sources the closed region of each source, which the engine updates
    */
   TaskRunner(
       Task task,
       OperatorFactory factory,
+      boolean isSortExclusive,
       StageOutputs outputs,
       @Nullable Integer orderOutput,
       Map<String, SealMap> sources,
@@ -87,9 +91,10 @@ final class TaskRunner {
       }
     }
     boolean isFolded = task.inputs().stream().anyMatch(in -> in.handling() == Task.Handling.FOLD);
+    isSpeculative = isSortExclusive && factory.canSpeculate();
     operator =
         factory.createOperator(
-            new OperatorOptions(windowFields, isFolded, getTimeField(task)), new Router());
+            new OperatorOptions(windowFields, isFolded, getTimeField(task), isSpeculative), new Router());
   }
 
   private static boolean isWindow(Task task, String field) {
@@ -127,6 +132,10 @@ final class TaskRunner {
                     || readFields.contains(field)
                     || field.equals(getTimeField(task)))
         .toList();
+  }
+
+  @Nullable Speculation getSpeculation() {
+    return isSpeculative ? operator.getSpeculation() : null;
   }
 
   void process(Task.Input input, Rows rows) {

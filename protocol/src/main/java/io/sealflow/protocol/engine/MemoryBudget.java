@@ -85,6 +85,11 @@ public final class MemoryBudget {
             .anyMatch(buffer -> buffer.getMemoryBytes() > limitBytes / (2L * buffers.size()));
   }
 
+  /** Returns whether so little is used that rows which cannot spill may be added. */
+  public boolean allowsUnspillableRows() {
+    return usedBytes < limitBytes / 4;
+  }
+
   public boolean isExceeded() {
     return usedBytes > limitBytes;
   }

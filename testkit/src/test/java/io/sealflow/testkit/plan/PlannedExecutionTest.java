@@ -50,7 +50,17 @@ class PlannedExecutionTest {
   @MethodSource("getSeeds")
   void replicasAgreeAndMatchOracle(long seed) {
     Random random = new Random(new Random(seed).nextLong());
-    String text = RandomPipelines.generateText(random, random.nextInt(2, 9));
+    checkSeed(seed, RandomPipelines.generateText(random, random.nextInt(2, 9)), random);
+  }
+
+  @ParameterizedTest
+  @MethodSource("getSeeds")
+  void speculativeThresholdsMatchOracle(long seed) {
+    Random random = new Random(new Random(seed).nextLong());
+    checkSeed(seed, RandomPipelines.generateThreshold(random), random);
+  }
+
+  private static void checkSeed(long seed, String text, Random random) {
     try {
       checkPipeline(text, random);
     } catch (RuntimeException | AssertionError failure) {

@@ -39,16 +39,31 @@ final class RandomPipelines {
 
   /** Returns the text of a pipeline in which every component's output is a sink. */
   static String generateText(Random random, int componentCount) {
-    return new RandomPipelines(random).generate(componentCount);
+    RandomPipelines pipelines = new RandomPipelines(random);
+    pipelines.addSources();
+    return pipelines.generate(componentCount);
   }
 
-  private String generate(int componentCount) {
+  /** Returns the text of a pipeline with one threshold of a random condition. */
+  static String generateThreshold(Random random) {
+    RandomPipelines pipelines;
+    do {
+      pipelines = new RandomPipelines(random);
+      pipelines.addSources();
+    } while (!pipelines.tryAdd("crossings", RandomThresholds.generateDefinition(random)));
+    return pipelines.generate(0);
+  }
+
+  private void addSources() {
     for (String source : List.of("a", "b")) {
       String seal = choose(SEALS);
       text.append(SOURCE.formatted(source, seal.isEmpty() ? "" : "seal: " + seal));
     }
     text.append("components:\n");
     tryAdd("positive", "type: filter, input: a, where: 'v > 0'");
+  }
+
+  private String generate(int componentCount) {
     for (int count = 0; count < componentCount; ) {
       count += tryAdd("c" + count, createComponent(choose(streams), choose(streams))) ? 1 : 0;
     }

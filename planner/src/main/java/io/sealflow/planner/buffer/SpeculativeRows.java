@@ -1,0 +1,201 @@
+package io.sealflow.planner.buffer;
+
+import io.sealflow.planner.feed.Sharding;
+import io.sealflow.planner.progress.ClosedRegion;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.engine.MemoryBudget;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Retains, unsorted, the rows that an operator has applied before their seal, so that those of a
+ * conflicting partition can be retracted. Partitions are identified by a short hash, because
+ * retracting a row of another partition is harmless.
+ */
+public final class SpeculativeRows implements AutoCloseable {
+  private static final int HASH_BITS = 18;
+
+  /** The hash of a row that has been evicted; its bit is never set. */
+  private static final int EVICTED = 1 << HASH_BITS;
+
+  /** A chunk is evicted as a whole after this many visits, which bounds the cost of a row. */
+  private static final int MAX_VISIT_COUNT = 32;
+
+  private static final int CHUNKS_PER_CALL = 32;
+
+  private static final class Chunk {
+    final Batch batch;
+    final int[] hashes;
+    final long[] minimums;
+
+    /** One row with the greatest value of each column. */
+    final Batch maximums;
+
+    int visitCount;
+
+    Chunk(Batch batch, int[] hashes, long[] minimums) {
+      this.batch = batch;
+      this.hashes = hashes;
+      this.minimums = minimums;
+      maximums = new Batch(1, batch.columns().stream().map(this::getMaximum).toList());
+    }
+
+    private Column getMaximum(Column column) {
+      long[] values = column.values();
+      long maximum = Long.MIN_VALUE;
+      for (int row = 0; row < hashes.length; row++) {
+        maximum = Math.max(maximum, values[row]);
+      }
+      return new Column(column.type(), new long[] {maximum}, null, column.dictionary());
+    }
+
+    long getByteCount() {
+      return Batches.getMemoryBytes(batch) + (long) Integer.BYTES * hashes.length;
+    }
+  }
+
+  private final int[] keyColumns;
+  private final MemoryBudget budget;
+  private final long[] conflictingHashes = new long[EVICTED / Long.SIZE + 1];
+  private List<Chunk> chunks = new ArrayList<>();
+
+  /** Summarizes the conflicting rows since the last eviction; null if there are none. */
+  private long @Nullable [] conflictMinimums;
+
+  /** Creates an empty buffer for rows whose partition is in {@code keyColumns}. */
+  public SpeculativeRows(int[] keyColumns, MemoryBudget budget) {
+    this.keyColumns = keyColumns;
+    this.budget = budget;
+  }
+
+  /** Retains {@code applied}, whose arrays must not change and whose rows are open. */
+  public void addRows(Batch applied, ClosedRegion region) {
+    if (applied.rowCount() > 0) {
+      chunks.add(new Chunk(applied, computeHashes(applied), region.getMinimums(applied)));
+      budget.addUsage(chunks.getLast().getByteCount());
+    }
+  }
+
+  /** Requires the eviction of the partitions of {@code conflicting} before any of them closes. */
+  public void addConflicts(Batch conflicting, ClosedRegion region) {
+    if (conflicting.rowCount() == 0) {
+      return;
+    }
+    for (int hash : computeHashes(conflicting)) {
+      conflictingHashes[hash >>> 6] |= 1L << hash;
+    }
+    long[] minimums = region.getMinimums(conflicting);
+    for (int index = 0; conflictMinimums != null && index < minimums.length; index++) {
+      minimums[index] = Math.min(minimums[index], conflictMinimums[index]);
+    }
+    conflictMinimums = minimums;
+  }
+
+  /**
+   * Prepares the release of {@code next}: passes the rows that must be retracted to {@code
+   * evictor}, and drops those that close. No row may be added until the result returns true.
+   *
+   * @return a function that does a few milliseconds of this, and returns true when it is complete
+   */
+  public BooleanSupplier advance(
+      ClosedRegion previous, ClosedRegion next, Consumer<Batch> evictor) {
+    boolean hasConflicts = conflictMinimums != null && next.mayContain(conflictMinimums);
+    ClosedRegion closedForAllKeys = next.ignoreKeys(false, IntUnaryOperator.identity());
+    var remaining = chunks.iterator();
+    chunks = new ArrayList<>();
+    return () -> {
+      for (int count = 0; count < CHUNKS_PER_CALL && remaining.hasNext(); count++) {
+        Chunk chunk = remaining.next();
+        boolean isClosed = closedForAllKeys.findClosed(chunk.maximums)[0];
+        boolean isVisited = hasConflicts || next.mayContain(chunk.minimums);
+        boolean isExpired = !isClosed && isVisited && ++chunk.visitCount > MAX_VISIT_COUNT;
+        if (hasConflicts || isExpired) {
+          int[] rows = isExpired ? findRetainedRows(chunk) : evictConflictingRows(chunk);
+          evictor.accept(selectOpenRows(chunk, rows, previous));
+        }
+        if (isClosed || isExpired) {
+          budget.addUsage(-chunk.getByteCount());
+        } else {
+          chunks.add(chunk);
+        }
+      }
+      if (hasConflicts && !remaining.hasNext()) {
+        Arrays.fill(conflictingHashes, 0);
+        conflictMinimums = null;
+      }
+      return !remaining.hasNext();
+    };
+  }
+
+  /** Writes the rows that are open in {@code region}. */
+  public void writeSnapshot(DataOutput output, ClosedRegion region) throws IOException {
+    output.writeInt(chunks.size());
+    for (Chunk chunk : chunks) {
+      Batches.writeBatch(selectOpenRows(chunk, findRetainedRows(chunk), region), output);
+    }
+  }
+
+  /** Restores the rows. A snapshot has no conflicts, so each row counts as one. */
+  public void readSnapshot(DataInput input, ClosedRegion region) throws IOException {
+    for (int count = input.readInt(); count > 0; count--) {
+      Batch rows = Batches.readBatch(input);
+      addRows(rows, region);
+      addConflicts(rows, region);
+    }
+    if (conflictMinimums != null) {
+      Arrays.fill(conflictMinimums, Long.MIN_VALUE);
+    }
+  }
+
+  @Override
+  public void close() {
+    chunks.forEach(chunk -> budget.addUsage(-chunk.getByteCount()));
+    chunks.clear();
+  }
+
+  private int[] computeHashes(Batch rows) {
+    long[] hashes = Sharding.computeHashes(rows.project(keyColumns));
+    int[] shortHashes = new int[hashes.length];
+    for (int row = 0; row < hashes.length; row++) {
+      // The rows of a shard have the same leading bits.
+      shortHashes[row] = (int) (hashes[row] >>> 24) & (EVICTED - 1);
+    }
+    return shortHashes;
+  }
+
+  private int[] evictConflictingRows(Chunk chunk) {
+    int[] hashes = chunk.hashes;
+    int[] rows = new int[Long.SIZE];
+    int count = 0;
+    for (int row = 0; row < hashes.length; row++) {
+      if ((conflictingHashes[hashes[row] >>> 6] & (1L << hashes[row])) != 0) {
+        rows = count == rows.length ? Arrays.copyOf(rows, 2 * count) : rows;
+        rows[count++] = row;
+        hashes[row] = EVICTED;
+      }
+    }
+    return Arrays.copyOf(rows, count);
+  }
+
+  private static int[] findRetainedRows(Chunk chunk) {
+    boolean[] isEvicted = new boolean[chunk.hashes.length];
+    for (int row = 0; row < isEvicted.length; row++) {
+      isEvicted[row] = chunk.hashes[row] == EVICTED;
+    }
+    return Batches.findRows(isEvicted, false);
+  }
+
+  private static Batch selectOpenRows(Chunk chunk, int[] rows, ClosedRegion region) {
+    boolean[] isClosed = region.findClosed(chunk.batch, rows);
+    return Batches.select(chunk.batch, Batches.compose(rows, Batches.findRows(isClosed, false)));
+  }
+}
