@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
  * @param isSpeculative whether all rows pass through {@link Speculation} first
  */
 public record OperatorOptions(
-    List<String> windowFields, boolean isOutputHeld, @Nullable String timeField, boolean isSpeculative) {
+    List<String> windowFields,
+    boolean isOutputHeld,
+    @Nullable String timeField,
+    boolean isSpeculative) {
   /** No windows, no held output and no timers. */
   public static final OperatorOptions DEFAULT = new OperatorOptions(List.of(), false, null, false);
 }

@@ -24,8 +24,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Output must not depend on batch boundaries, windows, checkpoints or combining. */
 class StatefulPropertyTest {
   private static final int ROW_COUNT = 6000;
-  private static final OperatorOptions WINDOWED = new OperatorOptions(List.of("hour"), false, null, false);
-  private static final OperatorOptions HELD = new OperatorOptions(List.of("hour"), true, null, false);
+  private static final OperatorOptions WINDOWED =
+      new OperatorOptions(List.of("hour"), false, null, false);
+  private static final OperatorOptions HELD =
+      new OperatorOptions(List.of("hour"), true, null, false);
   private static final String TOTALS =
       "{type: aggregate, input: events, by: [hour, key], compute: {n: count(*), s: sum(amount) / 8, a: avg(amount), lo: min(name), hi: max(ratio)}}";
 

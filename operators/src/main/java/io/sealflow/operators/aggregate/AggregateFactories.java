@@ -5,19 +5,11 @@ import io.sealflow.model.Component;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.NamedExpression;
 import io.sealflow.operators.OperatorFactory;
-import io.sealflow.operators.Rows;
-import io.sealflow.operators.expression.Bitmaps;
-import io.sealflow.operators.expression.ConditionEvaluator;
-import io.sealflow.operators.expression.ExpressionCompiler;
 import io.sealflow.operators.expression.ExpressionProperties;
-import io.sealflow.operators.expression.Scope;
-import io.sealflow.operators.expression.TruthVector;
 import io.sealflow.operators.keyed.BuiltInFactory;
 import io.sealflow.operators.keyed.Gate;
-import io.sealflow.protocol.batch.Batch;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Decides what an aggregate or a threshold reads, whether it can fail, and if it can combine. */
@@ -57,10 +49,10 @@ public final class AggregateFactories {
         List.of(getReadColumns(gate, all)),
         canFail,
         list.isCombinable() && RelaxedCondition.of(component.when()).isPresent(),
-        isCombinable ? () -> new GroupCombiner(gate, list, new ThresholdPrefilter(component.when(), list)) : null,
-        context ->
-            new ThresholdLogic(
-                component, list, isSelectConstant, context));
+        isCombinable
+            ? () -> new GroupCombiner(gate, list, new ThresholdPrefilter(component.when(), list))
+            : null,
+        context -> new ThresholdLogic(component, list, isSelectConstant, context));
   }
 
   /** A distinct is a threshold that every record satisfies. */

@@ -1,11 +1,11 @@
 package io.sealflow.operators.aggregate;
 
-import io.sealflow.model.expression.Expressions;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.model.expression.AggregateFunction;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expression.Aggregate;
+import io.sealflow.model.expression.Expressions;
 import io.sealflow.operators.Rows;
 import io.sealflow.operators.expression.Bitmaps;
 import io.sealflow.operators.expression.ConditionEvaluator;
@@ -168,7 +168,9 @@ final class AggregateState {
   void retractRows(Slots slots, Rows rows) {
     Arguments chunk = evaluateArguments(rows, new Failures(rows.getRowCount()));
     for (int index = 0; index < aggregates.size(); index++) {
-      accumulators.get(index).retractRows(slots, chunk.values().get(index), chunk.masks().get(index));
+      accumulators
+          .get(index)
+          .retractRows(slots, chunk.values().get(index), chunk.masks().get(index));
     }
   }
 

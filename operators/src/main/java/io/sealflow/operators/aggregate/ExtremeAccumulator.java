@@ -47,7 +47,8 @@ final class ExtremeAccumulator implements Accumulator {
         int order =
             type == FieldType.STRING
                 ? CanonicalOrder.compareStrings(argument.getString(row), extremes.getString(row))
-                : CanonicalOrder.compareValues(type, argument.values()[row], extremes.values()[row]);
+                : CanonicalOrder.compareValues(
+                    type, argument.values()[row], extremes.values()[row]);
         if (isMaximum ? order <= 0 : order >= 0) {
           Bitmaps.clearBit(changingRows, row);
         }

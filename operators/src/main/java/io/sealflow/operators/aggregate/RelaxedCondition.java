@@ -130,7 +130,7 @@ record RelaxedCondition(Expression condition, List<Expression> overflowChecks) {
       return null;
     }
     if (value.operator() == Expression.ArithmeticOperator.SUBTRACT) {
-      right = new Interval(right.upper, right.lower);
+      right = new Interval(/* lower= */ right.upper, /* upper= */ right.lower);
     }
     Expression lower = new Arithmetic(value.operator(), left.lower, right.lower, value.type());
     Expression upper = new Arithmetic(value.operator(), left.upper, right.upper, value.type());

@@ -1,11 +1,9 @@
 package io.sealflow.operators.aggregate;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.sealflow.operators.Speculation;
 import io.sealflow.model.Component;
 import io.sealflow.operators.ErrorCode;
 import io.sealflow.operators.Rows;
+import io.sealflow.operators.Speculation;
 import io.sealflow.operators.expression.Bitmaps;
 import io.sealflow.operators.expression.ConditionEvaluator;
 import io.sealflow.operators.expression.ExpressionCompiler;
@@ -21,8 +19,9 @@ import io.sealflow.operators.state.StateLayout;
 import io.sealflow.protocol.batch.Batch;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.UnaryOperator;
+import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The built-in {@code threshold}. Each accumulator writes its running value for every row, so that

@@ -24,7 +24,8 @@ import java.util.List;
  */
 final class ThresholdSpeculation implements Speculation {
   /** The state that {@link ThresholdLogic} also uses. */
-  record SharedState(PartitionTable table, StateLayout.Flag hasCrossed, AggregateState aggregates) {}
+  record SharedState(
+      PartitionTable table, StateLayout.Flag hasCrossed, AggregateState aggregates) {}
 
   private final Gate gate;
   private final ThresholdPrefilter prefilter;
@@ -120,7 +121,8 @@ final class ThresholdSpeculation implements Speculation {
     void addRows(long[] selected, int[] chunkRows, int offset, int[] inputRows) {
       int[] positions = Bitmaps.toIndexes(selected, chunkRows.length);
       if (count + positions.length > indexes.length) {
-        indexes = Arrays.copyOf(indexes, Math.min(inputRows.length, 4 * (count + positions.length)));
+        indexes =
+            Arrays.copyOf(indexes, Math.min(inputRows.length, 4 * (count + positions.length)));
       }
       for (int position : positions) {
         indexes[count++] = inputRows[offset + chunkRows[position]];

@@ -1,8 +1,8 @@
 package io.sealflow.operators.keyed;
 
-import io.sealflow.operators.Speculation;
 import io.sealflow.operators.PartitionSelector;
 import io.sealflow.operators.Rows;
+import io.sealflow.operators.Speculation;
 import io.sealflow.operators.StatefulOperator;
 import io.sealflow.operators.state.PartitionCloser;
 import io.sealflow.operators.state.Slots;

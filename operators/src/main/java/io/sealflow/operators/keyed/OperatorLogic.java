@@ -1,7 +1,7 @@
 package io.sealflow.operators.keyed;
 
-import io.sealflow.operators.Speculation;
 import io.sealflow.operators.Rows;
+import io.sealflow.operators.Speculation;
 
 /** What distinguishes one stateful component from another. {@link KeyedOperator} drives it. */
 public interface OperatorLogic {

@@ -1,10 +1,8 @@
 package io.sealflow.planner.engine;
 
-import org.jspecify.annotations.Nullable;
-import java.io.DataOutput;
-import io.sealflow.operators.Speculation;
 import io.sealflow.api.Schema;
 import io.sealflow.model.SortKey;
+import io.sealflow.operators.Speculation;
 import io.sealflow.operators.expression.RadixSorter;
 import io.sealflow.operators.expression.RowOrder;
 import io.sealflow.planner.buffer.Batches;
@@ -16,10 +14,12 @@ import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.seal.SealMap;
 import java.io.DataInput;
+import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rows of one shuffle that wait for seals. Several tasks share the buffer and its sort if they have
