@@ -29,6 +29,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -42,7 +43,10 @@ final class ComponentBinding implements Configuration {
   final StateLayout layout = new StateLayout();
   final List<Input> inputs = new ArrayList<>();
   final List<OutputWriter> outputs = new ArrayList<>();
-  final List<LongArraySlot> arraySlots = new ArrayList<>();
+
+  /** By object index: where a string is stored as a code of the {@link StringPool}, if it is. */
+  final Map<Integer, StateLayout.BitField> stringCodes = new HashMap<>();
+
   final Invocation invocation;
 
   private final Custom definition;
@@ -137,14 +141,21 @@ final class ComponentBinding implements Configuration {
     if (length <= 0) {
       throw new IllegalArgumentException("the array length " + length + " is not positive");
     }
-    arraySlots.add(new LongArraySlot(layout.addObject(new LongArrayCodec(length)), length));
-    return arraySlots.getLast();
+    return new LongArraySlot(
+        length <= StateView.MAX_INLINE_ARRAY_LENGTH
+            ? layout.addWords(length)
+            : layout.addObject(new LongArrayCodec(length)),
+        length);
   }
 
   @Override
   public <T> ObjectSlot<T> declareObject(Codec<T> codec) {
     requireConfiguring("declareObject");
-    return new ObjectSlot<>(layout.addObject(codec), codec);
+    int index = layout.addObject(codec);
+    if (codec.equals(Codec.STRING)) {
+      stringCodes.put(index, layout.addBitField(StringPool.CODE_BITS));
+    }
+    return new ObjectSlot<>(index, codec);
   }
 
   @Override

@@ -43,7 +43,7 @@ final class CustomLogic implements OperatorLogic {
     signature.getWriters().forEach(input -> isWriter[signature.inputs().indexOf(input)] = true);
     hasState = binding.layout.addFlag();
     time = new TimeState(binding);
-    state = new StateView(invocation, binding.layout, hasState, time);
+    state = new StateView(binding, hasState, time);
     boolean hasFinalPath = signature.paths().stream().anyMatch(ComponentPath::isFinal);
     table = context.createTable(binding.layout, hasFinalPath ? this::closePartitions : null);
   }
@@ -52,7 +52,8 @@ final class CustomLogic implements OperatorLogic {
   public void processChunk(int input, Rows rows) {
     Rows keys = context.getGate().getKeys(input, rows);
     Slots slots = isWriter[input] ? table.findOrInsert(keys.toBatch()) : table.find(keys.toBatch());
-    binding.arraySlots.forEach(array -> slots.prefetchArrays(array.offset()));
+    state.bindSlots(slots);
+    state.prefetchState();
     invocation.input = input;
     invocation.record.bindRows(input, rows);
     invocation.key.bindRows(ComponentBinding.KEY_INPUT, keys);
@@ -64,7 +65,7 @@ final class CustomLogic implements OperatorLogic {
       invocation.callback = Invocation.Callback.RECORD;
       for (int row = 0; row < slots.getCount(); row++) {
         invocation.row = row;
-        state.bindSlot(slots, row, isWritable);
+        state.bindRow(row, isWritable);
         failures.add(row, invokeCallback());
       }
       context.reportFailures(input, rows, failures);
@@ -77,7 +78,8 @@ final class CustomLogic implements OperatorLogic {
   public void advanceTime(long timeMillis) {
     for (TimeState.Entry entry; (entry = time.pollEntry(timeMillis)) != null; ) {
       Slots slots = table.find(entry.key());
-      state.bindSlot(slots, 0, true);
+      state.bindSlots(slots);
+      state.bindRow(0, true);
       if (!slots.isPresent(0) || !time.isCurrent(entry, state)) {
         continue;
       }
@@ -106,8 +108,9 @@ final class CustomLogic implements OperatorLogic {
       table.visitPartitions(
           (slots, keys) -> {
             Rows keyRows = Rows.of(keys.get());
+            state.bindSlots(slots);
             for (int row = 0; row < slots.getCount(); row++) {
-              state.bindSlot(slots, row, true);
+              state.bindRow(row, true);
               time.forgetQueuedTime(state);
               time.enqueueTimer(state, keyRows, row);
             }
@@ -115,11 +118,16 @@ final class CustomLogic implements OperatorLogic {
     }
   }
 
+  StringPool getStringPool() {
+    return state.strings;
+  }
+
   void mergeState(CustomLogic source) {
     source.table.visitPartitions(
         (sourceSlots, keySupplier) -> {
           Batch keys = keySupplier.get();
-          Slots slots = table.findOrInsert(keys);
+          state.bindSlots(table.findOrInsert(keys));
+          source.state.bindSlots(sourceSlots);
           for (CustomLogic side : List.of(this, source)) {
             side.invocation.key.bindRows(ComponentBinding.KEY_INPUT, Rows.of(keys));
             side.invocation.callback = Invocation.Callback.NONE;
@@ -127,8 +135,8 @@ final class CustomLogic implements OperatorLogic {
           for (int row = 0; row < keys.rowCount(); row++) {
             invocation.row = row;
             source.invocation.row = row;
-            state.bindSlot(slots, row, true);
-            source.state.bindSlot(sourceSlots, row, false);
+            state.bindRow(row, true);
+            source.state.bindRow(row, false);
             ((MergeableComponent) component).merge(state, source.state);
             state.commitChanges();
           }
@@ -146,12 +154,12 @@ final class CustomLogic implements OperatorLogic {
     for (int row = 0; row < slots.getCount(); row++) {
       long timeMillis = times.isNull(row) ? Long.MIN_VALUE : times.values()[row];
       invocation.row = row;
-      state.bindSlot(slots, row, true);
+      state.bindRow(row, true);
       while (time.getTimer(state) < timeMillis) {
         fireTimer();
       }
       clearIfExpired(timeMillis);
-      state.bindSlot(slots, row, isWriter[input]);
+      state.setWritable(isWriter[input]);
       invocation.callback = Invocation.Callback.RECORD;
       invocation.timeMillis = timeMillis;
       ErrorCode code = invokeCallback();
@@ -194,10 +202,12 @@ final class CustomLogic implements OperatorLogic {
   private void closePartitions(Slots slots, Batch keys) {
     invocation.key.bindRows(ComponentBinding.KEY_INPUT, Rows.of(keys));
     invocation.callback = Invocation.Callback.CLOSE;
+    state.bindSlots(slots);
+    state.prefetchState();
     Failures failures = new Failures(keys.rowCount());
     for (int row = 0; row < keys.rowCount(); row++) {
       invocation.row = row;
-      state.bindSlot(slots, row, true);
+      state.bindRow(row, true);
       failures.add(row, invokeCallback());
     }
     context.reportPartitionFailures(keys, failures);
@@ -248,8 +258,9 @@ final class CustomLogic implements OperatorLogic {
   }
 
   private void removeExpiredPartitions(Slots slots, long timeMillis) {
+    state.bindSlots(slots);
     for (int row = 0; row < slots.getCount(); row++) {
-      state.bindSlot(slots, row, true);
+      state.bindRow(row, true);
       if (time.isExpired(state, timeMillis)) {
         slots.removePartition(row);
       }

@@ -2,6 +2,9 @@ package io.sealflow.operators.custom;
 
 import io.sealflow.operators.keyed.KeyedOperator;
 import io.sealflow.operators.keyed.OperatorContext;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
 
@@ -12,6 +15,18 @@ public final class CustomOperator extends KeyedOperator {
   CustomOperator(OperatorContext context, List<BitSet> readColumns, CustomLogic logic) {
     super(context, readColumns, logic);
     this.logic = logic;
+  }
+
+  @Override
+  public void writeSnapshot(DataOutput output) throws IOException {
+    super.writeSnapshot(output);
+    logic.getStringPool().writeSnapshot(output);
+  }
+
+  @Override
+  public void readSnapshot(DataInput input) throws IOException {
+    super.readSnapshot(input);
+    logic.getStringPool().readSnapshot(input);
   }
 
   /** Adds the state of {@code source} through {@link MergeableComponent#merge}. */

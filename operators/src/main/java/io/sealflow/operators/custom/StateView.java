@@ -17,23 +17,31 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link State} of one partition during a callback, with an undo log for failures. */
 final class StateView implements State {
+  /** Arrays up to this length are words of the slot; longer ones are objects. */
+  static final int MAX_INLINE_ARRAY_LENGTH = 64;
+
   private static final int WORD_CHANGE = -1;
   private static final int OBJECT_CHANGE = -2;
   private static final int UNDO_ENTRY_SIZE = 3;
+  private static final int CACHE_LINE_WORD_COUNT = 8;
 
+  final StringPool strings = new StringPool();
   private final Invocation invocation;
   private final TimeState time;
   private final StateLayout.Flag hasState;
   private final int wordCount;
   private final int objectCount;
+  private final StateLayout.@Nullable BitField[] stringCodes;
   private final long[] emptyWords;
-  private final @Nullable Object[] emptyObjects;
+  private Slots slots;
+  private int row;
   private long[] words;
-  private @Nullable Object[] objects;
   private int offset;
-  private int objectOffset;
   private boolean isWritable;
   private boolean isCleared;
+
+  /** Bit n is set if an inline array was used in the nth cache line of the state. */
+  private long usedLines;
 
   /** Entries of (kind or array object, index, previous value), newest last. */
   private long[] undoLog = new long[8 * UNDO_ENTRY_SIZE];
@@ -41,30 +49,48 @@ final class StateView implements State {
   private int undoLogSize;
   private final List<@Nullable Object> previousObjects = new ArrayList<>();
 
-  StateView(Invocation invocation, StateLayout layout, StateLayout.Flag hasState, TimeState time) {
-    this.invocation = invocation;
+  @SuppressWarnings("NullAway.Init") // bindSlots precedes every callback.
+  StateView(ComponentBinding binding, StateLayout.Flag hasState, TimeState time) {
+    invocation = binding.invocation;
     this.time = time;
     this.hasState = hasState;
-    wordCount = layout.getWordCount();
-    objectCount = layout.getObjectCount();
+    wordCount = binding.layout.getWordCount();
+    objectCount = binding.layout.getObjectCount();
+    stringCodes = new StateLayout.BitField[objectCount];
+    Arrays.setAll(stringCodes, binding.stringCodes::get);
     emptyWords = new long[wordCount];
-    emptyObjects = new Object[objectCount];
     words = emptyWords;
-    objects = emptyObjects;
   }
 
-  /** Selects the partition of {@code row}. An absent partition reads as empty. */
-  @SuppressWarnings("ReferenceEquality") // Identifies the array of a window.
-  void bindSlot(Slots slots, int row, boolean newIsWritable) {
-    boolean isPresent = slots.isPresent(row);
-    long[] slotWords = isPresent ? slots.getWords(row) : emptyWords;
-    // A reference store costs a garbage collector barrier, and the arrays rarely change.
-    if (words != slotWords) {
-      words = slotWords;
-      objects = isPresent ? slots.getObjects(row) : emptyObjects;
+  /** Selects the chunk to which {@link #bindRow} refers. */
+  void bindSlots(Slots newSlots) {
+    slots = newSlots;
+  }
+
+  /** Loads the objects of the chunk, and the array words that the last chunk used. */
+  void prefetchState() {
+    for (long lines = usedLines; lines != 0; lines &= lines - 1) {
+      int end = (Long.numberOfTrailingZeros(lines) + 1) * CACHE_LINE_WORD_COUNT;
+      slots.prefetchWord(Math.min(end, wordCount) - 1);
     }
-    offset = isPresent ? slots.getOffset(row) : 0;
-    objectOffset = isPresent ? slots.getObjectOffset(row) : 0;
+    usedLines = 0;
+    for (int index = 0; index < objectCount; index++) {
+      if (stringCodes[index] == null) {
+        slots.prefetchObject(index);
+      }
+    }
+  }
+
+  /** Selects the partition of {@code newRow}. An absent partition reads as empty. */
+  void bindRow(int newRow, boolean newIsWritable) {
+    boolean isPresent = slots.isPresent(newRow);
+    row = newRow;
+    words = isPresent ? slots.getWords(newRow) : emptyWords;
+    offset = isPresent ? slots.getOffset(newRow) : 0;
+    isWritable = newIsWritable;
+  }
+
+  void setWritable(boolean newIsWritable) {
     isWritable = newIsWritable;
   }
 
@@ -83,8 +109,8 @@ final class StateView implements State {
       if (kind == WORD_CHANGE) {
         words[offset + index] = undoLog[entry + 2];
       } else if (kind == OBJECT_CHANGE) {
-        objects[objectOffset + index] = previousObjects.removeLast();
-      } else if (objects[objectOffset + kind] instanceof long[] array) {
+        slots.setObject(row, index, previousObjects.removeLast());
+      } else if (getStoredObject(kind) instanceof long[] array) {
         array[index] = undoLog[entry + 2];
       }
     }
@@ -118,7 +144,10 @@ final class StateView implements State {
   @Override
   public long getLong(LongArraySlot slot, int index) {
     Objects.checkIndex(index, slot.length());
-    return objects[objectOffset + slot.offset()] instanceof long[] array ? array[index] : 0;
+    if (slot.length() <= MAX_INLINE_ARRAY_LENGTH) {
+      return getWord(useArrayWord(slot, index));
+    }
+    return getStoredObject(slot.offset()) instanceof long[] array ? array[index] : 0;
   }
 
   @Override
@@ -129,7 +158,21 @@ final class StateView implements State {
   @Override
   public void setLong(LongArraySlot slot, int index, long value) {
     Objects.checkIndex(index, slot.length());
-    long[] array = (long[]) objects[objectOffset + slot.offset()];
+    if (slot.length() <= MAX_INLINE_ARRAY_LENGTH) {
+      setWord(useArrayWord(slot, index), value);
+    } else {
+      setArrayElement(slot, index, value);
+    }
+  }
+
+  private int useArrayWord(LongArraySlot slot, int index) {
+    int word = slot.offset() + index;
+    usedLines |= 1L << (word / CACHE_LINE_WORD_COUNT);
+    return word;
+  }
+
+  private void setArrayElement(LongArraySlot slot, int index, long value) {
+    long[] array = (long[]) getStoredObject(slot.offset());
     if (array == null) {
       array = new long[slot.length()];
       replaceObject(slot.offset(), array);
@@ -151,12 +194,25 @@ final class StateView implements State {
   @Override
   @SuppressWarnings("unchecked") // Only setObject with the same slot stores the object.
   public <T> @Nullable T getObject(ObjectSlot<T> slot) {
-    return (T) objects[objectOffset + slot.index()];
+    StateLayout.BitField field = stringCodes[slot.index()];
+    int code = field == null ? StringPool.NO_CODE : field.getValue(getWord(field.word()));
+    return (T)
+        (code == StringPool.NO_CODE ? getStoredObject(slot.index()) : strings.getString(code));
   }
 
   @Override
   public <T> void setObject(ObjectSlot<T> slot, @Nullable T value) {
-    replaceObject(slot.index(), value);
+    StateLayout.BitField field = stringCodes[slot.index()];
+    int code = StringPool.NO_CODE;
+    if (field != null) {
+      code = value instanceof String string ? strings.getOrAddCode(string) : code;
+      setWord(field.word(), field.withValue(getWord(field.word()), code));
+    }
+    if (code == StringPool.NO_CODE) {
+      replaceObject(slot.index(), value);
+    } else if (getStoredObject(slot.index()) != null) {
+      replaceObject(slot.index(), null);
+    }
   }
 
   @Override
@@ -182,6 +238,9 @@ final class StateView implements State {
     }
     for (int index = 0; index < objectCount; index++) {
       replaceObject(index, null);
+      if (stringCodes[index] instanceof StateLayout.BitField field) {
+        setWord(field.word(), field.withValue(getWord(field.word()), StringPool.NO_CODE));
+      }
     }
     setWord(hasState.word(), getWord(hasState.word()) & ~hasState.mask());
     isCleared = true;
@@ -194,24 +253,33 @@ final class StateView implements State {
 
   private void replaceObject(int index, @Nullable Object value) {
     logChange(OBJECT_CHANGE, index, 0);
-    previousObjects.add(objects[objectOffset + index]);
-    objects[objectOffset + index] = value;
+    previousObjects.add(getStoredObject(index));
+    slots.setObject(row, index, value);
+  }
+
+  private @Nullable Object getStoredObject(int index) {
+    return slots.isPresent(row) ? slots.getObject(row, index) : null;
   }
 
   private void logChange(int kind, int index, long previousValue) {
-    if (!isWritable) {
-      throw new ViolationException(
-          ErrorCode.PATH_VIOLATION,
-          "the component wrote state for an input without a CW or OW path");
-    }
-    if (undoLogSize == undoLog.length) {
-      undoLog = Arrays.copyOf(undoLog, 2 * undoLogSize);
+    if (!isWritable || undoLogSize == undoLog.length) {
+      prepareUndoLog();
     }
     undoLog[undoLogSize] = kind;
     undoLog[undoLogSize + 1] = index;
     undoLog[undoLogSize + 2] = previousValue;
     undoLogSize += UNDO_ENTRY_SIZE;
     isCleared = false;
+  }
+
+  /** The rare cases of {@link #logChange}, which thus stays small enough to be inlined. */
+  private void prepareUndoLog() {
+    if (!isWritable) {
+      throw new ViolationException(
+          ErrorCode.PATH_VIOLATION,
+          "the component wrote state for an input without a CW or OW path");
+    }
+    undoLog = Arrays.copyOf(undoLog, 2 * undoLogSize);
   }
 
   private void resetUndoLog() {

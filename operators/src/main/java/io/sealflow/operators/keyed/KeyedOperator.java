@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 
 /** Divides input into chunks, and closes and checkpoints the tables of an {@link OperatorLogic}. */
 public class KeyedOperator implements StatefulOperator {
-  private static final int SNAPSHOT_VERSION = 1;
+  private static final int SNAPSHOT_VERSION = 2;
 
   private final OperatorContext context;
   private final List<BitSet> readColumns;

@@ -12,7 +12,7 @@ import java.util.List;
  * Key columns as arrays of words: one per field, and one more for the null flag of an optional
  * field. A string's word is its hash code, so tables also store and compare the string itself.
  */
-record EncodedKeys(long[][] words, Column[] strings) {
+record EncodedKeys(long[][] words, Column[] strings, long[] hashes) {
   static int countWords(List<Field> fields) {
     return Math.max(1, fields.size() + (int) fields.stream().filter(Field::optional).count());
   }
@@ -21,7 +21,8 @@ record EncodedKeys(long[][] words, Column[] strings) {
     return (int) fields.stream().filter(field -> field.type() == FieldType.STRING).count();
   }
 
-  static EncodedKeys encode(List<Field> fields, Batch keys) {
+  /** Encodes {@code keys}; {@link #computeHashes} writes to {@code hashes}. */
+  static EncodedKeys encode(List<Field> fields, Batch keys, long[] hashes) {
     List<long[]> words = new ArrayList<>();
     List<Column> strings = new ArrayList<>();
     for (int index = 0; index < fields.size(); index++) {
@@ -47,7 +48,7 @@ record EncodedKeys(long[][] words, Column[] strings) {
     if (words.isEmpty()) {
       words.add(new long[keys.rowCount()]);
     }
-    return new EncodedKeys(words.toArray(long[][]::new), strings.toArray(Column[]::new));
+    return new EncodedKeys(words.toArray(long[][]::new), strings.toArray(Column[]::new), hashes);
   }
 
   /** Returns the empty string for a null, whose dictionary index is arbitrary. */
@@ -63,7 +64,7 @@ record EncodedKeys(long[][] words, Column[] strings) {
     return (hash + word) * 0x6A09E667F3BCC909L;
   }
 
-  void computeHashes(int rowCount, long[] hashes) {
+  void computeHashes(int rowCount) {
     long[] firstWords = words[0];
     for (int row = 0; row < rowCount; row++) {
       hashes[row] = mixHash(0, firstWords[row]);

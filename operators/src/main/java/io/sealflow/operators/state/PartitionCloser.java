@@ -87,9 +87,10 @@ public final class PartitionCloser {
       Arrays.setAll(chunk, index -> slots[chunk[index]]);
       slices.add(
           () -> {
-            target.finishPartitions(Slots.ofWindow(window, chunk), table.readKeys(window, chunk));
-            for (int slot : chunk) {
-              window.words[window.getHeaderOffset(slot)] |= StateLayout.FINISHED;
+            Slots finished = Slots.ofWindow(window, chunk);
+            target.finishPartitions(finished, table.readKeys(window, chunk));
+            for (int row = 0; row < chunk.length; row++) {
+              finished.getWords(row)[finished.getOffset(row)] |= StateLayout.FINISHED;
             }
           });
     }

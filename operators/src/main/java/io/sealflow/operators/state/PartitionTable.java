@@ -4,14 +4,15 @@ import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.operators.expression.CanonicalOrder;
 import io.sealflow.protocol.batch.Batch;
-import io.sealflow.protocol.batch.BatchCodec;
 import io.sealflow.protocol.batch.Column;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -30,11 +31,12 @@ public final class PartitionTable {
   private final int[] windowColumns;
   private final int[] keyColumns;
   private final List<Field> windowFields;
-  private final List<Field> keyFields;
+  private final SlotFormat format;
+  private final SlotArray.Allocator allocator;
+  private final ChunkProber prober;
   private final WindowTable absentWindow;
+  private Slots result = new Slots(0);
   private long[] hashes = {};
-  private int[] windowIndexes = {};
-  private int[] slots = {};
 
   /** The size of the last removed window, which the next new window is likely to reach. */
   private int expectedCount;
@@ -53,8 +55,10 @@ public final class PartitionTable {
             .filter(index -> Arrays.stream(windowColumns).noneMatch(column -> column == index))
             .toArray();
     windowFields = Arrays.stream(windowColumns).mapToObj(fields::get).toList();
-    keyFields = Arrays.stream(keyColumns).mapToObj(fields::get).toList();
-    absentWindow = new WindowTable(Batch.of(1), keyFields, layout, 0);
+    format = SlotFormat.of(Arrays.stream(keyColumns).mapToObj(fields::get).toList(), layout);
+    allocator = new SlotArray.Allocator(format.stride(), format.codecs().size());
+    prober = new ChunkProber(format);
+    absentWindow = createWindow(Batch.of(1), 0);
   }
 
   /** Returns the slots of at least one key, creating the partitions that are absent. */
@@ -74,12 +78,8 @@ public final class PartitionTable {
   /** Calls {@code visitor} with the slots and keys of all partitions, in chunks, in hash order. */
   public void visitPartitions(BiConsumer<Slots, Supplier<Batch>> visitor) {
     for (WindowTable window : getWindows()) {
-      int[] liveSlots = window.getLiveSlots(0);
-      for (int from = 0; from < liveSlots.length; from += Slots.CHUNK_ROW_COUNT) {
-        int to = Math.min(liveSlots.length, from + Slots.CHUNK_ROW_COUNT);
-        int[] chunk = Arrays.copyOfRange(liveSlots, from, to);
-        visitor.accept(Slots.ofWindow(window, chunk), () -> readKeys(window, chunk));
-      }
+      window.visitLiveSlots(
+          chunk -> visitor.accept(Slots.ofWindow(window, chunk), () -> readKeys(window, chunk)));
       window.shrinkIfSparse();
     }
   }
@@ -93,11 +93,7 @@ public final class PartitionTable {
     output.writeInt(layout.getObjectCount());
     output.writeInt(windows.size());
     for (WindowTable window : windows.values()) {
-      byte[] windowValues = BatchCodec.encode(window.windowValues);
-      output.writeInt(windowValues.length);
-      output.write(windowValues);
-      output.writeInt(window.getLiveCount());
-      window.writeSlots(output);
+      WindowSnapshots.writeWindow(window, output);
     }
   }
 
@@ -110,12 +106,7 @@ public final class PartitionTable {
               .formatted(wordCount, objectCount, layout.getWordCount(), layout.getObjectCount()));
     }
     for (int remaining = input.readInt(); remaining > 0; remaining--) {
-      byte[] windowValues = new byte[input.readInt()];
-      input.readFully(windowValues);
-      int count = input.readInt();
-      WindowTable window =
-          new WindowTable(BatchCodec.decode(windowValues), keyFields, layout, count);
-      window.readSlots(count, input);
+      WindowTable window = WindowSnapshots.readWindow(input, this::createWindow);
       windows.put(window.windowValues, window);
     }
   }
@@ -125,8 +116,12 @@ public final class PartitionTable {
     return List.copyOf(windows.values());
   }
 
+  /** Removes a window. Its pages are kept for the next new window, in place of an earlier one's. */
   void removeWindow(WindowTable window) {
     windows.remove(window.windowValues);
+    allocator.dropFreePages();
+    window.freePages();
+    Arrays.fill(result.words, null);
     expectedCount = Math.max(expectedCount, window.getLiveCount());
   }
 
@@ -147,19 +142,19 @@ public final class PartitionTable {
 
   private Slots probeKeys(Batch keys, boolean isInserting) {
     int rowCount = keys.rowCount();
-    if (slots.length < rowCount) {
+    if (hashes.length < rowCount) {
+      result = new Slots(rowCount);
       hashes = new long[rowCount];
-      windowIndexes = new int[rowCount];
-      slots = new int[rowCount];
     }
-    WindowTable[] rowWindows = resolveWindows(keys.project(windowColumns), isInserting);
+    result.count = rowCount;
+    result.windows = resolveWindows(keys.project(windowColumns), isInserting);
     Batch keyValues = keys.project(keyColumns);
-    if (rowWindows.length == 1 && hasSmallDictionary(keyValues)) {
-      probeDictionary(rowWindows, keyValues, isInserting);
+    if (result.windows.length == 1 && hasSmallDictionary(keyValues)) {
+      probeDictionary(keyValues, isInserting);
     } else {
-      probeRows(rowWindows, keyValues, isInserting);
+      probeRows(keyValues, isInserting);
     }
-    return new Slots(rowCount, rowWindows, windowIndexes, slots);
+    return result;
   }
 
   private static boolean hasSmallDictionary(Batch keys) {
@@ -173,7 +168,7 @@ public final class PartitionTable {
   }
 
   /** Probes one row for each dictionary entry that is in use. */
-  private void probeDictionary(WindowTable[] rowWindows, Batch keys, boolean isInserting) {
+  private void probeDictionary(Batch keys, boolean isInserting) {
     long[] entries = keys.getColumn(0).values();
     int[] entryRows = new int[keys.getColumn(0).dictionary().length];
     Arrays.fill(entryRows, -1);
@@ -181,77 +176,65 @@ public final class PartitionTable {
       entryRows[(int) entries[row]] = row;
     }
     int[] probedRows = Arrays.stream(entryRows).filter(row -> row >= 0).toArray();
-    probeRows(rowWindows, keys.gather(probedRows, 0, probedRows.length), isInserting);
-    int[] entrySlots = new int[entryRows.length];
+    probeRows(keys.gather(probedRows, 0, probedRows.length), isInserting);
+    Slots probed = result.select(IntStream.range(0, probedRows.length).toArray());
+    int[] entryIndexes = new int[entryRows.length];
     for (int index = 0; index < probedRows.length; index++) {
-      entrySlots[(int) entries[probedRows[index]]] = slots[index];
+      entryIndexes[(int) entries[probedRows[index]]] = index;
     }
     for (int row = 0; row < keys.rowCount(); row++) {
-      slots[row] = entrySlots[(int) entries[row]];
+      result.copyRow(row, probed, entryIndexes[(int) entries[row]]);
     }
   }
 
-  private void probeRows(WindowTable[] rowWindows, Batch keys, boolean isInserting) {
-    int rowCount = keys.rowCount();
-    EncodedKeys encoded = EncodedKeys.encode(keyFields, keys);
-    encoded.computeHashes(rowCount, hashes);
-    // If a chunk spans two windows, the one of its middle row usually holds most rows.
-    rowWindows[windowIndexes[rowCount / 2]].prefetchSlots(hashes, rowCount, slots);
-    long rebuildCount = countRebuilds(rowWindows);
-    findSlots(rowWindows, encoded, rowCount, isInserting);
-    if (countRebuilds(rowWindows) != rebuildCount) {
-      findSlots(rowWindows, encoded, rowCount, false);
-    }
+  private void probeRows(Batch keys, boolean isInserting) {
+    EncodedKeys encoded = EncodedKeys.encode(format.keyFields(), keys, hashes);
+    encoded.computeHashes(keys.rowCount());
+    prober.findSlots(encoded, keys.rowCount(), isInserting, result);
   }
 
-  private void findSlots(
-      WindowTable[] rowWindows, EncodedKeys keys, int rowCount, boolean isInserting) {
-    long[] firstWords = keys.words()[0];
-    for (int row = 0; row < rowCount; row++) {
-      WindowTable window = rowWindows[windowIndexes[row]];
-      slots[row] = window.findSlot(keys, firstWords[row], row, hashes[row], isInserting);
-    }
-  }
-
-  private static long countRebuilds(WindowTable[] rowWindows) {
-    long count = 0;
-    for (WindowTable window : rowWindows) {
-      count += window.rebuildCount;
-    }
-    return count;
-  }
-
-  /** Sets {@code windowIndexes} to each row's index in the result. */
+  /** Returns the distinct windows of the rows, and sets each row's index among them. */
   private WindowTable[] resolveWindows(Batch values, boolean isInserting) {
     int rowCount = values.rowCount();
-    EncodedKeys encoded = windowFields.isEmpty() ? null : EncodedKeys.encode(windowFields, values);
+    int[] windowIndexes = result.windowIndexes;
+    EncodedKeys encoded =
+        windowFields.isEmpty() ? null : EncodedKeys.encode(windowFields, values, hashes);
     if (encoded == null || encoded.isConstant(rowCount)) {
       Arrays.fill(windowIndexes, 0, rowCount, 0);
       return new WindowTable[] {getWindow(values, 0, isInserting)};
     }
     List<WindowTable> rowWindows = new ArrayList<>();
-    // Until the probe overwrites it, slots[i] is the first row of window i.
+    Map<WindowTable, Integer> indexes = new HashMap<>();
+    int[] recentRows = new int[RECENT_WINDOW_COUNT];
+    int lookupCount = 0;
     for (int row = 0; row < rowCount; row++) {
-      int oldest = Math.max(0, rowWindows.size() - RECENT_WINDOW_COUNT);
-      int index = rowWindows.size() - 1;
-      while (index >= oldest && !encoded.haveEqualWords(row, slots[index])) {
-        index--;
+      int recent = Math.min(lookupCount, RECENT_WINDOW_COUNT) - 1;
+      while (recent >= 0 && !encoded.haveEqualWords(row, recentRows[recent])) {
+        recent--;
       }
-      if (index < oldest) {
-        index = rowWindows.size();
-        slots[index] = row;
-        rowWindows.add(getWindow(values, row, isInserting));
+      if (recent >= 0) {
+        windowIndexes[row] = windowIndexes[recentRows[recent]];
+        continue;
       }
-      windowIndexes[row] = index;
+      recentRows[lookupCount++ % RECENT_WINDOW_COUNT] = row;
+      WindowTable window = getWindow(values, row, isInserting);
+      windowIndexes[row] = indexes.computeIfAbsent(window, _ -> rowWindows.size());
+      if (windowIndexes[row] == rowWindows.size()) {
+        rowWindows.add(window);
+      }
     }
     return rowWindows.toArray(WindowTable[]::new);
+  }
+
+  private WindowTable createWindow(Batch windowValues, int partitionCount) {
+    return new WindowTable(windowValues, format, allocator, partitionCount);
   }
 
   private WindowTable getWindow(Batch values, int row, boolean isInserting) {
     Batch windowValues = values.gather(new int[] {row}, 0, 1);
     WindowTable window = windows.get(windowValues);
     if (window == null && isInserting) {
-      window = new WindowTable(windowValues, keyFields, layout, expectedCount);
+      window = createWindow(windowValues, expectedCount);
       expectedCount = 0;
       windows.put(windowValues, window);
     }

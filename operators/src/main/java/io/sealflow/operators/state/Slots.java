@@ -8,27 +8,56 @@ public final class Slots {
   /** Rows per probe: their slots stay in the processor cache for the loops that follow. */
   public static final int CHUNK_ROW_COUNT = 512;
 
-  private final int count;
-  private final WindowTable[] windows;
-  private final long[][] windowWords;
-  private final int[] windowIndexes;
-  private final int[] slots;
-  private final int stride;
-  private final int keyWordCount;
+  final int[] slots;
+  final long[][] words;
+  final int[] offsets;
 
-  Slots(int count, WindowTable[] windows, int[] windowIndexes, int[] slots) {
-    this.count = count;
-    this.windows = windows;
-    this.windowIndexes = windowIndexes;
-    this.slots = slots;
-    windowWords = new long[windows.length][];
-    Arrays.setAll(windowWords, index -> windows[index].words);
-    stride = windows[0].stride;
-    keyWordCount = windows[0].keyWordCount;
+  /** For each row, the index of its window in {@code windows}. */
+  final int[] windowIndexes;
+
+  WindowTable[] windows = {};
+  int count;
+
+  /** Consumes the loads that only fetch state into the cache, so that the compiler keeps them. */
+  long prefetchSink;
+
+  /** Creates room for {@code capacity} rows. */
+  Slots(int capacity) {
+    slots = new int[capacity];
+    words = new long[capacity][];
+    offsets = new int[capacity];
+    windowIndexes = new int[capacity];
+    count = capacity;
   }
 
-  static Slots ofWindow(WindowTable window, int[] slots) {
-    return new Slots(slots.length, new WindowTable[] {window}, new int[slots.length], slots);
+  static Slots ofWindow(WindowTable window, int[] windowSlots) {
+    Slots result = new Slots(windowSlots.length);
+    result.windows = new WindowTable[] {window};
+    System.arraycopy(windowSlots, 0, result.slots, 0, windowSlots.length);
+    result.locateSlots(window, windowSlots.length);
+    return result;
+  }
+
+  /** Computes the words and offsets of the first {@code rowCount} slots, all in {@code window}. */
+  void locateSlots(WindowTable window, int rowCount) {
+    SlotArray array = window.array;
+    int keyWordCount = window.format.keyWordCount();
+    for (int row = 0; row < rowCount; row++) {
+      offsets[row] = array.getOffset(slots[row]) + keyWordCount;
+    }
+    for (int row = 0; row < rowCount; row++) {
+      words[row] = array.getPage(slots[row]);
+    }
+  }
+
+  void setSlot(int row, WindowTable window, int slot) {
+    slots[row] = slot;
+    words[row] = window.array.getPage(slot);
+    offsets[row] = window.array.getOffset(slot) + window.format.keyWordCount();
+  }
+
+  WindowTable getWindow(int row) {
+    return windows[windowIndexes[row]];
   }
 
   public int getCount() {
@@ -42,28 +71,19 @@ public final class Slots {
 
   /** Returns the array that holds the row's state words, from {@link #getOffset} on. */
   public long[] getWords(int row) {
-    return windowWords[windowIndexes[row]];
+    return words[row];
   }
 
   public int getOffset(int row) {
-    return slots[row] * stride + keyWordCount;
-  }
-
-  /** Returns the array that holds the row's state objects, from {@link #getObjectOffset} on. */
-  public @Nullable Object[] getObjects(int row) {
-    return windows[windowIndexes[row]].objects;
-  }
-
-  public int getObjectOffset(int row) {
-    return slots[row] * windows[0].objectStride;
+    return offsets[row];
   }
 
   public @Nullable Object getObject(int row, int index) {
-    return getObjects(row)[getObjectOffset(row) + index];
+    return getWindow(row).array.getObject(slots[row], index);
   }
 
   public void setObject(int row, int index, @Nullable Object value) {
-    getObjects(row)[getObjectOffset(row) + index] = value;
+    getWindow(row).array.setObject(slots[row], index, value);
   }
 
   /** Sets {@code flag} in each row's partition, and returns the rows that found it clear. */
@@ -79,39 +99,53 @@ public final class Slots {
 
   /** Returns the slots of {@code rows}. */
   public Slots select(int[] rows) {
-    int[] selectedWindows = new int[rows.length];
-    int[] selectedSlots = new int[rows.length];
+    Slots selected = new Slots(rows.length);
+    selected.windows = windows;
     for (int index = 0; index < rows.length; index++) {
-      selectedWindows[index] = windowIndexes[rows[index]];
-      selectedSlots[index] = slots[rows[index]];
+      selected.copyRow(index, this, rows[index]);
     }
-    return new Slots(rows.length, windows, selectedWindows, selectedSlots);
+    return selected;
   }
 
-  /** Loads the start of each row's {@code long[]} object at {@code index} into the cache. */
-  public void prefetchArrays(int index) {
+  void copyRow(int row, Slots source, int sourceRow) {
+    slots[row] = source.slots[sourceRow];
+    words[row] = source.words[sourceRow];
+    offsets[row] = source.offsets[sourceRow];
+    windowIndexes[row] = source.windowIndexes[sourceRow];
+  }
+
+  /** Loads the state word {@code word} of each row into the cache. */
+  public void prefetchWord(int word) {
     long sum = 0;
     for (int row = 0; row < count; row++) {
-      if (isPresent(row) && getObject(row, index) instanceof long[] array) {
-        sum += array[Math.min(array.length - 1, 8)] + array[Math.min(array.length - 1, 16)];
-      }
+      sum += words[row][offsets[row] + word];
     }
-    windows[0].prefetchSink = sum;
+    prefetchSink = sum;
+  }
+
+  /** Loads the reference to each row's object at {@code index} into the cache. */
+  public void prefetchObject(int index) {
+    int nullCount = 0;
+    for (int row = 0; row < count; row++) {
+      nullCount += isPresent(row) && getObject(row, index) == null ? 1 : 0;
+    }
+    prefetchSink = nullCount;
   }
 
   /** Loads each row's {@link RowList} at {@code index} into the cache. */
   public void prefetchRowLists(int index) {
+    prefetchObject(index);
     long sum = 0;
     for (int row = 0; row < count; row++) {
       if (isPresent(row) && getObject(row, index) instanceof RowList rows) {
         sum += rows.loadEnds();
       }
     }
-    windows[0].prefetchSink = sum;
+    prefetchSink = sum;
   }
 
   /** Removes the row's partition. Its state must not be used afterwards, through any row. */
   public void removePartition(int row) {
-    windows[windowIndexes[row]].removeSlot(slots[row]);
+    getWindow(row).removeSlot(slots[row]);
   }
 }

@@ -18,7 +18,7 @@ public final class StateLayout {
   private final List<Codec<?>> codecs = new ArrayList<>();
   private int wordCount = 1;
   private int flagWord;
-  private long lastFlagMask = FINISHED;
+  private int usedBitCount = Long.numberOfTrailingZeros(FINISHED) + 1;
 
   /** One bit of the word at {@code word}. */
   public record Flag(int word, long mask) {
@@ -34,18 +34,42 @@ public final class StateLayout {
     }
   }
 
+  /** The bits {@code mask} of the word at {@code word}, which start at {@code shift}. */
+  public record BitField(int word, int shift, long mask) {
+    public int getValue(long containingWord) {
+      return (int) ((containingWord & mask) >>> shift);
+    }
+
+    public long withValue(long containingWord, int value) {
+      return (containingWord & ~mask) | ((long) value << shift);
+    }
+  }
+
+  /** Returns the offset of the first of {@code count} new words. */
+  public int addWords(int count) {
+    wordCount += count;
+    return wordCount - count;
+  }
+
   /** Returns the offset of a new word. */
   public int addWord() {
-    return wordCount++;
+    return addWords(1);
   }
 
   public Flag addFlag() {
-    lastFlagMask <<= 1;
-    if (lastFlagMask == 0) {
+    BitField bit = addBitField(1);
+    return new Flag(bit.word(), bit.mask());
+  }
+
+  /** Returns a new field of {@code bitCount} bits, from 1 to 31. */
+  public BitField addBitField(int bitCount) {
+    if (usedBitCount + bitCount > Long.SIZE) {
       flagWord = addWord();
-      lastFlagMask = 1;
+      usedBitCount = 0;
     }
-    return new Flag(flagWord, lastFlagMask);
+    usedBitCount += bitCount;
+    int shift = usedBitCount - bitCount;
+    return new BitField(flagWord, shift, ((1L << bitCount) - 1) << shift);
   }
 
   /** Returns the index of a new object. */

@@ -1,20 +1,14 @@
 package io.sealflow.operators.state;
 
-import io.sealflow.api.Codec;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.operators.expression.VectorBuilder;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
-import io.sealflow.protocol.wire.WireReader;
-import io.sealflow.protocol.wire.WireWriter;
-import java.io.DataInput;
-import java.io.DataOutput;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 
 /**
  * The partitions of one window: a linear-probing hash table whose slots hold the key words, the
@@ -23,29 +17,22 @@ import org.jspecify.annotations.Nullable;
  */
 final class WindowTable {
   private static final int MIN_CAPACITY = 4;
-  private static final int CACHED_WORD_COUNT = 1 << 14;
+  private static final int MAX_CAPACITY = Integer.MAX_VALUE - 16;
   private static final int MAX_COLLISIONS_PER_KEY = 4;
-  private static final int MAX_ARRAY_LENGTH = Integer.MAX_VALUE - 16;
 
   final Batch windowValues;
-  final int keyWordCount;
-  final int stride;
-
-  /** Objects per slot: those of the state, then the key's strings. */
-  final int objectStride;
-
-  long[] words = {};
-  @Nullable Object[] objects = {};
+  final SlotFormat format;
+  SlotArray array;
   int rebuildCount;
-
-  /** Consumes the loads that only fetch state into the cache, so that the compiler keeps them. */
-  long prefetchSink;
 
   /** Whether every partition has the flag FINISHED. */
   boolean isFinished;
 
-  private final List<Field> keyFields;
-  private final List<Codec<?>> codecs;
+  /** Set when the keys have a stride that the multiplicative hash maps to clusters. */
+  boolean isHashScrambled;
+
+  private final SlotArray.Allocator allocator;
+  private final int keyWordCount;
   private final boolean isSimpleKey;
   private int capacity;
   private int liveCount;
@@ -54,17 +41,14 @@ final class WindowTable {
   /** The slots that insertions have skipped since the last rebuild. */
   private long collisionCount;
 
-  /** Set when the keys have a stride that the multiplicative hash maps to clusters. */
-  private boolean isHashScrambled;
-
-  WindowTable(Batch windowValues, List<Field> keyFields, StateLayout layout, int expectedCount) {
+  WindowTable(
+      Batch windowValues, SlotFormat format, SlotArray.Allocator allocator, int expectedCount) {
     this.windowValues = windowValues;
-    this.keyFields = keyFields;
-    codecs = layout.getCodecs();
-    keyWordCount = EncodedKeys.countWords(keyFields);
-    stride = keyWordCount + layout.getWordCount();
-    objectStride = codecs.size() + EncodedKeys.countStrings(keyFields);
-    isSimpleKey = keyWordCount == 1 && objectStride == codecs.size();
+    this.format = format;
+    this.allocator = allocator;
+    keyWordCount = format.keyWordCount();
+    isSimpleKey = format.hasSimpleKey();
+    array = new SlotArray(allocator, 0);
     rebuild(expectedCount + expectedCount / 2L);
   }
 
@@ -72,52 +56,36 @@ final class WindowTable {
     return liveCount;
   }
 
-  int getHeaderOffset(int slot) {
-    return slot * stride + keyWordCount;
-  }
-
-  /**
-   * Loads the slots at which the probes for {@code hashes} start. The loading loop is kept to a few
-   * instructions, so that the processor overlaps many cache misses.
-   */
-  void prefetchSlots(long[] hashes, int count, int[] scratch) {
-    if (words.length < CACHED_WORD_COUNT) {
-      return;
-    }
-    for (int row = 0; row < count; row++) {
-      scratch[row] = getHomeSlot(hashes[row]) * stride;
-    }
-    long sum = 0;
-    for (int row = 0; row < count; row++) {
-      sum += words[scratch[row]] + words[scratch[row] + stride - 1];
-    }
-    for (int row = 0; objectStride > 0 && row < count; row++) {
-      sum += objects[getHomeSlot(hashes[row]) * objectStride] == null ? 0 : 1;
-    }
-    prefetchSink = sum;
+  long getWordCount() {
+    return (long) capacity * array.stride;
   }
 
   /** Returns the slot of the key at {@code row}, or -1 if it is absent and not to be inserted. */
-  int findSlot(EncodedKeys keys, long firstWord, int row, long hash, boolean isInserting) {
-    for (int slot = getHomeSlot(hash); ; slot = getNextSlot(slot)) {
-      int offset = slot * stride;
-      long header = words[offset + keyWordCount];
-      if (words[offset] == firstWord
+  int findSlot(EncodedKeys keys, int row, boolean isInserting) {
+    long firstWord = keys.words()[0][row];
+    for (int slot = getHomeSlot(keys.hashes()[row]); ; slot = getNextSlot(slot)) {
+      long[] page = array.getPage(slot);
+      int offset = array.getOffset(slot);
+      long header = page[offset + keyWordCount];
+      if (header == 0) {
+        return isInserting ? insertKey(slot, keys, row) : -1;
+      }
+      if (page[offset] == firstWord
           && (header & StateLayout.LIVE) != 0
           && (isSimpleKey || matchesKey(slot, keys, row))) {
         return slot;
-      }
-      if (header == 0) {
-        return isInserting ? insertKey(slot, keys, row, hash) : -1;
       }
     }
   }
 
   void removeSlot(int slot) {
-    int headerOffset = getHeaderOffset(slot);
-    if ((words[headerOffset] & StateLayout.LIVE) != 0) {
-      words[headerOffset] = StateLayout.TOMBSTONE;
-      Arrays.fill(objects, slot * objectStride, (slot + 1) * objectStride, null);
+    long[] page = array.getPage(slot);
+    int headerOffset = array.getOffset(slot) + keyWordCount;
+    if ((page[headerOffset] & StateLayout.LIVE) != 0) {
+      page[headerOffset] = StateLayout.TOMBSTONE;
+      for (int index = 0; index < array.objectStride; index++) {
+        array.setObject(slot, index, null);
+      }
       liveCount--;
     }
   }
@@ -129,33 +97,59 @@ final class WindowTable {
     }
   }
 
+  /** Returns all pages to the allocator. The table must not be used afterwards. */
+  void freePages() {
+    for (int page = 0; page < array.pages.length; page++) {
+      array.freePage(page);
+    }
+  }
+
   /** Returns the live slots whose header has none of {@code excludedFlags}. */
   int[] getLiveSlots(long excludedFlags) {
     int[] slots = new int[liveCount + 1];
-    int count = 0;
-    for (int slot = 0; slot < capacity; slot++) {
-      slots[count] = slot;
-      long flags = words[getHeaderOffset(slot)] & (StateLayout.LIVE | excludedFlags);
-      count += flags == StateLayout.LIVE ? 1 : 0;
+    return Arrays.copyOf(slots, findLiveSlots(array, 0, capacity, excludedFlags, slots));
+  }
+
+  /** Calls {@code visitor} with all live slots, in chunks that are not empty. */
+  void visitLiveSlots(Consumer<int[]> visitor) {
+    int[] slots = new int[Slots.CHUNK_ROW_COUNT + 1];
+    for (int from = 0, to; from < capacity; from = to) {
+      to = from + Math.min(Slots.CHUNK_ROW_COUNT, capacity - from);
+      int count = findLiveSlots(array, from, to, 0, slots);
+      if (count > 0) {
+        visitor.accept(Arrays.copyOf(slots, count));
+      }
     }
-    return Arrays.copyOf(slots, count);
+  }
+
+  /** Returns the number of results; {@code slots} needs room for one more. */
+  private int findLiveSlots(SlotArray source, int from, int to, long excludedFlags, int[] slots) {
+    int count = 0;
+    for (int slot = from; slot < to; slot++) {
+      slots[count] = slot;
+      long header = source.getPage(slot)[source.getOffset(slot) + keyWordCount];
+      long excluded = header & excludedFlags;
+      count += (int) (header & StateLayout.LIVE & ~((excluded | -excluded) >>> (Long.SIZE - 1)));
+    }
+    return count;
   }
 
   /** Returns the key columns of {@code slots}, without the window's. */
   Batch readKeys(int[] slots) {
     List<Column> columns = new ArrayList<>();
     int word = 0;
-    int object = codecs.size();
-    for (Field field : keyFields) {
+    int object = format.firstKeyObject();
+    for (Field field : format.keyFields()) {
       VectorBuilder column = new VectorBuilder(field.type(), slots.length);
       for (int row = 0; row < slots.length; row++) {
-        int offset = slots[row] * stride + word;
-        if (field.optional() && words[offset + 1] != 0) {
+        long[] page = array.getPage(slots[row]);
+        int offset = array.getOffset(slots[row]) + word;
+        if (field.optional() && page[offset + 1] != 0) {
           column.setNull(row);
         } else if (field.type() == FieldType.STRING) {
-          column.setObject(row, objects[slots[row] * objectStride + object]);
+          column.setObject(row, array.getObject(slots[row], object));
         } else {
-          column.getValues()[row] = words[offset];
+          column.getValues()[row] = page[offset];
         }
       }
       columns.add(column.build().column());
@@ -165,61 +159,28 @@ final class WindowTable {
     return new Batch(slots.length, columns);
   }
 
-  /** Writes the live slots in blocks: their words as variable-length integers, then the objects. */
-  void writeSlots(DataOutput output) throws IOException {
-    output.writeBoolean(isHashScrambled);
-    int[] slots = getLiveSlots(0);
-    WireWriter block = new WireWriter();
-    for (int from = 0; from < slots.length; from += Slots.CHUNK_ROW_COUNT) {
-      int to = Math.min(slots.length, from + Slots.CHUNK_ROW_COUNT);
-      block.reset();
-      for (int index = from; index < to; index++) {
-        for (int word = 0; word < stride; word++) {
-          block.writeSigned(words[slots[index] * stride + word]);
-        }
-      }
-      output.writeInt(block.size());
-      output.write(block.getBuffer(), 0, block.size());
-      for (int index = from; index < to; index++) {
-        writeObjects(slots[index], output);
+  /**
+   * Copies the words of a slot whose key is absent, and returns its new slot. The table must have
+   * room for it.
+   */
+  int addSlotWords(long[] source, int sourceOffset) {
+    long hash = 0;
+    for (int word = 0; word < keyWordCount; word++) {
+      hash = EncodedKeys.mixHash(hash, source[sourceOffset + word]);
+    }
+    for (int slot = getHomeSlot(hash); ; slot = getNextSlot(slot)) {
+      long[] page = array.getOrAllocatePage(slot);
+      int offset = array.getOffset(slot);
+      if (page[offset + keyWordCount] == 0) {
+        System.arraycopy(source, sourceOffset, page, offset, array.stride);
+        liveCount++;
+        usedCount++;
+        return slot;
       }
     }
   }
 
-  /** Reads {@code count} slots into a table that was created for that count. */
-  void readSlots(int count, DataInput input) throws IOException {
-    isHashScrambled = input.readBoolean();
-    long[] slotWords = new long[stride];
-    while (liveCount < count) {
-      byte[] bytes = new byte[input.readInt()];
-      input.readFully(bytes);
-      for (WireReader block = new WireReader(bytes); block.hasRemaining(); ) {
-        Arrays.setAll(slotWords, _ -> block.readSigned());
-        int slot = copySlotWords(slotWords, 0);
-        for (int index = 0; index < objectStride; index++) {
-          objects[slot * objectStride + index] =
-              input.readBoolean() ? getCodec(index).read(input) : null;
-        }
-      }
-    }
-  }
-
-  private void writeObjects(int slot, DataOutput output) throws IOException {
-    for (int index = 0; index < objectStride; index++) {
-      Object value = objects[slot * objectStride + index];
-      output.writeBoolean(value != null);
-      if (value != null) {
-        getCodec(index).write(value, output);
-      }
-    }
-  }
-
-  @SuppressWarnings("unchecked") // Each object is stored by the code that declared its codec.
-  private Codec<Object> getCodec(int index) {
-    return (Codec<Object>) (index < codecs.size() ? codecs.get(index) : Codec.STRING);
-  }
-
-  private int getHomeSlot(long hash) {
+  int getHomeSlot(long hash) {
     long mixed = isHashScrambled ? (hash ^ (hash >>> 32)) * 0xD6E8FEB86659FD93L : hash;
     return (int) (((mixed >>> 32) * capacity) >>> 32);
   }
@@ -229,37 +190,41 @@ final class WindowTable {
   }
 
   private boolean matchesKey(int slot, EncodedKeys keys, int row) {
+    long[] page = array.getPage(slot);
+    int offset = array.getOffset(slot);
     for (int word = 1; word < keyWordCount; word++) {
-      if (words[slot * stride + word] != keys.words()[word][row]) {
+      if (page[offset + word] != keys.words()[word][row]) {
         return false;
       }
     }
-    int object = slot * objectStride + codecs.size();
+    int object = format.firstKeyObject();
     for (Column column : keys.strings()) {
-      if (!EncodedKeys.getStringKey(column, row).equals(objects[object++])) {
+      if (!EncodedKeys.getStringKey(column, row).equals(array.getObject(slot, object++))) {
         return false;
       }
     }
     return true;
   }
 
-  private int insertKey(int emptySlot, EncodedKeys keys, int row, long hash) {
-    int slot = emptySlot;
-    collisionCount += Math.floorMod(emptySlot - getHomeSlot(hash), capacity);
+  private int insertKey(int slot, EncodedKeys keys, int row) {
+    int distance = slot - getHomeSlot(keys.hashes()[row]);
+    collisionCount += distance < 0 ? distance + capacity : distance;
     boolean isClustered =
         !isHashScrambled && collisionCount > MAX_COLLISIONS_PER_KEY * (usedCount + 256L);
     if (isClustered || 4L * (usedCount + 1) > 3L * capacity) {
       isHashScrambled |= isClustered;
       rebuild(2L * liveCount + 2);
-      slot = findEmptySlot(hash);
+      return findSlot(keys, row, true);
     }
+    long[] page = array.getPage(slot);
+    int offset = array.getOffset(slot);
     for (int word = 0; word < keyWordCount; word++) {
-      words[slot * stride + word] = keys.words()[word][row];
+      page[offset + word] = keys.words()[word][row];
     }
-    words[getHeaderOffset(slot)] = StateLayout.LIVE;
-    int object = slot * objectStride + codecs.size();
+    page[offset + keyWordCount] = StateLayout.LIVE;
+    int object = format.firstKeyObject();
     for (Column column : keys.strings()) {
-      objects[object++] = EncodedKeys.getStringKey(column, row);
+      array.setObject(slot, object++, EncodedKeys.getStringKey(column, row));
     }
     liveCount++;
     usedCount++;
@@ -267,51 +232,40 @@ final class WindowTable {
     return slot;
   }
 
-  private int findEmptySlot(long hash) {
-    int slot = getHomeSlot(hash);
-    while (words[getHeaderOffset(slot)] != 0) {
-      slot = getNextSlot(slot);
-    }
-    return slot;
-  }
-
-  private int copySlotWords(long[] source, int offset) {
-    long hash = 0;
-    for (int word = 0; word < keyWordCount; word++) {
-      hash = EncodedKeys.mixHash(hash, source[offset + word]);
-    }
-    int slot = findEmptySlot(hash);
-    for (int word = 0; word < stride; word++) {
-      words[slot * stride + word] = source[offset + word];
-    }
-    liveCount++;
-    usedCount++;
-    return slot;
-  }
-
-  /** Home slots ascend with the hash, so both arrays are accessed almost sequentially. */
+  /**
+   * Home slots ascend with the hash, so both arrays are accessed almost sequentially, and each old
+   * page is free in time to become a new one.
+   */
   private void rebuild(long requestedCapacity) {
-    long newCapacity = Math.max(MIN_CAPACITY, requestedCapacity + 1);
-    if (newCapacity * Math.max(stride, objectStride) > MAX_ARRAY_LENGTH) {
+    if (requestedCapacity >= MAX_CAPACITY) {
       throw new IllegalStateException(
           liveCount + " partitions of one window exceed the state limit of a shard; add shards");
     }
-    long[] oldWords = words;
-    @Nullable Object[] oldObjects = objects;
+    SlotArray old = array;
     int oldCapacity = capacity;
-    capacity = (int) newCapacity;
-    words = new long[capacity * stride];
-    objects = new Object[capacity * objectStride];
+    capacity = (int) Math.max(MIN_CAPACITY, requestedCapacity + 1);
+    array = new SlotArray(allocator, capacity);
     liveCount = 0;
     usedCount = 0;
     collisionCount = 0;
     rebuildCount++;
-    for (int oldSlot = 0; oldSlot < oldCapacity; oldSlot++) {
-      if ((oldWords[getHeaderOffset(oldSlot)] & StateLayout.LIVE) != 0) {
-        int slot = copySlotWords(oldWords, oldSlot * stride);
-        for (int index = 0; index < objectStride; index++) {
-          objects[slot * objectStride + index] = oldObjects[oldSlot * objectStride + index];
-        }
+    int[] oldSlots = new int[Math.min(oldCapacity, old.slotMask + 1) + 1];
+    for (int page = 0; page < old.pages.length; page++) {
+      int from = page << old.pageShift;
+      int to = from + Math.min(oldCapacity - from, old.slotMask + 1);
+      moveSlots(old, oldSlots, findLiveSlots(old, from, to, 0, oldSlots));
+      old.freePage(page);
+    }
+    array.allocateRemainingPages();
+    allocator.dropFreePages();
+  }
+
+  private void moveSlots(SlotArray old, int[] oldSlots, int count) {
+    for (int index = 0; index < count; index++) {
+      int oldSlot = oldSlots[index];
+      int slot = addSlotWords(old.getPage(oldSlot), old.getOffset(oldSlot));
+      for (int object = 0; object < old.objectStride && old.mayHaveObjects(oldSlot); object++) {
+        array.setObject(slot, object, old.getObject(oldSlot, object));
       }
     }
   }

@@ -27,10 +27,12 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
@@ -44,6 +46,7 @@ public class CustomHostTest {
     private InputField name;
     private LongSlot count;
     private LongArraySlot counts;
+    private LongArraySlot longCounts;
     private ObjectSlot<String> text;
     private Output out;
 
@@ -52,6 +55,7 @@ public class CustomHostTest {
       name = configuration.getInput("events").getField("name");
       count = configuration.declareLong();
       counts = configuration.declareLongArray(3);
+      longCounts = configuration.declareLongArray(100);
       text = configuration.declareObject(Codec.STRING);
       out = configuration.getOutput("out");
     }
@@ -59,10 +63,14 @@ public class CustomHostTest {
     @Override
     public void onRecord(Row row, State state) {
       state.setLong(count, state.getLong(count) + 1);
-      state.setLong(counts, 2, state.getLong(counts, 2) + 10);
+      state.setLong(counts, 2, state.getLong(counts, 2) + 4);
+      state.setLong(longCounts, 99, state.getLong(longCounts, 99) + 6);
       state.setObject(text, Objects.requireNonNullElse(state.getObject(text), "") + "x");
       long value =
-          state.getLong(count) + state.getLong(counts, 2) + 100L * state.getObject(text).length();
+          state.getLong(count)
+              + state.getLong(counts, 2)
+              + state.getLong(longCounts, 99)
+              + 100L * state.getObject(text).length();
       out.setLong(out.getField("value"), value).emit();
       switch (row.getString(name)) {
         case "throw" -> {
@@ -75,6 +83,32 @@ public class CustomHostTest {
         case "negative" -> out.setLong(out.getField("value"), -1).emit();
         case "clear" -> state.clear();
         default -> {}
+      }
+    }
+  }
+
+  /** Emits the hash code of the previous name, which a record replaces, removes or fails on. */
+  public static class PreviousName implements Component {
+    private InputField name;
+    private InputField time;
+    private ObjectSlot<String> previous;
+    private Output out;
+
+    @Override
+    public void configure(Configuration configuration) {
+      name = configuration.getInput("events").getField("name");
+      time = configuration.getInput("events").getField("time");
+      previous = configuration.declareObject(Codec.STRING);
+      out = configuration.getOutput("out");
+    }
+
+    @Override
+    public void onRecord(Row row, State state) {
+      long hashCode = Integer.toUnsignedLong(Objects.hashCode(state.getObject(previous)));
+      out.setLong(out.getField("value"), hashCode).emit();
+      state.setObject(previous, row.getLong(time) % 10 == 1 ? null : row.getString(name));
+      if (row.getLong(time) % 10 == 2) {
+        throw new AssertionError("planted");
       }
     }
   }
@@ -131,6 +165,27 @@ public class CustomHostTest {
     public void onRecord(Row row, State state) {
       out.emit();
     }
+  }
+
+  @Test
+  void storedStringsAreExactBeyondTheLimitsOfThePool() {
+    ComponentHarness harness = createHarness(PreviousName.class, PREFIX_PATH);
+    SplittableRandom random = new SplittableRandom(1);
+    String[] names = new String[50];
+    List<Object> expected = new ArrayList<>();
+    for (int time = 0; time < 5000; time++) {
+      int key = random.nextInt(names.length);
+      String name = "x".repeat(random.nextInt(4) * 25) + random.nextInt(1000);
+      harness.sendRecord("events", Map.of("key", key, "name", name, "time", time));
+      if (time % 10 != 2) {
+        expected.add(Integer.toUnsignedLong(Objects.hashCode(names[key])));
+        names[key] = time % 10 == 1 ? null : name;
+      }
+      if (time % 700 == 0) {
+        harness.restartComponent();
+      }
+    }
+    assertThat(harness.getOutput("out")).map(row -> row.get("value")).isEqualTo(expected);
   }
 
   @Test

@@ -1,0 +1,123 @@
+package io.sealflow.operators.state;
+
+import io.sealflow.api.Codec;
+import io.sealflow.api.FieldType;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.BatchCodec;
+import io.sealflow.protocol.batch.Column;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiFunction;
+
+/**
+ * Encodes the partitions of one window. The words of a block of slots are a batch with one column
+ * for each word, so that each is packed into the bits that its range needs.
+ *
+ * <pre>
+ * window: batch(windowValues) partitionCount(4) isHashScrambled(1) block...
+ * block:  batch(words) hasObjects(1) [(isPresent(1) [object])...]
+ * batch:  byteCount(4) bytes
+ * </pre>
+ */
+final class WindowSnapshots {
+  private WindowSnapshots() {}
+
+  static void writeWindow(WindowTable window, DataOutput output) throws IOException {
+    writeBatch(window.windowValues, output);
+    output.writeInt(window.getLiveCount());
+    output.writeBoolean(window.isHashScrambled);
+    Column[] columns = new Column[window.format.stride()];
+    int maxRowCount = Math.min(window.getLiveCount(), Slots.CHUNK_ROW_COUNT);
+    Arrays.setAll(columns, _ -> Column.of(FieldType.INT64, new long[maxRowCount]));
+    try {
+      window.visitLiveSlots(slots -> writeBlock(window, slots, List.of(columns), output));
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  /** Reads a window into the table that {@code factory} creates for its values and its size. */
+  static WindowTable readWindow(DataInput input, BiFunction<Batch, Integer, WindowTable> factory)
+      throws IOException {
+    Batch windowValues = readBatch(input);
+    int partitionCount = input.readInt();
+    WindowTable window = factory.apply(windowValues, partitionCount);
+    window.isHashScrambled = input.readBoolean();
+    while (window.getLiveCount() < partitionCount) {
+      readBlock(window, input);
+    }
+    return window;
+  }
+
+  private static void writeBlock(
+      WindowTable window, int[] slots, List<Column> columns, DataOutput output) {
+    SlotArray array = window.array;
+    for (int word = 0; word < array.stride; word++) {
+      long[] values = columns.get(word).values();
+      for (int row = 0; row < slots.length; row++) {
+        values[row] = array.getPage(slots[row])[array.getOffset(slots[row]) + word];
+      }
+    }
+    boolean hasObjects =
+        array.objectStride > 0 && Arrays.stream(slots).anyMatch(array::mayHaveObjects);
+    try {
+      writeBatch(new Batch(slots.length, columns), output);
+      output.writeBoolean(hasObjects);
+      for (int row = 0; hasObjects && row < slots.length; row++) {
+        writeObjects(window, slots[row], output);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void writeObjects(WindowTable window, int slot, DataOutput output)
+      throws IOException {
+    for (int index = 0; index < window.array.objectStride; index++) {
+      Object value = window.array.getObject(slot, index);
+      output.writeBoolean(value != null);
+      if (value != null) {
+        getCodec(window, index).write(value, output);
+      }
+    }
+  }
+
+  private static void readBlock(WindowTable window, DataInput input) throws IOException {
+    Batch block = readBatch(input);
+    boolean hasObjects = input.readBoolean();
+    long[][] columns = block.columns().stream().map(Column::values).toArray(long[][]::new);
+    long[] slotWords = new long[window.format.stride()];
+    for (int row = 0; row < block.rowCount(); row++) {
+      for (int word = 0; word < slotWords.length; word++) {
+        slotWords[word] = columns[word][row];
+      }
+      int slot = window.addSlotWords(slotWords, 0);
+      for (int index = 0; hasObjects && index < window.array.objectStride; index++) {
+        if (input.readBoolean()) {
+          window.array.setObject(slot, index, getCodec(window, index).read(input));
+        }
+      }
+    }
+  }
+
+  @SuppressWarnings("unchecked") // Each object is stored by the code that declared its codec.
+  private static Codec<Object> getCodec(WindowTable window, int index) {
+    return (Codec<Object>) window.format.codecs().get(index);
+  }
+
+  private static void writeBatch(Batch batch, DataOutput output) throws IOException {
+    byte[] bytes = BatchCodec.encode(batch);
+    output.writeInt(bytes.length);
+    output.write(bytes);
+  }
+
+  private static Batch readBatch(DataInput input) throws IOException {
+    byte[] bytes = new byte[input.readInt()];
+    input.readFully(bytes);
+    return BatchCodec.decode(bytes);
+  }
+}

@@ -1,0 +1,118 @@
+package io.sealflow.operators.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealflow.api.Codec;
+import io.sealflow.api.Field;
+import io.sealflow.api.FieldType;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.Column;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Compares a table with a map. Wide slots make pages short, so that few keys fill many pages. */
+class PartitionTableTest {
+  private static final List<Field> FIELDS =
+      List.of(Field.of("window", FieldType.TIMESTAMP), Field.of("key", FieldType.INT64));
+
+  private final StateLayout layout = new StateLayout();
+  private final Map<List<Long>, Long> expectedCounts = new HashMap<>();
+  private final SplittableRandom random = new SplittableRandom(1);
+  private int countWord;
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, 1, 1, true",
+    "1, 1, 20, true",
+    "1, 1, 3, false",
+    "500, 1, 1, true",
+    "500, 1, 2, true",
+    "500, 33461, 2, false",
+    "500, 195025, 1, true"
+  })
+  void tableEqualsMap(int wordCount, long keyStride, int windowCount, boolean hasWindows)
+      throws IOException {
+    countWord = layout.addWords(wordCount) + wordCount - 1;
+    layout.addObject(Codec.STRING);
+    int[] windowColumns = hasWindows ? new int[] {0} : new int[0];
+    PartitionTable table = new PartitionTable(FIELDS, windowColumns, layout);
+    for (int round = 1; round <= 90; round++) {
+      Batch keys = generateKeys(keyStride, windowCount);
+      checkLookup(table, keys);
+      addRows(table, keys);
+      if (round % 20 == 0) {
+        removePartitions(table, round % 40 == 0 ? 0.9 : 0.2);
+      } else if (round % 25 == 0) {
+        ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
+        table.writeSnapshot(new DataOutputStream(snapshot));
+        table = new PartitionTable(FIELDS, windowColumns, layout);
+        table.readSnapshot(new DataInputStream(new ByteArrayInputStream(snapshot.toByteArray())));
+      } else if (round == 70) {
+        table.clear();
+        expectedCounts.clear();
+      }
+      assertThat(table.getPartitionCount()).isEqualTo(expectedCounts.size());
+    }
+  }
+
+  private Batch generateKeys(long keyStride, int windowCount) {
+    int rowCount = random.nextInt(1, 600);
+    return Batch.of(
+        rowCount,
+        Column.of(FieldType.TIMESTAMP, random.longs(rowCount, 0, windowCount).toArray()),
+        Column.of(
+            FieldType.INT64,
+            random.longs(rowCount, -100, 4000).map(key -> key * keyStride).toArray()));
+  }
+
+  private void checkLookup(PartitionTable table, Batch keys) {
+    Slots slots = table.find(keys);
+    for (int row = 0; row < keys.rowCount(); row++) {
+      Long expected = expectedCounts.get(getKey(keys, row));
+      assertThat(slots.isPresent(row)).isEqualTo(expected != null);
+      if (expected != null) {
+        assertThat(slots.getWords(row)[slots.getOffset(row) + countWord]).isEqualTo(expected);
+        assertThat(slots.getObject(row, 0)).isEqualTo(getExpectedObject(expected));
+      }
+    }
+  }
+
+  private void addRows(PartitionTable table, Batch keys) {
+    Slots slots = table.findOrInsert(keys);
+    for (int row = 0; row < keys.rowCount(); row++) {
+      long count = ++slots.getWords(row)[slots.getOffset(row) + countWord];
+      assertThat(count).isEqualTo(expectedCounts.merge(getKey(keys, row), 1L, Long::sum));
+      slots.setObject(row, 0, getExpectedObject(count));
+    }
+  }
+
+  private void removePartitions(PartitionTable table, double fraction) {
+    table.visitPartitions(
+        (slots, keySupplier) -> {
+          Batch keys = keySupplier.get();
+          for (int row = 0; row < keys.rowCount(); row++) {
+            if (random.nextDouble() < fraction) {
+              assertThat(expectedCounts.remove(getKey(keys, row))).isNotNull();
+              slots.removePartition(row);
+            }
+          }
+        });
+  }
+
+  private static String getExpectedObject(long count) {
+    return count % 3 == 0 ? Long.toString(count) : null;
+  }
+
+  private static List<Long> getKey(Batch keys, int row) {
+    return List.of(keys.getColumn(0).values()[row], keys.getColumn(1).values()[row]);
+  }
+}
