@@ -238,7 +238,8 @@ final class StateView implements State {
     }
     for (int index = 0; index < objectCount; index++) {
       replaceObject(index, null);
-      if (stringCodes[index] instanceof StateLayout.BitField field) {
+      StateLayout.BitField field = stringCodes[index];
+      if (field != null) {
         setWord(field.word(), field.withValue(getWord(field.word()), StringPool.NO_CODE));
       }
     }
