@@ -1,5 +1,9 @@
 package io.sealflow.cli;
 
+import java.util.stream.LongStream;
+import java.util.PrimitiveIterator;
+import java.util.OptionalLong;
+import java.util.List;
 import io.sealflow.testkit.simulation.SeedRunner;
 import java.time.Duration;
 import java.util.Objects;
@@ -7,7 +11,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -32,8 +35,9 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(
       names = "--seeds",
       paramLabel = "FIRST[..LAST]",
-      description = "A seed or an inclusive range. Default: 1..100.")
-  private String seeds = "1..100";
+      split = ",",
+      description = "Seeds or inclusive ranges, separated by commas. Default: 1..100.")
+  private List<String> seedRanges = List.of("1..100");
 
   @Option(names = "--threads", paramLabel = "N", description = "Default: one for each core.")
   private int threadCount = Runtime.getRuntime().availableProcessors();
@@ -44,7 +48,7 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--trace", description = "Log the faults and the nodes in virtual time.")
   private boolean isTracing;
 
-  private final AtomicLong nextSeed = new AtomicLong();
+  private PrimitiveIterator.OfLong seeds = LongStream.empty().iterator();
   private long passCount;
   private long failureCount;
   private long faultCount;
@@ -52,22 +56,20 @@ final class SimulateCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    Matcher range = SEED_RANGE.matcher(seeds);
-    if (!range.matches() || threadCount < 1 || maxFailureCount < 1) {
+    if (threadCount < 1 || maxFailureCount < 1) {
       throw new CommandException(
-          ExitStatus.USAGE,
-          "--seeds must be like 7 or 1..100, and --threads and --max-failures at least 1");
+          ExitStatus.USAGE, "--threads and --max-failures must be at least 1");
     }
-    nextSeed.set(Long.parseLong(range.group(1)));
-    long lastSeed = Long.parseLong(Objects.requireNonNullElse(range.group(2), range.group(1)));
-    if (lastSeed < nextSeed.get()) {
-      throw new CommandException(ExitStatus.USAGE, "--seeds " + seeds + " is an empty range");
-    }
+    seeds =
+        seedRanges.stream()
+            .map(SimulateCommand::parseRange)
+            .reduce(LongStream.empty(), LongStream::concat)
+            .iterator();
     System.setProperty(LOG_PROPERTY_PREFIX + "defaultLogLevel", isTracing ? "debug" : "off");
     System.setProperty(LOG_PROPERTY_PREFIX + "showThreadName", "true");
     System.setProperty(LOG_PROPERTY_PREFIX + "showDateTime", "false");
     try (ExecutorService threads = Executors.newCachedThreadPool()) {
-      Stream.generate(() -> CompletableFuture.runAsync(() -> runSeeds(lastSeed), threads))
+      Stream.generate(() -> CompletableFuture.runAsync(this::runSeeds, threads))
           .limit(isTracing ? 1 : threadCount)
           .toList()
           .forEach(CompletableFuture::join);
@@ -80,17 +82,33 @@ final class SimulateCommand implements Callable<Integer> {
     return failureCount == 0 ? ExitStatus.SUCCESS : ExitStatus.INVALID_INPUT;
   }
 
-  private void runSeeds(long lastSeed) {
+  private static LongStream parseRange(String text) {
+    Matcher range = SEED_RANGE.matcher(text);
+    if (!range.matches()) {
+      throw new CommandException(ExitStatus.USAGE, "--seeds must be like 7, 1..100 or 7,20..30");
+    }
+    long firstSeed = Long.parseLong(range.group(1));
+    long lastSeed = Long.parseLong(Objects.requireNonNullElse(range.group(2), range.group(1)));
+    if (lastSeed < firstSeed) {
+      throw new CommandException(ExitStatus.USAGE, "--seeds " + text + " is an empty range");
+    }
+    return LongStream.rangeClosed(firstSeed, lastSeed);
+  }
+
+  private void runSeeds() {
     SeedRunner runner = new SeedRunner(isTracing);
-    for (long seed; (seed = nextSeed.getAndIncrement()) <= lastSeed; ) {
-      if (!recordResult(runner.runSeed(seed))) {
-        return;
-      }
+    for (OptionalLong seed; (seed = takeSeed()).isPresent(); ) {
+      recordResult(runner.runSeed(seed.getAsLong()));
     }
   }
 
-  /** Returns whether to continue. */
-  private synchronized boolean recordResult(SeedRunner.Result result) {
+  private synchronized OptionalLong takeSeed() {
+    return seeds.hasNext() && failureCount < maxFailureCount
+        ? OptionalLong.of(seeds.nextLong())
+        : OptionalLong.empty();
+  }
+
+  private synchronized void recordResult(SeedRunner.Result result) {
     simulatedTime = simulatedTime.plus(result.simulatedTime());
     faultCount += result.faultCounts().values().stream().mapToLong(Long::longValue).sum();
     Throwable failure = result.failure();
@@ -106,7 +124,6 @@ final class SimulateCommand implements Callable<Integer> {
     if ((passCount + failureCount) % PROGRESS_INTERVAL == 0) {
       getCommand().getErr().printf("%d seeds run%n", passCount + failureCount);
     }
-    return failureCount < maxFailureCount;
   }
 
   private CommandLine getCommand() {

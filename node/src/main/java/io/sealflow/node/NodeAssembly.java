@@ -1,5 +1,6 @@
 package io.sealflow.node;
 
+import io.sealflow.protocol.control.ShardStatus;
 import io.sealflow.controller.ControllerRole;
 import io.sealflow.controller.agent.NodeAgent;
 import io.sealflow.controller.consensus.Consensus;
@@ -51,6 +52,7 @@ public final class NodeAssembly {
   private final Configuration configuration;
   private final NodeAgent agent;
   private @Nullable ControllerRole controller;
+  private @Nullable WorkerRole worker;
   private @Nullable CompiledPipeline pipeline;
   private boolean hasCompilationStarted;
 
@@ -76,6 +78,10 @@ public final class NodeAssembly {
     return agent.getMetadata();
   }
 
+  public List<ShardStatus> getShardStatuses() {
+    return worker == null ? List.of() : worker.getShardStatuses();
+  }
+
   /** Returns whether the controllers have registered this start, and a controller votes again. */
   public boolean isReady() {
     return agent.isReady() && (controller == null || controller.isVoter());
@@ -84,7 +90,6 @@ public final class NodeAssembly {
   private void startDataRoles() {
     FileJournal journal = null;
     IngestRole ingest = null;
-    WorkerRole worker = null;
     if (hasRole(NodeRole.INGEST) || hasRole(NodeRole.WORKER)) {
       journal = FileJournal.open(context.loop(), context.disk(), configuration.journalSettings());
       context.metrics().addCollector(journal::collectMetrics);
@@ -116,10 +121,10 @@ public final class NodeAssembly {
       return null;
     }
     WorkerSettings settings = configuration.workerSettings();
-    WorkerRole worker =
+    WorkerRole role =
         new WorkerRole(context, metadata, feeds, journal, writers, () -> pipeline, settings);
-    agent.setWorkerStatusSource(worker);
-    return worker;
+    agent.setWorkerStatusSource(role);
+    return role;
   }
 
   /** Compiles off the event loop, which would otherwise miss heartbeats while classes load. */

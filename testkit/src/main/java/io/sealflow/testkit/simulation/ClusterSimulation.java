@@ -49,6 +49,7 @@ final class ClusterSimulation {
     checker = new DeliveryChecker(pipeline, inputs);
     faults = new FaultInjector(simulation, cluster, workload);
     simulation.getNetwork().setFilter(this::acceptMessage);
+    new StateTracer(simulation, cluster, inputs).start();
   }
 
   /** Returns the count of each injected fault, or throws if a promise is broken. */

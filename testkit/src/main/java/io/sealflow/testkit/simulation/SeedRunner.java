@@ -35,6 +35,7 @@ public final class SeedRunner {
     Simulation simulation = new Simulation(seed);
     if (isTracing) {
       simulation.enableTracing();
+      LoggerFactory.getLogger(SeedRunner.class).debug("Running seed {}", seed);
     }
     SimulatedPipeline pipeline =
         pipelines.computeIfAbsent(

@@ -1,5 +1,6 @@
 package io.sealflow.testkit.simulation;
 
+import java.util.Objects;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.controller.consensus.InMemoryConsensusGroup;
 import io.sealflow.node.NodeAssembly;
@@ -35,6 +36,7 @@ final class SimulatedCluster {
   private final Map<Integer, Integer> outageCounts = new TreeMap<>();
   private final Map<Integer, Integer> isolationCounts = new TreeMap<>();
   private final List<Integer> minorityNodeIds = new ArrayList<>();
+  private final Map<Integer, NodeAssembly> assemblies = new TreeMap<>();
   private final boolean hasSeparateRoles;
 
   /**
@@ -79,7 +81,8 @@ final class SimulatedCluster {
     for (NodeSpec spec : specs) {
       simulation.addNode(
           spec,
-          context ->
+          context -> {
+            NodeAssembly assembly =
               new NodeAssembly(
                       context,
                       new NodeAssembly.Configuration(
@@ -88,9 +91,10 @@ final class SimulatedCluster {
                           _ -> pipeline.compiled(),
                           context.loop(),
                           journalSettings,
-                          workerSettings))
-                  .getMetadata()
-                  .addListener(onMetadataChange));
+                          workerSettings));
+            assembly.getMetadata().addListener(onMetadataChange);
+            assemblies.put(spec.id(), assembly);
+          });
     }
     superviseNodes();
   }
@@ -104,6 +108,11 @@ final class SimulatedCluster {
     return simulation.getNodes().stream()
         .filter(node -> node.getSpec().roles().contains(role))
         .toList();
+  }
+
+  /** Returns the roles of the node's latest start. */
+  NodeAssembly getAssembly(SimulatedNode node) {
+    return Objects.requireNonNull(assemblies.get(node.getAddress()));
   }
 
   InMemoryConsensusGroup getConsensus() {
