@@ -19,7 +19,6 @@ import io.sealflow.protocol.topology.Topology;
 import io.sealflow.protocol.wire.RecordCodec;
 import io.sealflow.storage.feed.FeedServer;
 import io.sealflow.storage.journal.FileJournal;
-import io.sealflow.storage.journal.Journal;
 import io.sealflow.storage.journal.JournalSettings;
 import io.sealflow.storage.replica.IngestRole;
 import io.sealflow.worker.WorkerRole;
@@ -52,6 +51,7 @@ public final class NodeAssembly {
   private final Configuration configuration;
   private final NodeAgent agent;
   private @Nullable ControllerRole controller;
+  private @Nullable FileJournal journal;
   private @Nullable WorkerRole worker;
   private @Nullable CompiledPipeline pipeline;
   private boolean hasCompilationStarted;
@@ -78,6 +78,11 @@ public final class NodeAssembly {
     return agent.getMetadata();
   }
 
+  /** Returns null on a node that stores no log. */
+  public @Nullable FileJournal getJournal() {
+    return journal;
+  }
+
   public List<ShardStatus> getShardStatuses() {
     return worker == null ? List.of() : worker.getShardStatuses();
   }
@@ -88,7 +93,6 @@ public final class NodeAssembly {
   }
 
   private void startDataRoles() {
-    FileJournal journal = null;
     IngestRole ingest = null;
     if (hasRole(NodeRole.INGEST) || hasRole(NodeRole.WORKER)) {
       journal = FileJournal.open(context.loop(), context.disk(), configuration.journalSettings());
@@ -100,7 +104,7 @@ public final class NodeAssembly {
       agent.setProgressProvider(ingest);
     }
     if (hasRole(NodeRole.WORKER) || hasRole(NodeRole.SEQUENCER)) {
-      worker = startFeedReaders(journal);
+      worker = startFeedReaders();
     }
     if (journal != null) {
       new FeedServer(context, new StoredLogs(ingest, worker), () -> pipeline);
@@ -108,7 +112,7 @@ public final class NodeAssembly {
   }
 
   /** Starts the sequencer and the worker, as far as declared, and returns the worker. */
-  private @Nullable WorkerRole startFeedReaders(@Nullable Journal journal) {
+  private @Nullable WorkerRole startFeedReaders() {
     ClusterMetadata metadata = getMetadata();
     LogLocator locator = metadata.createLogLocator(context.node().zone());
     Feeds feeds = new FeedClient(context.loop(), context.network(), locator);

@@ -7,7 +7,6 @@ import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Metrics;
 import io.sealflow.protocol.log.EntrySizes;
 import io.sealflow.protocol.log.LogEntry;
-import io.sealflow.protocol.log.LogGroup;
 import io.sealflow.protocol.log.LogId;
 import io.sealflow.protocol.log.LogMap;
 import io.sealflow.protocol.log.LogPosition;
@@ -40,6 +39,7 @@ public final class FileJournal implements Journal {
   private final JournalSettings settings;
   private final JournalFiles files;
   private final GroupCommitter committer;
+  private final CreditPolicy creditPolicy;
   private final LogMap<LogIndex> indexes = new LogMap<>();
   private final ArrayDeque<JournalRecord> cache = new ArrayDeque<>();
   private final List<Consumer<LogPosition>> corruptionListeners = new ArrayList<>();
@@ -48,17 +48,15 @@ public final class FileJournal implements Journal {
   private boolean recycling;
   private boolean wasSyncRequested;
 
-  /** The bytes left before writers lose their credit, as of the last maintenance. */
-  private long headroomBytes;
-
-  private long diskHeadroomBytes;
-
+  private long budgetBytes;
   private long measuredWrittenBytes = -1;
   private long garbageBytes;
   private long liveBytes;
 
   private FileJournal(EventLoop loop, Disk directory, JournalSettings settings) {
     this.settings = settings;
+    budgetBytes = settings.budgetBytes();
+    creditPolicy = new CreditPolicy(settings.reserveBytes());
     files = new JournalFiles(loop, directory, settings);
     for (JournalFile file : files.getUsedFiles()) {
       file.records.forEach(this::applyRecord);
@@ -197,29 +195,30 @@ public final class FileJournal implements Journal {
 
   @Override
   public boolean hasCredit() {
-    return getHeadroomBytes() > 0 && committer.getQueuedBytes() < MAX_QUEUED_BYTES;
+    return creditPolicy.hasHeadroom(getUnmeasuredBytes())
+        && committer.getQueuedBytes() < MAX_QUEUED_BYTES;
   }
 
   @Override
-  public boolean hasCredit(LogId log) {
+  public boolean hasCredit(LogId log, long offset) {
     return hasCredit()
-        || (isSmallOutput(log)
-            && committer.getQueuedBytes() < MAX_QUEUED_BYTES
-            && getDiskHeadroomBytes() > -settings.reserveBytes() * 5 / 8);
+        || (committer.getQueuedBytes() < MAX_QUEUED_BYTES
+            && retainsLess(
+                log, offset, creditPolicy.getCreditShareBytes(log, getUnmeasuredBytes())));
   }
 
   @Override
-  public boolean isFull(LogId log) {
+  public boolean isFull(LogId log, long offset) {
+    long writtenBytes = getUnmeasuredBytes();
     return committer.getQueuedBytes() > 2 * MAX_QUEUED_BYTES
-        || getDiskHeadroomBytes() < -settings.reserveBytes() * 3 / 4
-        || (getHeadroomBytes() < -settings.reserveBytes() / 2 && !isSmallOutput(log));
+        || !(creditPolicy.acceptsAnyLog(writtenBytes)
+            || retainsLess(log, offset, creditPolicy.getStorageShareBytes(log, writtenBytes)));
   }
 
-  /** The stages that consume a large log must keep running, because only they can free it. */
-  private boolean isSmallOutput(LogId log) {
-    LogIndex index = indexes.get(log);
-    return log.group().kind() != LogGroup.Kind.SOURCE
-        && (index == null || index.getLiveBytes() < settings.reserveBytes() / 16);
+  /** Replaces the budget of the settings. */
+  public void setBudgetBytes(long newBudgetBytes) {
+    budgetBytes = newBudgetBytes;
+    measureSpace();
   }
 
   @Override
@@ -227,13 +226,13 @@ public final class FileJournal implements Journal {
     corruptionListeners.add(listener);
   }
 
-  /** Ignores the budget, which other logs can exceed by any amount in one unit of work. */
-  private long getDiskHeadroomBytes() {
-    return diskHeadroomBytes - (committer.getWrittenBytes() - measuredWrittenBytes);
+  private boolean retainsLess(LogId log, long offset, long limitBytes) {
+    LogIndex index = indexes.get(log);
+    return limitBytes > 0 && (index == null || index.hasFewerBytesBelow(offset, limitBytes));
   }
 
-  private long getHeadroomBytes() {
-    return headroomBytes - (committer.getWrittenBytes() - measuredWrittenBytes);
+  private long getUnmeasuredBytes() {
+    return committer.getWrittenBytes() - measuredWrittenBytes;
   }
 
   private @Nullable JournalRecord findEntry(LogId log, long offset) {
@@ -322,11 +321,11 @@ public final class FileJournal implements Journal {
       garbageBytes += file.writePosition - file.liveBytes;
     }
     measuredWrittenBytes = committer.getWrittenBytes();
-    diskHeadroomBytes = files.getAvailableBytes() - settings.reserveBytes();
-    headroomBytes = Math.min(settings.budgetBytes() - files.getUsedBytes(), diskHeadroomBytes);
-    if (recordCount > MAX_RECORD_COUNT) {
-      headroomBytes = Math.min(headroomBytes, 0);
-    }
+    long unusedBytes = budgetBytes - files.getUsedBytes();
+    creditPolicy.updateSpace(
+        recordCount > MAX_RECORD_COUNT ? Math.min(unusedBytes, 0) : unusedBytes,
+        files.getAvailableBytes(),
+        indexes);
   }
 
   /**
@@ -339,7 +338,7 @@ public final class FileJournal implements Journal {
       return;
     }
     long toleratedGarbageBytes =
-        2L * settings.fileBytes() + (getHeadroomBytes() > 0 ? liveBytes : 0);
+        2L * settings.fileBytes() + (creditPolicy.hasHeadroom(getUnmeasuredBytes()) ? liveBytes : 0);
     if (garbageBytes > toleratedGarbageBytes) {
       copyLiveRecords(oldest);
     }

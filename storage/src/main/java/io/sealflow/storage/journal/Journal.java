@@ -62,14 +62,14 @@ public interface Journal {
   boolean hasCredit();
 
   /**
-   * Returns whether the writer of {@code log} may add rows. Beyond the budget, the output of a
-   * stage keeps a share of the reserve, because input is truncated only once its output is
-   * committed.
+   * Returns whether the writer of {@code log} may add rows at {@code offset}. Beyond the budget,
+   * each log keeps a share of the reserve. Only the entries below {@code offset} count toward it,
+   * because no truncation can free those beyond a gap.
    */
-  boolean hasCredit(LogId log);
+  boolean hasCredit(LogId log, long offset);
 
-  /** Returns true if {@code log} may use no more of the reserve, so that only marks may follow. */
-  boolean isFull(LogId log);
+  /** Returns true if {@code log} has no space for rows at {@code offset}; marks are still stored. */
+  boolean isFull(LogId log, long offset);
 
   /** Adds a listener for entries that a read or a compaction found corrupt and removed. */
   void addCorruptionListener(Consumer<LogPosition> listener);

@@ -77,6 +77,23 @@ final class LogIndex {
     return liveBytes;
   }
 
+  /** Returns whether the entries below {@code offset} take less than {@code limitBytes}. */
+  boolean hasFewerBytesBelow(long offset, long limitBytes) {
+    long byteCount = liveBytes - getAccountedBytes(prefixDrop) - getAccountedBytes(attachment);
+    if (offset < endOffset && byteCount >= limitBytes) {
+      for (@Nullable JournalRecord[] page : pages.tailMap(offset >> PAGE_BITS, true).values()) {
+        for (JournalRecord record : page) {
+          byteCount -= record != null && record.offset >= offset ? record.accountedBytes : 0;
+        }
+      }
+    }
+    return byteCount < limitBytes;
+  }
+
+  private static int getAccountedBytes(@Nullable JournalRecord record) {
+    return record == null ? 0 : record.accountedBytes;
+  }
+
   long getEndOffset() {
     return endOffset;
   }

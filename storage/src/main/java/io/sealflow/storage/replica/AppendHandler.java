@@ -198,7 +198,7 @@ final class AppendHandler {
     long offset = append.firstOffset();
     for (LogEntry entry : append.entries()) {
       boolean isBulk = entry instanceof LogEntry.Events || entry instanceof LogEntry.Rows;
-      if (!isBulk || !journal.isFull(append.log())) {
+      if (!isBulk || !journal.isFull(append.log(), offset)) {
         tail.storeEntry(offset, entry);
         entryCount++;
         refusedEventCount +=
@@ -250,7 +250,7 @@ final class AppendHandler {
               segmentNumber,
               AppendStatus.ACCEPTED,
               offset,
-              journal.hasCredit(session.replica.log),
+              journal.hasCredit(session.replica.log, tail.getOffset()),
               session.advisedSegmentNumber == segmentNumber,
               ""),
           0);

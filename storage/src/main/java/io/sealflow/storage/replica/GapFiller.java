@@ -83,8 +83,8 @@ final class GapFiller {
 
   private void startFetch(LogReplica replica) {
     boolean recovering = replica.getRecord().status() == WrittenLog.Status.RECOVERING;
-    FetchEntries request = journal.isFull(replica.log) && !recovering ? null : replica.findGap();
-    if (request == null) {
+    FetchEntries request = replica.findGap();
+    if (request == null || (!recovering && journal.isFull(replica.log, request.fromOffset()))) {
       return;
     }
     List<Integer> peers =

@@ -151,30 +151,9 @@ class FileJournalTest {
       syncJournal();
     }
     assertThat(offset).isBetween(100L, 200L);
-    assertThat(journal.isFull(LOG)).isFalse();
+    assertThat(journal.isFull(LOG, offset)).isFalse();
     journal.dropPrefix(LOG, offset);
     simulation.runUntil(journal::hasCredit, Duration.ofSeconds(1));
-  }
-
-  @Test
-  void givesEachOutputAShareOfTheReserveWhenEventsHaveUsedTheirs() {
-    startNode(1, JournalSettings.SMALL.withBudgetBytes(6L * FILE_BYTES));
-    LogId source = new LogGroup(LogGroup.Kind.SOURCE, 0).getLog(0);
-    for (long offset = 0; offset < 600; offset++) {
-      journal.append(source, offset, offset, createEntry(offset, 1000));
-      syncJournal();
-    }
-    assertThat(journal.isFull(source)).isTrue();
-    long offset = 0;
-    for (; journal.hasCredit(LOG); offset++) {
-      assertThat(journal.isFull(LOG)).isFalse();
-      journal.append(LOG, offset, offset, createEntry(offset, 1000));
-      syncJournal();
-    }
-
-    assertThat(offset).isBetween(10L, 20L);
-    assertThat(journal.hasCredit(source)).isFalse();
-    assertThat(journal.hasCredit(OTHER_LOG)).isTrue();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.sealflow.testkit.simulation;
 
+import java.util.ArrayList;
 import io.sealflow.protocol.control.ClusterStatus;
 import io.sealflow.protocol.log.LogPosition;
 import io.sealflow.protocol.metadata.MembershipChange;
@@ -103,11 +104,22 @@ final class ClusterSimulation {
     requireOutputWithout(NodeRole.CONTROLLER, SimulatedPipeline.EVENTS);
   }
 
+  /**
+   * Truncation needs every role, so an outage can exhaust a small budget. The output must then
+   * continue on more space alone, with the role still absent.
+   */
   private void requireOutputWithout(NodeRole role, String sink) {
-    List<Runnable> repairs = cluster.getNodes(role).stream().map(cluster::beginIsolation).toList();
+    List<Runnable> repairs = new ArrayList<>();
+    cluster.getNodes(role).forEach(node -> repairs.add(cluster.beginIsolation(node)));
     long laterMillis = workload.getEventTimeMillis() + SimulatedPipeline.PERIOD_MILLIS;
+    BooleanSupplier hasOutput = () -> hasRowAfter(sink, laterMillis);
+    if (!tryWaitUntil(hasOutput, INDEPENDENCE_TIMEOUT) && cluster.isBudgetExhausted()) {
+      LOGGER.debug("Lifting the budget");
+      repairs.add(cluster.liftBudget());
+      var _ = tryWaitUntil(hasOutput, INDEPENDENCE_TIMEOUT);
+    }
     Promise.NO_EXCESS_COORDINATION.require(
-        tryWaitUntil(() -> hasRowAfter(sink, laterMillis), INDEPENDENCE_TIMEOUT),
+        hasOutput.getAsBoolean(),
         () -> "the sink " + sink + " stalls without the role " + role);
     repairs.forEach(Runnable::run);
   }

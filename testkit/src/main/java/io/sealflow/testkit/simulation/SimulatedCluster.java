@@ -1,5 +1,6 @@
 package io.sealflow.testkit.simulation;
 
+import io.sealflow.storage.journal.FileJournal;
 import java.util.Objects;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.controller.consensus.InMemoryConsensusGroup;
@@ -37,6 +38,7 @@ final class SimulatedCluster {
   private final Map<Integer, Integer> isolationCounts = new TreeMap<>();
   private final List<Integer> minorityNodeIds = new ArrayList<>();
   private final Map<Integer, NodeAssembly> assemblies = new TreeMap<>();
+  private final JournalSettings journalSettings;
   private final boolean hasSeparateRoles;
 
   /**
@@ -69,7 +71,7 @@ final class SimulatedCluster {
             1L << random.nextInt(8, 22),
             1 << random.nextInt(5, 16),
             JournalSettings.SMALL.reserveBytes() / 2);
-    JournalSettings journalSettings =
+    journalSettings =
         isOverloaded
             ? JournalSettings.SMALL.withBudgetBytes(
                 random.nextInt(5, 10) * (long) JournalSettings.SMALL.fileBytes())
@@ -113,6 +115,24 @@ final class SimulatedCluster {
   /** Returns the roles of the node's latest start. */
   NodeAssembly getAssembly(SimulatedNode node) {
     return Objects.requireNonNull(assemblies.get(node.getAddress()));
+  }
+
+  /** Returns whether the budget has taken the credit of enough replicas to stop a log. */
+  boolean isBudgetExhausted() {
+    return simulation.getNodes().stream()
+            .filter(
+                node ->
+                    node.getMetric("sealflow_journal_used_bytes") >= (double) journalSettings.budgetBytes())
+            .count()
+        >= 2;
+  }
+
+  /** Lifts the budget of the running journals, and returns the action that restores it. */
+  Runnable liftBudget() {
+    List<FileJournal> journals =
+        assemblies.values().stream().map(NodeAssembly::getJournal).filter(Objects::nonNull).toList();
+    journals.forEach(journal -> journal.setBudgetBytes(JournalSettings.SMALL.budgetBytes()));
+    return () -> journals.forEach(journal -> journal.setBudgetBytes(journalSettings.budgetBytes()));
   }
 
   InMemoryConsensusGroup getConsensus() {

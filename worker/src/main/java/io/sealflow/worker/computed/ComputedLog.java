@@ -76,12 +76,12 @@ final class ComputedLog implements OutputLog {
 
   @Override
   public boolean hasCredit() {
-    return journal.hasCredit(log) || (isRecomputing() && hasReserve());
+    return journal.hasCredit(log, end.offset()) || (isRecomputing() && hasReserve());
   }
 
   @Override
   public boolean hasReserve() {
-    return !journal.isFull(log);
+    return !journal.isFull(log, end.offset());
   }
 
   /** Stored entries are replaced, and may be committed only once they are computed again. */

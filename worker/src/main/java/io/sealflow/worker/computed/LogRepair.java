@@ -97,7 +97,7 @@ final class LogRepair {
     while (toOffset < maxOffset && !journal.contains(log, toOffset)) {
       toOffset++;
     }
-    if (toOffset > fromOffset && !journal.isFull(log)) {
+    if (toOffset > fromOffset && !journal.isFull(log, fromOffset)) {
       List<Integer> peers = context.getPeerNodes();
       context.sendMessage(
           peers.get(Math.floorMod(peerIndex, peers.size())),

@@ -1,0 +1,80 @@
+package io.sealflow.storage.journal;
+
+import java.util.Map;
+import io.sealflow.protocol.log.LogGroup;
+import io.sealflow.protocol.log.LogId;
+
+/**
+ * Divides a journal's space among its logs. Within the budget, every log has credit. Beyond it, a
+ * log has credit only while it retains less than its share of the reserve. No log can therefore
+ * starve another: input is truncated only once its output is written, and a window closes only once
+ * every producer has written.
+ */
+final class CreditPolicy {
+  /** A share is at most this part of the remaining disk space, so an empty log always has one. */
+  private static final int REMAINING_SPACE_DIVISOR = 4;
+
+  private final long reserveBytes;
+  private long budgetHeadroomBytes;
+  private long diskHeadroomBytes;
+  private long sourceShareBytes;
+  private long outputShareBytes;
+
+  CreditPolicy(long reserveBytes) {
+    this.reserveBytes = reserveBytes;
+  }
+
+  /**
+   * Records a measurement.
+   *
+   * @param unusedBudgetBytes negative beyond the budget
+   * @param availableBytes the disk space that further records can take
+   */
+  void updateSpace(long unusedBudgetBytes, long availableBytes, Map<LogId, LogIndex> indexes) {
+    diskHeadroomBytes = availableBytes - reserveBytes;
+    budgetHeadroomBytes = Math.min(unusedBudgetBytes, diskHeadroomBytes);
+    long sourceLogCount = 0;
+    long outputBytes = 0;
+    for (Map.Entry<LogId, LogIndex> log : indexes.entrySet()) {
+      if (isSource(log.getKey())) {
+        sourceLogCount++;
+      } else {
+        outputBytes += log.getValue().getLiveBytes();
+      }
+    }
+    sourceShareBytes = reserveBytes / 8 / Math.max(1, sourceLogCount);
+    // A backlog drains at one share for each truncation, so busy outputs use what others leave.
+    outputShareBytes = Math.max(reserveBytes / 16, (reserveBytes - outputBytes) / 2);
+  }
+
+  /** Returns whether any space is left after {@code writtenBytes} since the measurement. */
+  boolean hasHeadroom(long writtenBytes) {
+    return budgetHeadroomBytes > writtenBytes;
+  }
+
+  /** Returns whether entries that were in flight at the loss of credit still have space. */
+  boolean acceptsAnyLog(long writtenBytes) {
+    return budgetHeadroomBytes - writtenBytes >= -reserveBytes / 2;
+  }
+
+  /** Returns the size below which {@code log} has credit without headroom. */
+  long getCreditShareBytes(LogId log, long writtenBytes) {
+    return getShareBytes(log, writtenBytes, isSource(log) ? reserveBytes / 4 : reserveBytes * 5 / 8);
+  }
+
+  /** Returns the size below which the entries of {@code log} are stored in any case. */
+  long getStorageShareBytes(LogId log, long writtenBytes) {
+    return getShareBytes(log, writtenBytes, isSource(log) ? reserveBytes / 2 : reserveBytes * 3 / 4);
+  }
+
+  private static boolean isSource(LogId log) {
+    return log.group().kind() == LogGroup.Kind.SOURCE;
+  }
+
+  /** Ignores the budget, which other logs can exceed by any amount in one unit of work. */
+  private long getShareBytes(LogId log, long writtenBytes, long usableReserveBytes) {
+    return Math.min(
+        isSource(log) ? sourceShareBytes : outputShareBytes,
+        (diskHeadroomBytes - writtenBytes + usableReserveBytes) / REMAINING_SPACE_DIVISOR);
+  }
+}
