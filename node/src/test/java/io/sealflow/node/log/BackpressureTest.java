@@ -26,7 +26,10 @@ class BackpressureTest {
 
   @BeforeEach
   void fillJournals() {
-    CompletableFuture<SendResult> blocked = cluster.openProducer().sendBatch(createBatch(90_000));
+    Producer producer = cluster.openProducer();
+    cluster.await(producer.sendBatch(createBatch(90_000)));
+    cluster.runFor(1000);
+    CompletableFuture<SendResult> blocked = producer.sendBatch(createBatch(1));
     cluster.runFor(2000);
     assertThat(blocked).isNotDone();
   }

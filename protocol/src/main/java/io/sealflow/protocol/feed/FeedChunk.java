@@ -43,4 +43,13 @@ public record FeedChunk(List<Range> ranges, byte[] batch, List<LogEntry> entries
     }
     return 16;
   }
+
+  /** Returns the number of log entries that the ranges cover. */
+  public long getEntryCount() {
+    long entryCount = 0;
+    for (Range range : ranges) {
+      entryCount += range.toOffset() - range.fromOffset();
+    }
+    return entryCount;
+  }
 }

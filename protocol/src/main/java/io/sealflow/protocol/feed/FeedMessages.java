@@ -42,6 +42,9 @@ public final class FeedMessages implements MessageCatalog {
   /** A number of chunks of a stream. */
   public record ChunkCount(long streamId, long count) {}
 
+  /** The number of log entries that the chunks of a stream have covered. */
+  public record EntryCount(long streamId, long count) {}
+
   /**
    * Opens streams and grants credit. The server closes every stream that is not listed.
    *
@@ -53,12 +56,12 @@ public final class FeedMessages implements MessageCatalog {
       implements Message {}
 
   /**
-   * Answers a {@link Poll} with the chunks that have been sent on each of its streams.
+   * Answers a {@link Poll} with the entries that have been sent on each of its streams. A count of chunks would hide a loss when a duplicated {@link OpenStream} has restarted a stream with other chunk boundaries.
    *
    * @param periodMillis the interval at which the server sends chunks and answers
    */
   @MessageType(id = 301)
-  public record Status(List<ChunkCount> sent, int periodMillis) implements Message {}
+  public record Status(List<EntryCount> sent, int periodMillis) implements Message {}
 
   @MessageType(id = 302)
   public record Data(long streamId, long chunkNumber, FeedChunk chunk) implements Message {}

@@ -1,5 +1,6 @@
 package io.sealflow.protocol.feed;
 
+import io.sealflow.protocol.feed.FeedMessages.EntryCount;
 import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.feed.FeedMessages.ChunkCount;
 import io.sealflow.protocol.feed.FeedMessages.Data;
@@ -21,6 +22,7 @@ final class FeedSession {
     private final FeedSubscription subscription;
     private final int[] logIndexes;
     private long receivedCount;
+    private long receivedEntryCount;
     private long consumedCount;
     private long unreportedBytes;
     private boolean isOpen = true;
@@ -115,6 +117,7 @@ final class FeedSession {
       stream.subscription.updateStreams(false);
     } else {
       stream.receivedCount++;
+      stream.receivedEntryCount += data.chunk().getEntryCount();
       stream.subscription.onChunk(stream, data.chunk());
     }
   }
@@ -122,10 +125,10 @@ final class FeedSession {
   void onStatus(Status status) {
     recordAnswer();
     periodMillis = status.periodMillis();
-    for (ChunkCount sent : status.sent()) {
+    for (EntryCount sent : status.sent()) {
       Stream stream = streams.get(sent.streamId());
       if (stream != null
-          && (sent.count() == FeedMessages.UNKNOWN_STREAM || sent.count() > stream.receivedCount)) {
+          && (sent.count() == FeedMessages.UNKNOWN_STREAM || sent.count() > stream.receivedEntryCount)) {
         // The next round opens a replacement.
         stream.remove();
       }

@@ -1,5 +1,6 @@
 package io.sealflow.storage.feed;
 
+import io.sealflow.protocol.feed.FeedMessages.EntryCount;
 import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.env.Principal;
 import io.sealflow.protocol.feed.FeedMessages;
@@ -119,13 +120,13 @@ final class ReaderSession {
     if (unansweredPoll == null) {
       return;
     }
-    List<ChunkCount> sent = new ArrayList<>();
+    List<EntryCount> sent = new ArrayList<>();
     for (ChunkCount polled : unansweredPoll.consumed()) {
       ServedStream stream = streams.get(polled.streamId());
       sent.add(
-          new ChunkCount(
+          new EntryCount(
               polled.streamId(),
-              stream == null ? FeedMessages.UNKNOWN_STREAM : stream.getSentCount()));
+              stream == null ? FeedMessages.UNKNOWN_STREAM : stream.getSentEntryCount()));
     }
     reader.send(new Status(sent, periodMillis));
     announcedPeriodMillis = periodMillis;

@@ -20,6 +20,7 @@ final class ServedStream {
   private final Queue<Long> unconsumedSizes = new ArrayDeque<>();
   private Positions positions;
   private long sentCount;
+  private long sentEntryCount;
   private long unconsumedBytes;
   private long lastTurn;
   private boolean isDrained;
@@ -39,8 +40,8 @@ final class ServedStream {
     return positions;
   }
 
-  long getSentCount() {
-    return sentCount;
+  long getSentEntryCount() {
+    return sentEntryCount;
   }
 
   long getLastTurn() {
@@ -71,6 +72,7 @@ final class ServedStream {
 
   void sendChunk(FeedChunk chunk, Positions endPositions) {
     positions = endPositions;
+    sentEntryCount += chunk.getEntryCount();
     long sizeBytes = chunk.getSizeBytes();
     unconsumedSizes.add(sizeBytes);
     unconsumedBytes += sizeBytes;

@@ -1,6 +1,6 @@
 package io.sealflow.storage.journal;
 
-import java.util.Map;
+import java.util.List;
 import io.sealflow.protocol.log.LogGroup;
 import io.sealflow.protocol.log.LogId;
 
@@ -11,12 +11,10 @@ import io.sealflow.protocol.log.LogId;
  * every producer has written.
  */
 final class CreditPolicy {
-  /** A share is at most this part of the remaining disk space, so an empty log always has one. */
-  private static final int REMAINING_SPACE_DIVISOR = 4;
-
   private final long reserveBytes;
   private long budgetHeadroomBytes;
   private long diskHeadroomBytes;
+  private int logCount;
   private long sourceShareBytes;
   private long outputShareBytes;
 
@@ -30,16 +28,17 @@ final class CreditPolicy {
    * @param unusedBudgetBytes negative beyond the budget
    * @param availableBytes the disk space that further records can take
    */
-  void updateSpace(long unusedBudgetBytes, long availableBytes, Map<LogId, LogIndex> indexes) {
+  void updateSpace(long unusedBudgetBytes, long availableBytes, List<LogIndex> indexes) {
     diskHeadroomBytes = availableBytes - reserveBytes;
     budgetHeadroomBytes = Math.min(unusedBudgetBytes, diskHeadroomBytes);
+    logCount = indexes.size();
     long sourceLogCount = 0;
     long outputBytes = 0;
-    for (Map.Entry<LogId, LogIndex> log : indexes.entrySet()) {
-      if (isSource(log.getKey())) {
+    for (LogIndex index : indexes) {
+      if (isSource(index.log)) {
         sourceLogCount++;
       } else {
-        outputBytes += log.getValue().getLiveBytes();
+        outputBytes += index.getLiveBytes();
       }
     }
     sourceShareBytes = reserveBytes / 8 / Math.max(1, sourceLogCount);
@@ -71,10 +70,10 @@ final class CreditPolicy {
     return log.group().kind() == LogGroup.Kind.SOURCE;
   }
 
-  /** Ignores the budget, which other logs can exceed by any amount in one unit of work. */
+  /** Ignores the budget, which other logs can exceed by any amount in one unit of work. The shares never add up to the remaining disk space, so an empty log always has one. */
   private long getShareBytes(LogId log, long writtenBytes, long usableReserveBytes) {
     return Math.min(
         isSource(log) ? sourceShareBytes : outputShareBytes,
-        (diskHeadroomBytes - writtenBytes + usableReserveBytes) / REMAINING_SPACE_DIVISOR);
+        (diskHeadroomBytes - writtenBytes + usableReserveBytes) / (logCount + 1));
   }
 }

@@ -1,5 +1,6 @@
 package io.sealflow.storage.journal;
 
+import io.sealflow.protocol.log.LogGroup;
 import static java.util.Objects.requireNonNull;
 
 import io.sealflow.protocol.env.Disk;
@@ -325,7 +326,7 @@ public final class FileJournal implements Journal {
     creditPolicy.updateSpace(
         recordCount > MAX_RECORD_COUNT ? Math.min(unusedBytes, 0) : unusedBytes,
         files.getAvailableBytes(),
-        indexes);
+        indexes.getValues());
   }
 
   /**

@@ -250,7 +250,7 @@ final class AppendHandler {
               segmentNumber,
               AppendStatus.ACCEPTED,
               offset,
-              journal.hasCredit(session.replica.log, tail.getOffset()),
+              journal.hasCredit(session.replica.log, offset),
               session.advisedSegmentNumber == segmentNumber,
               ""),
           0);

@@ -215,6 +215,31 @@ class FeedTest {
     assertThat(endOffsets).containsExactly(200, 0, 200, 200, 0);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 5})
+  void deliversTheLastEntryAfterADuplicatedPollHasRestartedItsStream(int earlierChunkCount) {
+    startCluster(1, Principal.Role.NODE);
+    SimulatedClient reader = simulation.addClient(new Principal(Principal.Role.NODE, "reader"));
+    List<FeedMessages.Poll> polls = new ArrayList<>();
+    simulation
+        .getNetwork()
+        .setFilter((_, _, message) -> !(message instanceof FeedMessages.Poll poll) || polls.add(poll));
+    List<LogEntry> entries = new ArrayList<>();
+    new FeedClient(reader.getLoop(), reader.getNetwork(), new FixedLocator())
+        .subscribe(
+            SINK_LOGS, 0, new FeedView.Entries(), new long[0], chunk -> entries.addAll(chunk.entries()));
+    while (entries.size() < earlierChunkCount) {
+      Arrays.fill(committedOffsets, entries.size() + 1);
+      simulation.runUntil(() -> entries.size() == committedOffsets[0], TIMEOUT);
+    }
+
+    simulation.getNode(0).restart();
+    Arrays.fill(committedOffsets, earlierChunkCount + 1);
+    reader.getNetwork().getPeer(0).send(polls.getFirst());
+
+    simulation.runUntil(() -> entries.size() == earlierChunkCount + 1, TIMEOUT);
+  }
+
   @Test
   void stopsSendingToAPausedReader() {
     Feeds feeds = startCluster(1, Principal.Role.CONSUMER);
