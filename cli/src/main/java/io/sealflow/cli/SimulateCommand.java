@@ -1,18 +1,18 @@
 package io.sealflow.cli;
 
-import java.util.stream.LongStream;
-import java.util.PrimitiveIterator;
-import java.util.OptionalLong;
-import java.util.List;
 import io.sealflow.testkit.simulation.SeedRunner;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.PrimitiveIterator;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;

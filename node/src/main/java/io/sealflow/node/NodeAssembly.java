@@ -1,10 +1,10 @@
 package io.sealflow.node;
 
-import io.sealflow.protocol.control.ShardStatus;
 import io.sealflow.controller.ControllerRole;
 import io.sealflow.controller.agent.NodeAgent;
 import io.sealflow.controller.consensus.Consensus;
 import io.sealflow.controller.log.LogCoordinator;
+import io.sealflow.protocol.control.ShardStatus;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.feed.FeedClient;

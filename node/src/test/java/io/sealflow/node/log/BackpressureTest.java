@@ -1,6 +1,5 @@
 package io.sealflow.node.log;
 
-import io.sealflow.protocol.metadata.Truncation;
 import static io.sealflow.node.log.LogCluster.CUT_LOG;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +11,7 @@ import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.log.LogMessages;
+import io.sealflow.protocol.metadata.Truncation;
 import io.sealflow.protocol.topology.Source;
 import io.sealflow.storage.journal.JournalSettings;
 import java.util.concurrent.CompletableFuture;
@@ -46,8 +46,7 @@ class BackpressureTest {
       cluster.runFor(1000);
       assertThat(blocked).isNotDone();
       long endOffset = cluster.getServedEnd(LogCluster.FIRST_LOG.group().getLog(1));
-      cluster.putRecords(
-          new Truncation(LogCluster.FIRST_LOG.group(), new long[] {0, endOffset}));
+      cluster.putRecords(new Truncation(LogCluster.FIRST_LOG.group(), new long[] {0, endOffset}));
       cluster.await(blocked);
     }
   }
@@ -74,7 +73,10 @@ class BackpressureTest {
   private RecordingWriter createWriterWithGap() {
     RecordingWriter writer = new RecordingWriter(cluster);
     cluster.runUntil(() -> writer.opened);
-    cluster.simulation.getNetwork().setFilter((_, _, message) -> !(message instanceof LogMessages.Appends));
+    cluster
+        .simulation
+        .getNetwork()
+        .setFilter((_, _, message) -> !(message instanceof LogMessages.Appends));
     writer.writer.append(new LogEntry.Rows(new byte[10]));
     cluster.runFor(10);
     cluster.simulation.getNetwork().setFilter((_, _, _) -> true);

@@ -56,7 +56,9 @@ public final class FeedMessages implements MessageCatalog {
       implements Message {}
 
   /**
-   * Answers a {@link Poll} with the entries that have been sent on each of its streams. A count of chunks would hide a loss when a duplicated {@link OpenStream} has restarted a stream with other chunk boundaries.
+   * Answers a {@link Poll} with the entries that have been sent on each of its streams. A count of
+   * chunks would hide a loss when a duplicated {@link OpenStream} has restarted a stream with other
+   * chunk boundaries.
    *
    * @param periodMillis the interval at which the server sends chunks and answers
    */

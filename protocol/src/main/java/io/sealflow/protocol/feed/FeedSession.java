@@ -1,9 +1,9 @@
 package io.sealflow.protocol.feed;
 
-import io.sealflow.protocol.feed.FeedMessages.EntryCount;
 import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.feed.FeedMessages.ChunkCount;
 import io.sealflow.protocol.feed.FeedMessages.Data;
+import io.sealflow.protocol.feed.FeedMessages.EntryCount;
 import io.sealflow.protocol.feed.FeedMessages.OpenStream;
 import io.sealflow.protocol.feed.FeedMessages.Poll;
 import io.sealflow.protocol.feed.FeedMessages.Positions;
@@ -128,7 +128,8 @@ final class FeedSession {
     for (EntryCount sent : status.sent()) {
       Stream stream = streams.get(sent.streamId());
       if (stream != null
-          && (sent.count() == FeedMessages.UNKNOWN_STREAM || sent.count() > stream.receivedEntryCount)) {
+          && (sent.count() == FeedMessages.UNKNOWN_STREAM
+              || sent.count() > stream.receivedEntryCount)) {
         // The next round opens a replacement.
         stream.remove();
       }

@@ -1,11 +1,11 @@
 package io.sealflow.storage.feed;
 
-import io.sealflow.protocol.feed.FeedMessages.EntryCount;
 import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.env.Principal;
 import io.sealflow.protocol.feed.FeedMessages;
 import io.sealflow.protocol.feed.FeedMessages.ChunkCount;
 import io.sealflow.protocol.feed.FeedMessages.Data;
+import io.sealflow.protocol.feed.FeedMessages.EntryCount;
 import io.sealflow.protocol.feed.FeedMessages.OpenStream;
 import io.sealflow.protocol.feed.FeedMessages.Poll;
 import io.sealflow.protocol.feed.FeedMessages.Status;

@@ -1,8 +1,8 @@
 package io.sealflow.storage.journal;
 
-import java.util.List;
 import io.sealflow.protocol.log.LogGroup;
 import io.sealflow.protocol.log.LogId;
+import java.util.List;
 
 /**
  * Divides a journal's space among its logs. Within the budget, every log has credit. Beyond it, a
@@ -58,19 +58,24 @@ final class CreditPolicy {
 
   /** Returns the size below which {@code log} has credit without headroom. */
   long getCreditShareBytes(LogId log, long writtenBytes) {
-    return getShareBytes(log, writtenBytes, isSource(log) ? reserveBytes / 4 : reserveBytes * 5 / 8);
+    return getShareBytes(
+        log, writtenBytes, isSource(log) ? reserveBytes / 4 : reserveBytes * 5 / 8);
   }
 
   /** Returns the size below which the entries of {@code log} are stored in any case. */
   long getStorageShareBytes(LogId log, long writtenBytes) {
-    return getShareBytes(log, writtenBytes, isSource(log) ? reserveBytes / 2 : reserveBytes * 3 / 4);
+    return getShareBytes(
+        log, writtenBytes, isSource(log) ? reserveBytes / 2 : reserveBytes * 3 / 4);
   }
 
   private static boolean isSource(LogId log) {
     return log.group().kind() == LogGroup.Kind.SOURCE;
   }
 
-  /** Ignores the budget, which other logs can exceed by any amount in one unit of work. The shares never add up to the remaining disk space, so an empty log always has one. */
+  /**
+   * Ignores the budget, which other logs can exceed by any amount in one unit of work. The shares
+   * never add up to the remaining disk space, so an empty log always has one.
+   */
   private long getShareBytes(LogId log, long writtenBytes, long usableReserveBytes) {
     return Math.min(
         isSource(log) ? sourceShareBytes : outputShareBytes,

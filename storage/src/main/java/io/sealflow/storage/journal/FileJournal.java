@@ -1,6 +1,5 @@
 package io.sealflow.storage.journal;
 
-import io.sealflow.protocol.log.LogGroup;
 import static java.util.Objects.requireNonNull;
 
 import io.sealflow.protocol.env.Disk;
@@ -8,6 +7,7 @@ import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Metrics;
 import io.sealflow.protocol.log.EntrySizes;
 import io.sealflow.protocol.log.LogEntry;
+import io.sealflow.protocol.log.LogGroup;
 import io.sealflow.protocol.log.LogId;
 import io.sealflow.protocol.log.LogMap;
 import io.sealflow.protocol.log.LogPosition;
@@ -339,7 +339,8 @@ public final class FileJournal implements Journal {
       return;
     }
     long toleratedGarbageBytes =
-        2L * settings.fileBytes() + (creditPolicy.hasHeadroom(getUnmeasuredBytes()) ? liveBytes : 0);
+        2L * settings.fileBytes()
+            + (creditPolicy.hasHeadroom(getUnmeasuredBytes()) ? liveBytes : 0);
     if (garbageBytes > toleratedGarbageBytes) {
       copyLiveRecords(oldest);
     }

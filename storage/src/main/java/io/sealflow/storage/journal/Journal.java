@@ -68,7 +68,9 @@ public interface Journal {
    */
   boolean hasCredit(LogId log, long offset);
 
-  /** Returns true if {@code log} has no space for rows at {@code offset}; marks are still stored. */
+  /**
+   * Returns true if {@code log} has no space for rows at {@code offset}; marks are still stored.
+   */
   boolean isFull(LogId log, long offset);
 
   /** Adds a listener for entries that a read or a compaction found corrupt and removed. */

@@ -223,11 +223,16 @@ class FeedTest {
     List<FeedMessages.Poll> polls = new ArrayList<>();
     simulation
         .getNetwork()
-        .setFilter((_, _, message) -> !(message instanceof FeedMessages.Poll poll) || polls.add(poll));
+        .setFilter(
+            (_, _, message) -> !(message instanceof FeedMessages.Poll poll) || polls.add(poll));
     List<LogEntry> entries = new ArrayList<>();
     new FeedClient(reader.getLoop(), reader.getNetwork(), new FixedLocator())
         .subscribe(
-            SINK_LOGS, 0, new FeedView.Entries(), new long[0], chunk -> entries.addAll(chunk.entries()));
+            SINK_LOGS,
+            0,
+            new FeedView.Entries(),
+            new long[0],
+            chunk -> entries.addAll(chunk.entries()));
     while (entries.size() < earlierChunkCount) {
       Arrays.fill(committedOffsets, entries.size() + 1);
       simulation.runUntil(() -> entries.size() == committedOffsets[0], TIMEOUT);

@@ -1,6 +1,5 @@
 package io.sealflow.testkit.simulation;
 
-import java.util.ArrayList;
 import io.sealflow.protocol.control.ClusterStatus;
 import io.sealflow.protocol.log.LogPosition;
 import io.sealflow.protocol.metadata.MembershipChange;
@@ -11,6 +10,7 @@ import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.Simulation;
 import io.sealflow.testkit.oracle.Tuple;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -119,8 +119,7 @@ final class ClusterSimulation {
       var _ = tryWaitUntil(hasOutput, INDEPENDENCE_TIMEOUT);
     }
     Promise.NO_EXCESS_COORDINATION.require(
-        hasOutput.getAsBoolean(),
-        () -> "the sink " + sink + " stalls without the role " + role);
+        hasOutput.getAsBoolean(), () -> "the sink " + sink + " stalls without the role " + role);
     repairs.forEach(Runnable::run);
   }
 

@@ -1,7 +1,5 @@
 package io.sealflow.testkit.simulation;
 
-import io.sealflow.storage.journal.FileJournal;
-import java.util.Objects;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.controller.consensus.InMemoryConsensusGroup;
 import io.sealflow.node.NodeAssembly;
@@ -12,12 +10,14 @@ import io.sealflow.simulator.SimulatedClient;
 import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.SimulatedProcess;
 import io.sealflow.simulator.Simulation;
+import io.sealflow.storage.journal.FileJournal;
 import io.sealflow.storage.journal.JournalSettings;
 import io.sealflow.worker.WorkerSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -85,15 +85,15 @@ final class SimulatedCluster {
           spec,
           context -> {
             NodeAssembly assembly =
-              new NodeAssembly(
-                      context,
-                      new NodeAssembly.Configuration(
-                          specs,
-                          consensus::createMember,
-                          _ -> pipeline.compiled(),
-                          context.loop(),
-                          journalSettings,
-                          workerSettings));
+                new NodeAssembly(
+                    context,
+                    new NodeAssembly.Configuration(
+                        specs,
+                        consensus::createMember,
+                        _ -> pipeline.compiled(),
+                        context.loop(),
+                        journalSettings,
+                        workerSettings));
             assembly.getMetadata().addListener(onMetadataChange);
             assemblies.put(spec.id(), assembly);
           });
@@ -122,7 +122,8 @@ final class SimulatedCluster {
     return simulation.getNodes().stream()
             .filter(
                 node ->
-                    node.getMetric("sealflow_journal_used_bytes") >= (double) journalSettings.budgetBytes())
+                    node.getMetric("sealflow_journal_used_bytes")
+                        >= (double) journalSettings.budgetBytes())
             .count()
         >= 2;
   }
@@ -130,7 +131,10 @@ final class SimulatedCluster {
   /** Lifts the budget of the running journals, and returns the action that restores it. */
   Runnable liftBudget() {
     List<FileJournal> journals =
-        assemblies.values().stream().map(NodeAssembly::getJournal).filter(Objects::nonNull).toList();
+        assemblies.values().stream()
+            .map(NodeAssembly::getJournal)
+            .filter(Objects::nonNull)
+            .toList();
     journals.forEach(journal -> journal.setBudgetBytes(JournalSettings.SMALL.budgetBytes()));
     return () -> journals.forEach(journal -> journal.setBudgetBytes(journalSettings.budgetBytes()));
   }
