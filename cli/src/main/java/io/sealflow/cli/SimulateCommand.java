@@ -97,7 +97,7 @@ final class SimulateCommand implements Callable<Integer> {
 
   private void runSeeds() {
     SeedRunner runner = new SeedRunner(isTracing);
-    for (OptionalLong seed; (seed = takeSeed()).isPresent(); ) {
+    for (OptionalLong seed = takeSeed(); seed.isPresent(); seed = takeSeed()) {
       recordResult(runner.runSeed(seed.getAsLong()));
     }
   }
