@@ -17,9 +17,10 @@ class DataDirectoryTest {
 
   @ParameterizedTest
   @CsvSource({
-    "2, abc, 1, has an unknown format",
-    "1, def, 1, belongs to another cluster or node",
-    "1, abc, 2, belongs to another cluster or node"
+    "1, abc, 1, has an unknown format",
+    "99, abc, 1, has an unknown format",
+    "2, def, 1, belongs to another cluster or node",
+    "2, abc, 2, belongs to another cluster or node"
   })
   void refusesAForeignDirectoryUnchanged(int format, String clusterId, int nodeId, String reason)
       throws IOException {
@@ -39,6 +40,6 @@ class DataDirectoryTest {
 
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
         .isEqualTo("rwx------");
-    assertThat(path.resolve("identity")).hasContent("format=1\ncluster=abc\nnode=1\n");
+    assertThat(path.resolve("identity")).hasContent("format=2\ncluster=abc\nnode=1\n");
   }
 }

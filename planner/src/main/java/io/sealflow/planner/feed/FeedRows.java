@@ -37,7 +37,7 @@ record FeedRows(Rows rows, int @Nullable [] shardStarts, int @Nullable [] stored
     int to = shardStarts == null ? rows.getRowCount() : shardStarts[shard + 1];
     return new ShardRows(
         to - from,
-        to == from && shard > 0 ? NO_BATCH : rows.encode(from, to, encoder),
+        to == from ? NO_BATCH : rows.encode(from, to, encoder),
         storedIndexes == null ? null : Arrays.copyOfRange(storedIndexes, from, to));
   }
 }

@@ -5,8 +5,14 @@ package io.sealflow.protocol.batch;
  * values, so replicas that compute equal rows write equal bytes.
  *
  * <pre>
- * batch:  rowCount columnCount column... padding(8)
- * column: (type * 2 + hasNulls) [nullBitmap] [dictionarySize string...] base width packedValues
+ * batch:      rowCount columnCount column... padding(8)
+ * column:     (type + 8 * hasNulls + 16 * encoding) [nullBitmap] (plain | delta | dictionary)
+ * plain:      block of the values
+ * delta:      firstValue(number), block of the differences between neighbors
+ * dictionary: size(number), (block of the entries | strings), block of the rows' indexes
+ * strings:    size bytes: each string in UTF-8, followed by 0xff
+ * block:      width(1), base(number), the differences from the base as by {@link BitPacking}
+ * number:     byteCount(1), that many little-endian bytes of the zigzag encoding
  * </pre>
  */
 public final class BatchCodec {

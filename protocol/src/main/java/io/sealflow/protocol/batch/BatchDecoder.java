@@ -72,9 +72,10 @@ public final class BatchDecoder {
     WireReader reader = new WireReader(bytes);
     int rowCount = reader.readBounded(BatchCodec.MAX_ROW_COUNT);
     int columnCount = reader.readCount();
+    int position = reader.getPosition();
     int decoderIndex = 0;
     for (int column = 0; column < columnCount; column++) {
-      header.read(reader, rowCount);
+      position = header.read(bytes, position, rowCount);
       if (columns == null || columns.get(column)) {
         if (decoderIndex == decoders.size()) {
           decoders.add(new ColumnDecoder(header.type, totalRowCount, arena));
@@ -82,6 +83,6 @@ public final class BatchDecoder {
         decoders.get(decoderIndex++).append(bytes, header, rowCount);
       }
     }
-    ColumnHeader.requireEnd(reader);
+    ColumnHeader.requireEnd(bytes, position);
   }
 }

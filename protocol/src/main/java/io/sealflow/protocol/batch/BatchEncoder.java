@@ -2,6 +2,7 @@ package io.sealflow.protocol.batch;
 
 import io.sealflow.api.FieldType;
 import io.sealflow.protocol.wire.WireWriter;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -13,9 +14,24 @@ import org.jspecify.annotations.Nullable;
 public final class BatchEncoder {
   private static final long[] NO_VALUES = {};
   private static final int[] NO_INDEXES = {};
+  private static final byte[] PADDING = new byte[BitPacking.PADDING_BYTES];
+
+  /** Shorter columns do not repay the search for another encoding than the plain one. */
+  private static final int MIN_COMPRESSED_ROW_COUNT = 32;
+
+  /** Another encoding costs each reader about as much time as sending this many bits. */
+  private static final int MIN_SAVED_BITS = 4;
 
   private final WireWriter writer;
+  private final NumberDictionary numberDictionary = new NumberDictionary();
+
+  /** A column's gathered values. */
   private long[] scratch = NO_VALUES;
+
+  /** A column's deltas or dictionary indexes. */
+  private long[] codes = NO_VALUES;
+
+  private int tagPosition;
 
   /** By the index in a column's dictionary; all 0 between calls. */
   private int[] newIndexesPlusOne = NO_INDEXES;
@@ -51,9 +67,10 @@ public final class BatchEncoder {
    */
   public void writeColumn(Column source, int @Nullable [] rows, int from) {
     BitSet nullRows = findNullRows(source.nulls(), rows, from);
-    writer.writeByte(source.type().ordinal() * 2 + (nullRows == null ? 0 : 1));
+    tagPosition = writer.size();
+    writer.writeByte(source.type().ordinal() + (nullRows == null ? 0 : ColumnHeader.NULLS_FLAG));
     if (nullRows != null) {
-      writer.writeBytes(nullRows.toByteArray());
+      writeRaw(Arrays.copyOf(nullRows.toByteArray(), ColumnHeader.getBitmapByteCount(rowCount)));
     }
     boolean isString = source.type() == FieldType.STRING;
     if (rowCount == 0 || (nullRows != null && nullRows.cardinality() == rowCount)) {
@@ -78,8 +95,7 @@ public final class BatchEncoder {
   }
 
   public byte[] endBatch() {
-    int padding = writer.reserve(BitPacking.PADDING_BYTES);
-    Arrays.fill(writer.getBuffer(), padding, writer.size(), (byte) 0);
+    writeRaw(PADDING);
     return writer.toByteArray();
   }
 
@@ -111,11 +127,12 @@ public final class BatchEncoder {
 
   /** Writes {@code string} for all rows, or {@code number} if it is null. */
   private void writeConstant(@Nullable String string, long number) {
-    if (string != null) {
-      writer.writeUnsigned(1);
-      writer.writeString(string);
+    if (string == null) {
+      writeBlock(NO_VALUES, rowCount, number, 0);
+    } else {
+      writeDictionary(new String[] {string});
+      writeBlock(NO_VALUES, rowCount, 0, 0);
     }
-    writePacked(NO_VALUES, string != null ? 0 : number, 0);
   }
 
   /** Writes the used strings in the order of first use, and the rows' indexes among them. */
@@ -124,7 +141,7 @@ public final class BatchEncoder {
       newIndexesPlusOne = new int[dictionary.length];
     }
     StringDictionary used = new StringDictionary();
-    long[] newIndexes = getScratch();
+    long[] newIndexes = getCodes();
     for (int row = translateKnownIndexes(indexes, newIndexes, 0);
         row < rowCount;
         row = translateKnownIndexes(indexes, newIndexes, row)) {
@@ -133,11 +150,23 @@ public final class BatchEncoder {
     }
     Arrays.fill(newIndexesPlusOne, 0, dictionary.length, 0);
     String[] strings = used.toArray();
-    writer.writeUnsigned(strings.length);
-    for (String string : strings) {
-      writer.writeString(string);
+    writeDictionary(strings);
+    writeBlock(newIndexes, rowCount, 0, BitPacking.getWidth(strings.length - 1L));
+  }
+
+  private void writeDictionary(String[] strings) {
+    byte[][] texts = new byte[strings.length][];
+    long size = strings.length;
+    for (int index = 0; index < texts.length; index++) {
+      texts[index] = strings[index].getBytes(StandardCharsets.UTF_8);
+      size += texts[index].length;
     }
-    writePacked(newIndexes, 0, BitPacking.getWidth(strings.length - 1L));
+    setEncoding(ColumnEncoding.DICTIONARY);
+    writeNumber(size);
+    for (byte[] text : texts) {
+      writeRaw(text);
+      writer.writeByte(ColumnHeader.STRING_TERMINATOR);
+    }
   }
 
   /** Returns the first row from {@code from} on whose string has no new index yet. */
@@ -155,14 +184,78 @@ public final class BatchEncoder {
 
   private void writeNumbers(long[] values) {
     ValueRange range = ValueRange.of(values, rowCount);
-    writePacked(values, range.min(), BitPacking.getWidth(range.max() - range.min()));
+    boolean canShrink = rowCount >= MIN_COMPRESSED_ROW_COUNT && range.getWidth() >= MIN_SAVED_BITS;
+    if (!canShrink || !(tryWriteDeltas(values, range) || tryWriteIndexes(values, range))) {
+      writeBlock(values, rowCount, range.min(), range.getWidth());
+    }
   }
 
-  private void writePacked(long[] values, long base, int width) {
-    writer.writeSigned(base);
+  /** For ascending values, such as ids, timestamps and sorted keys. */
+  private boolean tryWriteDeltas(long[] values, ValueRange range) {
+    if (values[0] != range.min() || values[rowCount - 1] != range.max()) {
+      return false;
+    }
+    long[] deltas = getCodes();
+    for (int row = 1; row < rowCount; row++) {
+      deltas[row - 1] = values[row] - values[row - 1];
+    }
+    ValueRange deltaRange = ValueRange.of(deltas, rowCount - 1);
+    if (deltaRange.min() < 0 || deltaRange.getWidth() + MIN_SAVED_BITS > range.getWidth()) {
+      return false;
+    }
+    setEncoding(ColumnEncoding.DELTA);
+    writeNumber(values[0]);
+    writeBlock(deltas, rowCount - 1, deltaRange.min(), deltaRange.getWidth());
+    return true;
+  }
+
+  /** For a few values that lie far apart, such as codes, windows and the columns of a lookup. */
+  private boolean tryWriteIndexes(long[] values, ValueRange range) {
+    long[] indexes = getCodes();
+    if (!numberDictionary.tryIndexValues(values, rowCount, indexes)) {
+      return false;
+    }
+    int size = numberDictionary.size();
+    int indexWidth = BitPacking.getWidth(size - 1L);
+    if (indexWidth + size * range.getWidth() / rowCount + MIN_SAVED_BITS > range.getWidth()) {
+      return false;
+    }
+    setEncoding(ColumnEncoding.DICTIONARY);
+    writeNumber(size);
+    writeBlock(numberDictionary.getEntries(), size, range.min(), range.getWidth());
+    writeBlock(indexes, rowCount, 0, indexWidth);
+    return true;
+  }
+
+  private void setEncoding(ColumnEncoding encoding) {
+    writer.getBuffer()[tagPosition] |= (byte) (encoding.ordinal() << ColumnHeader.ENCODING_SHIFT);
+  }
+
+  private void writeBlock(long[] values, int count, long base, int width) {
     writer.writeByte(width);
-    int position = writer.reserve(BitPacking.getByteCount(rowCount, width));
-    BitPacking.pack(values, rowCount, base, width, writer.getBuffer(), position);
+    writeNumber(base);
+    int position = writer.reserve(BitPacking.getByteCount(count, width));
+    BitPacking.pack(values, count, base, width, writer.getBuffer(), position);
+  }
+
+  private void writeNumber(long number) {
+    long zigzag = (number << 1) ^ (number >> 63);
+    int byteCount = Long.BYTES - Long.numberOfLeadingZeros(zigzag) / Byte.SIZE;
+    writer.writeByte(byteCount);
+    int position = writer.reserve(byteCount);
+    BitPacking.writeLong(writer.getBuffer(), position, zigzag);
+  }
+
+  private void writeRaw(byte[] bytes) {
+    int position = writer.reserve(bytes.length);
+    System.arraycopy(bytes, 0, writer.getBuffer(), position, bytes.length);
+  }
+
+  private long[] getCodes() {
+    if (codes.length < rowCount) {
+      codes = new long[rowCount];
+    }
+    return codes;
   }
 
   private long[] getScratch() {

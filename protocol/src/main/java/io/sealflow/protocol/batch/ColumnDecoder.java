@@ -1,20 +1,23 @@
 package io.sealflow.protocol.batch;
 
 import io.sealflow.api.FieldType;
-import io.sealflow.protocol.wire.WireReader;
 import java.util.Arrays;
-import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** Concatenates one column of several encoded batches. */
 final class ColumnDecoder {
-  private static final int[] NO_INDEXES = {};
+  private static final long[] NO_ENTRIES = {};
+  private static final long LOW_BITS = 0x0101010101010101L;
+  private static final long HIGH_BITS = 0x8080808080808080L;
 
   private final ArrayArena arena;
   private final FieldType type;
   private final int totalRowCount;
   private final @Nullable StringDictionary dictionary;
-  private int[] newIndexes = NO_INDEXES;
+
+  /** The value for each index of the current batch; for a string, its index in the dictionary. */
+  private long[] entries = NO_ENTRIES;
+
   private int size;
 
   /** Null as long as all rows equal {@link #constant}. */
@@ -31,9 +34,11 @@ final class ColumnDecoder {
   }
 
   void append(byte[] bytes, ColumnHeader header, int rowCount) {
-    boolean hasOtherIndexes = dictionary != null && readDictionary(bytes, header, dictionary);
-    if (values == null && header.width == 0 && !header.hasNulls()) {
-      long value = hasOtherIndexes ? newIndexes[(int) header.base] : header.base;
+    boolean isIndexed = header.encoding == ColumnEncoding.DICTIONARY;
+    boolean needsTranslation = isIndexed && !readEntries(bytes, header);
+    boolean isDelta = header.encoding == ColumnEncoding.DELTA;
+    if (values == null && header.width == 0 && !isDelta && !header.hasNulls()) {
+      long value = isIndexed ? entries[0] : header.base;
       if (size == 0 || value == constant) {
         constant = value;
         size += rowCount;
@@ -41,15 +46,20 @@ final class ColumnDecoder {
       }
     }
     long[] target = values != null ? values : allocateValues();
+    int from = isDelta ? size + 1 : size;
+    int to = size + rowCount;
     BitPacking.unpack(
-        bytes, header.valuesPosition, header.base, header.width, target, size, rowCount);
-    if (hasOtherIndexes) {
-      translateIndexes(newIndexes, target, size, size + rowCount);
+        bytes, header.valuesPosition, header.base, header.width, target, from, to - from);
+    if (isDelta) {
+      target[size] = header.firstValue;
+      accumulateDeltas(target, size, to);
+    } else if (needsTranslation) {
+      translateIndexes(entries, target, size, to);
     }
     if (header.hasNulls()) {
-      applyNulls(createReader(bytes, header.nullsPosition), target, rowCount);
+      applyNulls(bytes, header.nullsPosition, target, rowCount);
     }
-    size += rowCount;
+    size = to;
   }
 
   Column build() {
@@ -65,45 +75,77 @@ final class ColumnDecoder {
     return values;
   }
 
-  /** Fills {@link #newIndexes}, and returns whether they differ from the encoded indexes. */
-  private boolean readDictionary(byte[] bytes, ColumnHeader header, StringDictionary strings) {
-    WireReader reader = createReader(bytes, header.dictionaryPosition);
-    int stringCount = reader.readCount();
-    // Covers every value that the width can express; those without a string map to the index 0.
-    int indexCount = Math.max(stringCount, (int) header.base + (1 << header.width));
-    if (newIndexes.length < indexCount) {
-      newIndexes = new int[indexCount];
+  /** Fills {@link #entries}, and returns whether each one equals its index. */
+  private boolean readEntries(byte[] bytes, ColumnHeader header) {
+    int indexCount = 1 << header.width;
+    int entryCount = dictionary == null ? header.dictionarySize : indexCount;
+    if (entries.length < Math.max(indexCount, entryCount)) {
+      entries = new long[Math.max(indexCount, entryCount)];
     }
-    Arrays.fill(newIndexes, stringCount, indexCount, 0);
-    boolean differs = indexCount > stringCount;
-    for (int index = 0; index < stringCount; index++) {
-      int length = reader.readCount();
-      newIndexes[index] = strings.getOrAddIndex(bytes, reader.skip(length), length);
-      differs |= newIndexes[index] != index;
+    if (dictionary == null) {
+      int position = header.dictionaryPosition;
+      BitPacking.unpack(
+          bytes, position, header.dictionaryBase, header.dictionaryWidth, entries, 0, entryCount);
+    } else {
+      entryCount = readStrings(bytes, header, dictionary, indexCount);
     }
-    return differs;
+    boolean isIdentity = true;
+    for (int index = 0; index < indexCount; index++) {
+      // Only a faulty writer uses an index without an entry. All readers agree on its value.
+      entries[index] = entries[index < entryCount ? index : 0];
+      isIdentity &= entries[index] == index;
+    }
+    return isIdentity;
   }
 
-  private static void translateIndexes(int[] newIndexes, long[] values, int from, int to) {
+  private int readStrings(
+      byte[] bytes, ColumnHeader header, StringDictionary strings, int maxCount) {
+    int position = header.dictionaryPosition;
+    int count = 0;
+    while (count < maxCount && position < header.dictionaryPosition + header.dictionarySize) {
+      int end = findTerminator(bytes, position);
+      entries[count++] = strings.getOrAddIndex(bytes, position, end - position);
+      position = end + 1;
+    }
+    return count;
+  }
+
+  /** Tests eight bytes at a time; the lowest flagged byte of a word is its first 0xff. */
+  private static int findTerminator(byte[] bytes, int start) {
+    for (int position = start; ; position += Long.BYTES) {
+      long word = BitPacking.readLong(bytes, position);
+      long flags = (~word - LOW_BITS) & word & HIGH_BITS;
+      if (flags != 0) {
+        return position + Long.numberOfTrailingZeros(flags) / Byte.SIZE;
+      }
+    }
+  }
+
+  private static void accumulateDeltas(long[] values, int from, int to) {
+    long sum = 0;
     for (int row = from; row < to; row++) {
-      values[row] = newIndexes[(int) values[row]];
+      sum += values[row];
+      values[row] = sum;
     }
   }
 
-  private void applyNulls(WireReader reader, long[] target, int rowCount) {
+  private static void translateIndexes(long[] entries, long[] values, int from, int to) {
+    for (int row = from; row < to; row++) {
+      values[row] = entries[(int) values[row]];
+    }
+  }
+
+  private void applyNulls(byte[] bytes, int position, long[] target, int rowCount) {
     if (nulls == null) {
       nulls = new boolean[totalRowCount];
     }
-    BitSet nullRows = BitSet.valueOf(reader.readBytes());
-    for (int row = nullRows.nextSetBit(0);
-        row >= 0 && row < rowCount;
-        row = nullRows.nextSetBit(row + 1)) {
-      nulls[size + row] = true;
-      target[size + row] = 0;
+    for (int first = 0; first < rowCount; first += Long.SIZE) {
+      long bits = BitPacking.readLong(bytes, position + first / Byte.SIZE);
+      for (bits &= -1L >>> Math.max(0, first + Long.SIZE - rowCount); bits != 0; bits &= bits - 1) {
+        int row = size + first + Long.numberOfTrailingZeros(bits);
+        nulls[row] = true;
+        target[row] = 0;
+      }
     }
-  }
-
-  private static WireReader createReader(byte[] bytes, int position) {
-    return new WireReader(bytes, position, bytes.length - position);
   }
 }

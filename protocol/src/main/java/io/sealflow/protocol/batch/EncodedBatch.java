@@ -25,11 +25,12 @@ public final class EncodedBatch {
     WireReader reader = new WireReader(bytes);
     int rowCount = reader.readBounded(BatchCodec.MAX_ROW_COUNT);
     ColumnHeader[] headers = new ColumnHeader[reader.readCount()];
+    int position = reader.getPosition();
     for (int column = 0; column < headers.length; column++) {
       headers[column] = new ColumnHeader();
-      headers[column].read(reader, rowCount);
+      position = headers[column].read(bytes, position, rowCount);
     }
-    ColumnHeader.requireEnd(reader);
+    ColumnHeader.requireEnd(bytes, position);
     return new EncodedBatch(bytes, rowCount, headers);
   }
 
@@ -56,12 +57,12 @@ public final class EncodedBatch {
 
   /** Returns a bound that no value is below; usually the minimum. Not for float64 or string. */
   public long getLowerBound(int column) {
-    return headers[column].getLowerBound();
+    return headers[column].getBounds().min();
   }
 
-  /** Returns a bound that no value is above, less than twice the range from the lower bound. */
+  /** Returns a bound that no value is above. Not for float64 or string. */
   public long getUpperBound(int column) {
-    return headers[column].getUpperBound();
+    return headers[column].getBounds().max();
   }
 
   public Column decodeColumn(int column) {

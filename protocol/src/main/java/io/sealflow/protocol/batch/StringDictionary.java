@@ -31,10 +31,10 @@ final class StringDictionary {
     if (cache == null) {
       cache = new long[CACHE_ENTRY_WORDS << CACHE_INDEX_BITS];
     }
-    long low = BitPacking.readLong(bytes, position) & getMask(length);
+    long low = BitPacking.readBytes(bytes, position, length);
     long high = (length + 1L) << (Long.SIZE - Byte.SIZE);
     if (length > Long.BYTES) {
-      high |= BitPacking.readLong(bytes, position + Long.BYTES) & getMask(length - Long.BYTES);
+      high |= BitPacking.readBytes(bytes, position + Long.BYTES, length - Long.BYTES);
     }
     int entry = CACHE_ENTRY_WORDS * (int) (((low + high) * MULTIPLIER) >>> -CACHE_INDEX_BITS);
     if (cache[entry] != low || cache[entry + 1] != high) {
@@ -43,10 +43,6 @@ final class StringDictionary {
       cache[entry + 2] = getOrAddIndex(new String(bytes, position, length, StandardCharsets.UTF_8));
     }
     return (int) cache[entry + 2];
-  }
-
-  private static long getMask(int byteCount) {
-    return byteCount >= Long.BYTES ? -1L : (1L << (byteCount * Byte.SIZE)) - 1;
   }
 
   int getOrAddIndex(String value) {

@@ -2,6 +2,8 @@ package io.sealflow.protocol.batch;
 
 /** The least and the greatest of some values. */
 public record ValueRange(long min, long max) {
+  static final ValueRange ALL = new ValueRange(Long.MIN_VALUE, Long.MAX_VALUE);
+
   /** Returns the range of the first {@code count} values, or 0 to 0 if there is none. */
   public static ValueRange of(long[] values, int count) {
     long min = count == 0 ? 0 : values[0];
@@ -11,5 +13,10 @@ public record ValueRange(long min, long max) {
       max = Math.max(max, values[index]);
     }
     return new ValueRange(min, max);
+  }
+
+  /** Returns the width in bits at which the differences from the minimum are packed. */
+  int getWidth() {
+    return BitPacking.getWidth(max - min);
   }
 }

@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class BatchCodecTest {
@@ -23,12 +24,7 @@ class BatchCodecTest {
       Batch batch = createBatch(random, round % 65);
       byte[] bytes = BatchCodec.encode(batch);
       assertThat(getRows(BatchCodec.decode(bytes))).isEqualTo(getRows(batch));
-      EncodedBatch encoded = EncodedBatch.parse(bytes);
-      for (List<Object> row : getRows(batch)) {
-        if (row.get(0) instanceof Long value) {
-          assertThat(value).isBetween(encoded.getLowerBound(0), encoded.getUpperBound(0));
-        }
-      }
+      assertBoundsHold(bytes);
     }
   }
 
@@ -107,7 +103,8 @@ class BatchCodecTest {
     int parsedCount = 0;
     for (int round = 0; round < 20_000; round++) {
       byte[] bytes = BatchCodec.encode(createBatch(random, round % 65));
-      bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
+      bytes[random.nextInt(round % 2 == 0 ? bytes.length : Math.min(20, bytes.length))] =
+          (byte) random.nextInt();
       EncodedBatch encoded;
       try {
         encoded = EncodedBatch.parse(bytes);
@@ -115,17 +112,99 @@ class BatchCodecTest {
         continue;
       }
       assertThat(getRows(BatchCodec.decode(bytes))).hasSize(encoded.getRowCount());
+      assertBoundsHold(bytes);
       parsedCount++;
     }
     assertThat(parsedCount).isBetween(1000, 19_000);
   }
 
+  @Test
+  void packsEveryWidthAndCountWithoutDependingOnTheTarget() {
+    Random random = new Random(6);
+    for (int round = 0; round < 6500; round++) {
+      int width = BitPacking.getWidth(round % 65 == 0 ? 0 : -1L >>> -(round % 65));
+      long base = random.nextLong();
+      long[] values = new long[random.nextInt(1 << random.nextInt(13))];
+      Arrays.setAll(values, index -> width == 0 ? base : base + (random.nextLong() >>> -width));
+      int byteCount = BitPacking.getByteCount(values.length, width);
+      byte[] cleared = new byte[3 + byteCount + BitPacking.PADDING_BYTES];
+      byte[] used = cleared.clone();
+      Arrays.fill(used, 3, used.length, (byte) -1);
+      BitPacking.pack(values, values.length, base, width, cleared, 3);
+      BitPacking.pack(values, values.length, base, width, used, 3);
+      long[] unpacked = new long[1 + values.length];
+      BitPacking.unpack(used, 3, base, width, unpacked, 1, values.length);
+
+      assertThat(Arrays.mismatch(unpacked, 1, unpacked.length, values, 0, values.length))
+          .isNegative();
+      assertThat(Arrays.mismatch(used, 0, 3 + byteCount, cleared, 0, 3 + byteCount)).isNegative();
+      assertThat(8.0 * byteCount).isLessThan(values.length * (width + 0.5) + 8);
+    }
+  }
+
+  @Test
+  void compressesAscendingAndRepeatedNumbers() {
+    long[] ascending = LongStream.range(0, 800).map(row -> (1L << 50) + 1000 * row).toArray();
+    long[] repeated = LongStream.range(0, 800).map(row -> (row * 7 % 4) << 40).toArray();
+
+    assertThat(BatchCodec.encode(Batch.of(800, Column.of(FieldType.INT64, ascending))))
+        .hasSizeLessThan(40);
+    assertThat(BatchCodec.encode(Batch.of(800, Column.of(FieldType.INT64, repeated))))
+        .hasSizeLessThan(250);
+  }
+
+  @Test
+  void indexWithoutEntryHasOneValueWhateverPrecedesItsBatch() {
+    String[] strings = {"a", "b", "c"};
+    byte[] faulty = BatchCodec.encode(Batch.of(3, Column.ofStrings(new long[] {0, 1, 2}, strings)));
+    faulty[faulty.length - BitPacking.PADDING_BYTES - 1] = (byte) 0xff;
+    byte[] other = BatchCodec.encode(Batch.of(1, Column.ofStrings(new long[] {2}, strings)));
+
+    Batch rows =
+        BatchDecoder.decodeAll(
+            List.of(other, faulty), BitSet.valueOf(new long[] {1}), ArrayArena.HEAP);
+    assertThat(getRows(rows.slice(1, 4))).isEqualTo(getRows(BatchCodec.decode(faulty)));
+  }
+
+  /** A replica relies on the bounds instead of decoding, also for the bytes of a faulty writer. */
+  private static void assertBoundsHold(byte[] bytes) {
+    EncodedBatch encoded = EncodedBatch.parse(bytes);
+    for (int index = 0; index < encoded.getColumnCount(); index++) {
+      Column column = encoded.decodeColumn(index);
+      boolean hasBounds = column.type() != FieldType.STRING && column.type() != FieldType.FLOAT64;
+      long min = encoded.getLowerBound(index);
+      long max = encoded.getUpperBound(index);
+      assertThat(IntStream.range(0, hasBounds ? encoded.getRowCount() : 0))
+          .allMatch(
+              row ->
+                  column.isNull(row)
+                      || (min <= column.values()[row] && column.values()[row] <= max));
+    }
+  }
+
+  /** Returns numbers that are random, ascending (perhaps across the int64 limit), or repeated. */
+  private static long[] createNumbers(Random random, int width) {
+    long[] numbers = new long[random.nextInt(random.nextBoolean() ? 40 : 150)];
+    long base = random.nextInt(8) == 0 ? Long.MAX_VALUE - 1000 : random.nextLong();
+    int shape = random.nextInt(3);
+    int distinctCount = 1 + random.nextInt(20);
+    for (int row = 0; row < numbers.length; row++) {
+      long offset = width == 0 ? 0 : random.nextLong() >>> -width;
+      if (shape == 1 && row > 0) {
+        numbers[row] = numbers[row - 1] + offset + distinctCount - 1;
+      } else if (shape == 2 && row >= distinctCount && random.nextInt(8) > 0) {
+        numbers[row] = numbers[random.nextInt(row)];
+      } else {
+        numbers[row] = base + offset;
+      }
+    }
+    return numbers;
+  }
+
   private static Batch createBatch(Random random, int width) {
     BatchBuilder builder = new BatchBuilder(TYPES);
     double nullShare = new double[] {0, 0, 0.3, 1}[random.nextInt(4)];
-    long base = random.nextLong();
-    for (int remaining = random.nextInt(40); remaining > 0; remaining--) {
-      long number = width == 0 ? base : base + (random.nextLong() >>> -width);
+    for (long number : createNumbers(random, width)) {
       List<Object> row =
           new ArrayList<>(
               List.of(

@@ -18,7 +18,7 @@ final class JournalFile {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(JournalFile.class);
   private static final int MAGIC = 0x53464a4c;
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int CHECKED_HEADER_BYTES = 24;
   private static final int HEADER_BYTES = CHECKED_HEADER_BYTES + Integer.BYTES;
   private static final int SECOND_HEADER_POSITION = 4096;

@@ -4,6 +4,7 @@ import io.sealflow.api.FieldType;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.batch.BatchCodec;
+import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.DiskFile;
 import io.sealflow.protocol.env.NodeContext;
@@ -21,9 +22,12 @@ import io.sealflow.storage.journal.JournalSettings;
 import io.sealflow.worker.shard.Hashes;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
 
 /** Fixed values in the encodings that are written by hand, which a layout does not describe. */
 final class EncodingSamples {
@@ -45,7 +49,8 @@ final class EncodingSamples {
     return List.of(
         "scalars " + formatHex(RecordCodec.of(Scalars.class).encode(scalars)),
         "seal map " + formatHex(RecordCodec.of(SealMap.class).encode(region)),
-        "batch " + formatHex(BatchCodec.encode(createBatch())));
+        "batch " + formatHex(BatchCodec.encode(createBatch())),
+        "long batch " + Hashes.hashBytes(BatchCodec.encode(createLongBatch())));
   }
 
   static String describeHashes() {
@@ -83,6 +88,22 @@ final class EncodingSamples {
         .addRow(Arrays.asList(null, null, null, null, null))
         .addRow(List.of(900L, -2.0, false, "second", 1_767_225_600_250L))
         .build();
+  }
+
+  /** Has a striped column of each width, an ascending column and one with few values. */
+  private static Batch createLongBatch() {
+    int rowCount = 3001;
+    Random random = new Random(1);
+    List<LongStream> columns = new ArrayList<>();
+    for (int width = 1; width <= Long.SIZE; width++) {
+      int shift = Long.SIZE - width;
+      columns.add(LongStream.generate(() -> random.nextLong() >>> shift).limit(rowCount));
+    }
+    columns.add(LongStream.range(0, rowCount).map(row -> row * row));
+    columns.add(LongStream.range(0, rowCount).map(row -> row % 5 * 1000));
+    return new Batch(
+        rowCount,
+        columns.stream().map(values -> Column.of(FieldType.INT64, values.toArray())).toList());
   }
 
   private static String readHex(DiskFile file, long position, int length) {

@@ -95,7 +95,9 @@ final class PivaraSample {
         if (origin.kind() == LogGroup.Kind.SOURCE) {
           byte[] rows = evaluateFeed(feed, origin);
           feedLines.add("rows of feed " + feed + ": " + describeBytes(rows));
-          engine.acceptRows(feed, BatchCodec.decode(rows));
+          if (rows.length > 0) {
+            engine.acceptRows(feed, BatchCodec.decode(rows));
+          }
         }
       }
       if (!stage.stepSources().isEmpty()) {

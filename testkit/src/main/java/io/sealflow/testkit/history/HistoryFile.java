@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 /** Writes and reads a history: a header, then records that each have a length and a checksum. */
 public final class HistoryFile implements Closeable {
   private static final int MAGIC = 0x53464849;
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final RecordCodec<Envelope> CODEC = RecordCodec.of(Envelope.class);
 
   /** The encoded unit. */

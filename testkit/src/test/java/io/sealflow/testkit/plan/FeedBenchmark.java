@@ -57,6 +57,8 @@ public final class FeedBenchmark {
     }
     double eventCount =
         spans.stream().flatMap(List::stream).mapToLong(EncodedBatch::readRowCount).sum();
+    long storedBytes = spans.stream().flatMap(List::stream).mapToLong(batch -> batch.length).sum();
+    benchmark.bytesByActivity.put("decode entries", storedBytes);
     fastestNanos.forEach(
         (name, nanos) ->
             System.out.printf(
@@ -92,6 +94,7 @@ public final class FeedBenchmark {
       lastNanos = System.nanoTime();
       FeedEvaluator.Evaluation evaluation = evaluator.evaluate(span);
       endServerActivity("decode entries", 0);
+
       for (int index = 0; index < topology.feeds().size(); index++) {
         if (topology.feeds().get(index).origin().equals(EngineBenchmark.CARD_EVENTS)) {
           serveFeed(evaluation, index, chunks);
