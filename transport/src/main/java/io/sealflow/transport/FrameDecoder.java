@@ -15,7 +15,7 @@ final class FrameDecoder {
   static final int MAX_FRAME_BYTES = 64 << 20;
 
   private static final int HEADER_BYTES = 8;
-  private static final int MAX_RETAINED_BYTES = 512 << 10;
+  private static final int MAX_RETAINED_BYTES = 1280 << 10;
 
   private final ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
   private byte[] body = {};

@@ -1,9 +1,7 @@
 package io.sealflow.transport;
 
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.SingleThreadEventLoop;
+import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.Future;
 import io.sealflow.protocol.env.EventLoop;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -19,28 +17,35 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /**
- * An event loop on a Netty I/O thread. Each iteration reads the sockets, runs the due timers and
- * the queued tasks, and flushes. A task that queues another therefore cannot starve the sockets.
+ * An event loop that drives Netty on its own thread. Each iteration reads the sockets, runs the
+ * queued tasks and flushes, and then does the same for the due timers, so that periodic work does
+ * not delay a reply. A task that queues another cannot starve the sockets.
  */
 public final class NettyEventLoop implements EventLoop, AutoCloseable {
-  private static final Runnable END_OF_ITERATION = () -> {};
+  private static final Runnable END_OF_ROUND = () -> {};
+  private static final Runnable WAKEUP = () -> {};
 
-  private final MultiThreadIoEventLoopGroup group;
-  private final SingleThreadEventLoop thread;
+  /** The length of a chain of tasks that completes before a flush. */
+  private static final int MAX_TASK_ROUND_COUNT = 4;
+
+  /** Sleeping and waking up cost more CPU time than polling for this long. */
+  private static final long MIN_SLEEP_NANOS = 30_000;
+
+  // Special arguments of ManualIoEventLoop.run.
+  private static final long NO_WAIT = -1;
+  private static final long NO_TIMEOUT = 0;
+
+  private final ManualIoEventLoop netty;
   private final Consumer<Throwable> onFailure;
   private final long originNanos = System.nanoTime();
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
-  private final AtomicBoolean isIterationRequested = new AtomicBoolean();
+  private final AtomicBoolean isWakeupRequested = new AtomicBoolean();
   private final NavigableSet<ScheduledTask> timers = new TreeSet<>();
   private final List<Runnable> flushes = new ArrayList<>();
   private long timerCount;
-  private @Nullable Future<?> wakeup;
-  private long wakeupNanos = Long.MAX_VALUE;
-  private boolean isIterating;
 
   /**
    * Starts a daemon thread.
@@ -49,15 +54,14 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
    */
   public NettyEventLoop(String threadName, Consumer<Throwable> onFailure) {
     this.onFailure = onFailure;
-    group =
-        new MultiThreadIoEventLoopGroup(
-            1, new DefaultThreadFactory(threadName, true), Sockets.createIoHandlerFactory());
-    thread = (SingleThreadEventLoop) group.next();
+    Thread thread = new DefaultThreadFactory(threadName, true).newThread(this::runUntilClosed);
+    netty = new ManualIoEventLoop(thread, Sockets.createIoHandlerFactory());
+    thread.start();
   }
 
   /** Returns the Netty view of this loop, for other channels that share its thread. */
   public io.netty.channel.EventLoop getNettyLoop() {
-    return thread;
+    return netty;
   }
 
   @Override
@@ -90,24 +94,27 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   @Override
   public void execute(Runnable task) {
     tasks.add(task);
-    requestIteration();
+    if (!netty.inEventLoop() && !isWakeupRequested.getAndSet(true)) {
+      try {
+        netty.execute(WAKEUP);
+      } catch (RejectedExecutionException closed) {
+        tasks.clear();
+      }
+    }
   }
 
   /** Runs the queued tasks, closes all channels and ends the thread. */
   @Override
   public void close() {
-    execute(() -> thread.execute(this::beginShutdown));
-    if (!thread.inEventLoop()) {
-      group.terminationFuture().awaitUninterruptibly(5, TimeUnit.SECONDS);
+    execute(() -> netty.execute(this::beginShutdown));
+    if (!netty.inEventLoop()) {
+      netty.terminationFuture().awaitUninterruptibly(5, TimeUnit.SECONDS);
     }
   }
 
   /** Runs {@code flush} once, at the end of this iteration. */
   void scheduleFlush(Runnable flush) {
     flushes.add(flush);
-    if (!isIterating) {
-      requestIteration();
-    }
   }
 
   void runGuarded(Runnable task) {
@@ -119,39 +126,47 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   private void beginShutdown() {
-    var unused = group.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    var unused = netty.shutdownGracefully(0, 1, TimeUnit.SECONDS);
   }
 
-  private void requestIteration() {
-    if (!isIterationRequested.getAndSet(true)) {
+  private void runUntilClosed() {
+    while (!netty.isTerminated()) {
       try {
-        thread.execute(() -> thread.executeAfterEventLoopIteration(this::runIteration));
-      } catch (RejectedExecutionException closed) {
-        tasks.clear();
+        netty.run(getWaitNanos());
+      } catch (Throwable failure) {
+        onFailure.accept(failure);
+      }
+      if (!netty.isShuttingDown()) {
+        isWakeupRequested.set(false);
+        runTasksAndFlush();
+        runDueTimers();
+        runTasksAndFlush();
       }
     }
   }
 
-  private void runIteration() {
-    if (thread.isShuttingDown()) {
-      return;
+  private long getWaitNanos() {
+    if (netty.isShuttingDown() || !tasks.isEmpty() || !flushes.isEmpty()) {
+      return NO_WAIT;
     }
-    isIterating = true;
-    runDueTimers();
-    tasks.add(END_OF_ITERATION);
-    for (Runnable task = tasks.remove(); !task.equals(END_OF_ITERATION); task = tasks.remove()) {
-      runGuarded(task);
+    if (timers.isEmpty()) {
+      return NO_TIMEOUT;
+    }
+    long delayNanos = timers.first().deadlineNanos - getMonotonicNanos();
+    return delayNanos < MIN_SLEEP_NANOS ? NO_WAIT : delayNanos;
+  }
+
+  private void runTasksAndFlush() {
+    for (int round = 0; round < MAX_TASK_ROUND_COUNT && !tasks.isEmpty(); round++) {
+      tasks.add(END_OF_ROUND);
+      for (Runnable task = tasks.remove(); !task.equals(END_OF_ROUND); task = tasks.remove()) {
+        runGuarded(task);
+      }
     }
     for (int index = 0; index < flushes.size(); index++) {
       runGuarded(flushes.get(index));
     }
     flushes.clear();
-    isIterating = false;
-    isIterationRequested.set(false);
-    if (!tasks.isEmpty()) {
-      requestIteration();
-    }
-    updateWakeup();
   }
 
   private void runDueTimers() {
@@ -164,25 +179,6 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
       }
       runGuarded(timer.task);
     }
-  }
-
-  private void updateWakeup() {
-    if (isIterating || timers.isEmpty() || timers.first().deadlineNanos >= wakeupNanos) {
-      return;
-    }
-    if (wakeup != null) {
-      wakeup.cancel(false);
-    }
-    wakeupNanos = timers.first().deadlineNanos;
-    wakeup =
-        thread.schedule(
-            () -> {
-              wakeup = null;
-              wakeupNanos = Long.MAX_VALUE;
-              requestIteration();
-            },
-            wakeupNanos - getMonotonicNanos(),
-            TimeUnit.NANOSECONDS);
   }
 
   private final class ScheduledTask implements Timer, Comparable<ScheduledTask> {
@@ -203,7 +199,6 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     ScheduledTask start(long newDeadlineNanos) {
       deadlineNanos = newDeadlineNanos;
       timers.add(this);
-      updateWakeup();
       return this;
     }
 

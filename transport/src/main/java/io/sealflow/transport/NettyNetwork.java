@@ -19,7 +19,6 @@ import io.sealflow.protocol.wire.WireFormatException;
 import io.sealflow.protocol.wire.WireReader;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +51,7 @@ public final class NettyNetwork implements Network {
   private final Map<Integer, NodeSpec> nodes = new HashMap<>();
   private final Map<Integer, RemotePeer> peers = new HashMap<>();
   private final Map<Class<?>, BiConsumer<Peer, Message>> handlers = new HashMap<>();
+  private final Map<Class<? extends Message>, Principal.Role[]> senderRoles = new HashMap<>();
   private Function<NodeSpec, InetSocketAddress> resolver =
       node -> new InetSocketAddress(node.host(), node.port());
 
@@ -193,9 +193,7 @@ public final class NettyNetwork implements Network {
     while (frame.hasRemaining()) {
       Message message = MessageCodec.decode(frame);
       Principal principal = sender.getPrincipal();
-      if (principal.role() != Principal.Role.NODE
-          && Arrays.stream(MessageCodec.getType(message.getClass()).senders())
-              .noneMatch(principal::hasRole)) {
+      if (principal.role() != Principal.Role.NODE && !maySend(principal, message.getClass())) {
         throw new WireFormatException(
             principal + " may not send " + message.getClass().getSimpleName());
       }
@@ -204,6 +202,16 @@ public final class NettyNetwork implements Network {
         loop.runGuarded(() -> handler.accept(sender, message));
       }
     }
+  }
+
+  private boolean maySend(Principal principal, Class<? extends Message> type) {
+    for (Principal.Role role :
+        senderRoles.computeIfAbsent(type, key -> MessageCodec.getType(key).senders())) {
+      if (principal.hasRole(role)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private RemotePeer getRemotePeer(int nodeId) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * connection that the lower id dialed, so that TCP acknowledgements travel with data.
  */
 final class RemotePeer implements Peer {
-  private static final int TARGET_FRAME_BYTES = 256 << 10;
+  private static final int TARGET_FRAME_BYTES = 1 << 20;
   private static final int WRITABLE_BYTES = 8 << 20;
   private static final int MAX_UNSENT_BYTES = 32 << 20;
   private static final int MAX_UNCONNECTED_BYTES = 1 << 20;
@@ -181,7 +181,7 @@ final class RemotePeer implements Peer {
   }
 
   private void resetPending() {
-    if (pending.getBuffer().length > 4 * TARGET_FRAME_BYTES) {
+    if (pending.getBuffer().length > 2 * TARGET_FRAME_BYTES) {
       pending = new WireWriter();
     } else {
       pending.reset();

@@ -43,7 +43,7 @@ public final class Sockets {
     channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
     channel
         .config()
-        .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(16 << 10, 64 << 10, 256 << 10));
+        .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(16 << 10, 64 << 10, 512 << 10));
     if (Epoll.isAvailable()) {
       channel
           .config()

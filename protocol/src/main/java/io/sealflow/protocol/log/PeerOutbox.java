@@ -9,9 +9,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 
-/** Combines the items for one peer from one event loop iteration into one message. */
+/** Combines the items for one peer from one event loop iteration into few messages. */
 public final class PeerOutbox<T> {
-  private static final int MAX_MESSAGE_BYTES = 1 << 20;
+  /** A message is decoded and then handled, so at this size it stays in the first-level cache. */
+  private static final int MAX_MESSAGE_BYTES = 16 << 10;
 
   private static final class PeerQueue<T> {
     final List<T> items = new ArrayList<>();
@@ -21,6 +22,7 @@ public final class PeerOutbox<T> {
   private final EventLoop loop;
   private final Function<List<T>, Message> messageFactory;
   private final Map<Peer, PeerQueue<T>> queues = new LinkedHashMap<>();
+  private boolean isFlushScheduled;
 
   public PeerOutbox(EventLoop loop, Function<List<T>, Message> messageFactory) {
     this.loop = loop;
@@ -29,7 +31,8 @@ public final class PeerOutbox<T> {
 
   /** Queues {@code item}, whose encoding takes about {@code byteCount} bytes. */
   public void add(Peer peer, T item, long byteCount) {
-    if (queues.isEmpty()) {
+    if (!isFlushScheduled) {
+      isFlushScheduled = true;
       loop.execute(this::flush);
     }
     PeerQueue<T> queue = queues.computeIfAbsent(peer, unused -> new PeerQueue<>());
@@ -42,6 +45,7 @@ public final class PeerOutbox<T> {
   }
 
   private void flush() {
+    isFlushScheduled = false;
     queues.forEach((peer, queue) -> peer.send(messageFactory.apply(queue.items)));
     queues.clear();
   }
