@@ -50,7 +50,7 @@ public final class AggregateFactories {
         canFail,
         list.isCombinable() && RelaxedCondition.of(component.when()).isPresent(),
         isCombinable
-            ? () -> new GroupCombiner(gate, list, new ThresholdPrefilter(component.when(), list))
+            ? () -> new GroupCombiner(gate, list, new ThresholdPrefilter(component))
             : null,
         context -> new ThresholdLogic(component, list, isSelectConstant, context));
   }

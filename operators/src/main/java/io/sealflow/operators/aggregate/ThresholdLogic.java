@@ -46,7 +46,7 @@ final class ThresholdLogic implements OperatorLogic {
       boolean isSelectConstantInGroup,
       OperatorContext context) {
     this.context = context;
-    prefilter = new ThresholdPrefilter(component.when(), list);
+    prefilter = new ThresholdPrefilter(component);
     this.isSelectConstantInGroup = isSelectConstantInGroup;
     StateLayout layout = new StateLayout();
     hasCrossed = layout.addFlag();

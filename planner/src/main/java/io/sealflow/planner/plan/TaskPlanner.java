@@ -96,7 +96,8 @@ final class TaskPlanner {
         input.schema().getNames().stream()
             .filter(field -> isRecorded || fields.contains(field))
             .toList();
-    return new Task.Input(index, input.stream(), handling, waitTerms, orderedFields);
+    return new Task.Input(
+        index, graph.getShippedStream(signature, input), handling, waitTerms, orderedFields);
   }
 
   private Set<String> getOperatorFields(int index) {

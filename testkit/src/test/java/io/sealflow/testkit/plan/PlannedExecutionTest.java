@@ -57,7 +57,19 @@ class PlannedExecutionTest {
   @MethodSource("getSeeds")
   void speculativeThresholdsMatchOracle(long seed) {
     Random random = new Random(new Random(seed).nextLong());
-    checkSeed(seed, RandomPipelines.generateThreshold(random), random);
+    checkSeed(
+        seed,
+        RandomPipelines.generateThreshold(random, RandomThresholds::generateDefinition),
+        random);
+  }
+
+  @ParameterizedTest
+  @MethodSource("getSeeds")
+  void thresholdsWithoutIrrelevantRowsMatchOracle(long seed) {
+    Random random = new Random(new Random(seed).nextLong());
+    String text =
+        RandomPipelines.generateThreshold(random, RandomThresholds::generateSelectiveDefinition);
+    checkSeed(seed, text, random);
   }
 
   private static void checkSeed(long seed, String text, Random random) {

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Generates pipelines by adding random components, and keeps those that the analyzer accepts. */
@@ -45,12 +46,12 @@ final class RandomPipelines {
   }
 
   /** Returns the text of a pipeline with one threshold of a random condition. */
-  static String generateThreshold(Random random) {
+  static String generateThreshold(Random random, Function<Random, String> definitions) {
     RandomPipelines pipelines;
     do {
       pipelines = new RandomPipelines(random);
       pipelines.addSources();
-    } while (!pipelines.tryAdd("crossings", RandomThresholds.generateDefinition(random)));
+    } while (!pipelines.tryAdd("crossings", definitions.apply(random)));
     return pipelines.generate(0);
   }
 

@@ -18,6 +18,34 @@ final class RandomThresholds {
     return new RandomThresholds(random).createDefinition();
   }
 
+  /** As {@link #generateDefinition}, for a threshold that probably ignores some rows. */
+  static String generateSelectiveDefinition(Random random) {
+    return new RandomThresholds(random).createSelectiveDefinition();
+  }
+
+  private String createSelectiveDefinition() {
+    return ("type: threshold, input: %s, by: %s, order_by: [ts, id], release: %s,"
+            + " when: \"%s %s %s\", select: {first: \"%s\"}")
+        .formatted(
+            choose("a", "positive"),
+            choose("[k, w100]", "[s, w70]", "[k]"),
+            choose("partition", "prefix"),
+            createExtremeComparison(),
+            choose("AND", "OR", "AND NOT"),
+            choose(createExtremeComparison(), "count(*) FILTER (WHERE j = 1) >= 2"),
+            choose("1", "id", "id", "max(v)", "sum(v) FILTER (WHERE j = 0)"));
+  }
+
+  private String createExtremeComparison() {
+    String aggregate =
+        "%s(%s)%s"
+            .formatted(
+                choose("min", "max"), choose("v", "o", "f"), choose("", " FILTER (WHERE j = 1)"));
+    String operator = choose(" < ", " <= ", " > ", " >= ", " = ");
+    int bound = random.nextInt(0, 12);
+    return random.nextBoolean() ? aggregate + operator + bound : bound + operator + aggregate;
+  }
+
   private String createDefinition() {
     return ("type: threshold, input: %s, by: %s, order_by: %s, release: %s, when: \"%s\","
             + " select: {crossing: id, first: \"%s\", second: \"%s\"}")

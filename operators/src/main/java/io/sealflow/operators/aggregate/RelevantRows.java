@@ -1,0 +1,102 @@
+package io.sealflow.operators.aggregate;
+
+import io.sealflow.model.Component;
+import io.sealflow.model.expression.AggregateFunction;
+import io.sealflow.model.expression.Expression;
+import io.sealflow.model.expression.Expression.Aggregate;
+import io.sealflow.model.expression.Expression.Comparison;
+import io.sealflow.model.expression.Expression.ComparisonOperator;
+import io.sealflow.model.expression.Expressions;
+import io.sealflow.model.expression.NamedExpression;
+import io.sealflow.operators.Rows;
+import io.sealflow.operators.expression.Bitmaps;
+import io.sealflow.operators.expression.ExpressionCompiler;
+import io.sealflow.operators.expression.ExpressionProperties;
+import io.sealflow.operators.expression.Scope;
+import io.sealflow.protocol.batch.Batch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Derives the condition of the rows that can affect a threshold. If {@code when} reads only
+ * aggregates and does not hold for an empty group, those are the rows that pass the FILTER of an
+ * aggregate. Under AND and OR, {@code max(x) >= c} also depends only on the rows with {@code x >=
+ * c}, because the others cannot make it true.
+ */
+public final class RelevantRows {
+  private RelevantRows() {}
+
+  /** Returns a condition that cannot fail, or null if every row may be relevant. */
+  public static @Nullable Expression findCondition(Component.Threshold threshold) {
+    Expression when = threshold.when();
+    if (!ExpressionProperties.getUngroupedColumns(when).isEmpty()
+        || ExpressionProperties.canFail(when)) {
+      return null;
+    }
+    List<Expression> uses = new ArrayList<>(List.of(narrowFilters(when)));
+    threshold.select().stream().map(NamedExpression::expression).forEach(uses::add);
+    List<Expression> filters = new ArrayList<>();
+    for (Aggregate aggregate : AggregateList.of(uses).declared()) {
+      Expression filter = aggregate.filter();
+      if (filter == null || ExpressionProperties.canFail(filter)) {
+        return null;
+      }
+      filters.add(filter);
+    }
+    return filters.isEmpty() || isTrueForEmptyGroup(when)
+        ? null
+        : new Expression.Or(filters.stream().distinct().toList());
+  }
+
+  /** Returns a condition that is true exactly if {@code when} is, with narrower filters. */
+  private static Expression narrowFilters(Expression when) {
+    return switch (when) {
+      case Expression.And(var operands) ->
+          new Expression.And(operands.stream().map(RelevantRows::narrowFilters).toList());
+      case Expression.Or(var operands) ->
+          new Expression.Or(operands.stream().map(RelevantRows::narrowFilters).toList());
+      case Comparison(var operator, Aggregate aggregate, var bound) when isConstant(bound) ->
+          new Comparison(operator, narrowFilter(aggregate, operator, bound), bound);
+      case Comparison(var operator, var bound, Aggregate aggregate) when isConstant(bound) ->
+          narrowFilters(new Comparison(operator.swapOperands(), aggregate, bound));
+      default -> when;
+    };
+  }
+
+  private static Aggregate narrowFilter(
+      Aggregate aggregate, ComparisonOperator operator, Expression bound) {
+    boolean isExistential =
+        switch (operator) {
+          case GREATER, GREATER_OR_EQUAL -> aggregate.function() == AggregateFunction.MAX;
+          case LESS, LESS_OR_EQUAL -> aggregate.function() == AggregateFunction.MIN;
+          case EQUAL, NOT_EQUAL -> false;
+        };
+    if (!isExistential) {
+      return aggregate;
+    }
+    Expression argument = Objects.requireNonNull(aggregate.argument());
+    Expression filter = new Comparison(operator, argument, bound);
+    if (aggregate.filter() != null) {
+      filter = new Expression.And(List.of(aggregate.filter(), filter));
+    }
+    return new Aggregate(aggregate.function(), argument, filter, aggregate.type());
+  }
+
+  private static boolean isConstant(Expression value) {
+    return ExpressionProperties.getReadColumns(value).isEmpty()
+        && Expressions.getAggregates(value).isEmpty();
+  }
+
+  private static boolean isTrueForEmptyGroup(Expression when) {
+    AggregateList list = AggregateList.of(List.of(when));
+    Scope emptyGroup = new Scope(Rows.of(Batch.of(1)), list.getEmptyValues());
+    return Bitmaps.isSet(
+        new ExpressionCompiler(list.declared())
+            .compileCondition(when)
+            .evaluate(emptyGroup)
+            .trueRows(),
+        0);
+  }
+}
