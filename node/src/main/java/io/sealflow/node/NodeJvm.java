@@ -82,7 +82,10 @@ final class NodeJvm {
           "-XX:Tier4InvocationThreshold=1000",
           "-XX:Tier4MinInvocationThreshold=200",
           "-XX:Tier4CompileThreshold=3000",
-          "-XX:Tier4BackEdgeThreshold=10000");
+          "-XX:Tier4BackEdgeThreshold=10000",
+          // The training run of the AOT cache uses only C1, and its replay would pin methods to C1.
+          "-XX:+UnlockDiagnosticVMOptions",
+          "-XX:-AOTReplayTraining");
     }
     ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
         .filter(option -> option.startsWith("-XX:AOTCache="))
