@@ -1,11 +1,13 @@
 package io.sealflow.cli;
 
+import io.sealflow.node.NodeJvm;
 import io.sealflow.node.NodeServer;
 import io.sealflow.transport.ClusterFile;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Runs one node in the foreground, for a service manager. */
@@ -16,10 +18,19 @@ final class NodeCommand implements Callable<Integer> {
   @Parameters(paramLabel = "NAME", description = "The node's name in the cluster file.")
   private String nodeName = "";
 
+  /** The launcher script asks for the options first, because they depend on the node's roles. */
+  @Option(names = "--print-java-options", hidden = true)
+  private boolean printsJavaOptions;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     NodeServer.configureLogging();
-    NodeServer.run(ClusterFile.read(cluster.getClusterPath()), nodeName);
+    ClusterFile file = ClusterFile.read(cluster.getClusterPath());
+    if (printsJavaOptions) {
+      NodeJvm.createServiceOptions(file, nodeName).forEach(System.out::println);
+    } else {
+      NodeServer.run(file, nodeName);
+    }
     return ExitStatus.SUCCESS;
   }
 }

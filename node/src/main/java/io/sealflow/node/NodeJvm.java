@@ -9,11 +9,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 
 /** Builds the command line of a node's JVM. */
-final class NodeJvm {
+public final class NodeJvm {
   private static final long MIN_DEFAULT_HEAP_BYTES = 192L << 20;
   private static final long MAX_DEFAULT_HEAP_BYTES = 16L << 30;
   private static final long MAX_YOUNG_BYTES = 128L << 20;
@@ -32,7 +31,41 @@ final class NodeJvm {
               + "the node is out of memory, and a restart alone will not help. "
               + HeapMonitor.REMEDY);
 
+  /** A controller's code runs too rarely to repay profiling, or to leave the interpreter soon. */
+  private static final List<String> CONTROLLER_COMPILER_OPTIONS =
+      List.of("-XX:TieredStopAtLevel=1", "-XX:CompileThresholdScaling=0.1");
+
+  /**
+   * The time goes into loops over columns. Deep inlining of the code around them gains nothing and
+   * keeps the compiler busy for minutes (journal/main-job-speed.md).
+   */
+  private static final List<String> DATA_NODE_COMPILER_OPTIONS =
+      List.of(
+          "-XX:MaxInlineLevel=6",
+          "-XX:FreqInlineSize=120",
+          "-XX:InlineSmallCode=1000",
+          "-XX:Tier4InvocationThreshold=1000",
+          "-XX:Tier4MinInvocationThreshold=200",
+          "-XX:Tier4CompileThreshold=3000",
+          "-XX:Tier4BackEdgeThreshold=10000",
+          // The training run of the AOT cache uses only C1, and its replay would pin methods to C1.
+          "-XX:+UnlockDiagnosticVMOptions",
+          "-XX:-AOTReplayTraining");
+
   private NodeJvm() {}
+
+  /**
+   * Returns the options of a node that a service manager starts. A heap limit of the calling JVM
+   * overrides the cluster file's.
+   */
+  public static List<String> createServiceOptions(ClusterFile cluster, String nodeName) {
+    NodeSettings settings = NodeSettings.parse(cluster);
+    long heapBytes =
+        findOwnOptions("-Xmx").isEmpty()
+            ? getHeapBytes(settings, Math.max(1, HostNodes.findLocalNodes(cluster).size()))
+            : Runtime.getRuntime().maxMemory();
+    return createOptions(settings, HostNodes.getNode(cluster, nodeName), heapBytes);
+  }
 
   /**
    * Returns the command.
@@ -41,16 +74,28 @@ final class NodeJvm {
    */
   static List<String> createCommand(ClusterFile cluster, NodeSpec node, int localNodeCount) {
     NodeSettings settings = NodeSettings.parse(cluster);
-    long heapBytes =
-        Objects.requireNonNullElse(settings.memoryBytes(), getDefaultHeapBytes(localNodeCount));
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(findOwnOptions("-XX:AOTCache="));
+    command.addAll(createOptions(settings, node, getHeapBytes(settings, localNodeCount)));
+    Collections.addAll(
+        command,
+        "-cp",
+        System.getProperty("java.class.path"),
+        NodeMain.class.getName(),
+        cluster.path().toString(),
+        node.name());
+    return command;
+  }
+
+  private static List<String> createOptions(NodeSettings settings, NodeSpec node, long heapBytes) {
     boolean isControllerOnly = node.roles().equals(Set.of(NodeRole.CONTROLLER));
     long maxYoungBytes =
         node.roles().contains(NodeRole.WORKER) ? MAX_WORKER_YOUNG_BYTES : MAX_YOUNG_BYTES;
     long youngBytes = Math.min(heapBytes / 4, maxYoungBytes / (isControllerOnly ? 4 : 1));
-    List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    List<String> options = new ArrayList<>();
     Collections.addAll(
-        command,
+        options,
         "--enable-native-access=ALL-UNNAMED",
         "--sun-misc-unsafe-memory-access=allow",
         "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED",
@@ -64,44 +109,25 @@ final class NodeJvm {
         "-Xmx" + heapBytes,
         "-Xms" + 2 * youngBytes,
         "-Xmn" + youngBytes);
-    command.addAll(OUT_OF_MEMORY_OPTIONS);
+    options.addAll(OUT_OF_MEMORY_OPTIONS);
     if (System.getProperty("os.name").equals("Linux")) {
-      command.add("-XX:+UseTransparentHugePages");
+      options.add("-XX:+UseTransparentHugePages");
     }
-    if (isControllerOnly) {
-      // A controller's code runs too rarely to repay profiling, or to leave the interpreter soon.
-      Collections.addAll(command, "-XX:TieredStopAtLevel=1", "-XX:CompileThresholdScaling=0.1");
-    } else {
-      // The time goes into loops over columns. Deep inlining of the code around them gains nothing
-      // and keeps the compiler busy for minutes (journal/main-job-speed.md).
-      Collections.addAll(
-          command,
-          "-XX:MaxInlineLevel=6",
-          "-XX:FreqInlineSize=120",
-          "-XX:InlineSmallCode=1000",
-          "-XX:Tier4InvocationThreshold=1000",
-          "-XX:Tier4MinInvocationThreshold=200",
-          "-XX:Tier4CompileThreshold=3000",
-          "-XX:Tier4BackEdgeThreshold=10000",
-          // The training run of the AOT cache uses only C1, and its replay would pin methods to C1.
-          "-XX:+UnlockDiagnosticVMOptions",
-          "-XX:-AOTReplayTraining");
-    }
-    ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
-        .filter(option -> option.startsWith("-XX:AOTCache="))
-        .forEach(command::add);
-    command.addAll(settings.javaOptions());
-    Collections.addAll(
-        command,
-        "-cp",
-        System.getProperty("java.class.path"),
-        NodeMain.class.getName(),
-        cluster.path().toString(),
-        node.name());
-    return command;
+    options.addAll(isControllerOnly ? CONTROLLER_COMPILER_OPTIONS : DATA_NODE_COMPILER_OPTIONS);
+    options.addAll(settings.javaOptions());
+    return options;
   }
 
-  private static long getDefaultHeapBytes(int localNodeCount) {
+  private static List<String> findOwnOptions(String prefix) {
+    return ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+        .filter(option -> option.startsWith(prefix))
+        .toList();
+  }
+
+  private static long getHeapBytes(NodeSettings settings, int localNodeCount) {
+    if (settings.memoryBytes() != null) {
+      return settings.memoryBytes();
+    }
     long machineBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     long shareMebibytes = (long) (machineBytes * DEFAULT_MEMORY_FRACTION / localNodeCount) >> 20;
