@@ -62,6 +62,20 @@ class PlacementTest {
   }
 
   @Test
+  void aZoneWhoseWorkersReturnOneByOneKeepsItsReplicas() {
+    start(12, 12);
+    List<ShardPlacement> placements = cluster.getMetadata().getShardPlacements();
+    List<Integer> zoneWorkers = List.of(6, 9, 12, 15);
+    zoneWorkers.forEach(nodeId -> cluster.simulation.getNode(nodeId).crash());
+    cluster.runForSeconds(20);
+    for (int nodeId : zoneWorkers) {
+      cluster.simulation.getNode(nodeId).restart();
+      cluster.runForSeconds(3);
+      assertThat(cluster.getMetadata().getShardPlacements()).isEqualTo(placements);
+    }
+  }
+
+  @Test
   void aDrainedNodeHandsItsShardsToAnAddedOne() {
     start(3, 4);
     cluster.waitFor(cluster.admin.setDraining(cluster.specs.get(6).name(), true));

@@ -40,6 +40,10 @@ public final class ShardPlacer {
   private final ShardReports reports;
   private final List<NodeSpec> declaredWorkers;
   private final Map<Integer, Long> deadSinceNanos = new HashMap<>();
+
+  /** By zone, when a dead worker last became live. */
+  private final Map<String, Long> returnNanos = new HashMap<>();
+
   private long placementDeadlineNanos = Long.MAX_VALUE;
   private long nextRebalanceNanos;
   private boolean isCommitting;
@@ -73,7 +77,9 @@ public final class ShardPlacer {
     }
     for (NodeRecord node : metadata.getNodes()) {
       if (node.live()) {
-        deadSinceNanos.remove(node.spec().id());
+        if (deadSinceNanos.remove(node.spec().id()) != null && node.hasRole(NodeRole.WORKER)) {
+          returnNanos.put(node.spec().zone(), getNowNanos());
+        }
       } else {
         deadSinceNanos.putIfAbsent(node.spec().id(), getNowNanos());
       }
@@ -131,7 +137,7 @@ public final class ShardPlacer {
       NodeRecord node = Objects.requireNonNull(metadata.getNode(nodeId));
       long deadNanos = getNowNanos() - deadSinceNanos.getOrDefault(nodeId, getNowNanos());
       boolean isRetired = node.draining() || !node.hasRole(NodeRole.WORKER);
-      if (!isRetired && deadNanos < REPLACEMENT_DELAY.toNanos()) {
+      if (!isRetired && (deadNanos < REPLACEMENT_DELAY.toNanos() || isZoneReturning(node))) {
         continue;
       }
       List<Integer> peers = getPeers(placement, nodeId);
@@ -148,6 +154,12 @@ public final class ShardPlacer {
         return;
       }
     }
+  }
+
+  /** The first worker that returns from an outage must not get the replicas of all the others. */
+  private boolean isZoneReturning(NodeRecord deadNode) {
+    Long nanos = returnNanos.get(deadNode.spec().zone());
+    return nanos != null && getNowNanos() - nanos < REPLACEMENT_DELAY.toNanos();
   }
 
   /** Moves replicas of healthy shards to a missing zone or to a worker with two fewer replicas. */

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The next offset of each log of a subscription, and the server that it is read from: the first
@@ -40,7 +41,9 @@ final class LogRoutes {
   private final LogGroup group;
   private final int onlyLogIndex;
   private final long[] startOffsets;
-  private final Map<Integer, Route> routes = new TreeMap<>();
+
+  /** By log index, or only the route of {@code onlyLogIndex}. */
+  private final List<Route> routes = new ArrayList<>();
 
   LogRoutes(LogLocator locator, LogGroup group, int onlyLogIndex, long[] startOffsets) {
     this.locator = locator;
@@ -70,12 +73,11 @@ final class LogRoutes {
   }
 
   boolean isExpired() {
-    return routes.values().stream()
-        .anyMatch(route -> route.offset < locator.getTruncationOffset(route.log));
+    return routes.stream().anyMatch(route -> route.offset < locator.getTruncationOffset(route.log));
   }
 
   boolean isCaughtUp() {
-    for (Route route : routes.values()) {
+    for (Route route : routes) {
       updateReplicas(route);
       long replyCount =
           Arrays.stream(route.latestOffsets)
@@ -98,7 +100,7 @@ final class LogRoutes {
       }
     }
     boolean hasChanged = false;
-    for (Route route : routes.values()) {
+    for (Route route : routes) {
       if (reviewAll || !route.hasProgressed) {
         updateReplicas(route);
         List<Integer> server = chooseServer(route, isResponsive);
@@ -112,7 +114,7 @@ final class LogRoutes {
 
   /** Returns a list with the node that the log is read from, or an empty list. */
   List<Integer> getServer(int logIndex) {
-    Route route = routes.get(logIndex);
+    Route route = findRoute(logIndex);
     return route == null ? List.of() : route.server;
   }
 
@@ -126,7 +128,7 @@ final class LogRoutes {
    * @param probesAll if false, skips the logs that are advancing on their preferred replica
    */
   Map<Integer, Positions> beginProbeRound(boolean probesAll) {
-    for (Route route : routes.values()) {
+    for (Route route : routes) {
       route.isProbed =
           probesAll
               || route.offset == route.probeRoundOffset
@@ -142,7 +144,7 @@ final class LogRoutes {
 
   void recordReply(int nodeId, ProbeReply reply) {
     for (int index = 0; index < reply.logIndexes().length; index++) {
-      Route route = routes.get(reply.logIndexes()[index]);
+      Route route = findRoute(reply.logIndexes()[index]);
       if (route != null && route.replicas.contains(nodeId)) {
         route.latestOffsets[route.replicas.indexOf(nodeId)] = reply.committedOffsets()[index];
       }
@@ -150,12 +152,17 @@ final class LogRoutes {
   }
 
   private Route getRoute(FeedChunk.Range range) {
-    return Objects.requireNonNull(routes.get(range.logIndex()));
+    return Objects.requireNonNull(findRoute(range.logIndex()));
+  }
+
+  private @Nullable Route findRoute(int logIndex) {
+    int index = onlyLogIndex == Feeds.ALL_LOGS ? logIndex : logIndex - onlyLogIndex;
+    return index >= 0 && index < routes.size() ? routes.get(index) : null;
   }
 
   private void addRoute(int logIndex) {
     long offset = logIndex < startOffsets.length ? startOffsets[logIndex] : 0;
-    routes.put(logIndex, new Route(group.getLog(logIndex), offset));
+    routes.add(new Route(group.getLog(logIndex), offset));
   }
 
   private void updateReplicas(Route route) {
@@ -190,7 +197,7 @@ final class LogRoutes {
 
   private Map<Integer, Positions> groupPositions(Function<Route, List<Integer>> getNodes) {
     Map<Integer, List<Route>> routesByNode = new TreeMap<>();
-    for (Route route : routes.values()) {
+    for (Route route : routes) {
       for (Integer nodeId : getNodes.apply(route)) {
         routesByNode.computeIfAbsent(nodeId, unused -> new ArrayList<>()).add(route);
       }

@@ -2,6 +2,7 @@ package io.sealflow.protocol.wire;
 
 import static java.util.stream.Collectors.joining;
 
+import io.sealflow.protocol.feed.FeedChunk;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.Constructor;
@@ -48,7 +49,10 @@ final class CodecFactory {
           (value, writer) -> writer.writeUnsigned(((Enum<?>) value).ordinal()),
           reader -> constants[reader.readBounded(constants.length - 1)]);
     } else if (type.isRecord()) {
-      return AppendCodecs.specializeCodec(type, createRecordCodec(type));
+      Codec derived = createRecordCodec(type);
+      return type == FeedChunk.class
+          ? FeedChunkCodec.create(derived.layout())
+          : AppendCodecs.specializeCodec(type, derived);
     } else if (type.isSealed()) {
       return createUnionCodec(type.getPermittedSubclasses());
     }

@@ -39,25 +39,20 @@ final class ChunkSender {
     this.logs = logs;
   }
 
-  /** Returns whether the chunk ended at a limit, so that more entries may be waiting. */
-  boolean sendChunk(CompiledPipeline pipeline, Cohort cohort) {
-    ServedStream first = cohort.getStreams().getFirst();
-    long[] limits = cohort.getLimits();
-    EntrySpan span = readSpan(cohort, limits);
-    if (span.isEmpty() && limits != null) {
-      // This node lacks the entries that would lead to the next cohort.
-      limits = null;
-      span = readSpan(cohort, null);
-    }
+  /** Returns the entries that were sent; none if this node lacks them. */
+  EntrySpan sendChunk(CompiledPipeline pipeline, Cohort cohort) {
+    ServedStream first = cohort.cursors().getFirst().getStream();
+    EntrySpan span = readSpan(cohort);
     if (span.isEmpty()) {
-      return false;
+      return span;
     }
     readCount++;
     Positions end = span.getEnd();
     List<FeedChunk.Range> logRanges = span.getLogRanges();
     FeedEvaluator.Evaluation evaluation =
         first.getView() instanceof FeedView.Rows ? evaluateSpan(pipeline, span, end.group()) : null;
-    for (ServedStream stream : cohort.getStreams()) {
+    for (StreamCursor cursor : cohort.cursors()) {
+      ServedStream stream = cursor.getStream();
       FeedChunk chunk =
           switch (stream.getView()) {
             case FeedView.Rows view ->
@@ -68,7 +63,7 @@ final class ChunkSender {
       sentBytes += chunk.getSizeBytes();
       stream.sendChunk(chunk, end);
     }
-    return span.isFull() || limits != null;
+    return span;
   }
 
   void collectMetrics(Metrics.Samples samples) {
@@ -76,15 +71,16 @@ final class ChunkSender {
     samples.add("sealflow_feed_sent_bytes_total", Map.of(), (double) sentBytes);
   }
 
-  private EntrySpan readSpan(Cohort cohort, long @Nullable [] limits) {
+  private EntrySpan readSpan(Cohort cohort) {
     int maxShard = 0;
-    for (ServedStream stream : cohort.getStreams()) {
-      if (stream.getView() instanceof FeedView.Rows view) {
+    for (StreamCursor cursor : cohort.cursors()) {
+      if (cursor.getStream().getView() instanceof FeedView.Rows view) {
         maxShard = Math.max(maxShard, view.shard());
       }
     }
     int sizeFactor = Math.min(MAX_SPAN_SIZE_FACTOR, 1 + maxShard / SHARDS_PER_SPAN);
-    return EntrySpan.read(logs, cohort.getStart(), limits, readCount * TURN_STRIDE, sizeFactor);
+    return EntrySpan.read(
+        logs, cohort.start(), cohort.limits(), readCount * TURN_STRIDE, sizeFactor);
   }
 
   /** Returns null if the span has no rows. */

@@ -1,23 +1,40 @@
 package io.sealflow.storage.feed;
 
 import io.sealflow.protocol.log.CommittedLogs;
+import io.sealflow.protocol.log.LogGroup;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the cohort that gets the next chunk. The smallest lag has priority, so readers that catch
- * up use only the time that current readers leave (journal/feeds.md).
+ * Chooses the cohort that gets the next chunk (journal/feeds.md).
+ *
+ * <p>The stream with the smallest lag has priority, so readers that catch up use only the time that
+ * current readers leave. It waits for the streams of its group with up to twice its lag, which are
+ * served from the rear and merge with it. The lags that are evaluated separately thus form a
+ * geometric series, whose sum is at most twice the largest.
  */
 final class CohortScheduler {
-  /** One of this many turns goes to the cohort that has waited longest, so that none starves. */
+  /** The entries of each log for which even a stream without lag waits. */
+  private static final int MERGE_LAG = 32;
+
+  /** One of this many turns goes to the stream that has waited longest, so that none starves. */
   private static final int FAIRNESS_PERIOD = 8;
 
+  private record GroupKey(Class<?> viewType, LogGroup logGroup) {}
+
+  /** A group with a ready stream, and the candidates among its streams. */
+  private record ReadyGroup(
+      StreamGroup group, double minLag, StreamCursor rearmost, StreamCursor oldest) {
+    long getOldestTurn() {
+      return oldest.getStream().getLastTurn();
+    }
+  }
+
   private final CommittedLogs logs;
-  private final List<StreamGroup> pendingGroups = new ArrayList<>();
+  private final List<ReadyGroup> readyGroups = new ArrayList<>();
   private List<StreamGroup> groups = List.of();
   private long turn;
 
@@ -25,49 +42,83 @@ final class CohortScheduler {
     this.logs = logs;
   }
 
-  /** Replaces the streams, from the next pass on. */
+  /** Replaces the streams; {@link #beginPass} must follow. */
   void setStreams(List<ServedStream> streams) {
-    Map<StreamGroup.Key, List<ServedStream>> streamsByKey = new LinkedHashMap<>();
+    Map<GroupKey, List<ServedStream>> streamsByKey = new LinkedHashMap<>();
     for (ServedStream stream : streams) {
-      streamsByKey.computeIfAbsent(StreamGroup.Key.of(stream), _ -> new ArrayList<>()).add(stream);
+      GroupKey key = new GroupKey(stream.getView().getClass(), stream.getPositions().group());
+      streamsByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(stream);
     }
-    groups = streamsByKey.values().stream().map(group -> new StreamGroup(logs, group)).toList();
+    groups =
+        streamsByKey.entrySet().stream()
+            .map(entry -> new StreamGroup(entry.getKey().logGroup(), entry.getValue()))
+            .toList();
   }
 
-  /** Starts a pass, which lasts until every stream is drained or out of credit. */
+  /** Starts a pass, which lasts until no stream is ready. */
   void beginPass() {
-    groups.forEach(StreamGroup::beginPass);
-    pendingGroups.clear();
-    pendingGroups.addAll(groups);
+    readyGroups.clear();
+    for (StreamGroup group : groups) {
+      group.beginPass(logs);
+      addIfReady(group);
+    }
   }
 
   /** Returns null at the end of the pass. {@link #completeTurn} must follow otherwise. */
   @Nullable Cohort selectCohort() {
-    pendingGroups.removeIf(group -> group.selectCohort() == null);
-    if (turn % FAIRNESS_PERIOD == FAIRNESS_PERIOD - 1) {
-      return pendingGroups.stream()
-          .flatMap(group -> group.getCohorts().stream())
-          .filter(cohort -> !cohort.isDrained())
-          .min(Comparator.comparingLong(Cohort::getLastTurn))
-          .orElse(null);
-    }
-    Cohort selected = null;
-    for (StreamGroup group : pendingGroups) {
-      Cohort cohort = group.selectCohort();
-      if (cohort != null && (selected == null || cohort.getLag() < selected.getLag())) {
-        selected = cohort;
+    boolean isFairTurn = turn % FAIRNESS_PERIOD == FAIRNESS_PERIOD - 1;
+    while (!readyGroups.isEmpty()) {
+      int bestIndex = 0;
+      for (int index = 1; index < readyGroups.size(); index++) {
+        ReadyGroup best = readyGroups.get(bestIndex);
+        ReadyGroup other = readyGroups.get(index);
+        if (isFairTurn
+            ? other.getOldestTurn() < best.getOldestTurn()
+            : other.minLag < best.minLag) {
+          bestIndex = index;
+        }
       }
+      ReadyGroup selected = readyGroups.remove(bestIndex);
+      StreamCursor target = isFairTurn ? selected.oldest : selected.rearmost;
+      if (target.isReady()) {
+        return selected.group.createCohort(target);
+      }
+      // Other chunks have filled the reader's connection meanwhile.
+      addIfReady(selected.group);
     }
-    return selected;
+    return null;
   }
 
-  /** Records that {@code cohort} has been served, up to the ends of its logs if drained. */
-  void completeTurn(Cohort cohort, boolean isDrained) {
+  /** Records that {@code cohort} has been sent {@code span}. */
+  void completeTurn(Cohort cohort, EntrySpan span) {
     turn++;
-    for (ServedStream stream : cohort.getStreams()) {
-      stream.setLastTurn(turn);
-      stream.setDrained(isDrained);
+    cohort.cursors().forEach(cursor -> cursor.getStream().setLastTurn(turn));
+    cohort.group().advance(cohort, span);
+    addIfReady(cohort.group());
+  }
+
+  private void addIfReady(StreamGroup group) {
+    List<StreamCursor> readyCursors = new ArrayList<>();
+    double minLag = Double.MAX_VALUE;
+    for (StreamCursor cursor : group.getCursors()) {
+      if (cursor.isReady()) {
+        readyCursors.add(cursor);
+        minLag = Math.min(minLag, cursor.getLag());
+      }
     }
-    cohort.getGroup().updateCohorts();
+    StreamCursor rearmost = null;
+    StreamCursor oldest = null;
+    for (StreamCursor cursor : readyCursors) {
+      if (cursor.getLag() <= 2 * minLag + MERGE_LAG
+          && (rearmost == null || cursor.getLag() > rearmost.getLag())) {
+        rearmost = cursor;
+      }
+      if (oldest == null || cursor.getStream().getLastTurn() < oldest.getStream().getLastTurn()) {
+        oldest = cursor;
+      }
+    }
+    if (rearmost != null && oldest != null) {
+      readyGroups.add(new ReadyGroup(group, minLag, rearmost, oldest));
+    }
   }
 }

@@ -10,7 +10,6 @@ import io.sealflow.protocol.log.LogId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The committed entries that follow some positions, up to the size of one chunk. */
 final class EntrySpan {
@@ -40,16 +39,12 @@ final class EntrySpan {
   /**
    * Reads one entry from each log in turn, so that a backlog advances evenly toward the next step.
    *
-   * @param limits the offsets at which to stop, or null
+   * @param limits the offsets at which to stop
    * @param firstTurn varies the log that goes first
    * @param sizeFactor multiplies the limits on rows and bytes
    */
   static EntrySpan read(
-      CommittedLogs logs,
-      Positions start,
-      long @Nullable [] limits,
-      long firstTurn,
-      int sizeFactor) {
+      CommittedLogs logs, Positions start, long[] limits, long firstTurn, int sizeFactor) {
     EntrySpan span = new EntrySpan(start, sizeFactor);
     int activeCount = start.logIndexes().length;
     int[] activeSlots = new int[activeCount];
@@ -63,10 +58,7 @@ final class EntrySpan {
       for (int turn = 0; turn < activeCount && !span.isFull(); turn++) {
         int slot = activeSlots[turn];
         long offset = span.endOffsets[slot];
-        LogEntry entry =
-            limits != null && offset >= limits[slot]
-                ? null
-                : logs.readCommitted(logIds[slot], offset);
+        LogEntry entry = offset >= limits[slot] ? null : logs.readCommitted(logIds[slot], offset);
         if (entry != null) {
           span.addEntry(slot, entry);
           activeSlots[keptCount++] = slot;

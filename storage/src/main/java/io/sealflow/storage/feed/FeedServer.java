@@ -31,6 +31,11 @@ public final class FeedServer {
   /** With more readers, a period has more ticks, which bounds the message rate. */
   private static final int READERS_PER_TICK = 20;
 
+  private static final long SLICE_NANOS = Duration.ofMillis(1).toNanos();
+
+  /** Bounds a slice under a simulated clock, which stands still during a task. */
+  private static final int MAX_TURNS_PER_SLICE = 64;
+
   /** The pause between two slices of a pass, in which appends are served. */
   private static final Duration YIELD_DELAY = Duration.ofNanos(20_000);
 
@@ -149,18 +154,19 @@ public final class FeedServer {
     return unflushedSessions.isEmpty();
   }
 
-  /** Serves cohorts until one has a backlog; returns whether the pass has ended. */
+  /** Serves cohorts for one slice; returns whether the pass has ended. */
   private boolean continuePass() {
     CompiledPipeline pipeline = pipelineSupplier.get();
-    while (isPassRunning) {
+    long startNanos = loop.getMonotonicNanos();
+    for (int turnCount = 1; isPassRunning; turnCount++) {
       Cohort cohort = scheduler.selectCohort();
       if (pipeline == null || cohort == null) {
         isPassRunning = false;
         requestFlush();
       } else {
-        boolean hasBacklog = sender.sendChunk(pipeline, cohort);
-        scheduler.completeTurn(cohort, !hasBacklog);
-        if (hasBacklog) {
+        scheduler.completeTurn(cohort, sender.sendChunk(pipeline, cohort));
+        if (turnCount == MAX_TURNS_PER_SLICE
+            || loop.getMonotonicNanos() - startNanos > SLICE_NANOS) {
           return false;
         }
       }

@@ -18,18 +18,18 @@ final class ServedStream {
   private final long id;
   private final FeedView view;
   private final Queue<Long> unconsumedSizes = new ArrayDeque<>();
-  private Positions positions;
+  private final Positions positions;
   private long sentCount;
   private long sentEntryCount;
   private long unconsumedBytes;
   private long lastTurn;
-  private boolean isDrained;
 
   ServedStream(ReaderSession session, OpenStream open) {
     this.session = session;
     id = open.streamId();
     view = open.view();
-    positions = open.start();
+    Positions start = open.start();
+    positions = new Positions(start.group(), start.logIndexes(), start.offsets().clone());
   }
 
   FeedView getView() {
@@ -52,14 +52,6 @@ final class ServedStream {
     lastTurn = turn;
   }
 
-  boolean isDrained() {
-    return isDrained;
-  }
-
-  void setDrained(boolean drained) {
-    isDrained = drained;
-  }
-
   boolean hasCredit() {
     return unconsumedBytes < FeedMessages.WINDOW_BYTES && session.isWritable();
   }
@@ -70,8 +62,15 @@ final class ServedStream {
     }
   }
 
-  void sendChunk(FeedChunk chunk, Positions endPositions) {
-    positions = endPositions;
+  /** Sends a chunk that advances some of the stream's logs to {@code end}. */
+  void sendChunk(FeedChunk chunk, Positions end) {
+    int slot = 0;
+    for (int index = 0; index < end.offsets().length; index++) {
+      while (positions.logIndexes()[slot] != end.logIndexes()[index]) {
+        slot++;
+      }
+      positions.offsets()[slot] = end.offsets()[index];
+    }
     sentEntryCount += chunk.getEntryCount();
     long sizeBytes = chunk.getSizeBytes();
     unconsumedSizes.add(sizeBytes);

@@ -4,98 +4,103 @@ import io.sealflow.protocol.feed.FeedMessages.Positions;
 import io.sealflow.protocol.log.CommittedLogs;
 import io.sealflow.protocol.log.LogGroup;
 import io.sealflow.protocol.log.LogId;
-import java.nio.IntBuffer;
-import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The streams that read the same logs with the same type of view, and can therefore share reads.
+ * The streams that read one group of logs with one type of view.
  *
- * <p>Cohorts advance from the rear, and each stops at the offsets of the next, so one read of a
- * backlog merges all cohorts in it. The leading cohort waits only for those that are near it.
+ * <p>Sharing is decided for each log, because rolls and failovers give the streams different sets
+ * of logs. A read of a log goes to every stream at its offset and stops at the offset of the next
+ * stream, so streams that are served from the rear merge with those that they reach.
  */
 final class StreamGroup {
-  /** A cohort is near the leading one if its lag is at most twice the leading lag plus this. */
-  private static final int NEAR_LAG = 32;
-
-  /** Equal for the streams of one group. */
-  record Key(Class<?> viewType, LogGroup group, IntBuffer logIndexes) {
-    static Key of(ServedStream stream) {
-      Positions positions = stream.getPositions();
-      return new Key(
-          stream.getView().getClass(), positions.group(), IntBuffer.wrap(positions.logIndexes()));
-    }
-  }
-
-  private final CommittedLogs logs;
-  private final List<ServedStream> streams;
+  private final LogGroup logGroup;
+  private final int[] logIndexes;
   private final List<LogId> logIds;
+  private final List<StreamCursor> cursors;
 
-  /** In ascending order of lag. */
-  private final List<Cohort> cohorts = new ArrayList<>();
-
-  StreamGroup(CommittedLogs logs, List<ServedStream> streams) {
-    this.logs = logs;
-    this.streams = streams;
-    Positions positions = streams.getFirst().getPositions();
-    logIds = Arrays.stream(positions.logIndexes()).mapToObj(positions.group()::getLog).toList();
+  StreamGroup(LogGroup logGroup, List<ServedStream> streams) {
+    this.logGroup = logGroup;
+    logIndexes =
+        streams.stream()
+            .flatMapToInt(stream -> Arrays.stream(stream.getPositions().logIndexes()))
+            .distinct()
+            .sorted()
+            .toArray();
+    logIds = Arrays.stream(logIndexes).mapToObj(logGroup::getLog).toList();
+    cursors = streams.stream().map(stream -> new StreamCursor(stream, logIndexes)).toList();
   }
 
-  void beginPass() {
-    streams.forEach(stream -> stream.setDrained(false));
-    updateCohorts();
+  List<StreamCursor> getCursors() {
+    return cursors;
   }
 
-  /** Groups the streams that have credit by their present offsets. */
-  void updateCohorts() {
-    long[] committedOffsets = new long[logIds.size()];
+  /** Makes the present committed offsets the goal of every stream. */
+  void beginPass(CommittedLogs logs) {
+    long[] committedOffsets = new long[logIndexes.length];
     Arrays.setAll(committedOffsets, slot -> logs.getCommittedOffset(logIds.get(slot)));
-    Map<LongBuffer, Cohort> cohortsByOffsets = new HashMap<>();
-    cohorts.clear();
-    Cohort cohort = null;
-    for (ServedStream stream : streams) {
-      if (!stream.hasCredit()) {
+    cursors.forEach(cursor -> cursor.beginPass(committedOffsets));
+  }
+
+  /**
+   * Returns the cohort for the log in which {@code target} is furthest behind, so that its logs
+   * advance evenly. It includes each other log in which exactly the same streams are with it.
+   */
+  Cohort createCohort(StreamCursor target) {
+    int primarySlot = 0;
+    for (int slot = 1; slot < logIndexes.length; slot++) {
+      primarySlot = target.getBacklog(slot) > target.getBacklog(primarySlot) ? slot : primarySlot;
+    }
+    List<StreamCursor> members = new ArrayList<>();
+    boolean[] isExcluded = new boolean[logIndexes.length];
+    long[] limits = new long[logIndexes.length];
+    Arrays.setAll(limits, target::getEndOffset);
+    for (StreamCursor cursor : cursors) {
+      if (!cursor.getStream().hasCredit()) {
         continue;
       }
-      Positions start = stream.getPositions();
-      if (cohort == null || !Arrays.equals(cohort.getStart().offsets(), start.offsets())) {
-        cohort =
-            cohortsByOffsets.computeIfAbsent(
-                LongBuffer.wrap(start.offsets()),
-                _ -> {
-                  cohorts.add(new Cohort(this, start, committedOffsets));
-                  return cohorts.getLast();
-                });
+      boolean isMember = cursor.getOffset(primarySlot) == target.getOffset(primarySlot);
+      if (isMember) {
+        members.add(cursor);
       }
-      cohort.addStream(stream);
-    }
-    cohorts.sort(Comparator.comparingDouble(Cohort::getLag));
-    for (int index = 1; index < cohorts.size(); index++) {
-      cohorts.get(index).setNext(cohorts.get(index - 1));
-    }
-  }
-
-  List<Cohort> getCohorts() {
-    return cohorts;
-  }
-
-  /** Returns the last cohort near the leading one, or else the last; null if all are drained. */
-  @Nullable Cohort selectCohort() {
-    Cohort last = null;
-    for (Cohort cohort : cohorts.reversed()) {
-      if (!cohort.isDrained()) {
-        if (cohort.getLag() <= 2 * cohorts.getFirst().getLag() + NEAR_LAG) {
-          return cohort;
+      for (int slot = 0; slot < limits.length; slot++) {
+        long offset = cursor.getOffset(slot);
+        isExcluded[slot] |= isMember != (offset == target.getOffset(slot));
+        if (offset > target.getOffset(slot)) {
+          limits[slot] = Math.min(limits[slot], offset);
         }
-        last = last == null ? cohort : last;
       }
     }
-    return last;
+    int[] includedLogs = new int[limits.length];
+    long[] offsets = new long[limits.length];
+    int count = 0;
+    for (int slot = 0; slot < limits.length; slot++) {
+      if (!isExcluded[slot] && target.getBacklog(slot) > 0) {
+        includedLogs[count] = logIndexes[slot];
+        offsets[count] = target.getOffset(slot);
+        limits[count++] = limits[slot];
+      }
+    }
+    Positions start =
+        new Positions(logGroup, Arrays.copyOf(includedLogs, count), Arrays.copyOf(offsets, count));
+    return new Cohort(this, members, start, Arrays.copyOf(limits, count));
+  }
+
+  /** Moves the cursors of {@code cohort} to the end of {@code span}. */
+  void advance(Cohort cohort, EntrySpan span) {
+    Positions end = span.getEnd();
+    int slot = 0;
+    for (int index = 0; index < end.offsets().length; index++) {
+      while (logIndexes[slot] != end.logIndexes()[index]) {
+        slot++;
+      }
+      long offset = end.offsets()[index];
+      boolean isBlocked = !span.isFull() && offset < cohort.limits()[index];
+      for (StreamCursor cursor : cohort.cursors()) {
+        cursor.advance(slot, offset, isBlocked);
+      }
+    }
   }
 }

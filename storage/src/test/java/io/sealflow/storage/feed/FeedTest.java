@@ -135,6 +135,45 @@ class FeedTest {
     assertThat(evaluatedRowCount).isLessThan(3L * entryCount * ROW_COUNT);
   }
 
+  @Test
+  void sharesEvaluationAmongReadersOfDifferentLogsAtDifferentOffsets() {
+    shardCount = 40;
+    int logCount = 12;
+    int entryCount = 20_000;
+    startCluster(1, Principal.Role.NODE);
+    Arrays.fill(committedOffsets, entryCount);
+    var random = simulation.getRandom();
+    long[][] endOffsets = new long[shardCount][];
+    for (int shard = 0; shard < shardCount; shard++) {
+      long[] offsets = random.longs(logCount, 0, entryCount).toArray();
+      endOffsets[shard] = offsets;
+      SimulatedClient reader = simulation.addClient(new Principal(Principal.Role.NODE, "reader"));
+      LogLocator locator = new FixedLocator(random.ints(logCount, 0, 2).toArray());
+      new FeedClient(reader.getLoop(), reader.getNetwork(), locator)
+          .subscribe(
+              SINK_LOGS,
+              Feeds.ALL_LOGS,
+              new FeedView.Rows(0, shard),
+              offsets,
+              chunk ->
+                  chunk.ranges().forEach(range -> offsets[range.logIndex()] = range.toOffset()));
+    }
+    simulation.runUntil(
+        () ->
+            Arrays.stream(endOffsets)
+                .flatMapToLong(Arrays::stream)
+                .allMatch(end -> end == entryCount),
+        TIMEOUT);
+    int serverCount = 2;
+    long logRowCount = (long) serverCount * logCount * ROW_COUNT;
+    assertThat(evaluatedRowCount).isLessThan(3 * entryCount * logRowCount);
+
+    evaluatedRowCount = 0;
+    Arrays.fill(committedOffsets, entryCount + 100);
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(evaluatedRowCount).isEqualTo(100 * logRowCount);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {19, 60, 272})
   void boundsTheFramesOfAServerForAnyNumberOfReaders(int readerCount) {
@@ -163,7 +202,7 @@ class FeedTest {
   void servesCurrentReadersBeforeThoseThatCatchUp() {
     shardCount = 20;
     startCluster(1, Principal.Role.NODE);
-    long burstOffset = 100_000_000;
+    long burstOffset = 500_000;
     long endOffset = burstOffset + 30_000;
     Arrays.fill(committedOffsets, burstOffset);
     long[] endOffsets = new long[shardCount];
@@ -171,19 +210,24 @@ class FeedTest {
     trackEndOffset(addReader(), 0, 0, endOffsets);
     simulation.runFor(Duration.ofSeconds(1));
     for (int shard = 1; shard < shardCount; shard++) {
-      endOffsets[shard] = shard * 1_000_000L;
-      // Node 0 serves logs 0 and 3, so half of the readers form another group.
+      endOffsets[shard] = shard * 5_000L;
+      // Node 0 serves logs 0 and 3, so half of the readers share no log with the first.
       trackEndOffset(addReader(), shard % 2 * 3, shard, endOffsets);
     }
-    simulation.runUntil(() -> !evaluatedSpans.isEmpty(), TIMEOUT);
+    // The streams open, and the server finds both backlogs at its next tick.
+    simulation.runFor(Duration.ofMillis(3));
     Arrays.fill(committedOffsets, endOffset);
     simulation.runUntil(() -> endOffsets[0] == endOffset, TIMEOUT);
-    int[] burstTurns =
-        IntStream.range(0, evaluatedSpans.size())
-            .filter(turn -> evaluatedSpans.get(turn) >= burstOffset * ROW_COUNT)
-            .toArray();
-    int turnCount = burstTurns[burstTurns.length - 1] - burstTurns[0] + 1;
-    assertThat(turnCount).isBetween(burstTurns.length + 1, burstTurns.length * 5 / 4);
+    // The other readers reach the burst later, and their spans then repeat its values.
+    List<Integer> burstTurns = new ArrayList<>();
+    long lastValue = burstOffset * ROW_COUNT - 1;
+    for (int turn = 0; burstTurns.size() < 20; turn++) {
+      if (evaluatedSpans.get(turn) > lastValue) {
+        lastValue = evaluatedSpans.get(turn);
+        burstTurns.add(turn);
+      }
+    }
+    assertThat(burstTurns.getLast() - burstTurns.getFirst() + 1).isBetween(21, 25);
   }
 
   @Test
@@ -370,14 +414,25 @@ class FeedTest {
   }
 
   private static final class FixedLocator implements LogLocator {
+    private final int[] preferredNodes;
+
+    FixedLocator() {
+      this(IntStream.range(0, LOG_COUNT).toArray());
+    }
+
+    FixedLocator(int[] preferredNodes) {
+      this.preferredNodes = preferredNodes;
+    }
+
     @Override
     public int getLogCount(LogGroup group) {
-      return LOG_COUNT;
+      return preferredNodes.length;
     }
 
     @Override
     public List<Integer> getReplicaNodes(LogId log, long offset) {
-      return List.of(log.index() % 3, (log.index() + 1) % 3, (log.index() + 2) % 3);
+      int nodeId = preferredNodes[log.index()];
+      return List.of(nodeId % 3, (nodeId + 1) % 3, (nodeId + 2) % 3);
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.sealflow.protocol.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.log.LogGroup;
 import io.sealflow.protocol.log.LogId;
@@ -13,7 +14,7 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
-class AppendCodecsTest {
+class DirectCodecsTest {
   private final Random random = new Random(1);
 
   @Test
@@ -29,6 +30,11 @@ class AppendCodecsTest {
           List.of(events, new LogEntry.Mark(SealMap.FULL), events).subList(0, random.nextInt(4));
       assertEqualEncodings(log);
       assertEqualEncodings(events);
+      FeedChunk.Range range =
+          new FeedChunk.Range(
+              (int) drawLong(), drawLong(), drawLong(), drawLong(), (int) drawLong());
+      assertEqualEncodings(
+          new FeedChunk(List.of(range, range).subList(0, random.nextInt(3)), batch, entries));
       assertEqualEncodings(
           new Append(log, drawLong(), drawLong(), drawLong(), entries, random.nextBoolean()));
       assertEqualEncodings(
