@@ -56,14 +56,7 @@ final class ClusterSimulation {
   /** Returns the count of each injected fault, or throws if a promise is broken. */
   Map<Fault, Long> runScenario() {
     RandomGenerator random = simulation.getRandom();
-    waitFor("the start", workload.getAdmin().waitUntilReady(PROGRESS_TIMEOUT));
-    waitFor(
-        "the deployment",
-        workload.getAdmin().deploy(pipeline.bundle(), pipeline.compiled().getTopology()));
-    workload.startReaders(pipeline.getSinkNames(), checker);
-    waitUntil(
-        "the subscriptions", () -> workload.getReaders().stream().allMatch(SinkReader::isOpen));
-    workload.startProducers();
+    startPipeline();
     if (cluster.hasSeparateRoles() && random.nextInt(8) == 0) {
       checkIndependence();
     }
@@ -73,8 +66,38 @@ final class ClusterSimulation {
       simulation.runFor(REPAIR_TIME);
     }
     runFaultRound(random.nextInt(8) == 0);
+    finishInputs();
+    checkOutputs();
+    return faults.getCounts();
+  }
+
+  SimulatedCluster getCluster() {
+    return cluster;
+  }
+
+  Workload getWorkload() {
+    return workload;
+  }
+
+  /** Deploys the pipeline, and starts its consumers and producers. */
+  void startPipeline() {
+    waitFor("the start", workload.getAdmin().waitUntilReady(PROGRESS_TIMEOUT));
+    waitFor(
+        "the deployment",
+        workload.getAdmin().deploy(pipeline.bundle(), pipeline.compiled().getTopology()));
+    workload.startReaders(pipeline.getSinkNames(), checker);
+    waitUntil(
+        "the subscriptions", () -> workload.getReaders().stream().allMatch(SinkReader::isOpen));
+    workload.startProducers();
+  }
+
+  void finishInputs() {
     workload.finishInputs();
     waitUntil("the producers' outcomes", () -> workload.findUnresolvedInputs().isEmpty());
+  }
+
+  /** Waits for the end of every sink, and checks what the consumers have read. */
+  void checkOutputs() {
     List<LogPosition> ends =
         waitFor("the drain", workload.getAdmin().waitUntilDrained(PROGRESS_TIMEOUT.dividedBy(2)));
     for (SinkReader reader : workload.getReaders()) {
@@ -82,7 +105,6 @@ final class ClusterSimulation {
       checker.checkFinalOutput(reader.getRows());
     }
     checkReplicas();
-    return faults.getCounts();
   }
 
   private void runFaultRound(boolean losesNode) {

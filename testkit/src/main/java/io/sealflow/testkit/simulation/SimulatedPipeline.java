@@ -20,12 +20,16 @@ record SimulatedPipeline(
    *
    * @param hasSecondSource adds a join, whose steps concern two sources
    * @param hasOrder adds a global sequence, and a sealed aggregate of it
+   * @param hasCycle adds a cycle through the written output of a stage
+   * @param hasCustomComponent adds {@link OrderDigest}
    */
-  record Variant(boolean hasSecondSource, boolean hasOrder, int shardCount, boolean combines) {
+  record Variant(boolean hasSecondSource, boolean hasOrder, boolean hasCycle, boolean hasCustomComponent, int shardCount, boolean combines) {
     static Variant draw(RandomGenerator random) {
       return new Variant(
           random.nextInt(3) == 0,
           random.nextInt(3) > 0,
+          random.nextInt(4) == 0,
+          random.nextInt(4) == 0,
           random.nextInt(1, 3),
           random.nextBoolean());
     }
@@ -93,6 +97,31 @@ record SimulatedPipeline(
           compute: {last_number: max(sequence_number)}
       """;
 
+  private static final String CYCLE_COMPONENTS =
+      """
+        origins: {type: map, input: events, select: {key: key, period: period, hop_count: 0}}
+        candidates: {type: union, inputs: [origins, hops]}
+        reached: {type: distinct, input: candidates, by: [key, period, hop_count]}
+        unfinished: {type: filter, input: reached, where: hop_count < 3}
+        hops:
+          type: map
+          input: unfinished
+          select: {key: (key + 1) % 8, period: period, hop_count: hop_count + 1}
+      """;
+  private static final String CUSTOM_COMPONENTS =
+      """
+        order_digest:
+          type: custom
+          class: io.sealflow.testkit.simulation.OrderDigest
+          inputs: {events: events}
+          order_by: [event_time, event_id]
+          outputs:
+            digests: {key: int64, period: timestamp, digest: int64}
+          paths:
+            - {from: events, to: digests, label: OW, gate: [key, period],
+               preserves: [key, period], final: true}
+      """;
+
   static SimulatedPipeline compile(Variant variant) {
     String text =
         "pipeline: simulation\nsources:\n"
@@ -101,7 +130,11 @@ record SimulatedPipeline(
             + BASE_COMPONENTS
             + (variant.hasSecondSource() ? JOIN_COMPONENTS : "")
             + (variant.hasOrder() ? ORDER_COMPONENTS : "")
+            + (variant.hasCycle() ? CYCLE_COMPONENTS : "")
+            + (variant.hasCustomComponent() ? CUSTOM_COMPONENTS : "")
             + "sinks: [events, totals, holds, period_totals, seen"
+            + (variant.hasCycle() ? ", reached" : "")
+            + (variant.hasCustomComponent() ? ", order_digest.digests" : "")
             + (variant.hasSecondSource() ? ", captures, unmatched" : "")
             + (variant.hasOrder() ? ", numbered, last_numbers]" : "]");
     Bundle bundle =
