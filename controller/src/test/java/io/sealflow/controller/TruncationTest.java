@@ -151,6 +151,17 @@ class TruncationTest {
     assertThat(getTruncation(0)).isEqualTo(9);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {6, 7, 8})
+  void aStalledReplicaIsPassedEvenIfItIsFarAheadInAnotherLog(int stalledNodeId) {
+    start(1, Sink.UNTIL_CONSUMED);
+    WORKER_IDS.forEach(nodeId -> checkpoints.put(nodeId, new long[] {5, 5, 5}));
+    checkpoints.put(stalledNodeId, new long[] {1, 100, 5});
+    cluster.runForSeconds(70);
+
+    assertThat(getTruncation(0)).isEqualTo(5);
+  }
+
   @Test
   void theCheckpointOfARestartedNodeCountsOnlyOnceItIsReportedAgain() {
     start(1, Sink.UNTIL_CONSUMED);

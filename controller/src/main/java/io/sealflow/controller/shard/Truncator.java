@@ -18,7 +18,6 @@ import io.sealflow.protocol.topology.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -114,33 +113,46 @@ public final class Truncator {
     if (reports.hasUnreachableRebuild(placement, staleNanos)) {
       return truncation;
     }
-    // Age would not rank them: under backpressure none changes, and a new leader sees all as new.
-    List<ShardReports.Report> furthestFirst = new ArrayList<>(reports.getReports(placement));
-    furthestFirst.sort(
-        Comparator.comparingLong(
-            report ->
-                -Arrays.stream(inputs.getCheckpointVector(report.status().checkpoint())).sum()));
     List<long[]> checkpoints = new ArrayList<>();
-    for (ShardReports.Report report : furthestFirst) {
+    long[] limit = new long[truncation.length];
+    Arrays.fill(limit, Long.MAX_VALUE);
+    for (ShardReports.Report report : reports.getReports(placement)) {
       long[] checkpoint = inputs.getCheckpointVector(report.status().checkpoint());
       boolean isRecent = report.progressNanos() > staleNanos;
-      boolean isUsable = ShardInputs.isUsable(checkpoint, truncation);
-      if (isRecent && !isUsable) {
+      if (ShardInputs.isUsable(checkpoint, truncation)) {
+        checkpoints.add(checkpoint);
+        limit = isRecent ? getMinimum(limit, checkpoint) : limit;
+      } else if (isRecent) {
         // The replica is copying a peer's checkpoint, which must stay usable until it is done.
         return truncation;
       }
-      if (isUsable && (checkpoints.size() < 2 || isRecent)) {
-        checkpoints.add(checkpoint);
+    }
+    return selectFurthestPair(checkpoints, limit, truncation);
+  }
+
+  /**
+   * Returns the furthest vector up to {@code limit} that two checkpoints allow. Ranking them singly
+   * could pair a stalled replica, ahead in one log, with one that waits for truncation of another.
+   */
+  private static long[] selectFurthestPair(
+      List<long[]> checkpoints, long[] limit, long[] truncation) {
+    long[] furthest = truncation;
+    for (int first = 0; first < checkpoints.size(); first++) {
+      for (int second = 0; second < first; second++) {
+        long[] allowed =
+            getMinimum(limit, getMinimum(checkpoints.get(first), checkpoints.get(second)));
+        if (Arrays.stream(allowed).sum() > Arrays.stream(furthest).sum()) {
+          furthest = allowed;
+        }
       }
     }
-    if (checkpoints.size() < 2) {
-      return truncation;
-    }
-    long[] allowed = checkpoints.getFirst();
-    for (long[] checkpoint : checkpoints) {
-      Arrays.setAll(allowed, index -> Math.min(allowed[index], checkpoint[index]));
-    }
-    return allowed;
+    return furthest;
+  }
+
+  private static long[] getMinimum(long[] left, long[] right) {
+    long[] minimum = new long[left.length];
+    Arrays.setAll(minimum, index -> Math.min(left[index], right[index]));
+    return minimum;
   }
 
   private void addSinkLimits(
