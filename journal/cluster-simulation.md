@@ -24,7 +24,40 @@ Wrong guesses:
 - Three stalled seeds looked merely slow. With a timeout of 600 s they still failed, which led to the last two fixes.
 - The quorum check first failed on a closing writer that announced a recovered end. That end is committed by the recovery, and is now exempt.
 
-**Open.** Under backpressure, throughput is one journal budget for each round of checkpoint and truncation. One of the 40,000 seeds offers nearly that much, and needed 146 s instead of the permitted 60 s to catch up. The timeout was left as it is.
+## The 13 stalls of the first 100,000 seeds
+
+The metrics at the end of a failed seed did not tell a deadlock from slow progress. `--trace` now logs every journal, truncation offset and shard once a second, which sorted the 13 into three kinds.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 39967, 56571 | A duplicated poll restarted a feed stream, whose first chunk now covered one entry more. The reader dropped it as a duplicate, and the chunk counts were equal. The reader was the log's new writer, so the log never grew again | `Status` counts entries, not chunks |
+| 6007, 8608, 11660, 12043, 35858, 35876, 40519, 79511, 90510 | Overload. Credit returned for an instant every 12 to 18 s, and the first producer whose heartbeat saw it took all of it. In 6007 one producer saved nothing for 45 s, so no window closed. Meanwhile each output drained at 1/16 of the reserve for each round of checkpoint, commit and truncation | Shares for producers, and larger shares for outputs |
+| 41528, 53841 | The journals reached a budget of five or six files while the controllers were cut off | The check was wrong; see below |
+
+The overload was measured with a copy of the simulation that always draws the highest load and the two smallest budgets, on 60 seeds. Times are virtual seconds from healing to the first new total; 60 is a failure.
+
+| Variant | Failed | Mean | Three longest |
+|---|---|---|---|
+| Before | 2 | 8.2 | 50, 60, 60 |
+| A share for each producer | 2 | 6.4 | 32, 60, 60 |
+| Also: entries beyond a gap do not count | 1 | 7.0 | 27, 36, 60 |
+| The same, with an eighth of that producer share | 0 | 6.3 | 31, 43, 46 |
+| The third row, and outputs share the whole reserve | 0 | 2.8 | 6, 6, 13 |
+
+The wrong guess was that fairness alone would do. It exposed a deadlock instead: an output's first entry was lost and a later one stored. That one counted toward the log's share, so the first was refused for ever, and no truncation could free an uncommitted entry. Throughput came only from the last row.
+
+Not built: credit in bytes instead of a flag. One entry can hold 8,192 rows, so it would not have bounded the excess at these sizes, and at the default sizes the write window is 1/64 of the space for entries in flight.
+
+**A full disk.** Fixed shares let several upstream outputs use the whole reserve and stop the stage that would free them. A share of a quarter of the remaining space left nothing for the 18th log; the remaining space divided by the number of logs serves all 30 of the test. A step whose rows a downstream stage can hold in neither memory nor disk still waits for space, with an alarm.
+
+**The independence check.** It demanded `none` output for as long as the controllers are absent. Truncation and subscriptions need the controllers, so a finite journal must end in backpressure; ignoring `disk_budget` instead would fill the disk. When two journals are at their budget, the check now lifts the budget and requires the output within the same 10 s, with the role still absent. Any other wait for the role still fails.
+
+## Second reading of two late changes
+
+- **Truncation behind the furthest checkpoints** was safe, but could stall. It ranked checkpoints by the sum of their offsets, so a stopped replica that was far ahead in one log stayed among the best two, and held back another log for whose truncation its peers waited. It now takes the pair whose minimum is furthest.
+- **The 2 s limit on an `ARRIVAL` checkpoint's wait** loses nothing: the checkpoint holds the unwritten and the uncommitted rows with the log offset from which to subtract, and each restored replica confirms them again. It has one cost. A row that only a faulty component produces can be copied to a rebuilt peer, and then counts as confirmed, if neither peer has reached that input within the 2 s. A peer that copies a checkpoint trusts its engine state in the same way.
+
+Writers that shared a saturated connection retried on their acknowledgements, so those without one starved: of 12 producers, five saved nothing while three saved 12 batches each (`SharedConnectionTest`). They now wait in one queue for each connection.
 
 ## Mutations
 

@@ -32,7 +32,7 @@ every reply was dropped, and with the third replica dead there was no quorum. In
 stalled acknowledgements beyond the test's 10 s (`ProducerTest`); the test passes now that late replies count.
 Whether this caused the original stall is not proven.
 
-Not tried: writers that find a connection unwritable retry in a fixed order, which may starve the last ones.
+Writers that found a connection unwritable also starved: see `cluster-simulation.md`.
 
 Output stalls after a sequencer kill at 5M/s were 684, 784 and 1,443 ms in one run, and 3,121 and 1,396 ms in
 another, both at load 63. At 3M/s and load 25 they were 533, 560, 706 ms. The 1,443 ms stall built up over three seconds,

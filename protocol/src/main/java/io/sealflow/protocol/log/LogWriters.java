@@ -23,11 +23,12 @@ public final class LogWriters implements LogWriter.Factory {
   private static final Duration COMMIT_NOTIFICATION_DELAY = Duration.ofMillis(12);
 
   final EventLoop loop;
-  final Network network;
+  private final Network network;
   final ControllerClient controller;
   final PeerOutbox<Append> outbox;
   private final Set<QuorumWriter> writers = new LinkedHashSet<>();
   private final Map<LogId, List<QuorumWriter>> writersByLog = new HashMap<>();
+  private final Map<Integer, SendQueue> sendQueues = new HashMap<>();
   private EventLoop.@Nullable Timer ticker;
   private boolean notificationScheduled;
 
@@ -49,6 +50,10 @@ public final class LogWriters implements LogWriter.Factory {
   public QuorumWriter openProducerWriter(
       LogRequests.JoinSource request, LogWriter.Listener listener) {
     return new QuorumWriter(this, request, listener);
+  }
+
+  SendQueue getSendQueue(int nodeId) {
+    return sendQueues.computeIfAbsent(nodeId, id -> new SendQueue(network.getPeer(id)));
   }
 
   void addWriter(LogId log, QuorumWriter writer) {

@@ -119,6 +119,7 @@ public final class QuorumWriter implements LogWriter {
       notifyCommit(loop.getMonotonicNanos());
       writers.removeWriter(getLog(), this);
     }
+    channels.forEach(ReplicaChannel::close);
     channels = List.of();
     phase = Phase.CLOSED;
     cancelCall();
@@ -245,6 +246,7 @@ public final class QuorumWriter implements LogWriter {
     LOGGER.debug("Writing log {} in {}", getLog(), segment);
     phase = Phase.WRITING;
     segmentNumber = segment.number();
+    channels.forEach(ReplicaChannel::close);
     channels =
         segment.getNodeIds().stream()
             .map(nodeId -> new ReplicaChannel(writers, nodeId, getLog(), segmentNumber, window))

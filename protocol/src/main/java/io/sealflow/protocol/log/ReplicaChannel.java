@@ -1,6 +1,5 @@
 package io.sealflow.protocol.log;
 
-import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.log.LogMessages.Acknowledgement;
 import io.sealflow.protocol.log.LogMessages.Append;
 import java.time.Duration;
@@ -20,7 +19,7 @@ final class ReplicaChannel {
 
   final int nodeId;
   private final LogWriters writers;
-  private final Peer peer;
+  private final SendQueue queue;
   private final LogId log;
   private final long segmentNumber;
   private final WriteWindow window;
@@ -41,7 +40,7 @@ final class ReplicaChannel {
     this.log = log;
     this.segmentNumber = segmentNumber;
     this.window = window;
-    peer = writers.network.getPeer(nodeId);
+    queue = writers.getSendQueue(nodeId);
     durableOffset = window.getCommittedOffset();
     sentOffset = durableOffset;
     lastAnswerNanos = writers.loop.getMonotonicNanos();
@@ -51,20 +50,31 @@ final class ReplicaChannel {
 
   /** Sends the entries that have not been sent, as far as the connection accepts them. */
   void sendEntries(long nowNanos) {
-    if (sentOffset <= durableOffset) {
-      lastProgressNanos = nowNanos;
+    if (prepareSend(nowNanos)) {
+      queue.submitChannel(this, nowNanos);
+    } else {
+      queue.serveChannels(nowNanos);
     }
-    sentOffset = Math.max(sentOffset, window.getCommittedOffset());
-    while (sentOffset < window.getNextOffset() && !restarted && peer.isWritable()) {
-      List<LogEntry> entries = new ArrayList<>(1);
-      long byteCount = 0;
-      while (sentOffset < window.getNextOffset() && byteCount < MAX_APPEND_BYTES) {
-        LogEntry entry = window.getEntry(sentOffset++);
-        entries.add(entry);
-        byteCount += EntrySizes.estimateBytes(entry);
-      }
-      sendAppend(entries, byteCount, true, nowNanos);
+  }
+
+  /** Sends at most one append; returns whether unsent entries remain. */
+  boolean sendNextAppend(long nowNanos) {
+    if (!prepareSend(nowNanos)) {
+      return false;
     }
+    List<LogEntry> entries = new ArrayList<>(1);
+    long byteCount = 0;
+    while (sentOffset < window.getNextOffset() && byteCount < MAX_APPEND_BYTES) {
+      LogEntry entry = window.getEntry(sentOffset++);
+      entries.add(entry);
+      byteCount += EntrySizes.estimateBytes(entry);
+    }
+    sendAppend(entries, byteCount, true, nowNanos);
+    return sentOffset < window.getNextOffset();
+  }
+
+  void close() {
+    queue.removeChannel(this);
   }
 
   /**
@@ -123,13 +133,22 @@ final class ReplicaChannel {
     return restarted || nowNanos - lastAnswerNanos >= SUSPICION_NANOS;
   }
 
+  /** Skips the entries that others have committed; returns whether any entry is left to send. */
+  private boolean prepareSend(long nowNanos) {
+    if (sentOffset <= durableOffset) {
+      lastProgressNanos = nowNanos;
+    }
+    sentOffset = Math.max(sentOffset, window.getCommittedOffset());
+    return sentOffset < window.getNextOffset() && !restarted;
+  }
+
   private void sendAppend(
       List<LogEntry> entries, long byteCount, boolean acknowledgementRequested, long nowNanos) {
     lastSendNanos = nowNanos;
     sentCommittedOffset = window.getCommittedOffset();
     long firstOffset = sentOffset - entries.size();
     writers.outbox.add(
-        peer,
+        queue.peer,
         new Append(
             log,
             segmentNumber,

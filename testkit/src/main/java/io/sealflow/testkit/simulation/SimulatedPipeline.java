@@ -23,7 +23,13 @@ record SimulatedPipeline(
    * @param hasCycle adds a cycle through the written output of a stage
    * @param hasCustomComponent adds {@link OrderDigest}
    */
-  record Variant(boolean hasSecondSource, boolean hasOrder, boolean hasCycle, boolean hasCustomComponent, int shardCount, boolean combines) {
+  record Variant(
+      boolean hasSecondSource,
+      boolean hasOrder,
+      boolean hasCycle,
+      boolean hasCustomComponent,
+      int shardCount,
+      boolean combines) {
     static Variant draw(RandomGenerator random) {
       return new Variant(
           random.nextInt(3) == 0,
