@@ -233,6 +233,17 @@ class LogRecoveryTest {
   }
 
   @Test
+  void scrubbingRepairsEntriesThatNobodyReads() {
+    commitEntries(300);
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      cluster.runFor(1000);
+      getNode(nodeId).getDisk().corrupt("journal/segment-0", 4124 + 55);
+      cluster.runFor(610_000);
+    }
+    assertThat(cluster.isFullyReplicated(CUT_LOG, 300)).isTrue();
+  }
+
+  @Test
   void replicaStopsAtAFailedSyncAndCatchesUpAfterItsRestart() {
     getNode(0).getDisk().failNextSync();
     commitEntries(20);

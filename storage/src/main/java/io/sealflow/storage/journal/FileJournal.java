@@ -41,6 +41,7 @@ public final class FileJournal implements Journal {
   private final JournalFiles files;
   private final GroupCommitter committer;
   private final CreditPolicy creditPolicy;
+  private final JournalScrubber scrubber;
   private final LogMap<LogIndex> indexes = new LogMap<>();
   private final ArrayDeque<JournalRecord> cache = new ArrayDeque<>();
   private final List<Consumer<LogPosition>> corruptionListeners = new ArrayList<>();
@@ -62,6 +63,7 @@ public final class FileJournal implements Journal {
     for (JournalFile file : files.getUsedFiles()) {
       file.records.forEach(this::applyRecord);
     }
+    scrubber = new JournalScrubber(files, this::loadRecord);
     committer = new GroupCommitter(loop, files, settings.minSyncInterval());
   }
 
@@ -86,6 +88,7 @@ public final class FileJournal implements Journal {
             samples.add(
                 "sealflow_journal_retained_bytes", Map.of("group", group), bytes.doubleValue()));
     samples.add("sealflow_journal_has_credit", Map.of(), hasCredit() ? 1 : 0);
+    samples.add("sealflow_journal_scrub_passes_total", Map.of(), (double) scrubber.getPassCount());
     samples.add("sealflow_journal_syncs_total", Map.of(), (double) committer.getSyncCount());
     samples.add(
         "sealflow_journal_written_bytes_total", Map.of(), (double) committer.getWrittenBytes());
@@ -303,6 +306,7 @@ public final class FileJournal implements Journal {
   }
 
   private void runMaintenance() {
+    scrubber.scrubNextRecords();
     committer.setSyncExpected(wasSyncRequested);
     wasSyncRequested = false;
     if (committer.getWrittenBytes() != measuredWrittenBytes || !hasCredit()) {
