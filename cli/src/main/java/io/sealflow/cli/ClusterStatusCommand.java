@@ -21,7 +21,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "status",
     description =
-        "Lists the nodes. Exits with 3 if one is down, a log is blocked or a shard has an alarm.")
+        "Lists the nodes. Exits with 3 if one is down or full, a log is blocked or a shard has an alarm.")
 final class ClusterStatusCommand implements Callable<Integer> {
   private static final String ROW_FORMAT = "%-16s %-10s %-22s %-9s %6s %8s  %s%n";
 
@@ -32,9 +32,11 @@ final class ClusterStatusCommand implements Callable<Integer> {
   public Integer call() {
     ClusterStatus status;
     List<BlockedLog> blockedLogs;
+    List<String> storageAlarms;
     try (SealflowClient client = options.connect()) {
       status = client.getAdminClient().getStatus().join();
       blockedLogs = client.getAdminClient().getBlockedLogs().join().logs();
+      storageAlarms = client.getAdminClient().getStorageAlarms().join();
     }
     PrintWriter output = Objects.requireNonNull(spec).commandLine().getOut();
     output.printf(ROW_FORMAT, "NODE", "ZONE", "ADDRESS", "STATE", "SHARDS", "SEGMENTS", "ROLES");
@@ -54,10 +56,12 @@ final class ClusterStatusCommand implements Callable<Integer> {
     for (BlockedLog blocked : blockedLogs) {
       output.printf("Log %s is blocked: %s%n", blocked.log(), blocked.reason());
     }
+    storageAlarms.forEach(output::println);
     boolean isHealthy =
         status.missingNodes().isEmpty()
             && status.alarms().isEmpty()
             && blockedLogs.isEmpty()
+            && storageAlarms.isEmpty()
             && status.nodes().stream()
                 .allMatch(node -> node.record().live() || node.record().draining());
     return isHealthy ? ExitStatus.SUCCESS : ExitStatus.CLUSTER_FAILURE;

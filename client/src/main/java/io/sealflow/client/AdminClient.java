@@ -19,6 +19,7 @@ import io.sealflow.protocol.control.ControllerClient;
 import io.sealflow.protocol.control.Done;
 import io.sealflow.protocol.control.ProducerRequests;
 import io.sealflow.protocol.control.SealExplanation;
+import io.sealflow.protocol.control.StorageRequests;
 import io.sealflow.protocol.control.SubscriptionRequests.DeleteSubscription;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Network;
@@ -158,6 +159,12 @@ public final class AdminClient {
   /** Starts or cancels the move of all replicas off the node named {@code node}. */
   public CompletableFuture<Done> setDraining(String node, boolean draining) {
     return sendCall(new SetDraining(node, draining));
+  }
+
+  /** Returns, for each node whose journal is full, what fills it and the remedy. */
+  public CompletableFuture<List<String>> getStorageAlarms() {
+    return sendCall(new StorageRequests.GetStorageAlarms())
+        .thenApply(StorageRequests.StorageAlarms::messages);
   }
 
   public CompletableFuture<BlockedLogs> getBlockedLogs() {

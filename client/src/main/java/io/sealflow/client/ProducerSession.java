@@ -95,6 +95,12 @@ final class ProducerSession {
     return oldest == null ? 0 : loop.getMonotonicNanos() - oldest.receivedNanos;
   }
 
+  /** Returns how long the oldest request that is not appended has waited, or 0 if there is none. */
+  long getCreditWaitNanos() {
+    ProducerRequest oldest = waitingRequests.peek();
+    return oldest == null ? 0 : loop.getMonotonicNanos() - oldest.receivedNanos;
+  }
+
   /** Completes the requests whose entries are committed. */
   void completeRequests() {
     committedState = writer.getCommittedState();
@@ -107,7 +113,7 @@ final class ProducerSession {
   }
 
   /** Seals automatically, and ends a session that has waited too long. */
-  void handleTick() {
+  void handleTick(List<String> storageAlarms) {
     ProducerRequest oldest =
         appendedRequests.isEmpty() ? waitingRequests.peek() : appendedRequests.peek();
     if (oldest != null
@@ -119,6 +125,7 @@ final class ProducerSession {
                   options.timeout().toMillis(),
                   appendedRequests.isEmpty()
                       ? "the ingest nodes have no disk space"
+                          + (storageAlarms.isEmpty() ? "" : ". " + storageAlarms.get(0))
                       : "two ingest replicas are unreachable"));
       return;
     }

@@ -3,6 +3,8 @@ package io.sealflow.client;
 import static java.util.Objects.requireNonNull;
 
 import io.sealflow.client.ProducerException.Code;
+import io.sealflow.protocol.control.ControllerClient;
+import io.sealflow.protocol.control.StorageRequests;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.log.LogRequests;
 import io.sealflow.protocol.log.LogWriter;
@@ -27,20 +29,25 @@ public final class Producers {
   private static final long MIN_LINGER_NANOS = Duration.ofMillis(8).toNanos();
   private static final long MAX_LINGER_NANOS = Duration.ofMillis(100).toNanos();
   private static final Duration TICK_PERIOD = Duration.ofMillis(100);
+  private static final Duration ALARM_POLL_PERIOD = Duration.ofSeconds(2);
 
   private final EventLoop loop;
   private final LogWriters writers;
+  private final ControllerClient controllers;
   private final Set<ProducerSession> sessions = new LinkedHashSet<>();
   private final Queue<ProducerSession> readySessions = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean flushScheduled = new AtomicBoolean();
   private final Set<Opening> openings = new LinkedHashSet<>();
   private EventLoop.@Nullable Timer ticker;
   private @Nullable Long lastFlushNanos;
+  private long lastAlarmPollNanos;
+  private List<String> storageAlarms = List.of();
 
   /** A moving mean. Slow replicas get fewer and larger messages, which cost them less. */
   private long meanCommitNanos;
 
-  public Producers(EventLoop loop, LogWriters writers) {
+  public Producers(EventLoop loop, LogWriters writers, ControllerClient controllers) {
+    this.controllers = controllers;
     this.loop = loop;
     this.writers = writers;
   }
@@ -90,10 +97,29 @@ public final class Producers {
 
   private void handleTick() {
     sessions.removeIf(ProducerSession::isEnded);
-    List.copyOf(sessions).forEach(ProducerSession::handleTick);
+    pollStorageAlarms();
+    List.copyOf(sessions).forEach(session -> session.handleTick(storageAlarms));
     if (sessions.isEmpty() && ticker != null) {
       ticker.cancel();
       ticker = null;
+    }
+  }
+
+  private void pollStorageAlarms() {
+    long nowNanos = loop.getMonotonicNanos();
+    if (Math.abs(nowNanos - lastAlarmPollNanos) < ALARM_POLL_PERIOD.toNanos()) {
+      return;
+    }
+    lastAlarmPollNanos = nowNanos;
+    if (sessions.stream()
+        .anyMatch(session -> session.getCreditWaitNanos() > ALARM_POLL_PERIOD.toNanos())) {
+      controllers.call(
+          new StorageRequests.GetStorageAlarms(),
+          ALARM_POLL_PERIOD,
+          alarms -> storageAlarms = alarms.messages(),
+          error -> {});
+    } else {
+      storageAlarms = List.of();
     }
   }
 

@@ -173,7 +173,9 @@ public final class SealflowClient implements AutoCloseable {
   }
 
   private Producers createProducers() {
-    Producers producers = new Producers(loop, new LogWriters(loop, network, getControllerClient()));
+    Producers producers =
+        new Producers(
+            loop, new LogWriters(loop, network, getControllerClient()), getControllerClient());
     closeListeners.add(0, cause -> producers.abortAll());
     return producers;
   }

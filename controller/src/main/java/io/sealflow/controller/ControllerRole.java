@@ -18,6 +18,7 @@ import io.sealflow.controller.seal.SessionMonitor;
 import io.sealflow.controller.seal.StepCommitter;
 import io.sealflow.controller.shard.ShardPlacer;
 import io.sealflow.controller.shard.ShardReports;
+import io.sealflow.controller.shard.StorageAlarmService;
 import io.sealflow.controller.shard.SubscriptionService;
 import io.sealflow.controller.shard.Truncator;
 import io.sealflow.controller.store.MetadataStateMachine;
@@ -113,6 +114,7 @@ public final class ControllerRole implements AutoCloseable {
     new ShardPlacer(leader, shardReports, declaredNodes);
     new Truncator(leader, shardReports, progress);
     new SubscriptionService(leader);
+    new StorageAlarmService(leader);
     new StatusService(leader, context.node().id(), declaredNodes, progress, shardReports);
     return report -> {
       if (registry.acceptReport(report)) {

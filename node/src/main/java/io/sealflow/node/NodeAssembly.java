@@ -97,6 +97,7 @@ public final class NodeAssembly {
     if (hasRole(NodeRole.INGEST) || hasRole(NodeRole.WORKER)) {
       journal = FileJournal.open(context.loop(), context.disk(), configuration.journalSettings());
       context.metrics().addCollector(journal::collectMetrics);
+      new FullJournalReporter(context, journal, agent.getControllerClient());
       getMetadata().addListener(_ -> startCompilation());
     }
     if (journal != null && hasRole(NodeRole.INGEST)) {

@@ -23,6 +23,14 @@ final class AssembledCluster {
   }
 
   AssembledCluster(Simulation simulation, List<NodeSpec> nodes, WorkerSettings workerSettings) {
+    this(simulation, nodes, workerSettings, JournalSettings.SMALL);
+  }
+
+  AssembledCluster(
+      Simulation simulation,
+      List<NodeSpec> nodes,
+      WorkerSettings workerSettings,
+      JournalSettings journalSettings) {
     this.simulation = simulation;
     this.nodes = nodes;
     InMemoryConsensusGroup consensus = new InMemoryConsensusGroup(3);
@@ -37,7 +45,7 @@ final class AssembledCluster {
                       consensus::createMember,
                       new PipelineCompiler(),
                       context.loop(),
-                      JournalSettings.SMALL,
+                      journalSettings,
                       workerSettings)));
     }
   }

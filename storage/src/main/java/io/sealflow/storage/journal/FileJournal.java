@@ -16,9 +16,9 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -75,18 +75,24 @@ public final class FileJournal implements Journal {
     return journal;
   }
 
+  public Map<LogGroup, Long> getRetainedBytes() {
+    Map<LogGroup, Long> groupBytes = new LinkedHashMap<>();
+    for (LogIndex index : indexes.getValues()) {
+      groupBytes.merge(index.log.group(), index.getLiveBytes(), Long::sum);
+    }
+    return groupBytes;
+  }
+
   public void collectMetrics(Metrics.Samples samples) {
     samples.add("sealflow_journal_used_bytes", Map.of(), (double) files.getUsedBytes());
     samples.add("sealflow_journal_live_bytes", Map.of(), (double) liveBytes);
-    Map<String, Long> groupBytes = new TreeMap<>();
-    for (LogIndex index : indexes.getValues()) {
-      LogGroup group = index.log.group();
-      groupBytes.merge(group.kind() + "-" + group.index(), index.getLiveBytes(), Long::sum);
-    }
-    groupBytes.forEach(
-        (group, bytes) ->
-            samples.add(
-                "sealflow_journal_retained_bytes", Map.of("group", group), bytes.doubleValue()));
+    getRetainedBytes()
+        .forEach(
+            (group, bytes) ->
+                samples.add(
+                    "sealflow_journal_retained_bytes",
+                    Map.of("group", group.kind() + "-" + group.index()),
+                    bytes.doubleValue()));
     samples.add("sealflow_journal_has_credit", Map.of(), hasCredit() ? 1 : 0);
     samples.add("sealflow_journal_scrub_passes_total", Map.of(), (double) scrubber.getPassCount());
     samples.add("sealflow_journal_syncs_total", Map.of(), (double) committer.getSyncCount());

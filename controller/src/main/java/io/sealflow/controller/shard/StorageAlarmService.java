@@ -1,0 +1,114 @@
+package io.sealflow.controller.shard;
+
+import io.sealflow.controller.leader.LeaderContext;
+import io.sealflow.controller.leader.TopologyLookup;
+import io.sealflow.protocol.control.StorageRequests.GetStorageAlarms;
+import io.sealflow.protocol.control.StorageRequests.ReportFullJournal;
+import io.sealflow.protocol.control.StorageRequests.RetainedBytes;
+import io.sealflow.protocol.control.StorageRequests.StorageAlarms;
+import io.sealflow.protocol.env.EventLoop;
+import io.sealflow.protocol.log.LogGroup;
+import io.sealflow.protocol.log.LogPosition;
+import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.NodeRecord;
+import io.sealflow.protocol.metadata.RecordKey;
+import io.sealflow.protocol.metadata.SinkSubscription;
+import io.sealflow.protocol.topology.Sink;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Explains full journals. Unread output is never deleted, so an operator has to act on it. */
+public final class StorageAlarmService {
+  private static final long REPORT_LIFETIME_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** A sink is named if it holds at least one part in this many of the journal's entries. */
+  private static final int MIN_SHARE_DIVISOR = 10;
+
+  private record Alarm(String message, boolean namesSink, long nanos) {}
+
+  private final EventLoop loop;
+  private final ClusterMetadata metadata;
+  private final Map<Integer, Alarm> alarms = new TreeMap<>();
+
+  public StorageAlarmService(LeaderContext context) {
+    loop = context.getLoop();
+    metadata = context.getMetadata();
+    context.setCallHandler(
+        ReportFullJournal.class,
+        (report, call) -> {
+          Alarm alarm = createAlarm(report);
+          alarms.put(report.nodeId(), alarm);
+          call.reply(new StorageAlarms(List.of(alarm.message())));
+        });
+    context.setCallHandler(GetStorageAlarms.class, (_, call) -> call.reply(collectAlarms()));
+  }
+
+  private StorageAlarms collectAlarms() {
+    alarms
+        .values()
+        .removeIf(alarm -> loop.getMonotonicNanos() - alarm.nanos() > REPORT_LIFETIME_NANOS);
+    return new StorageAlarms(
+        alarms.values().stream()
+            .sorted(Comparator.comparing(alarm -> !alarm.namesSink()))
+            .map(Alarm::message)
+            .toList());
+  }
+
+  private Alarm createAlarm(ReportFullJournal report) {
+    List<Sink> sinks = TopologyLookup.requireDeployment(metadata).topology().sinks();
+    long totalBytes = report.groups().stream().mapToLong(RetainedBytes::byteCount).sum();
+    List<String> causes = new ArrayList<>();
+    for (int index = 0; index < sinks.size(); index++) {
+      Sink sink = sinks.get(index);
+      long sinkBytes =
+          report.groups().stream()
+              .filter(
+                  retained ->
+                      retained.group().kind() == LogGroup.Kind.OUTPUT
+                          && sink.outputs().contains(retained.group().index()))
+              .mapToLong(RetainedBytes::byteCount)
+              .sum();
+      if (sinkBytes > 0 && sinkBytes >= totalBytes / MIN_SHARE_DIVISOR) {
+        causes.add(
+            "The sink '%s' holds %d%% of it%s"
+                .formatted(
+                    sink.name(), 100 * sinkBytes / totalBytes, describeRetention(index, sink)));
+      }
+    }
+    NodeRecord node = metadata.getNode(report.nodeId());
+    String message =
+        "The journal of node %s is full. %s Or raise disk_budget, or free disk space."
+            .formatted(
+                node == null ? report.nodeId() : node.spec().name(),
+                causes.isEmpty()
+                    ? "It holds input that the workers have not finished; see 'sealflow cluster status' and 'sealflow explain'."
+                    : String.join(" ", causes));
+    return new Alarm(message, !causes.isEmpty(), loop.getMonotonicNanos());
+  }
+
+  private String describeRetention(int index, Sink sink) {
+    SinkSubscription slowest =
+        metadata.getRecords(RecordKey.Kind.SUBSCRIPTION, index, SinkSubscription.class).stream()
+            .min(
+                Comparator.comparingLong(
+                    subscription ->
+                        subscription.positions().stream().mapToLong(LogPosition::offset).sum()))
+            .orElse(null);
+    String retention =
+        sink.retentionMillis() == Sink.UNTIL_CONSUMED
+            ? ""
+            : ", and keeps records for its retention of " + sink.retentionMillis() + " ms";
+    if (slowest != null) {
+      return "%s. Its slowest subscription is '%s': continue it, or run 'sealflow consume %s --subscription %2$s --unsubscribe'."
+          .formatted(retention, slowest.name(), sink.name());
+    }
+    return retention.isEmpty()
+        ? ", because it has no subscription and no retention. Run 'sealflow consume %s --subscription NAME', which frees the records that it prints."
+            .formatted(sink.name())
+        : retention + ".";
+  }
+}

@@ -1,0 +1,105 @@
+package io.sealflow.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealflow.client.ConsumerOptions;
+import io.sealflow.client.Producer;
+import io.sealflow.client.ProducerOptions;
+import io.sealflow.client.SealflowClient;
+import io.sealflow.client.SendResult;
+import io.sealflow.client.SinkBatch;
+import io.sealflow.client.SinkConsumer;
+import io.sealflow.planner.Bundles;
+import io.sealflow.planner.PipelineCompiler;
+import io.sealflow.protocol.batch.BatchBuilder;
+import io.sealflow.protocol.topology.Bundle;
+import io.sealflow.simulator.Simulation;
+import io.sealflow.storage.journal.JournalSettings;
+import io.sealflow.worker.WorkerSettings;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A sink that nobody reads fills the journals. */
+class UnreadSinkTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(10);
+  private static final int BATCH_ROW_COUNT = 1000;
+  private static final String PIPELINE =
+      """
+    pipeline: unread
+    sources: {events: {fields: {id: int64, divisor: int64}, producers: 1}}
+    components: {ratios: {type: map, input: events, select: {ratio: id / divisor}}}
+    sinks: [ratios]
+    """;
+
+  private final Simulation simulation = new Simulation(1);
+  private final SealflowClient client =
+      new AssembledCluster(
+              simulation,
+              ClusterLayout.DEFAULT.createNodes(),
+              WorkerSettings.DEFAULT,
+              JournalSettings.SMALL.withBudgetBytes(1 << 20))
+          .connect(simulation.addClient());
+
+  @ParameterizedTest
+  @CsvSource({"ratios, 1", "errors, 0"})
+  void errorNamesTheSinkAndItsRemedyLosesNothing(String sink, long divisor)
+      throws InterruptedException {
+    Bundle bundle = Bundles.create(PIPELINE, Map.of());
+    await(
+        client
+            .getAdminClient()
+            .deploy(bundle, new PipelineCompiler().compile(bundle).getTopology()));
+    Producer producer = await(client.openProducer(ProducerOptions.of("events", "0")));
+
+    assertThat(sendUntilFailure(producer, divisor))
+        .hasMessageContainingAll("sink '" + sink + "'", "consume " + sink + " --subscription");
+    assertThat(await(client.getAdminClient().getStorageAlarms())).isNotEmpty();
+
+    SinkConsumer consumer =
+        await(client.openConsumer(ConsumerOptions.of(sink).withSubscription("reader")));
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(await(client.getAdminClient().getStorageAlarms()).getFirst()).contains("'reader'");
+    long recordCount = 0;
+    for (int round = 0; round < 120; round++) {
+      recordCount += readAvailable(consumer);
+      await(consumer.commit(consumer.getCursor()));
+      simulation.runFor(Duration.ofSeconds(1));
+    }
+    assertThat(recordCount).isEqualTo(producer.getLastSavedSequence() + 1);
+    assertThat(await(client.getAdminClient().getStorageAlarms())).isEmpty();
+  }
+
+  private Throwable sendUntilFailure(Producer producer, long divisor) {
+    for (int batchCount = 0; batchCount < 1000; batchCount++) {
+      BatchBuilder rows = new BatchBuilder(producer.getSchema());
+      for (int row = 0; row < BATCH_ROW_COUNT; row++) {
+        rows.addRow(List.of(simulation.getRandom().nextLong(), divisor));
+      }
+      CompletableFuture<SendResult> result = producer.sendBatch(rows.build());
+      simulation.runUntil(result::isDone, TIMEOUT);
+      if (result.isCompletedExceptionally()) {
+        return result.exceptionNow();
+      }
+      simulation.runFor(Duration.ofMillis(200));
+    }
+    throw new AssertionError("the journals did not fill");
+  }
+
+  private static long readAvailable(SinkConsumer consumer) throws InterruptedException {
+    long recordCount = 0;
+    for (SinkBatch batch = consumer.poll(Duration.ZERO);
+        batch != null;
+        batch = consumer.poll(Duration.ZERO)) {
+      recordCount += batch.getRowCount();
+    }
+    return recordCount;
+  }
+
+  private <T> T await(CompletableFuture<T> future) {
+    return simulation.runUntilDone(future, TIMEOUT);
+  }
+}

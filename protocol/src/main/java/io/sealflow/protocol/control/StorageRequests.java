@@ -1,0 +1,35 @@
+package io.sealflow.protocol.control;
+
+import io.sealflow.protocol.env.Principal;
+import io.sealflow.protocol.log.LogGroup;
+import io.sealflow.protocol.wire.MessageCatalog;
+import io.sealflow.protocol.wire.MessageType;
+import java.util.List;
+
+/** The calls that explain why full journals stop a pipeline. */
+public final class StorageRequests implements MessageCatalog {
+  /** Says that a node's journal gives writers no credit. The reply holds the alarm of that node. */
+  @MessageType(id = 262)
+  public record ReportFullJournal(int nodeId, List<RetainedBytes> groups)
+      implements ControlRequest<StorageAlarms> {
+    @Override
+    public Class<StorageAlarms> getReplyType() {
+      return StorageAlarms.class;
+    }
+  }
+
+  /** The size of a log group's entries in one journal. */
+  public record RetainedBytes(LogGroup group, long byteCount) {}
+
+  /** Returns the alarms of all nodes. */
+  @MessageType(id = 263, senders = Principal.Role.PRODUCER)
+  public record GetStorageAlarms() implements ControlRequest<StorageAlarms> {
+    @Override
+    public Class<StorageAlarms> getReplyType() {
+      return StorageAlarms.class;
+    }
+  }
+
+  /** For each full journal, what fills it and the remedy. Those that name a sink come first. */
+  public record StorageAlarms(List<String> messages) {}
+}
