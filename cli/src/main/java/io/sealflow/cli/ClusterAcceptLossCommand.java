@@ -6,12 +6,11 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
-/** Ends a blocked recovery without the entries that no replica holds. */
+/** Unblocks a log by giving up the entries that no replica holds. */
 @Command(
     name = "accept-loss",
     description =
-        "Closes a producer's blocked log permanently, without the acknowledged events that no"
-            + " replica holds. It cannot be undone.")
+        "Gives up the entries of a blocked log that no replica holds. It cannot be undone.")
 final class ClusterAcceptLossCommand implements Callable<Integer> {
   @Mixin private final ClusterOptions options = new ClusterOptions();
 

@@ -171,7 +171,7 @@ public final class AdminClient {
     return sendCall(new GetBlockedLogs());
   }
 
-  /** Closes the blocked producer log named {@code log} permanently, without its lost entries. */
+  /** Gives up the entries of the blocked log named {@code log} that no replica holds. */
   public CompletableFuture<Done> acceptLoss(String log) {
     return sendCall(new AcceptLoss(log));
   }

@@ -55,6 +55,7 @@ final class LogController {
   private final LeaderContext context;
   private final ReplicaSelector selector;
   private final LogId id;
+  private final GapReports gapReports;
   private final ArrayDeque<WaitingCall> waitingCalls = new ArrayDeque<>();
   private @Nullable LogRecovery recovery;
   private boolean committing;
@@ -75,6 +76,7 @@ final class LogController {
     this.context = context;
     this.selector = selector;
     this.id = id;
+    gapReports = new GapReports(context);
   }
 
   /** Answers {@code call} with the session's open segment, first rolling if {@code roll} says. */
@@ -133,9 +135,18 @@ final class LogController {
     return observeOpenSegment() != null && rollAdvisedNanos != null;
   }
 
-  /** Returns what the recovery lacks, or null if it is not blocked. */
-  @Nullable String describeBlockage() {
+  void reportGap(int nodeId, long incarnation, LogMessages.Gap gap) {
+    gapReports.addReport(nodeId, incarnation, gap);
+  }
+
+  private LogRecovery.@Nullable Blockage findBlockage() {
     LogRecovery.Blockage blockage = recovery == null ? null : recovery.getBlockage();
+    return blockage != null ? blockage : gapReports.findBlockage(getRecord());
+  }
+
+  /** Returns what the recovery or a closed segment lacks, or null if the log is not blocked. */
+  @Nullable String describeBlockage() {
+    LogRecovery.Blockage blockage = findBlockage();
     if (blockage == null) {
       return null;
     }
@@ -143,13 +154,17 @@ final class LogController {
     return blockage.reason() + (producer == null ? "" : " (producer '" + producer.name() + "')");
   }
 
-  /** Answers {@code call} once the log is closed without the entries that no replica holds. */
+  /** Answers {@code call} once empty entries stand for those that no replica holds. */
   void acceptLoss(IncomingCall<Done> call) {
-    if (getRecord().epoch() == WrittenLog.LOST_EPOCH) {
+    WrittenLog log = getRecord();
+    LogRecovery.Blockage blockage = findBlockage();
+    if (blockage == null
+        && (log.epoch() == WrittenLog.LOST_EPOCH
+            || log.segments().stream()
+                .anyMatch(segment -> segment.epoch() == WrittenLog.LOST_EPOCH))) {
       call.reply(new Done());
       return;
     }
-    LogRecovery.Blockage blockage = recovery == null ? null : recovery.getBlockage();
     LogRecovery.Loss loss = blockage == null ? null : blockage.loss();
     if (loss == null) {
       call.fail(
@@ -160,7 +175,10 @@ final class LogController {
     }
     if (!committing) {
       LOGGER.warn("Accepting the loss in log {}: {}", id, describeBlockage());
-      commitRecord(LogTransitions.closeLogWithLoss(getRecord(), loss));
+      commitRecord(
+          loss.startOffset() < log.baseOffset()
+              ? LogTransitions.replaceLostEntries(log, loss)
+              : LogTransitions.closeLogWithLoss(log, loss));
     }
     context.getLoop().schedule(COMMIT_POLL_DELAY, () -> acceptLoss(call));
   }

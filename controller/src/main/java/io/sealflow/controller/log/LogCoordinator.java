@@ -72,7 +72,7 @@ public final class LogCoordinator implements LogCloser {
     context.setCallHandler(LogRequests.JoinSource.class, this::handleJoin);
     context.setCallHandler(GetBlockedLogs.class, (_, call) -> call.reply(findBlockedLogs()));
     context.setCallHandler(
-        AcceptLoss.class, (request, call) -> getProducerLog(request.log()).acceptLoss(call));
+        AcceptLoss.class, (request, call) -> getLossTolerantLog(request.log()).acceptLoss(call));
     context.setCallHandler(
         LogRequests.DescribeLog.class, (request, call) -> call.reply(describeLog(request.log())));
     context.setCallHandler(
@@ -98,6 +98,17 @@ public final class LogCoordinator implements LogCloser {
           for (LogMessages.SegmentId segment : request.segments()) {
             getController(segment.log()).reportSilentWriter(request.nodeId(), segment.number());
           }
+          call.reply(new Done());
+        });
+    context.setCallHandler(
+        LogMessages.ReportGaps.class,
+        (request, call) -> {
+          request
+              .gaps()
+              .forEach(
+                  gap ->
+                      getController(gap.log())
+                          .reportGap(request.nodeId(), request.incarnation(), gap));
           call.reply(new Done());
         });
     context
@@ -129,17 +140,19 @@ public final class LogCoordinator implements LogCloser {
     return new BlockedLogs(logs);
   }
 
-  /** Only a producer's log can end early; a stage cannot continue without its cuts or output. */
-  private LogController getProducerLog(String name) {
+  /** Without its cuts, a stage could not keep the order and the numbers that it has emitted. */
+  private LogController getLossTolerantLog(String name) {
     return controllers.keySet().stream()
-        .filter(log -> log.group().kind() == LogGroup.Kind.SOURCE && log.toString().equals(name))
+        .filter(log -> log.group().kind() != LogGroup.Kind.CUTS && log.toString().equals(name))
         .findFirst()
         .map(this::getController)
         .orElseThrow(
             () ->
                 new ControlException(
                     ControlException.Code.INVALID_REQUEST,
-                    "'" + name + "' is not the log of a producer, such as SOURCE-0-0"));
+                    "'"
+                        + name
+                        + "' is not the log of a producer or an output, such as SOURCE-0-0"));
   }
 
   private LogDescription describeLog(LogId log) {

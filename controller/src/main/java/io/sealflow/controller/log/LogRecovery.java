@@ -11,6 +11,7 @@ import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.log.WrittenLog.Replica;
 import io.sealflow.protocol.log.WrittenLog.Segment;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -44,7 +45,14 @@ final class LogRecovery {
    *
    * @param loss null unless all replicas have answered and hold the same entries
    */
-  record Blockage(String reason, @Nullable Loss loss) {}
+  record Blockage(String reason, @Nullable Loss loss) {
+    static Blockage ofLoss(Loss loss, Collection<Integer> nodeIds) {
+      return new Blockage(
+          "data loss: the committed entries %d to %d cannot be recovered from the nodes %s"
+              .formatted(loss.startOffset(), loss.endOffset() - 1, nodeIds),
+          loss);
+    }
+  }
 
   private final Network network;
   private final EventLoop loop;
@@ -161,9 +169,7 @@ final class LogRecovery {
               .formatted(reports.keySet(), tailOffsets, targetOffset),
           null);
     }
-    return new Blockage(
-        "data loss: the committed entries %d to %d cannot be recovered from the nodes %s"
-            .formatted(report.tailOffset(), targetOffset - 1, reports.keySet()),
-        new Loss(report.tailOffset(), targetOffset, report.state()));
+    return Blockage.ofLoss(
+        new Loss(report.tailOffset(), targetOffset, report.state()), reports.keySet());
   }
 }

@@ -1,5 +1,6 @@
 package io.sealflow.controller.log;
 
+import io.sealflow.protocol.log.LogGroup;
 import io.sealflow.protocol.log.ProducerState;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.log.WrittenLog.Replica;
@@ -8,6 +9,8 @@ import io.sealflow.protocol.log.WrittenLog.Status;
 import io.sealflow.protocol.seal.SealMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Computes the successors of a log's record. A segment's number is the version that added it. */
 final class LogTransitions {
@@ -47,7 +50,50 @@ final class LogTransitions {
         log, log.epoch(), Status.CLOSED, endOpenSegment(log, endOffset), endOffset, endState);
   }
 
-  /** Closes the log permanently, with a segment of empty entries in place of the lost ones. */
+  /** Replaces the lost entries of a closed segment with a segment of empty entries. */
+  static WrittenLog replaceLostEntries(WrittenLog log, LogRecovery.Loss loss) {
+    Segment damaged = Objects.requireNonNull(log.findSegment(loss.startOffset()));
+    List<Segment> parts =
+        Stream.of(
+                new Segment(
+                    damaged.number(),
+                    damaged.epoch(),
+                    damaged.startOffset(),
+                    loss.startOffset(),
+                    damaged.replicas()),
+                new Segment(
+                    log.version() + 1,
+                    WrittenLog.LOST_EPOCH,
+                    loss.startOffset(),
+                    loss.endOffset(),
+                    damaged.replicas()),
+                new Segment(
+                    log.version() + 2,
+                    damaged.epoch(),
+                    loss.endOffset(),
+                    damaged.endOffset(),
+                    damaged.replicas()))
+            .filter(part -> part.startOffset() < part.endOffset())
+            .toList();
+    List<Segment> segments =
+        log.segments().stream()
+            .flatMap(segment -> segment.equals(damaged) ? parts.stream() : Stream.of(segment))
+            .toList();
+    return new WrittenLog(
+        log.id(),
+        log.version() + 2,
+        log.epoch(),
+        log.status(),
+        log.writerId(),
+        segments,
+        log.baseOffset(),
+        log.baseState());
+  }
+
+  /**
+   * Closes the log with a segment of empty entries in place of the lost ones. A producer's log
+   * stays closed, because its last sequence numbers and marks are unknown.
+   */
   static WrittenLog closeLogWithLoss(WrittenLog log, LogRecovery.Loss loss) {
     List<Segment> segments = endOpenSegment(log, loss.startOffset());
     segments.add(
@@ -57,8 +103,9 @@ final class LogTransitions {
             loss.startOffset(),
             loss.endOffset(),
             log.segments().getLast().replicas()));
-    return createSuccessor(
-        log, WrittenLog.LOST_EPOCH, Status.CLOSED, segments, loss.endOffset(), loss.state());
+    long epoch =
+        log.id().group().kind() == LogGroup.Kind.SOURCE ? WrittenLog.LOST_EPOCH : log.epoch();
+    return createSuccessor(log, epoch, Status.CLOSED, segments, loss.endOffset(), loss.state());
   }
 
   static WrittenLog replaceSegments(WrittenLog log, List<Segment> segments) {

@@ -91,7 +91,7 @@ public final class AdminRequests implements MessageCatalog {
     }
   }
 
-  /** Lists the written logs whose recovery makes no progress. */
+  /** Lists the written logs whose recovery or repair makes no progress. */
   @MessageType(id = 248, senders = Role.ADMIN)
   public record GetBlockedLogs() implements ControlRequest<BlockedLogs> {
     @Override
@@ -100,7 +100,7 @@ public final class AdminRequests implements MessageCatalog {
     }
   }
 
-  /** Closes the blocked producer log with the given name permanently, without its lost entries. */
+  /** Gives up the entries of the blocked log with the given name that no replica holds. */
   @MessageType(id = 249, senders = Role.ADMIN)
   public record AcceptLoss(String log) implements ControlRequest<Done> {
     @Override

@@ -119,6 +119,19 @@ public final class LogMessages implements MessageCatalog {
     }
   }
 
+  /** The first run of entries that a replica lacks in the closed segments of a log. */
+  public record Gap(LogId log, long segmentNumber, long fromOffset, long toOffset) {}
+
+  /** Tells the coordinator of the gaps that a replica's peers do not fill. */
+  @MessageType(id = 264)
+  public record ReportGaps(int nodeId, long incarnation, List<Gap> gaps)
+      implements ControlRequest<Done> {
+    @Override
+    public Class<Done> getReplyType() {
+      return Done.class;
+    }
+  }
+
   /** Asks a node which of some closed segments it holds completely. */
   @MessageType(id = 107)
   public record CheckSegments(List<SegmentId> segments) implements Message {}

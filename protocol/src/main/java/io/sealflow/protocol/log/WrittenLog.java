@@ -25,8 +25,8 @@ public record WrittenLog(
     ProducerState baseState) {
 
   /**
-   * The epoch of a log whose loss an operator has accepted, and of the segment that stands for its
-   * lost entries. Readers may have seen later offsets, so no writer is admitted again.
+   * The epoch of a segment that stands for entries whose loss an operator has accepted, and of a
+   * producer's log that has lost its last entries, which admits no writer again.
    */
   public static final long LOST_EPOCH = Long.MAX_VALUE;
 

@@ -34,6 +34,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,8 @@ import org.jspecify.annotations.Nullable;
 public final class IngestRole implements CommittedLogs, ProducerProgress.Provider {
   private static final Duration REPAIR_PERIOD = Duration.ofMillis(100);
   private static final Duration SILENCE_REPORT_PERIOD = Duration.ofMillis(500);
+
+  private static final Duration GAP_REPORT_PERIOD = Duration.ofSeconds(2);
 
   private final NodeContext context;
   private final ClusterMetadata metadata;
@@ -57,6 +60,7 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
   /** By log, the controller that awaits the tail of a fenced replica. */
   private final Map<LogId, Peer> recoveringControllers = new HashMap<>();
 
+  private Set<LogMessages.Gap> previousGaps = Set.of();
   private boolean registered;
 
   public IngestRole(
@@ -75,6 +79,7 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
     metadata.addListener(this::handleMetadataChange);
     context.loop().scheduleRepeating(REPAIR_PERIOD, this::repairReplicas);
     context.loop().scheduleRepeating(SILENCE_REPORT_PERIOD, this::reportSilentWriters);
+    context.loop().scheduleRepeating(GAP_REPORT_PERIOD, this::reportLastingGaps);
     context.metrics().addCollector(this::collectMetrics);
     handleMetadataChange(new MetadataChange(List.of(), List.of(), false, null));
   }
@@ -255,6 +260,20 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
       controller.call(
           new LogMessages.ReportSilentWriters(context.node().id(), segments),
           SILENCE_REPORT_PERIOD,
+          _ -> {},
+          _ -> {});
+    }
+  }
+
+  private void reportLastingGaps() {
+    List<LogMessages.Gap> gaps =
+        sortedReplicas.stream().map(LogReplica::findClosedGap).filter(Objects::nonNull).toList();
+    List<LogMessages.Gap> lasting = gaps.stream().filter(previousGaps::contains).toList();
+    previousGaps = Set.copyOf(gaps);
+    if (!lasting.isEmpty()) {
+      controller.call(
+          new LogMessages.ReportGaps(context.node().id(), context.incarnation(), lasting),
+          GAP_REPORT_PERIOD,
           _ -> {},
           _ -> {});
     }

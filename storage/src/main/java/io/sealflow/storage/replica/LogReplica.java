@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.sealflow.protocol.log.EntrySizes;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.log.LogId;
+import io.sealflow.protocol.log.LogMessages;
 import io.sealflow.protocol.log.LogMessages.Checkpoint;
 import io.sealflow.protocol.log.LogMessages.FetchEntries;
 import io.sealflow.protocol.log.LogMessages.FetchedEntries;
@@ -180,6 +181,23 @@ final class LogReplica {
       }
     }
     isComplete = true;
+    return null;
+  }
+
+  /** Returns the first run of entries that this node lacks in a closed segment, or null. */
+  LogMessages.@Nullable Gap findClosedGap() {
+    for (Segment segment : isComplete ? List.<Segment>of() : record.segments()) {
+      if (segment.hasEnd() && segment.indexOfNode(nodeId) >= 0) {
+        long fromOffset = findMissingOffset(segment);
+        long toOffset = fromOffset;
+        while (toOffset < segment.endOffset() && !isStored(segment.epoch(), toOffset)) {
+          toOffset++;
+        }
+        if (toOffset > fromOffset) {
+          return new LogMessages.Gap(log, segment.number(), fromOffset, toOffset);
+        }
+      }
+    }
     return null;
   }
 

@@ -89,6 +89,11 @@ public final class OutputDifference {
 
   /** Subtracts the entry at {@link #getOffset}, which another writer has appended. */
   void addLogEntry(LogEntry entry) {
+    if (entry instanceof LogEntry.Mark) {
+      // It stands for an entry whose loss an operator has accepted.
+      offset++;
+      return;
+    }
     PendingOutput logged = PendingOutput.ofEntry(entry);
     loggedStep = Math.max(loggedStep, logged.step());
     PendingOutput head = unwritten.peek();
