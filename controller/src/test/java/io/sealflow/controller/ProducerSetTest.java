@@ -72,6 +72,23 @@ class ProducerSetTest {
   }
 
   @Test
+  void theBacklogOfADeadProducerClosesOldestFirstWithinTwoSeconds() {
+    start(3, SESSION_TIMEOUT_MILLIS);
+    processes.get(2).crash();
+    long firstStepMillis = 0;
+    for (long millis = 100; millis <= SESSION_TIMEOUT_MILLIS + 2000; millis += 100) {
+      long closedTime = Math.max(0, cluster.getClosedRegion().getMinTime());
+      producers.get(0).seal(millis);
+      producers.get(1).seal(millis);
+      cluster.simulation.runFor(Duration.ofMillis(100));
+      assertThat(Math.max(0, cluster.getClosedRegion().getMinTime()) - closedTime).isLessThan(3500);
+      firstStepMillis = cluster.getMetadata().getLastStep() == 0 ? millis : firstStepMillis;
+    }
+    assertThat(firstStepMillis).isLessThan(SESSION_TIMEOUT_MILLIS + 500);
+    assertThat(cluster.getClosedRegion().getMinTime()).isGreaterThan(SESSION_TIMEOUT_MILLIS + 1700);
+  }
+
+  @Test
   void aProducerThatNeverConnectsIsRemoved() {
     cluster.deploy(3, SESSION_TIMEOUT_MILLIS);
     cluster.runForSeconds(60);

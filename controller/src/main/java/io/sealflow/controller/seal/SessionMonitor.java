@@ -22,6 +22,7 @@ public final class SessionMonitor {
   private final EventLoop loop;
   private final ProducerMembership membership;
   private final Map<Integer, Long> lastPauseNanos = new HashMap<>();
+  private final Map<Integer, Long> nextBacklogSampleNanos = new HashMap<>();
 
   public SessionMonitor(
       LeaderContext context, SealProgress progress, ProducerMembership membership) {
@@ -52,6 +53,16 @@ public final class SessionMonitor {
     if (2 * unreachable.size() > members.size()) {
       lastPauseNanos.put(progress.getIndex(), nowNanos);
       return;
+    }
+    if (!unreachable.isEmpty()
+        && nowNanos >= nextBacklogSampleNanos.getOrDefault(progress.getIndex(), nowNanos)) {
+      nextBacklogSampleNanos.put(
+          progress.getIndex(), nowNanos + timeoutNanos / SourceProgress.BACKLOG_STEP_COUNT);
+      members.stream()
+          .filter(member -> member.lastContactNanos >= nowNanos - unreachableNanos)
+          .mapToLong(member -> member.marks.getMinTime())
+          .min()
+          .ifPresent(progress::addBacklogTime);
     }
     long resumeNanos = lastPauseNanos.getOrDefault(progress.getIndex(), ProducerEntry.NEVER);
     for (ProducerEntry member : unreachable) {

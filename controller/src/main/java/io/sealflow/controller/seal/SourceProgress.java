@@ -9,7 +9,9 @@ import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.seal.SealStep;
 import io.sealflow.protocol.topology.SealSpec;
 import io.sealflow.protocol.topology.Source;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,12 +21,18 @@ import org.jspecify.annotations.Nullable;
 final class SourceProgress {
   private static final long CLOCK_RESOLUTION_MILLIS = 1000;
 
+  /** The steps in which a backlog is closed, about one for each tenth of the session timeout. */
+  static final int BACKLOG_STEP_COUNT = 10;
+
   private final int index;
   private final Source source;
   private final List<ProducerEntry> producers = new ArrayList<>();
   private final Map<String, ProducerEntry> producersByName = new HashMap<>();
   private final IntersectionTree memberMarks = new IntersectionTree();
   private int memberCount;
+
+  /** Ascending times that the other members had sealed while one was unreachable. */
+  private final Deque<Long> backlogTimes = new ArrayDeque<>();
 
   SourceProgress(int index, Source source) {
     this.index = index;
@@ -115,6 +123,26 @@ final class SourceProgress {
       region = region.intersect(past.roundDown(seal.granularityMillis()));
     }
     return region;
+  }
+
+  /** Notes that all reachable members have sealed {@code time}. */
+  void addBacklogTime(long time) {
+    if (backlogTimes.size() < BACKLOG_STEP_COUNT
+        && (backlogTimes.isEmpty() || time > backlogTimes.getLast())) {
+      backlogTimes.add(time);
+    }
+  }
+
+  /**
+   * Returns the oldest part of {@code closable} if that holds a backlog, and otherwise all of it. A
+   * step emits nothing before it has folded all its rows, so one step for the whole backlog would
+   * delay the windows that have waited longest.
+   */
+  SealMap takeNextRegion(SealMap closable, SealMap closed) {
+    backlogTimes.removeIf(time -> time <= closed.getMinTime());
+    return backlogTimes.isEmpty() || closable.getMinTime() <= backlogTimes.getFirst()
+        ? closable
+        : SealMap.ofAllKeys(backlogTimes.removeFirst());
   }
 
   /**

@@ -74,8 +74,12 @@ public final class StepCommitter {
     long wallClockMillis = context.getLoop().getWallClockMillis();
     List<SealStep.SourceAdvance> advances = new ArrayList<>();
     for (SourceProgress source : progress.getSources()) {
-      SealStep.SourceAdvance advance =
-          source.createAdvance(source.getClosableRegion(wallClockMillis), context.getMetadata());
+      SealMap closable = source.getClosableRegion(wallClockMillis);
+      SealMap region =
+          source.takeNextRegion(
+              closable, context.getMetadata().getClosure(source.getIndex()).region());
+      hasUnexaminedChange |= !region.equals(closable);
+      SealStep.SourceAdvance advance = source.createAdvance(region, context.getMetadata());
       if (advance != null) {
         advances.add(advance);
       }
