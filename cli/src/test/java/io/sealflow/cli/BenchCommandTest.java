@@ -75,6 +75,18 @@ class BenchCommandTest {
   }
 
   @Test
+  void reportsTheReturnToThreeReplicasAfterAWorkerFault() throws IOException {
+    JsonNode fault =
+        runForJson(
+                0, "bench --duration 15 --fault worker-pause --outage 2 --recovery 15" + SMALL_LOAD)
+            .get("faults")
+            .get(0);
+
+    assertThat(fault.get("three_replicas_ms").asLong()).isGreaterThan(2000);
+    assertThat(fault.get("used_spare").toString()).isEqualTo("false");
+  }
+
+  @Test
   void pivaraFillsAndVerifiesAllSinksAcrossMidnight() throws IOException {
     JsonNode report =
         runForJson(

@@ -107,7 +107,7 @@ public final class AdminClient {
    * with CONFLICT if alarms have stopped a shard. Producers must have stopped sending.
    */
   public CompletableFuture<List<LogPosition>> waitUntilDrained(Duration timeout) {
-    return pollNodes(timeout, new DrainCheck(loop)::examineRound);
+    return pollNodes(timeout, "the pipeline had not drained", new DrainCheck(loop)::examineRound);
   }
 
   /**
@@ -117,7 +117,18 @@ public final class AdminClient {
    */
   public CompletableFuture<List<LogPosition>> waitUntilProcessed(Duration stallTimeout) {
     return pollNodes(
-        ControllerClient.NO_TIMEOUT, new BacklogCheck(loop, stallTimeout)::examineRound);
+        ControllerClient.NO_TIMEOUT,
+        "the input was not processed",
+        new BacklogCheck(loop, stallTimeout)::examineRound);
+  }
+
+  /**
+   * Waits until every shard has three replicas with a checkpoint and under 500 ms of lag behind
+   * their peers.
+   */
+  public CompletableFuture<ClusterStatus> waitUntilReplicated(Duration timeout) {
+    return pollNodes(
+        timeout, "the shards were not replicated", new ReplicationCheck(loop)::examineRound);
   }
 
   /**
@@ -201,10 +212,11 @@ public final class AdminClient {
 
   private <T> CompletableFuture<T> pollNodes(
       Duration timeout,
+      String description,
       BiFunction<ClusterStatus, Map<Integer, AdminRequests.NodeStatus>, PollResult<T>> examine) {
     return pollUntil(
         timeout,
-        "the pipeline had not drained",
+        description,
         () ->
             getStatus()
                 .thenCompose(

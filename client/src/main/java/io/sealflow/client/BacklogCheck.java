@@ -9,7 +9,6 @@ import io.sealflow.protocol.log.LogGroup;
 import io.sealflow.protocol.log.LogId;
 import io.sealflow.protocol.log.LogPosition;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -106,7 +105,7 @@ final class BacklogCheck {
   private static long measureProgress(ShardStatus replica) {
     return replica.appliedStep()
         + replica.rebuildProgress()
-        + replica.inputs().stream().flatMapToLong(input -> Arrays.stream(input.offsets())).sum()
+        + ReplicationCheck.sumInputOffsets(replica)
         + replica.outputs().stream().mapToLong(LogPosition::offset).sum();
   }
 }

@@ -127,14 +127,7 @@ final class DrainCheck {
             : null;
     for (ShardPlacement placement : cluster.placements()) {
       Stage stage = topology.stages().get(placement.stage());
-      List<ShardStatus> replicas =
-          placement.nodes().stream()
-              .filter(nodes::containsKey)
-              .flatMap(nodeId -> Objects.requireNonNull(nodes.get(nodeId)).shards().stream())
-              .filter(
-                  status ->
-                      status.stage() == placement.stage() && status.shard() == placement.shard())
-              .toList();
+      List<ShardStatus> replicas = getReplicas(placement, nodes);
       List<String> alarms =
           replicas.stream().map(ShardStatus::alarm).filter(Objects::nonNull).toList();
       String name = "shard %d of stage '%s'".formatted(placement.shard(), stage.name());
@@ -176,5 +169,14 @@ final class DrainCheck {
         .filter(end -> origins.contains(end.getKey().group()))
         .filter(end -> !readsOneLog || end.getKey().index() == status.shard())
         .allMatch(end -> status.getInputOffset(end.getKey()) >= end.getValue());
+  }
+
+  static List<ShardStatus> getReplicas(ShardPlacement placement, Map<Integer, NodeStatus> nodes) {
+    return placement.nodes().stream()
+        .filter(nodes::containsKey)
+        .flatMap(nodeId -> Objects.requireNonNull(nodes.get(nodeId)).shards().stream())
+        .filter(
+            status -> status.stage() == placement.stage() && status.shard() == placement.shard())
+        .toList();
   }
 }

@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /** Merges the results of all processes of a run into the report, whose keys are stable. */
 public final class BenchReport {
@@ -131,15 +132,16 @@ public final class BenchReport {
 
   /** Attributes to each fault the stalls that end between it and the next fault. */
   private void addFaults() {
-    List<HistoryRecord.Fault> faults =
+    List<PartialReport.InjectedFault> faults =
         parts.stream().flatMap(part -> part.faults().stream()).toList();
     List<FaultEffect> effects = new ArrayList<>();
     for (int index = 0; index < faults.size(); index++) {
-      HistoryRecord.Fault fault = faults.get(index);
+      HistoryRecord.Fault fault = faults.get(index).fault();
+      PartialReport.Repair repair = faults.get(index).repair();
       long start = TimeUnit.NANOSECONDS.toSeconds(fault.nanos());
       long end =
           index + 1 < faults.size()
-              ? TimeUnit.NANOSECONDS.toSeconds(faults.get(index + 1).nanos())
+              ? TimeUnit.NANOSECONDS.toSeconds(faults.get(index + 1).fault().nanos())
               : Long.MAX_VALUE;
       effects.add(
           new FaultEffect(
@@ -147,14 +149,24 @@ public final class BenchReport {
               fault.target(),
               start,
               findMaxMillis(measurements.ackStallMicros().subMap(start, end)),
-              findMaxMillis(measurements.outputStallMicros().subMap(start, end))));
+              findMaxMillis(measurements.outputStallMicros().subMap(start, end)),
+              repair == null ? null : repair.millis(),
+              repair == null ? null : repair.usedSpare()));
     }
     values.put("faults", effects);
   }
 
-  /** A fault and the longest stalls that followed it. */
+  /**
+   * A fault, the longest stalls that followed it and, for a worker, the return to three replicas.
+   */
   public record FaultEffect(
-      String kind, String target, long second, double ackStallMs, double outputStallMs) {}
+      String kind,
+      String target,
+      long second,
+      double ackStallMs,
+      double outputStallMs,
+      @Nullable Long threeReplicasMs,
+      @Nullable Boolean usedSpare) {}
 
   private static Map<Long, Double> convertTimeline(Map<Long, Long> micros) {
     Map<Long, Double> millis = new TreeMap<>();

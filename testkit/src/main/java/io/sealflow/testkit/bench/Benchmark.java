@@ -128,7 +128,7 @@ public final class Benchmark {
       Future<ServerUsage> usage =
           executor.submit(new UsageMonitor(cluster, context)::measureServers);
       Future<Double> clientCores = executor.submit(() -> UsageMonitor.measureOwnCores(context));
-      List<HistoryRecord.Fault> faults =
+      List<PartialReport.InjectedFault> faults =
           faultPlan.hasFaults()
               ? new FaultInjector(faultPlan, cluster, client.getAdminClient(), load, context)
                   .injectFaults()

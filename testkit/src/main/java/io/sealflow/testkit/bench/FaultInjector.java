@@ -9,6 +9,7 @@ import io.sealflow.node.LocalCluster;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.metadata.NodeRole;
 import io.sealflow.protocol.metadata.NodeSpec;
+import io.sealflow.protocol.metadata.ShardPlacement;
 import io.sealflow.testkit.history.HistoryRecord;
 import java.net.http.HttpClient;
 import java.time.Duration;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,7 +40,7 @@ final class FaultInjector {
   private final AdminClient admin;
   private final RunContext context;
   private final Random random;
-  private final List<HistoryRecord.Fault> injectedFaults = new ArrayList<>();
+  private final List<PartialReport.InjectedFault> injectedFaults = new ArrayList<>();
 
   /** The producer with a client of its own. */
   private final ProducerDriver isolatedDriver;
@@ -63,7 +65,7 @@ final class FaultInjector {
   }
 
   /** Injects faults until too little of the load is left for another; returns them. */
-  List<HistoryRecord.Fault> injectFaults() throws InterruptedException {
+  List<PartialReport.InjectedFault> injectFaults() throws InterruptedException {
     long lastStartNanos = context.getSettings().getEndNanos() - plan.outage().toNanos();
     long startNanos = context.getSettings().getWarmUpNanos() + SECOND_NANOS;
     List<FaultKind> remainingKinds = new ArrayList<>();
@@ -141,7 +143,9 @@ final class FaultInjector {
   }
 
   private void failNode(FaultKind kind, NodeSpec node) throws InterruptedException {
-    recordFault(kind, node.name());
+    List<ShardPlacement> placements =
+        kind.getRole() == NodeRole.WORKER ? admin.getStatus().join().placements() : List.of();
+    HistoryRecord.Fault fault = recordFault(kind, node.name());
     switch (kind.getAction()) {
       case KILL -> processes.kill(node.id());
       case PAUSE -> processes.pause(node.id());
@@ -152,12 +156,33 @@ final class FaultInjector {
         processes.rollBack(node.id());
       }
     }
+    CompletableFuture<PartialReport.@Nullable Repair> repair =
+        placements.isEmpty()
+            ? CompletableFuture.completedFuture(null)
+            : measureRepair(fault, placements);
     Thread.sleep(plan.outage());
     if (kind.getAction() == FaultKind.Action.PAUSE) {
       processes.resume(node.id());
     } else {
       processes.restart(node.id());
     }
+    injectedFaults.set(
+        injectedFaults.size() - 1, new PartialReport.InjectedFault(fault, repair.join()));
+  }
+
+  /** Completes with null if the shards lack a replica until the end of the load. */
+  private CompletableFuture<PartialReport.@Nullable Repair> measureRepair(
+      HistoryRecord.Fault fault, List<ShardPlacement> placements) {
+    return admin
+        .waitUntilReplicated(
+            Duration.ofNanos(context.getSettings().getEndNanos() - context.clock().getNanos()))
+        .handle(
+            (status, _) ->
+                status == null
+                    ? null
+                    : new PartialReport.Repair(
+                        TimeUnit.NANOSECONDS.toMillis(context.clock().getNanos() - fault.nanos()),
+                        !status.placements().equals(placements)));
   }
 
   private void failProducer(FaultKind kind, ProducerDriver driver) throws InterruptedException {
@@ -227,12 +252,13 @@ final class FaultInjector {
     }
   }
 
-  private void recordFault(FaultKind kind, String target) {
+  private HistoryRecord.Fault recordFault(FaultKind kind, String target) {
     HistoryRecord.Fault fault =
         new HistoryRecord.Fault(kind.toString(), target, context.clock().getNanos());
     LOGGER.info(
         "Fault at {} ms: {} of {}", TimeUnit.NANOSECONDS.toMillis(fault.nanos()), kind, target);
-    injectedFaults.add(fault);
+    injectedFaults.add(new PartialReport.InjectedFault(fault, null));
     context.history().accept(fault);
+    return fault;
   }
 }

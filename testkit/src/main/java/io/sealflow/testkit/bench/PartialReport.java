@@ -21,9 +21,18 @@ public record PartialReport(
     Measurements measurements,
     double clientCpuCores,
     List<HistoryRecord.Session> sessions,
-    List<HistoryRecord.Fault> faults,
+    List<InjectedFault> faults,
     @Nullable Verification verification,
     @Nullable ServerUsage serverUsage) {
+
+  /** A fault. {@code repair} is null unless it hit a worker and was repaired during the load. */
+  public record InjectedFault(HistoryRecord.Fault fault, @Nullable Repair repair) {}
+
+  /**
+   * The time from a worker's fault until every shard had three replicas, and whether a replica
+   * moved to another node.
+   */
+  public record Repair(long millis, boolean usedSpare) {}
 
   /**
    * The verdict on the outputs of {@code keys}.
