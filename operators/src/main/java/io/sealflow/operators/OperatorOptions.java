@@ -13,12 +13,13 @@ import org.jspecify.annotations.Nullable;
  * @param timeField under release {@code prefix} the first {@code order_by} field, which drives
  *     timers and state expiry; null otherwise
  * @param isSpeculative whether all rows pass through {@link Speculation} first
+ * @param sharedTable null unless the operator is one of the two that share this table
  */
 public record OperatorOptions(
     List<String> windowFields,
     boolean isOutputHeld,
     @Nullable String timeField,
-    boolean isSpeculative) {
+    boolean isSpeculative, @Nullable SharedTable sharedTable) {
   /** No windows, no held output and no timers. */
-  public static final OperatorOptions DEFAULT = new OperatorOptions(List.of(), false, null, false);
+  public static final OperatorOptions DEFAULT = new OperatorOptions(List.of(), false, null, false, null);
 }

@@ -126,12 +126,17 @@ public final class Rows {
     if (from == 0 && to == rowCount) {
       return this;
     }
+    return slice(from, to, arena);
+  }
+
+  /** As {@link #slice(int, int)}, as a view that allocates from {@code sliceArena}. */
+  public Rows slice(int from, int to, ArrayArena sliceArena) {
     @Nullable LazyColumn[] sliced = new LazyColumn[columns.length];
     for (int index = 0; index < columns.length; index++) {
       LazyColumn column = columns[index];
-      sliced[index] = column == null ? null : new LazyColumn(() -> column.getRange(from, to), null);
+      sliced[index] = column == null ? null : new LazyColumn(() -> column.getRange(from, to, sliceArena), null);
     }
-    return new Rows(to - from, sliced, arena);
+    return new Rows(to - from, sliced, sliceArena);
   }
 
   /** Returns a view in which all columns except {@code indexes} are absent. */
@@ -189,14 +194,16 @@ public final class Rows {
     return composed;
   }
 
-  private static Column sliceColumn(Column column, int from, int to) {
+  private static Column sliceColumn(Column column, int from, int to, ArrayArena arena) {
     if (from == 0 || column.isConstant()) {
       return column;
     }
+    long[] values = arena.allocateLongs(to - from);
+    System.arraycopy(column.values(), from, values, 0, to - from);
     boolean[] nulls = column.nulls();
     return new Column(
         column.type(),
-        Arrays.copyOfRange(column.values(), from, to),
+        values,
         nulls == null ? null : Arrays.copyOfRange(nulls, from, to),
         column.dictionary());
   }
@@ -254,15 +261,15 @@ public final class Rows {
     }
 
     /** Gathers only the rows {@code from} to {@code to - 1}, unless all are gathered already. */
-    Column getRange(int from, int to) {
+    Column getRange(int from, int to, ArrayArena arena) {
       return selection == null || value != null
-          ? sliceColumn(get(), from, to)
-          : source.get().gather(selection.getIndexes(), from, to, selection.arena);
+          ? sliceColumn(get(), from, to, arena)
+          : source.get().gather(selection.getIndexes(), from, to, arena);
     }
 
     void writeRange(int from, int to, BatchEncoder encoder) {
       if (selection == null || value != null) {
-        encoder.writeColumn(sliceColumn(get(), from, to), null, 0);
+        encoder.writeColumn(sliceColumn(get(), from, to, ArrayArena.HEAP), null, 0);
       } else {
         encoder.writeColumn(source.get(), selection.getIndexes(), from);
       }

@@ -10,7 +10,7 @@ import java.io.IOException;
  * <p>Each method emits its output before it returns, and the receiver must not call back into the
  * same operator. The sequence of rows on each output, and of errors, depends only on the sequence
  * of input rows, closes and time advances. Batch boundaries and dictionaries do depend on how the
- * input was divided, so a caller that needs identical bytes copies the rows into new batches.
+ * input was divided, and their arrays are reused, so the receiver copies the rows into new batches.
  */
 public interface StatefulOperator {
   /** Applies {@code rows} in order. They need the columns of {@link OperatorFactory}. */

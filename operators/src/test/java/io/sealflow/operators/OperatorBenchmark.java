@@ -185,7 +185,7 @@ public final class OperatorBenchmark {
     List<String> windows =
         factory.getGateFields().stream().filter(Set.of("minute", "hour", "day")::contains).toList();
     return factory.createOperator(
-        new OperatorOptions(windows, false, null, false),
+        new OperatorOptions(windows, false, null, false, null),
         new OperatorOutput() {
           @Override
           public void emit(int output, Batch rows) {

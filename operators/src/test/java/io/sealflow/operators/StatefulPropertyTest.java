@@ -25,9 +25,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StatefulPropertyTest {
   private static final int ROW_COUNT = 6000;
   private static final OperatorOptions WINDOWED =
-      new OperatorOptions(List.of("hour"), false, null, false);
+      new OperatorOptions(List.of("hour"), false, null, false, null);
   private static final OperatorOptions HELD =
-      new OperatorOptions(List.of("hour"), true, null, false);
+      new OperatorOptions(List.of("hour"), true, null, false, null);
   private static final String TOTALS =
       "{type: aggregate, input: events, by: [hour, key], compute: {n: count(*), s: sum(amount) / 8, a: avg(amount), lo: min(name), hi: max(ratio)}}";
 

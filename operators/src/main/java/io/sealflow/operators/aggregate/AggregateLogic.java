@@ -1,5 +1,6 @@
 package io.sealflow.operators.aggregate;
 
+import io.sealflow.operators.SharedTable;
 import io.sealflow.model.Component;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.operators.Rows;
@@ -31,7 +32,8 @@ final class AggregateLogic implements OperatorLogic {
   AggregateLogic(Component.Aggregate component, AggregateList list, OperatorContext context) {
     this.context = context;
     isRunning = component.running();
-    StateLayout layout = new StateLayout();
+    SharedTable sharedTable = context.getOptions().sharedTable();
+    StateLayout layout = sharedTable == null ? new StateLayout() : sharedTable.getLayout();
     aggregates = new AggregateState(list, layout, context);
     projection =
         new GroupProjection(
@@ -42,6 +44,14 @@ final class AggregateLogic implements OperatorLogic {
     Expression condition = component.having();
     having = condition == null ? null : ExpressionCompiler.SCALAR.compileCondition(condition);
     table = context.createTable(layout, isRunning ? null : this::emitFinalRows);
+    if (sharedTable != null) {
+      sharedTable.attachOwner(table, this::addRows);
+    }
+  }
+
+  /** Adds rows whose arguments cannot fail. */
+  private void addRows(Slots slots, Rows rows) {
+    aggregates.addRows(slots, aggregates.evaluateArguments(rows, new Failures(rows.getRowCount())), false);
   }
 
   @Override
@@ -51,7 +61,7 @@ final class AggregateLogic implements OperatorLogic {
     Batch keys = context.getGate().getKeys(0, arguments.rows()).toBatch();
     if (keys.rowCount() > 0) {
       List<ValueVector> running =
-          aggregates.addRows(table.findOrInsert(keys), keys, arguments, isRunning);
+          aggregates.addRows(table.findOrInsert(keys), arguments, isRunning);
       if (isRunning) {
         Failures outputFailures = new Failures(keys.rowCount());
         Rows output = projection.computeRows(new Scope(arguments.rows(), running), outputFailures);

@@ -96,10 +96,14 @@ final class AggregateState {
   Arguments evaluateArguments(Rows rows, Failures failures) {
     int rowCount = rows.getRowCount();
     Scope scope = Scope.of(rows);
-    List<ValueVector> values =
-        arguments.evaluators().stream().map(each -> each.evaluate(scope)).toList();
-    List<TruthVector> truths =
-        filters.evaluators().stream().map(each -> each.evaluate(scope)).toList();
+    List<ValueVector> values = new ArrayList<>();
+    for (ValueEvaluator argument : arguments.evaluators()) {
+      values.add(argument.evaluate(scope));
+    }
+    List<TruthVector> truths = new ArrayList<>();
+    for (ConditionEvaluator filter : filters.evaluators()) {
+      truths.add(filter.evaluate(scope));
+    }
     List<Column> columns = new ArrayList<>();
     List<long[]> masks = new ArrayList<>();
     for (int index = 0; index < aggregates.size(); index++) {
@@ -128,16 +132,15 @@ final class AggregateState {
   }
 
   /** Adds rows. Returns the running values of the declared aggregates if {@code isRunning}. */
-  List<ValueVector> addRows(Slots slots, Batch keys, Arguments chunk, boolean isRunning) {
+  List<ValueVector> addRows(Slots slots, Arguments chunk, boolean isRunning) {
     return applyAccumulators(
-        slots,
-        isRunning,
+        isRunning ? chunk.rows() : null,
         (index, running) -> {
           Column values = chunk.values().get(index);
           long[] mask = chunk.masks().get(index);
           DistinctFilter distinct = distinctFilters.get(index);
           if (distinct != null) {
-            mask = distinct.findFirstOccurrences(keys, values, mask);
+            mask = distinct.findFirstOccurrences(chunk.rows(), values, mask);
           }
           accumulators.get(index).addRows(slots, values, mask, running);
         });
@@ -178,8 +181,7 @@ final class AggregateState {
   List<ValueVector> mergePartials(Slots slots, Batch partials, int firstColumn, boolean isRunning) {
     Iterator<Column> columns = partials.columns().listIterator(firstColumn);
     return applyAccumulators(
-        slots,
-        isRunning,
+        isRunning ? Rows.of(Batch.of(slots.getCount())) : null,
         (index, running) -> {
           Accumulator accumulator = accumulators.get(index);
           List<Column> state = new ArrayList<>();
@@ -194,7 +196,7 @@ final class AggregateState {
     for (int index = 0; index < aggregates.size(); index++) {
       values.add(accumulators.get(index).readValues(slots, aggregates.get(index).type()));
     }
-    return computeDeclared(values, slots.getCount());
+    return computeDeclared(values, Rows.of(Batch.of(slots.getCount())));
   }
 
   List<Field> getPartialFields() {
@@ -211,23 +213,28 @@ final class AggregateState {
     return accumulators.stream().flatMap(each -> each.readPartials(slots).stream()).toList();
   }
 
+  /** Returns the running values, in the arena of {@code runningRows}, unless that is null. */
   private List<ValueVector> applyAccumulators(
-      Slots slots, boolean isRunning, BiConsumer<Integer, @Nullable VectorBuilder> action) {
+      @Nullable Rows runningRows, BiConsumer<Integer, @Nullable VectorBuilder> action) {
     List<ValueVector> values = new ArrayList<>();
     for (int index = 0; index < aggregates.size(); index++) {
       VectorBuilder running =
-          isRunning ? new VectorBuilder(aggregates.get(index).type(), slots.getCount()) : null;
+          runningRows == null ? null : new VectorBuilder(aggregates.get(index).type(), Scope.of(runningRows));
       action.accept(index, running);
       if (running != null) {
         values.add(running.build());
       }
     }
-    return isRunning ? computeDeclared(values, slots.getCount()) : values;
+    return runningRows == null ? values : computeDeclared(values, runningRows);
   }
 
-  private List<ValueVector> computeDeclared(List<ValueVector> accumulated, int rowCount) {
-    Scope scope = new Scope(Rows.of(Batch.of(rowCount)), accumulated);
-    return declaredValues.stream().map(each -> each.evaluate(scope)).toList();
+  private List<ValueVector> computeDeclared(List<ValueVector> accumulated, Rows rows) {
+    Scope scope = new Scope(rows, accumulated);
+    List<ValueVector> values = new ArrayList<>();
+    for (ValueEvaluator declared : declaredValues) {
+      values.add(declared.evaluate(scope));
+    }
+    return values;
   }
 
   private static Accumulator createAccumulator(Aggregate aggregate, StateLayout layout) {

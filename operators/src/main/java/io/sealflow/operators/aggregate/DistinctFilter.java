@@ -1,5 +1,6 @@
 package io.sealflow.operators.aggregate;
 
+import io.sealflow.operators.keyed.Gate;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.operators.Rows;
@@ -14,22 +15,24 @@ import io.sealflow.protocol.batch.Column;
 /** The values that each group has seen, as keys of a table that closes with the groups. */
 final class DistinctFilter {
   private final StateLayout.Flag isSeen;
+  private final Gate gate;
   private final PartitionTable table;
 
   DistinctFilter(OperatorContext context, FieldType type) {
+    gate = context.getGate();
     StateLayout layout = new StateLayout();
     isSeen = layout.addFlag();
     table = context.createTable(layout, null, Field.of("value", type));
   }
 
   /** Returns the rows of the bitmap {@code mask} whose value is new in their group. */
-  long[] findFirstOccurrences(Batch keys, Column values, long[] mask) {
-    int[] rows = Bitmaps.toIndexes(mask, keys.rowCount());
+  long[] findFirstOccurrences(Rows input, Column values, long[] mask) {
+    int[] rows = Bitmaps.toIndexes(mask, input.getRowCount());
     if (rows.length == 0) {
       return mask;
     }
     Slots slots =
-        table.findOrInsert(Rows.of(keys).appendColumn(() -> values).filter(rows).toBatch());
+        table.findOrInsert(gate.getKeys(0, input).appendColumn(() -> values).filter(rows).toBatch());
     long[] firstOccurrences = mask.clone();
     for (int index = 0; index < rows.length; index++) {
       if (!isSeen.setIfClear(slots.getWords(index), slots.getOffset(index))) {

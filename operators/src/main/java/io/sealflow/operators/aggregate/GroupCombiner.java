@@ -66,7 +66,7 @@ final class GroupCombiner implements Combiner {
     PartitionTable table = hasConstantTimes(keys) ? singleWindowTable : generalTable;
     Slots slots = table.findOrInsert(keys);
     aggregates.addRows(
-        slots, keys, aggregates.evaluateArguments(rows, new Failures(rowCount)), false);
+        slots, aggregates.evaluateArguments(rows, new Failures(rowCount)), false);
     int[] firstRows = slots.findFirstRows(isSeen);
     List<Column> columns = new ArrayList<>(keys.gather(firstRows, 0, firstRows.length).columns());
     columns.addAll(aggregates.readPartials(slots.select(firstRows)));

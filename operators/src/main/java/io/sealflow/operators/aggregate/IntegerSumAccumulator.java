@@ -1,5 +1,6 @@
 package io.sealflow.operators.aggregate;
 
+import io.sealflow.api.Codec;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.operators.expression.Bitmaps;
@@ -7,40 +8,64 @@ import io.sealflow.operators.expression.VectorBuilder;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;
 import io.sealflow.protocol.batch.Column;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.math.BigInteger;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An exact sum: {@code low + carry * 2^64}, where {@code low} is signed. The carry changes only
- * when the low word overflows, and the sum fits an int64 exactly if the carry is 0.
+ * when the low word overflows, and the sum fits an int64 exactly if the carry is 0. Any other carry
+ * is an object, so that it takes no room in the slots.
  */
 final class IntegerSumAccumulator implements Accumulator {
-  private final StateLayout.Flag hasValue;
-  private final int lowWord;
-  private final int carryWord;
+  private static final Codec<Long> CARRY_CODEC =
+      new Codec<>() {
+        @Override
+        public void write(Long carry, DataOutput output) throws IOException {
+          output.writeLong(carry);
+        }
 
-  /** Whether every row has a value, so that the sum is never null after a row. */
-  private final boolean isEveryRowIncluded;
+        @Override
+        public Long read(DataInput input) throws IOException {
+          return input.readLong();
+        }
+      };
+
+  /** Null if every row has a value, so that the sum of a partition is never null. */
+  private final StateLayout.@Nullable Flag hasValue;
+
+  private final StateLayout.Flag hasCarry;
+  private final int lowWord;
+  private final int carryObject;
 
   IntegerSumAccumulator(StateLayout layout, boolean isEveryRowIncluded) {
-    this.isEveryRowIncluded = isEveryRowIncluded;
-    hasValue = layout.addFlag();
+    hasValue = isEveryRowIncluded ? null : layout.addFlag();
+    hasCarry = layout.addFlag();
     lowWord = layout.addWord();
-    carryWord = layout.addWord();
+    carryObject = layout.addObject(CARRY_CODEC);
   }
 
   @Override
   public void addRows(Slots slots, Column argument, long[] mask, @Nullable VectorBuilder running) {
     long[] values = argument.values();
-    for (int row = 0; row < slots.getCount(); row++) {
+    int rowCount = slots.getCount();
+    for (int row = 0; row < rowCount; row++) {
       long selector = -Bitmaps.getBit(mask, row);
       long[] words = slots.getWords(row);
       int offset = slots.getOffset(row);
-      words[offset + hasValue.word()] |= hasValue.mask() & selector;
-      addValue(words, offset, values[row] & selector);
+      if (hasValue != null) {
+        words[offset + hasValue.word()] |= hasValue.mask() & selector;
+      }
+      long low = addValue(slots, row, values[row] & selector);
       if (running != null) {
-        writeValue(words, offset, row, running);
+        running.getValues()[row] = low;
+        if (hasCarry.isSet(words, offset) || isNull(words, offset)) {
+          writeUnusualValue(slots, row, running);
+        }
       }
     }
   }
@@ -49,8 +74,8 @@ final class IntegerSumAccumulator implements Accumulator {
   @Override
   public long[] findIrreversibleRows(Slots slots, Column argument, long[] mask) {
     long[] firstValues = Bitmaps.createEmpty(slots.getCount());
-    for (int row = 0; !isEveryRowIncluded && row < slots.getCount(); row++) {
-      if (!hasValue.isSet(slots.getWords(row), slots.getOffset(row))) {
+    for (int row = 0; hasValue != null && row < slots.getCount(); row++) {
+      if (isNull(slots.getWords(row), slots.getOffset(row))) {
         firstValues[row >>> 6] |= Bitmaps.getBit(mask, row) << row;
       }
     }
@@ -61,8 +86,8 @@ final class IntegerSumAccumulator implements Accumulator {
   public void retractRows(Slots slots, Column argument, long[] mask) {
     for (int row : Bitmaps.toIndexes(mask, slots.getCount())) {
       // Long.MIN_VALUE cannot be negated, so this adds ~value + 1.
-      addValue(slots.getWords(row), slots.getOffset(row), ~argument.values()[row]);
-      addValue(slots.getWords(row), slots.getOffset(row), 1);
+      addValue(slots, row, ~argument.values()[row]);
+      addValue(slots, row, 1);
     }
   }
 
@@ -77,11 +102,9 @@ final class IntegerSumAccumulator implements Accumulator {
     VectorBuilder lows = new VectorBuilder(FieldType.INT64, slots.getCount());
     long[] carries = new long[slots.getCount()];
     for (int row = 0; row < carries.length; row++) {
-      long[] words = slots.getWords(row);
-      int offset = slots.getOffset(row);
-      lows.getValues()[row] = words[offset + lowWord];
-      carries[row] = words[offset + carryWord];
-      if (!hasValue.isSet(words, offset)) {
+      lows.getValues()[row] = slots.getWords(row)[slots.getOffset(row) + lowWord];
+      carries[row] = getCarry(slots, row);
+      if (isNull(slots.getWords(row), slots.getOffset(row))) {
         lows.setNull(row);
       }
     }
@@ -93,34 +116,55 @@ final class IntegerSumAccumulator implements Accumulator {
     Column lows = partials.get(0);
     long[] carries = partials.get(1).values();
     for (int row = 0; row < slots.getCount(); row++) {
-      long[] words = slots.getWords(row);
-      int offset = slots.getOffset(row);
-      words[offset + hasValue.word()] |= lows.isNull(row) ? 0 : hasValue.mask();
-      words[offset + carryWord] += carries[row];
-      addValue(words, offset, lows.values()[row]);
+      if (hasValue != null && !lows.isNull(row)) {
+        hasValue.setIfClear(slots.getWords(row), slots.getOffset(row));
+      }
+      if (carries[row] != 0) {
+        addCarry(slots, row, carries[row]);
+      }
+      long low = addValue(slots, row, lows.values()[row]);
       if (running != null) {
-        writeValue(words, offset, row, running);
+        running.getValues()[row] = low;
+        writeUnusualValue(slots, row, running);
       }
     }
   }
 
-  private void addValue(long[] words, int offset, long value) {
-    long low = words[offset + lowWord];
+  /** Returns the new low word. */
+  private long addValue(Slots slots, int row, long value) {
+    long[] words = slots.getWords(row);
+    int index = slots.getOffset(row) + lowWord;
+    long low = words[index];
     long sum = low + value;
-    words[offset + lowWord] = sum;
+    words[index] = sum;
     if (((low ^ sum) & (value ^ sum)) < 0) {
-      words[offset + carryWord] += Long.signum(value);
+      addCarry(slots, row, Long.signum(value));
     }
+    return sum;
   }
 
-  private void writeValue(long[] words, int offset, int row, VectorBuilder running) {
-    long low = words[offset + lowWord];
-    long carry = words[offset + carryWord];
-    running.getValues()[row] = low;
+  private long getCarry(Slots slots, int row) {
+    return hasCarry.isSet(slots.getWords(row), slots.getOffset(row))
+        ? (Long) Objects.requireNonNull(slots.getObject(row, carryObject))
+        : 0;
+  }
+
+  private void addCarry(Slots slots, int row, long increment) {
+    slots.setObject(row, carryObject, getCarry(slots, row) + increment);
+    hasCarry.setIfClear(slots.getWords(row), slots.getOffset(row));
+  }
+
+  private boolean isNull(long[] words, int offset) {
+    return hasValue != null && !hasValue.isSet(words, offset);
+  }
+
+  /** Replaces the low word in {@code running} if the sum has a carry or is null. */
+  private void writeUnusualValue(Slots slots, int row, VectorBuilder running) {
+    long carry = getCarry(slots, row);
     if (carry != 0) {
-      running.setExactValue(
-          row, BigInteger.valueOf(carry).shiftLeft(Long.SIZE).add(BigInteger.valueOf(low)));
-    } else if (!hasValue.isSet(words, offset)) {
+      BigInteger low = BigInteger.valueOf(running.getValues()[row]);
+      running.setExactValue(row, BigInteger.valueOf(carry).shiftLeft(Long.SIZE).add(low));
+    } else if (isNull(slots.getWords(row), slots.getOffset(row))) {
       running.setNull(row);
     }
   }

@@ -1,5 +1,6 @@
 package io.sealflow.operators.aggregate;
 
+import io.sealflow.operators.SharedTable;
 import io.sealflow.model.Component;
 import io.sealflow.operators.ErrorCode;
 import io.sealflow.operators.Rows;
@@ -32,7 +33,7 @@ final class ThresholdLogic implements OperatorLogic {
   private final ThresholdPrefilter prefilter;
   private final AggregateState aggregates;
   private final StateLayout.Flag hasCrossed;
-  private final PartitionTable table;
+  private final SharedTable table;
   private final ConditionEvaluator when;
   private final GroupProjection projection;
   private final @Nullable Speculation speculation;
@@ -48,18 +49,21 @@ final class ThresholdLogic implements OperatorLogic {
     this.context = context;
     prefilter = new ThresholdPrefilter(component);
     this.isSelectConstantInGroup = isSelectConstantInGroup;
-    StateLayout layout = new StateLayout();
-    hasCrossed = layout.addFlag();
-    aggregates = new AggregateState(list, layout, context);
-    if (context.isSpeculative()) {
-      RelaxedCondition relaxed = RelaxedCondition.of(component.when()).orElseThrow();
-      AggregateState bounds = new AggregateState(relaxed.getAggregates(), layout, null);
-      table = context.createTable(layout, null);
-      var state = new ThresholdSpeculation.SharedState(table, hasCrossed, aggregates);
-      speculation = new ThresholdSpeculation(context.getGate(), prefilter, state, relaxed, bounds);
-    } else {
-      table = context.createTable(layout, null);
-      speculation = null;
+    SharedTable sharedTable = context.getOptions().sharedTable();
+    table = sharedTable == null ? new SharedTable() : sharedTable;
+    hasCrossed = table.getLayout().addFlag();
+    aggregates = new AggregateState(list, table.getLayout(), context);
+    speculation =
+        context.getOptions().isSpeculative()
+            ? new ThresholdSpeculation(
+                context.getGate(),
+                RelaxedCondition.of(component.when()).orElseThrow(),
+                table,
+                hasCrossed,
+                aggregates)
+            : null;
+    if (sharedTable == null) {
+      table.attachOwner(context.createTable(table.getLayout(), null), (_, _) -> {});
     }
     ExpressionCompiler compiler = new ExpressionCompiler(list.declared());
     when = compiler.compileCondition(component.when());
@@ -76,11 +80,11 @@ final class ThresholdLogic implements OperatorLogic {
     Batch keys = context.getGate().getKeys(0, arguments.rows()).toBatch();
     Failures selectFailures = new Failures(rows.getRowCount());
     if (keys.rowCount() > 0) {
-      Slots slots = table.findOrInsert(keys);
+      Slots slots = table.getTable().findOrInsert(keys);
       if (aggregates.hasDistinctCounts()) {
         excludeCrossedGroups(slots, arguments.masks());
       }
-      Scope scope = new Scope(arguments.rows(), aggregates.addRows(slots, keys, arguments, true));
+      Scope scope = new Scope(arguments.rows(), aggregates.addRows(slots, arguments, true));
       Failures whenFailures = new Failures(keys.rowCount());
       int[] crossings = findCrossings(slots, scope, whenFailures);
       failures.addSelected(whenFailures, arguments.inputRows());
@@ -100,7 +104,7 @@ final class ThresholdLogic implements OperatorLogic {
     Gate gate = context.getGate();
     int gateSize = gate.fields().size();
     Batch keys = new Batch(batch.rowCount(), batch.columns().subList(0, gateSize));
-    Slots slots = table.findOrInsert(keys);
+    Slots slots = table.getTable().findOrInsert(keys);
     Scope scope =
         new Scope(
             gate.expandKeys(keys, context.getInputSchema(0).size()),

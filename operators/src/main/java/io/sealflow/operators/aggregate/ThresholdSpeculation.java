@@ -1,6 +1,7 @@
 package io.sealflow.operators.aggregate;
 
 import io.sealflow.operators.Rows;
+import io.sealflow.operators.SharedTable;
 import io.sealflow.operators.Speculation;
 import io.sealflow.operators.expression.Bitmaps;
 import io.sealflow.operators.expression.ConditionEvaluator;
@@ -10,10 +11,8 @@ import io.sealflow.operators.expression.Scope;
 import io.sealflow.operators.expression.ValueEvaluator;
 import io.sealflow.operators.keyed.Gate;
 import io.sealflow.operators.keyed.KeyedOperator;
-import io.sealflow.operators.state.PartitionTable;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;
-import io.sealflow.protocol.batch.Batch;
 import java.util.Arrays;
 import java.util.List;
 
@@ -23,60 +22,48 @@ import java.util.List;
  * threshold, and those that have crossed ignore their rows, so few rows are left to sort.
  */
 final class ThresholdSpeculation implements Speculation {
-  /** The state that {@link ThresholdLogic} also uses. */
-  record SharedState(
-      PartitionTable table, StateLayout.Flag hasCrossed, AggregateState aggregates) {}
-
   private final Gate gate;
-  private final ThresholdPrefilter prefilter;
-  private final SharedState state;
+  private final SharedTable table;
+  private final StateLayout.Flag hasCrossed;
+  private final AggregateState aggregates;
   private final AggregateState bounds;
   private final ConditionEvaluator mayCross;
   private final List<ValueEvaluator> overflowChecks;
 
-  /** Creates the speculation; {@code bounds} accumulates the aggregates of {@code relaxed}. */
+  private final int[] uncrossedRows = new int[Slots.CHUNK_ROW_COUNT];
+  private final Slots uncrossedSlots = new Slots(Slots.CHUNK_ROW_COUNT);
+  private final IndexList applied = new IndexList();
+  private final IndexList deferred = new IndexList();
+  private final IndexList conflicting = new IndexList();
+  private int chunkStart;
+
+  /** Adds the bounds to the layout of {@code table}, which holds the other two arguments. */
   ThresholdSpeculation(
       Gate gate,
-      ThresholdPrefilter prefilter,
-      SharedState state,
       RelaxedCondition relaxed,
-      AggregateState bounds) {
+      SharedTable table,
+      StateLayout.Flag hasCrossed,
+      AggregateState aggregates) {
     this.gate = gate;
-    this.prefilter = prefilter;
-    this.state = state;
-    this.bounds = bounds;
+    this.table = table;
+    this.hasCrossed = hasCrossed;
+    this.aggregates = aggregates;
+    bounds = new AggregateState(relaxed.getAggregates(), table.getLayout(), null);
     ExpressionCompiler compiler = new ExpressionCompiler(relaxed.getAggregates().declared());
     mayCross = compiler.compileCondition(relaxed.condition());
     overflowChecks = relaxed.overflowChecks().stream().map(compiler::compileValue).toList();
   }
 
   @Override
-  public Outcome offerRows(Rows input, boolean isApplyAllowed) {
-    int[] inputRows = prefilter.findRows(input);
-    Rows rows = input.filter(inputRows);
-    IndexList applied = new IndexList();
-    IndexList deferred = new IndexList();
-    IndexList conflicting = new IndexList();
-    for (int from = 0; from < inputRows.length; from += Slots.CHUNK_ROW_COUNT) {
-      Rows chunk = rows.slice(from, Math.min(inputRows.length, from + Slots.CHUNK_ROW_COUNT));
-      Slots allSlots = state.table.findOrInsert(gate.getKeys(0, chunk).toBatch());
-      int[] uncrossed = findUncrossedRows(allSlots);
-      if (uncrossed.length == 0) {
-        continue;
-      }
-      Slots slots = allSlots.select(uncrossed);
-      Rows uncrossedRows = chunk.filter(uncrossed);
-      long[] conflicts = extendBounds(slots, uncrossedRows);
-      long[] deferrals =
-          isApplyAllowed
-              ? state.aggregates.addReversibleRows(slots, uncrossedRows, conflicts)
-              : Bitmaps.createFull(uncrossed.length);
-      long[] applications = Bitmaps.subtract(Bitmaps.createFull(uncrossed.length), deferrals);
-      applied.addRows(applications, uncrossed, from, inputRows);
-      deferred.addRows(deferrals, uncrossed, from, inputRows);
-      conflicting.addRows(conflicts, uncrossed, from, inputRows);
-    }
-    return new Outcome(applied.toArray(), deferred.toArray(), conflicting.toArray());
+  public Outcome offerRows(Rows rows, boolean isApplyAllowed) {
+    chunkStart = 0;
+    KeyedOperator.visitChunks(
+        rows,
+        chunk -> {
+          offerChunk(chunk, isApplyAllowed);
+          chunkStart += chunk.getRowCount();
+        });
+    return new Outcome(applied.removeAll(), deferred.removeAll(), conflicting.removeAll());
   }
 
   @Override
@@ -84,53 +71,63 @@ final class ThresholdSpeculation implements Speculation {
     KeyedOperator.visitChunks(
         rows,
         chunk ->
-            state.aggregates.retractRows(
-                state.table.find(gate.getKeys(0, chunk).toBatch()), chunk));
+            aggregates.retractRows(table.getTable().find(gate.getKeys(0, chunk).toBatch()), chunk));
   }
 
-  private int[] findUncrossedRows(Slots slots) {
-    int[] rows = new int[slots.getCount()];
-    int count = 0;
-    for (int row = 0; row < rows.length; row++) {
-      rows[count] = row;
-      long flag = slots.getWords(row)[slots.getOffset(row) + state.hasCrossed.word()];
-      count += Long.bitCount(~flag & state.hasCrossed.mask());
+  private void offerChunk(Rows chunk, boolean isApplyAllowed) {
+    Slots slots = table.getTable().findOrInsert(gate.getKeys(0, chunk).toBatch());
+    table.foldRows(slots, chunk);
+    int rowCount = slots.findRowsWithout(hasCrossed, uncrossedRows);
+    if (rowCount == 0) {
+      return;
     }
-    return Arrays.copyOf(rows, count);
+    uncrossedSlots.copyRows(slots, uncrossedRows, rowCount);
+    Rows rows = chunk.filter(uncrossedRows, rowCount);
+    long[] all = Bitmaps.createFull(rowCount);
+    long[] conflicts = Bitmaps.subtract(all, extendBounds(rows, all));
+    long[] deferrals =
+        isApplyAllowed ? aggregates.addReversibleRows(uncrossedSlots, rows, conflicts) : all;
+    applied.addRows(Bitmaps.subtract(all, deferrals), rowCount);
+    deferred.addRows(deferrals, rowCount);
+    conflicting.addRows(conflicts, rowCount);
   }
 
-  /** Returns the bitmap of the rows with which some order of their group may cross or fail. */
-  private long[] extendBounds(Slots slots, Rows rows) {
-    int rowCount = rows.getRowCount();
-    Failures failures = new Failures(rowCount);
+  /** Returns the bitmap of the rows up to which no order of their group can cross or fail. */
+  private long[] extendBounds(Rows rows, long[] all) {
+    Failures failures = new Failures(rows.getRowCount());
     AggregateState.Arguments arguments = bounds.evaluateArguments(rows, failures);
-    Scope scope = new Scope(rows, bounds.addRows(slots, Batch.of(rowCount), arguments, true));
-    overflowChecks.forEach(check -> failures.addAll(check.evaluate(scope).failures()));
-    long[] all = Bitmaps.createFull(rowCount);
-    long[] safe =
-        failures.removeFailedRows(Bitmaps.subtract(all, mayCross.evaluate(scope).trueRows()));
-    return Bitmaps.subtract(all, safe);
+    Scope scope = new Scope(rows, bounds.addRows(uncrossedSlots, arguments, true));
+    for (ValueEvaluator check : overflowChecks) {
+      failures.addAll(check.evaluate(scope).failures());
+    }
+    return failures.removeFailedRows(Bitmaps.subtract(all, mayCross.evaluate(scope).trueRows()));
   }
 
   /** Collects indexes of the offered rows. */
-  private static final class IndexList {
+  private final class IndexList {
     private int[] indexes = {};
     private int count;
 
-    /** Adds {@code inputRows[offset + chunkRows[i]]} for each i in the bitmap {@code selected}. */
-    void addRows(long[] selected, int[] chunkRows, int offset, int[] inputRows) {
-      int[] positions = Bitmaps.toIndexes(selected, chunkRows.length);
-      if (count + positions.length > indexes.length) {
-        indexes =
-            Arrays.copyOf(indexes, Math.min(inputRows.length, 4 * (count + positions.length)));
+    /** Adds the chunk's uncrossed rows that are in the bitmap {@code selected}. */
+    void addRows(long[] selected, int rowCount) {
+      if (count + rowCount > indexes.length) {
+        indexes = Arrays.copyOf(indexes, 2 * (count + rowCount));
       }
-      for (int position : positions) {
-        indexes[count++] = inputRows[offset + chunkRows[position]];
+      int position = count;
+      for (int word = 0; word < selected.length; word++) {
+        long rest = Bitmaps.getDefinedBits(selected, word, rowCount);
+        for (; rest != 0; rest &= rest - 1) {
+          int row = word * Long.SIZE + Long.numberOfTrailingZeros(rest);
+          indexes[position++] = chunkStart + uncrossedRows[row];
+        }
       }
+      count = position;
     }
 
-    int[] toArray() {
-      return Arrays.copyOf(indexes, count);
+    int[] removeAll() {
+      int[] removed = Arrays.copyOf(indexes, count);
+      count = 0;
+      return removed;
     }
   }
 }

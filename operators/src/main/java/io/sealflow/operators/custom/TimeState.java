@@ -93,7 +93,8 @@ final class TimeState {
     long timer = getTimer(state);
     if (timer != Long.MAX_VALUE && timer < encodeTime(state.getWord(queuedWord))) {
       state.putWord(queuedWord, encodeTime(timer));
-      queue.add(new Entry(timer, keys.select(new int[] {row}, 1).toBatch()));
+      // The entry outlives the arrays of the chunk.
+      queue.add(new Entry(timer, keys.toBatch().gather(new int[] {row}, 0, 1)));
     }
   }
 

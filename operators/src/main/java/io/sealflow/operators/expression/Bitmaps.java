@@ -97,7 +97,8 @@ public final class Bitmaps {
     return bits;
   }
 
-  static long getDefinedBits(long[] bits, int word, int rowCount) {
+  /** Returns the word at {@code word} without the bits at and beyond {@code rowCount}. */
+  public static long getDefinedBits(long[] bits, int word, int rowCount) {
     return word == rowCount >>> 6 ? bits[word] & ((1L << rowCount) - 1) : bits[word];
   }
 }

@@ -26,7 +26,7 @@ public final class VectorBuilder {
   }
 
   /** Creates a builder for the rows of {@code scope}, with an array of its arena. */
-  VectorBuilder(FieldType type, Scope scope) {
+  public VectorBuilder(FieldType type, Scope scope) {
     this(type, scope.getRowCount(), scope.getArena().allocateZeros(scope.getRowCount()));
   }
 

@@ -1,5 +1,6 @@
 package io.sealflow.operators.keyed;
 
+import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.operators.PartitionSelector;
 import io.sealflow.operators.Rows;
 import io.sealflow.operators.Speculation;
@@ -19,6 +20,9 @@ import java.util.function.Consumer;
 public class KeyedOperator implements StatefulOperator {
   private static final int SNAPSHOT_VERSION = 2;
 
+  /** All operators of a thread use the same few arrays, which therefore stay in the cache. */
+  private static final ThreadLocal<ArrayArena> CHUNK_ARENA = ThreadLocal.withInitial(ArrayArena::new);
+
   private final OperatorContext context;
   private final List<BitSet> readColumns;
   private final OperatorLogic logic;
@@ -31,10 +35,16 @@ public class KeyedOperator implements StatefulOperator {
     this.logic = logic;
   }
 
-  /** Calls {@code consumer} with consecutive chunks of {@code rows}. */
+  /**
+   * Calls {@code consumer} with consecutive chunks of {@code rows}. A chunk, and what is computed
+   * from it, is valid only during that call, which must not visit chunks itself.
+   */
   public static void visitChunks(Rows rows, Consumer<Rows> consumer) {
+    ArrayArena arena = CHUNK_ARENA.get();
     for (int from = 0; from < rows.getRowCount(); from += Slots.CHUNK_ROW_COUNT) {
-      consumer.accept(rows.slice(from, Math.min(rows.getRowCount(), from + Slots.CHUNK_ROW_COUNT)));
+      arena.reset();
+      int to = Math.min(rows.getRowCount(), from + Slots.CHUNK_ROW_COUNT);
+      consumer.accept(rows.slice(from, to, arena));
     }
   }
 
@@ -101,7 +111,7 @@ public class KeyedOperator implements StatefulOperator {
 
   @Override
   public long getPartitionCount() {
-    // Auxiliary tables are created first.
-    return context.getTables().getLast().table().getPartitionCount();
+    // Auxiliary tables are created first. An operator that shares a table has none.
+    return context.getTables().isEmpty() ? 0 : context.getTables().getLast().table().getPartitionCount();
   }
 }

@@ -43,8 +43,8 @@ public final class OperatorContext {
     return signature;
   }
 
-  public boolean isSpeculative() {
-    return options.isSpeculative();
+  public OperatorOptions getOptions() {
+    return options;
   }
 
   public Gate getGate() {

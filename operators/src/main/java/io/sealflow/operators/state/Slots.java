@@ -22,7 +22,7 @@ public final class Slots {
   long prefetchSink;
 
   /** Creates room for {@code capacity} rows. */
-  Slots(int capacity) {
+  public Slots(int capacity) {
     slots = new int[capacity];
     words = new long[capacity][];
     offsets = new int[capacity];
@@ -97,14 +97,32 @@ public final class Slots {
     return Arrays.copyOf(firstRows, firstRowCount);
   }
 
+  /** Writes the rows whose partition lacks {@code flag} to {@code rows}; returns their number. */
+  public int findRowsWithout(StateLayout.Flag flag, int[] rows) {
+    int word = flag.word();
+    long mask = flag.mask();
+    int rowCount = 0;
+    for (int row = 0; row < count; row++) {
+      rows[rowCount] = row;
+      rowCount += Long.bitCount(~words[row][offsets[row] + word] & mask);
+    }
+    return rowCount;
+  }
+
   /** Returns the slots of {@code rows}. */
   public Slots select(int[] rows) {
     Slots selected = new Slots(rows.length);
-    selected.windows = windows;
-    for (int index = 0; index < rows.length; index++) {
-      selected.copyRow(index, this, rows[index]);
-    }
+    selected.copyRows(this, rows, rows.length);
     return selected;
+  }
+
+  /** Replaces these slots with those of the first {@code rowCount} of {@code rows}. */
+  public void copyRows(Slots source, int[] rows, int rowCount) {
+    windows = source.windows;
+    count = rowCount;
+    for (int index = 0; index < rowCount; index++) {
+      copyRow(index, source, rows[index]);
+    }
   }
 
   void copyRow(int row, Slots source, int sourceRow) {

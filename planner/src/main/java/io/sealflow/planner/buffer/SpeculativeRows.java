@@ -1,5 +1,6 @@
 package io.sealflow.planner.buffer;
 
+import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.planner.feed.Sharding;
 import io.sealflow.planner.progress.ClosedRegion;
 import io.sealflow.protocol.batch.Batch;
@@ -37,25 +38,14 @@ public final class SpeculativeRows implements AutoCloseable {
     final int[] hashes;
     final long[] minimums;
 
-    /** One row with the greatest value of each column. */
-    final Batch maximums;
-
+    final long[] maximums;
     int visitCount;
 
-    Chunk(Batch batch, int[] hashes, long[] minimums) {
+    Chunk(Batch batch, int[] hashes, long[] minimums, long[] maximums) {
       this.batch = batch;
       this.hashes = hashes;
       this.minimums = minimums;
-      maximums = new Batch(1, batch.columns().stream().map(this::getMaximum).toList());
-    }
-
-    private Column getMaximum(Column column) {
-      long[] values = column.values();
-      long maximum = Long.MIN_VALUE;
-      for (int row = 0; row < hashes.length; row++) {
-        maximum = Math.max(maximum, values[row]);
-      }
-      return new Column(column.type(), new long[] {maximum}, null, column.dictionary());
+      this.maximums = maximums;
     }
 
     long getByteCount() {
@@ -66,6 +56,7 @@ public final class SpeculativeRows implements AutoCloseable {
   private final int[] keyColumns;
   private final MemoryBudget budget;
   private final long[] conflictingHashes = new long[EVICTED / Long.SIZE + 1];
+  private final ArrayArena arena = new ArrayArena();
   private List<Chunk> chunks = new ArrayList<>();
 
   /** Summarizes the conflicting rows since the last eviction; null if there are none. */
@@ -77,10 +68,14 @@ public final class SpeculativeRows implements AutoCloseable {
     this.budget = budget;
   }
 
-  /** Retains {@code applied}, whose arrays must not change and whose rows are open. */
-  public void addRows(Batch applied, ClosedRegion region) {
+  /**
+   * Retains {@code applied}, whose arrays must not change and whose rows are open.
+   *
+   * @param minimums as by {@link ClosedRegion#getMinimums}, for these rows and perhaps more
+   */
+  public void addRows(Batch applied, long[] minimums, ClosedRegion region) {
     if (applied.rowCount() > 0) {
-      chunks.add(new Chunk(applied, computeHashes(applied), region.getMinimums(applied)));
+      chunks.add(new Chunk(applied, computeHashes(applied), minimums, region.getMaximums(applied)));
       budget.addUsage(chunks.getLast().getByteCount());
     }
   }
@@ -109,13 +104,12 @@ public final class SpeculativeRows implements AutoCloseable {
   public BooleanSupplier advance(
       ClosedRegion previous, ClosedRegion next, Consumer<Batch> evictor) {
     boolean hasConflicts = conflictMinimums != null && next.mayContain(conflictMinimums);
-    ClosedRegion closedForAllKeys = next.ignoreKeys(false, IntUnaryOperator.identity());
     var remaining = chunks.iterator();
     chunks = new ArrayList<>();
     return () -> {
       for (int count = 0; count < CHUNKS_PER_CALL && remaining.hasNext(); count++) {
         Chunk chunk = remaining.next();
-        boolean isClosed = closedForAllKeys.findClosed(chunk.maximums)[0];
+        boolean isClosed = next.containsAll(chunk.maximums);
         boolean isVisited = hasConflicts || next.mayContain(chunk.minimums);
         boolean isExpired = !isClosed && isVisited && ++chunk.visitCount > MAX_VISIT_COUNT;
         if (hasConflicts || isExpired) {
@@ -148,7 +142,7 @@ public final class SpeculativeRows implements AutoCloseable {
   public void readSnapshot(DataInput input, ClosedRegion region) throws IOException {
     for (int count = input.readInt(); count > 0; count--) {
       Batch rows = Batches.readBatch(input);
-      addRows(rows, region);
+      addRows(rows, region.getMinimums(rows), region);
       addConflicts(rows, region);
     }
     if (conflictMinimums != null) {
@@ -163,9 +157,10 @@ public final class SpeculativeRows implements AutoCloseable {
   }
 
   private int[] computeHashes(Batch rows) {
-    long[] hashes = Sharding.computeHashes(rows.project(keyColumns));
-    int[] shortHashes = new int[hashes.length];
-    for (int row = 0; row < hashes.length; row++) {
+    arena.reset();
+    long[] hashes = Sharding.computeHashes(rows.project(keyColumns), arena);
+    int[] shortHashes = new int[rows.rowCount()];
+    for (int row = 0; row < shortHashes.length; row++) {
       // The rows of a shard have the same leading bits.
       shortHashes[row] = (int) (hashes[row] >>> 24) & (EVICTED - 1);
     }

@@ -87,11 +87,7 @@ final class BufferedInput {
         speculation == null
             ? null
             : new SpeculativeInput(
-                speculation,
-                readers.getFirst().port(),
-                commonGate.stream().mapToInt(layout::requireColumn).toArray(),
-                buffer,
-                context.memoryBudget());
+                speculation, first, shuffleLayout, layout, buffer, context.memoryBudget());
   }
 
   /** Returns whether the order starts with a sealed timestamp, on which few rows tie. */
@@ -146,12 +142,12 @@ final class BufferedInput {
 
   /** Accepts a batch in the layout of the shuffle. */
   void accept(Batch shuffled) {
-    int[] rows = shuffleLayout.findRows(shuffled, maskBits);
-    Batch batch = shuffled.project(columns);
     if (speculativeInput != null) {
-      speculativeInput.acceptRows(Batches.select(batch, rows));
+      speculativeInput.acceptRows(shuffled);
       return;
     }
+    int[] rows = shuffleLayout.findRows(shuffled, maskBits);
+    Batch batch = shuffled.project(columns);
     if (first.input().handling() != Task.Handling.UNSEALED_READ) {
       buffer.add(batch, rows);
       return;

@@ -18,11 +18,15 @@ final class InputPort {
   private final int schemaSize;
 
   InputPort(TaskRunner runner, Task.Input input, Layout layout) {
+    this(runner, input, layout, runner.getDeliveredFields(input));
+  }
+
+  /** Creates a port that delivers {@code fields}, which are in schema order. */
+  InputPort(TaskRunner runner, Task.Input input, Layout layout, List<String> fields) {
     this.runner = runner;
     this.input = input;
     this.layout = layout;
     maskBits = layout.getMaskBits(List.of(input.stream()));
-    List<String> fields = runner.getDeliveredFields(input);
     columns = layout.getColumns(new Layout(fields, List.of()));
     Schema schema = runner.getSchema(input);
     fields.forEach(field -> schemaColumns.set(schema.requireIndex(field)));

@@ -18,10 +18,6 @@ final class Rebatcher {
   }
 
   void add(Batch batch) {
-    if (pending == null && batch.rowCount() == BATCH_ROW_COUNT) {
-      target.accept(batch);
-      return;
-    }
     for (int from = 0; from < batch.rowCount(); ) {
       if (pending == null) {
         pending = new BatchBuilder(batch.columns().stream().map(Column::type).toList());

@@ -1,5 +1,8 @@
 package io.sealflow.planner.engine;
 
+import java.util.function.BiConsumer;
+import io.sealflow.operators.OperatorFactory;
+import io.sealflow.operators.SharedTable;
 import io.sealflow.planner.buffer.Batches;
 import io.sealflow.planner.buffer.RowBuffer;
 import io.sealflow.planner.plan.Plan;
@@ -40,7 +43,7 @@ public final class ShardEngine implements StageEngine {
   private final Plan plan;
   private final Stage stage;
   private final Map<String, SealMap> sources = new TreeMap<>();
-  private final List<TaskRunner> runners = new ArrayList<>();
+  private final List<TaskRunner> runners;
   private final StageOutputs outputs;
   private final StageInputs inputs;
   private final List<Supplier<Work>> phases = new ArrayList<>();
@@ -58,22 +61,42 @@ public final class ShardEngine implements StageEngine {
     StagePlan stagePlan = plan.stages().get(stageIndex);
     stage.stepSources().forEach(source -> sources.put(getSourceName(source), SealMap.EMPTY));
     outputs = new StageOutputs(plan.graph(), stagePlan, context.emitter());
-    for (Task task : stagePlan.tasks()) {
-      runners.add(
-          new TaskRunner(
-              task,
-              plan.catalog().createFactory(task.analysis().component()),
-              StageInputs.isSortExclusive(stagePlan, task),
-              outputs,
-              stagePlan.orderOutputs().get(task.getName()),
-              sources,
-              context));
-    }
+    runners = createRunners(stagePlan, context);
     inputs = new StageInputs(stagePlan.shuffles(), runners, outputs, sources, context);
     boolean isOrdered =
         stage.mode() == Stage.Mode.ORDER || stage.mode() == Stage.Mode.INHERITED_ORDER;
     orderedRows = isOrdered ? new Rebatcher(rows -> inputs.accept(orderedShuffle, rows)) : null;
     addPhases();
+  }
+
+  private List<TaskRunner> createRunners(StagePlan stagePlan, Context context) {
+    List<Task> tasks = stagePlan.tasks();
+    List<OperatorFactory> factories =
+        tasks.stream().map(task -> plan.catalog().createFactory(task.analysis().component())).toList();
+    Speculations speculations = Speculations.choose(stagePlan, factories);
+    Map<Integer, TaskRunner> created = new TreeMap<>();
+    BiConsumer<Integer, TaskRunner.Sharing> create =
+        (index, sharing) -> {
+          Task task = tasks.get(index);
+          Integer orderOutput = stagePlan.orderOutputs().get(task.getName());
+          created.put(
+              index,
+              new TaskRunner(task, factories.get(index), sharing, outputs, orderOutput, sources, context));
+        };
+    speculations.tableOwners().forEach(
+        (index, owner) -> {
+          SharedTable table = new SharedTable();
+          List<String> ownerFields = tasks.get(owner).inputs().getFirst().fields();
+          create.accept(index, new TaskRunner.Sharing(true, table, ownerFields));
+          create.accept(owner, new TaskRunner.Sharing(false, table, List.of()));
+        });
+    for (int index = 0; index < tasks.size(); index++) {
+      if (!created.containsKey(index)) {
+        boolean isSpeculative = speculations.tasks().contains(index);
+        create.accept(index, new TaskRunner.Sharing(isSpeculative, null, List.of()));
+      }
+    }
+    return List.copyOf(created.values());
   }
 
   private void addPhases() {

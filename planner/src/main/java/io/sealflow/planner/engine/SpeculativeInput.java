@@ -1,5 +1,6 @@
 package io.sealflow.planner.engine;
 
+import java.util.List;
 import io.sealflow.operators.Speculation;
 import io.sealflow.planner.buffer.Batches;
 import io.sealflow.planner.buffer.RowBuffer;
@@ -15,32 +16,59 @@ import java.util.function.BooleanSupplier;
 /** Keeps out of a sorted buffer the rows that its only reader can apply on arrival. */
 final class SpeculativeInput implements AutoCloseable {
   private final Speculation speculation;
-  private final InputPort port;
   private final RowBuffer buffer;
   private final MemoryBudget budget;
+  private final Layout shuffleLayout;
+  private final long maskBits;
+
+  /** The columns of a shuffled batch that are offered, and those of them that are buffered. */
+  private final int[] offeredColumns;
+
+  private final int[] bufferedColumns;
+  private final InputPort offeredPort;
+  private final InputPort bufferedPort;
   private final SpeculativeRows appliedRows;
   private final Rebatcher evictedRows = new Rebatcher(this::retractRows);
 
   SpeculativeInput(
       Speculation speculation,
-      InputPort port,
-      int[] keyColumns,
+      BufferedInput.Member member,
+      Layout shuffleLayout,
+      Layout bufferLayout,
       RowBuffer buffer,
       MemoryBudget budget) {
     this.speculation = speculation;
-    this.port = port;
+    this.shuffleLayout = shuffleLayout;
     this.buffer = buffer;
     this.budget = budget;
-    appliedRows = new SpeculativeRows(keyColumns, budget);
+    TaskRunner runner = member.runner();
+    maskBits = shuffleLayout.getMaskBits(List.of(member.input().stream()));
+    List<String> fields =
+        shuffleLayout.fields().stream()
+            .filter(field -> bufferLayout.fields().contains(field) || runner.getOwnerFields().contains(field))
+            .toList();
+    Layout offeredLayout = new Layout(fields, List.of());
+    offeredColumns = shuffleLayout.getColumns(offeredLayout);
+    bufferedColumns = offeredLayout.getColumns(bufferLayout);
+    offeredPort = new InputPort(runner, member.input(), offeredLayout, fields);
+    bufferedPort = new InputPort(runner, member.input(), bufferLayout);
+    Layout gate = new Layout(runner.getTask().analysis().gate(), List.of());
+    appliedRows = new SpeculativeRows(bufferLayout.getColumns(gate), budget);
   }
 
-  /** Accepts rows in the layout of the buffer. */
-  void acceptRows(Batch rows) {
+  /** Accepts a batch in the layout of the shuffle. */
+  void acceptRows(Batch shuffled) {
+    Batch offered = shuffled.project(offeredColumns);
+    if (maskBits != 0) {
+      offered = Batches.select(offered, shuffleLayout.findRows(shuffled, maskBits));
+    }
+    Batch rows = offered.project(bufferedColumns);
     ClosedRegion region = buffer.getRegion();
-    region.requireOpen(rows, region.getMinimums(rows));
+    long[] minimums = region.getMinimums(rows);
+    region.requireOpen(rows, minimums);
     Speculation.Outcome outcome =
-        speculation.offerRows(port.selectRows(rows), budget.allowsUnspillableRows());
-    appliedRows.addRows(Batches.select(rows, outcome.applied()), region);
+        speculation.offerRows(offeredPort.selectRows(offered), budget.allowsUnspillableRows());
+    appliedRows.addRows(rows.gather(outcome.applied(), 0, outcome.applied().length), minimums, region);
     appliedRows.addConflicts(Batches.select(rows, outcome.conflicting()), region);
     buffer.add(rows, outcome.deferred());
   }
@@ -61,7 +89,7 @@ final class SpeculativeInput implements AutoCloseable {
   }
 
   private void retractRows(Batch rows) {
-    speculation.retractRows(port.selectRows(rows));
+    speculation.retractRows(bufferedPort.selectRows(rows));
     buffer.add(rows);
   }
 

@@ -41,28 +41,7 @@ final class StageInputs {
     }
   }
 
-  /** Returns whether {@code task} sorts its only input, in a buffer that no other task shares. */
-  static boolean isSortExclusive(StagePlan plan, Task task) {
-    Task.Input input = task.inputs().getFirst();
-    if (task.inputs().size() > 1 || input.handling() != Task.Handling.SORT) {
-      return false;
-    }
-    Shuffle.Port ownPort = new Shuffle.Port(plan.tasks().indexOf(task), 0);
-    return plan.shuffles().stream()
-        .map(Shuffle::getPorts)
-        .filter(ports -> ports.contains(ownPort))
-        .flatMap(List::stream)
-        .filter(port -> !port.equals(ownPort))
-        .noneMatch(
-            port -> {
-              Task other = plan.tasks().get(port.task());
-              Task.Input otherInput = other.inputs().get(port.input());
-              return isBuffered(otherInput)
-                  && other.getSortIdentity(otherInput).equals(task.getSortIdentity(input));
-            });
-  }
-
-  private static boolean isBuffered(Task.Input input) {
+  static boolean isBuffered(Task.Input input) {
     return input.handling() != Task.Handling.IMMEDIATE && input.handling() != Task.Handling.FOLD;
   }
 
@@ -82,8 +61,10 @@ final class StageInputs {
       Task task = runner.getTask();
       Task.Input input = task.inputs().get(port.input());
       if (!isBuffered(input)) {
-        InputPort target = new InputPort(runner, input, layout);
-        targets.add(target::deliver);
+        // The owner of a shared table gets its rows through the task that shares it.
+        if (!runner.isTableShared()) {
+          targets.add(new InputPort(runner, input, layout)::deliver);
+        }
       } else {
         sharing
             .computeIfAbsent(task.getSortIdentity(input), _ -> new ArrayList<>())

@@ -1,5 +1,6 @@
 package io.sealflow.planner.engine;
 
+import io.sealflow.operators.SharedTable;
 import io.sealflow.analyzer.SealTerm;
 import io.sealflow.api.Schema;
 import io.sealflow.model.Component;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The operator of one task in one shard: routes its output and closes its partitions. */
 final class TaskRunner {
+  /** The part of a task in {@link Speculations}. */
+  record Sharing(boolean isSpeculative, @Nullable SharedTable table, List<String> ownerFields) {}
+
   private final Task task;
   private final Component component;
   private final OperatorFactory factory;
@@ -42,20 +46,19 @@ final class TaskRunner {
   private final @Nullable PartitionCloser deleter;
   private final List<int[]> gateColumns;
   private final StatefulOperator operator;
-  private final boolean isSpeculative;
+  private final Sharing sharing;
   private boolean isApplyingWrites;
 
   /**
    * Creates the operator.
    *
-   * @param isSortExclusive whether the task sorts its only input, and no other task shares that
    * @param orderOutput the output that records the inputs, if any
    * @param sources the closed region of each source, which the engine updates
    */
   TaskRunner(
       Task task,
       OperatorFactory factory,
-      boolean isSortExclusive,
+      Sharing sharing,
       StageOutputs outputs,
       @Nullable Integer orderOutput,
       Map<String, SealMap> sources,
@@ -91,10 +94,10 @@ final class TaskRunner {
       }
     }
     boolean isFolded = task.inputs().stream().anyMatch(in -> in.handling() == Task.Handling.FOLD);
-    isSpeculative = isSortExclusive && factory.canSpeculate();
+    this.sharing = sharing;
     operator =
         factory.createOperator(
-            new OperatorOptions(windowFields, isFolded, getTimeField(task), isSpeculative),
+            new OperatorOptions(windowFields, isFolded, getTimeField(task), sharing.isSpeculative, sharing.table),
             new Router());
   }
 
@@ -136,7 +139,16 @@ final class TaskRunner {
   }
 
   @Nullable Speculation getSpeculation() {
-    return isSpeculative ? operator.getSpeculation() : null;
+    return sharing.isSpeculative ? operator.getSpeculation() : null;
+  }
+
+  boolean isTableShared() {
+    return sharing.table != null;
+  }
+
+  /** Returns the fields that the task's input must carry for the owner of its shared table. */
+  List<String> getOwnerFields() {
+    return sharing.ownerFields;
   }
 
   void process(Task.Input input, Rows rows) {

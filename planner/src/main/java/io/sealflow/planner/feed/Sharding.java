@@ -40,11 +40,7 @@ public final class Sharding {
   }
 
   /** Returns a hash of each row. Its leading bits select the shard. */
-  public static long[] computeHashes(Batch keys) {
-    return computeHashes(keys, ArrayArena.HEAP);
-  }
-
-  private static long[] computeHashes(Batch keys, ArrayArena arena) {
+  public static long[] computeHashes(Batch keys, ArrayArena arena) {
     long[] hashes = arena.allocateZeros(keys.rowCount());
     for (Column column : keys.columns()) {
       mixValues(getComparableValues(column, keys.rowCount(), arena), hashes, keys.rowCount());

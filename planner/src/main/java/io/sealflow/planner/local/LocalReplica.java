@@ -1,5 +1,7 @@
 package io.sealflow.planner.local;
 
+import io.sealflow.protocol.batch.BatchDecoder;
+import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchCodec;
 import io.sealflow.protocol.engine.CompiledPipeline;
@@ -21,6 +23,7 @@ import java.util.function.Supplier;
 
 /** An engine and its output logs. */
 final class LocalReplica {
+  private final ArrayArena arena = new ArrayArena();
   private final CompiledPipeline pipeline;
   private final Stage stage;
   private final IntFunction<List<LogEntry>> outputLogs;
@@ -57,8 +60,8 @@ final class LocalReplica {
 
   /** Accepts {@code rows} in two calls, divided at {@code splitRow}, and flushes. */
   void applyRows(int feed, Batch rows, int splitRow) {
-    engine.acceptRows(feed, rows.slice(0, splitRow));
-    engine.acceptRows(feed, rows.slice(splitRow, rows.rowCount()));
+    acceptReusedArrays(feed, rows.slice(0, splitRow));
+    acceptReusedArrays(feed, rows.slice(splitRow, rows.rowCount()));
     engine.flush();
   }
 
@@ -90,5 +93,11 @@ final class LocalReplica {
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
+  }
+
+  /** Reuses arrays as a worker does, so that an engine which retains them gives wrong output. */
+  private void acceptReusedArrays(int feed, Batch rows) {
+    arena.reset();
+    engine.acceptRows(feed, BatchDecoder.decode(BatchCodec.encode(rows), arena));
   }
 }

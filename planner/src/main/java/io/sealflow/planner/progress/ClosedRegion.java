@@ -61,11 +61,13 @@ public record ClosedRegion(List<Part> parts) {
    * bound, the least time, or {@link Long#MIN_VALUE} if a time or key may be null.
    */
   public long[] getMinimums(Batch batch) {
-    long[] minimums = new long[parts.stream().mapToInt(part -> part.bounds().size()).sum()];
+    long[] minimums = new long[countBounds()];
     int index = 0;
     for (Part part : parts) {
-      boolean hasNullKeys =
-          part.keyColumns().stream().anyMatch(column -> batch.getColumn(column).nulls() != null);
+      boolean hasNullKeys = false;
+      for (int column : part.keyColumns()) {
+        hasNullKeys |= batch.getColumn(column).nulls() != null;
+      }
       for (Bound bound : part.bounds()) {
         minimums[index++] = hasNullKeys ? Long.MIN_VALUE : getMinimum(batch, bound.timeColumn());
       }
@@ -78,12 +80,60 @@ public record ClosedRegion(List<Part> parts) {
       return 0;
     }
     Column column = batch.getColumn(timeColumn);
+    return column.nulls() == null ? findLeastValue(column, batch.rowCount(), 0) : Long.MIN_VALUE;
+  }
+
+  /** Returns the least of the values XOR {@code inversion}. */
+  private static long findLeastValue(Column column, int rowCount, long inversion) {
     long[] values = column.values();
-    long minimum = column.nulls() == null ? Long.MAX_VALUE : Long.MIN_VALUE;
-    for (int row = 0; row < batch.rowCount(); row++) {
-      minimum = Math.min(minimum, values[row]);
+    int end = column.isConstant() ? Math.min(1, rowCount) : rowCount;
+    long least = Long.MAX_VALUE;
+    for (int row = 0; row < end; row++) {
+      long value = values[row] ^ inversion;
+      // A new minimum is rare, so a branch is faster than the dependency chain of Math.min.
+      if (value < least) {
+        least = value;
+      }
     }
-    return minimum;
+    return least;
+  }
+
+  /** Summarizes {@code batch} for {@link #containsAll}: for each bound, the greatest time. */
+  public long[] getMaximums(Batch batch) {
+    long[] maximums = new long[countBounds()];
+    int index = 0;
+    for (Part part : parts) {
+      for (Bound bound : part.bounds()) {
+        maximums[index++] =
+            bound.timeColumn() == NO_COLUMN
+                ? Long.MAX_VALUE
+                : ~findLeastValue(batch.getColumn(bound.timeColumn()), batch.rowCount(), -1);
+      }
+    }
+    return maximums;
+  }
+
+  /** Returns true only if every row of a batch with {@code maximums} is closed. */
+  public boolean containsAll(long[] maximums) {
+    int index = 0;
+    for (Part part : parts) {
+      boolean isClosed = false;
+      for (Bound bound : part.bounds()) {
+        isClosed |= SealMap.isSealed(maximums[index++], bound.times().getMinTime());
+      }
+      if (!isClosed) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private int countBounds() {
+    int count = 0;
+    for (Part part : parts) {
+      count += part.bounds().size();
+    }
+    return count;
   }
 
   /** Returns false if no row of a batch with {@code minimums} is closed. */

@@ -67,7 +67,10 @@ public record Column(
   public Column gather(int[] rows, int from, int to, ArrayArena arena) {
     int count = to - from;
     if (isConstant) {
-      return new Column(type, arena.getConstant(values[0], count), null, dictionary, count > 0);
+      // A few rows get their own array, so that they do not keep a long one in memory.
+      return count <= values.length && count > values.length / 8 && arena == ArrayArena.HEAP
+          ? this
+          : new Column(type, arena.getConstant(values[0], count), null, dictionary, count > 0);
     }
     long[] gatheredValues = arena.allocateLongs(count);
     gatherValues(values, rows, from, gatheredValues, count);

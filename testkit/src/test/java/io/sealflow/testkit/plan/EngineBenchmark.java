@@ -1,5 +1,7 @@
 package io.sealflow.testkit.plan;
 
+import io.sealflow.protocol.batch.BatchDecoder;
+import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.planner.Bundles;
 import io.sealflow.planner.PipelineCompiler;
 import io.sealflow.protocol.batch.Batch;
@@ -46,6 +48,7 @@ public final class EngineBenchmark {
   private final FeedEvaluator evaluator;
   private final Map<Integer, List<StageEngine>> engines = new TreeMap<>();
   private final Map<String, Long> nanosByActivity = new TreeMap<>();
+  private final ArrayArena arena = new ArrayArena();
   private long eventCount;
   private long shuffledBytes;
   private long outputRowCount;
@@ -147,7 +150,8 @@ public final class EngineBenchmark {
       return;
     }
     shuffledBytes += bytes.length;
-    Batch decoded = measure("codec: decode feeds", () -> BatchCodec.decode(bytes));
+    arena.reset();
+    Batch decoded = measure("codec: decode feeds", () -> BatchDecoder.decode(bytes, arena));
     StageEngine engine = getEngines(stage).get(shard);
     measure(
         "accept: " + name,

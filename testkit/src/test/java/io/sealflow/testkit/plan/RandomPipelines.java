@@ -45,13 +45,20 @@ final class RandomPipelines {
     return pipelines.generate(componentCount);
   }
 
-  /** Returns the text of a pipeline with one threshold of a random condition. */
+  /** Returns the text of a pipeline with one random threshold, and perhaps an aggregate. */
   static String generateThreshold(Random random, Function<Random, String> definitions) {
     RandomPipelines pipelines;
+    String definition;
     do {
+      definition = definitions.apply(random);
       pipelines = new RandomPipelines(random);
       pipelines.addSources();
-    } while (!pipelines.tryAdd("crossings", definitions.apply(random)));
+    } while (!pipelines.tryAdd("crossings", definition));
+    if (random.nextBoolean()) {
+      // An aggregate of the same groups shares the threshold's table.
+      String groups = definition.substring(definition.indexOf("input"), definition.indexOf("order_by"));
+      pipelines.tryAdd("totals", groups + "type: aggregate, compute: {n: count(*), v: sum(o), f: max(f)}");
+    }
     return pipelines.generate(0);
   }
 

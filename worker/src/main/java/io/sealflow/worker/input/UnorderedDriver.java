@@ -1,5 +1,7 @@
 package io.sealflow.worker.input;
 
+import io.sealflow.protocol.batch.BatchDecoder;
+import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.BatchCodec;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.feed.FeedChunk;
@@ -20,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * as every awaited feed has been read up to it.
  */
 public final class UnorderedDriver implements InputDriver {
+  private static final ThreadLocal<ArrayArena> DECODING_ARENA = ThreadLocal.withInitial(ArrayArena::new);
+
   private record Input(int feed, boolean isAwaited, InputTracker tracker, ChunkQueue chunks) {}
 
   private final ShardContext context;
@@ -135,7 +139,9 @@ public final class UnorderedDriver implements InputDriver {
   private void processChunk(Input input) {
     FeedChunk chunk = input.chunks.removeChunk();
     if (chunk.batch().length > 0) {
-      engine.acceptRows(input.feed, BatchCodec.decode(chunk.batch()));
+      ArrayArena arena = DECODING_ARENA.get();
+      arena.reset();
+      engine.acceptRows(input.feed, BatchDecoder.decode(chunk.batch(), arena));
       if (isArrival) {
         engine.flush();
       }
