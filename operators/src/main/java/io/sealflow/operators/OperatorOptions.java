@@ -19,7 +19,9 @@ public record OperatorOptions(
     List<String> windowFields,
     boolean isOutputHeld,
     @Nullable String timeField,
-    boolean isSpeculative, @Nullable SharedTable sharedTable) {
+    boolean isSpeculative,
+    @Nullable SharedTable sharedTable) {
   /** No windows, no held output and no timers. */
-  public static final OperatorOptions DEFAULT = new OperatorOptions(List.of(), false, null, false, null);
+  public static final OperatorOptions DEFAULT =
+      new OperatorOptions(List.of(), false, null, false, null);
 }

@@ -134,7 +134,8 @@ public final class Rows {
     @Nullable LazyColumn[] sliced = new LazyColumn[columns.length];
     for (int index = 0; index < columns.length; index++) {
       LazyColumn column = columns[index];
-      sliced[index] = column == null ? null : new LazyColumn(() -> column.getRange(from, to, sliceArena), null);
+      sliced[index] =
+          column == null ? null : new LazyColumn(() -> column.getRange(from, to, sliceArena), null);
     }
     return new Rows(to - from, sliced, sliceArena);
   }

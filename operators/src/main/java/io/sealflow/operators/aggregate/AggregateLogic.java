@@ -1,9 +1,9 @@
 package io.sealflow.operators.aggregate;
 
-import io.sealflow.operators.SharedTable;
 import io.sealflow.model.Component;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.operators.Rows;
+import io.sealflow.operators.SharedTable;
 import io.sealflow.operators.expression.Bitmaps;
 import io.sealflow.operators.expression.ConditionEvaluator;
 import io.sealflow.operators.expression.ExpressionCompiler;
@@ -51,7 +51,8 @@ final class AggregateLogic implements OperatorLogic {
 
   /** Adds rows whose arguments cannot fail. */
   private void addRows(Slots slots, Rows rows) {
-    aggregates.addRows(slots, aggregates.evaluateArguments(rows, new Failures(rows.getRowCount())), false);
+    aggregates.addRows(
+        slots, aggregates.evaluateArguments(rows, new Failures(rows.getRowCount())), false);
   }
 
   @Override

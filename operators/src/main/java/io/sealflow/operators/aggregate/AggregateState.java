@@ -219,7 +219,9 @@ final class AggregateState {
     List<ValueVector> values = new ArrayList<>();
     for (int index = 0; index < aggregates.size(); index++) {
       VectorBuilder running =
-          runningRows == null ? null : new VectorBuilder(aggregates.get(index).type(), Scope.of(runningRows));
+          runningRows == null
+              ? null
+              : new VectorBuilder(aggregates.get(index).type(), Scope.of(runningRows));
       action.accept(index, running);
       if (running != null) {
         values.add(running.build());

@@ -1,15 +1,14 @@
 package io.sealflow.operators.aggregate;
 
-import io.sealflow.operators.keyed.Gate;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.operators.Rows;
 import io.sealflow.operators.expression.Bitmaps;
+import io.sealflow.operators.keyed.Gate;
 import io.sealflow.operators.keyed.OperatorContext;
 import io.sealflow.operators.state.PartitionTable;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;
-import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 
 /** The values that each group has seen, as keys of a table that closes with the groups. */
@@ -32,7 +31,8 @@ final class DistinctFilter {
       return mask;
     }
     Slots slots =
-        table.findOrInsert(gate.getKeys(0, input).appendColumn(() -> values).filter(rows).toBatch());
+        table.findOrInsert(
+            gate.getKeys(0, input).appendColumn(() -> values).filter(rows).toBatch());
     long[] firstOccurrences = mask.clone();
     for (int index = 0; index < rows.length; index++) {
       if (!isSeen.setIfClear(slots.getWords(index), slots.getOffset(index))) {

@@ -65,8 +65,7 @@ final class GroupCombiner implements Combiner {
     Batch keys = gate.getKeys(0, rows).toBatch();
     PartitionTable table = hasConstantTimes(keys) ? singleWindowTable : generalTable;
     Slots slots = table.findOrInsert(keys);
-    aggregates.addRows(
-        slots, aggregates.evaluateArguments(rows, new Failures(rowCount)), false);
+    aggregates.addRows(slots, aggregates.evaluateArguments(rows, new Failures(rowCount)), false);
     int[] firstRows = slots.findFirstRows(isSeen);
     List<Column> columns = new ArrayList<>(keys.gather(firstRows, 0, firstRows.length).columns());
     columns.addAll(aggregates.readPartials(slots.select(firstRows)));

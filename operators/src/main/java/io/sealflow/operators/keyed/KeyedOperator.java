@@ -1,12 +1,12 @@
 package io.sealflow.operators.keyed;
 
-import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.operators.PartitionSelector;
 import io.sealflow.operators.Rows;
 import io.sealflow.operators.Speculation;
 import io.sealflow.operators.StatefulOperator;
 import io.sealflow.operators.state.PartitionCloser;
 import io.sealflow.operators.state.Slots;
+import io.sealflow.protocol.batch.ArrayArena;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -21,7 +21,8 @@ public class KeyedOperator implements StatefulOperator {
   private static final int SNAPSHOT_VERSION = 2;
 
   /** All operators of a thread use the same few arrays, which therefore stay in the cache. */
-  private static final ThreadLocal<ArrayArena> CHUNK_ARENA = ThreadLocal.withInitial(ArrayArena::new);
+  private static final ThreadLocal<ArrayArena> CHUNK_ARENA =
+      ThreadLocal.withInitial(ArrayArena::new);
 
   private final OperatorContext context;
   private final List<BitSet> readColumns;
@@ -112,6 +113,8 @@ public class KeyedOperator implements StatefulOperator {
   @Override
   public long getPartitionCount() {
     // Auxiliary tables are created first. An operator that shares a table has none.
-    return context.getTables().isEmpty() ? 0 : context.getTables().getLast().table().getPartitionCount();
+    return context.getTables().isEmpty()
+        ? 0
+        : context.getTables().getLast().table().getPartitionCount();
   }
 }

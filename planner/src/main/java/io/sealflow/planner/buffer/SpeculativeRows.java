@@ -1,10 +1,9 @@
 package io.sealflow.planner.buffer;
 
-import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.planner.feed.Sharding;
 import io.sealflow.planner.progress.ClosedRegion;
+import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
-import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.engine.MemoryBudget;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -14,7 +13,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package io.sealflow.planner.engine;
 
-import java.util.function.BiConsumer;
 import io.sealflow.operators.OperatorFactory;
 import io.sealflow.operators.SharedTable;
 import io.sealflow.planner.buffer.Batches;
@@ -22,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -72,7 +72,9 @@ public final class ShardEngine implements StageEngine {
   private List<TaskRunner> createRunners(StagePlan stagePlan, Context context) {
     List<Task> tasks = stagePlan.tasks();
     List<OperatorFactory> factories =
-        tasks.stream().map(task -> plan.catalog().createFactory(task.analysis().component())).toList();
+        tasks.stream()
+            .map(task -> plan.catalog().createFactory(task.analysis().component()))
+            .toList();
     Speculations speculations = Speculations.choose(stagePlan, factories);
     Map<Integer, TaskRunner> created = new TreeMap<>();
     BiConsumer<Integer, TaskRunner.Sharing> create =
@@ -81,15 +83,18 @@ public final class ShardEngine implements StageEngine {
           Integer orderOutput = stagePlan.orderOutputs().get(task.getName());
           created.put(
               index,
-              new TaskRunner(task, factories.get(index), sharing, outputs, orderOutput, sources, context));
+              new TaskRunner(
+                  task, factories.get(index), sharing, outputs, orderOutput, sources, context));
         };
-    speculations.tableOwners().forEach(
-        (index, owner) -> {
-          SharedTable table = new SharedTable();
-          List<String> ownerFields = tasks.get(owner).inputs().getFirst().fields();
-          create.accept(index, new TaskRunner.Sharing(true, table, ownerFields));
-          create.accept(owner, new TaskRunner.Sharing(false, table, List.of()));
-        });
+    speculations
+        .tableOwners()
+        .forEach(
+            (index, owner) -> {
+              SharedTable table = new SharedTable();
+              List<String> ownerFields = tasks.get(owner).inputs().getFirst().fields();
+              create.accept(index, new TaskRunner.Sharing(true, table, ownerFields));
+              create.accept(owner, new TaskRunner.Sharing(false, table, List.of()));
+            });
     for (int index = 0; index < tasks.size(); index++) {
       if (!created.containsKey(index)) {
         boolean isSpeculative = speculations.tasks().contains(index);

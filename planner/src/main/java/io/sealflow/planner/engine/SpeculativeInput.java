@@ -1,6 +1,5 @@
 package io.sealflow.planner.engine;
 
-import java.util.List;
 import io.sealflow.operators.Speculation;
 import io.sealflow.planner.buffer.Batches;
 import io.sealflow.planner.buffer.RowBuffer;
@@ -11,6 +10,7 @@ import io.sealflow.protocol.engine.MemoryBudget;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /** Keeps out of a sorted buffer the rows that its only reader can apply on arrival. */
@@ -45,7 +45,10 @@ final class SpeculativeInput implements AutoCloseable {
     maskBits = shuffleLayout.getMaskBits(List.of(member.input().stream()));
     List<String> fields =
         shuffleLayout.fields().stream()
-            .filter(field -> bufferLayout.fields().contains(field) || runner.getOwnerFields().contains(field))
+            .filter(
+                field ->
+                    bufferLayout.fields().contains(field)
+                        || runner.getOwnerFields().contains(field))
             .toList();
     Layout offeredLayout = new Layout(fields, List.of());
     offeredColumns = shuffleLayout.getColumns(offeredLayout);
@@ -68,7 +71,8 @@ final class SpeculativeInput implements AutoCloseable {
     region.requireOpen(rows, minimums);
     Speculation.Outcome outcome =
         speculation.offerRows(offeredPort.selectRows(offered), budget.allowsUnspillableRows());
-    appliedRows.addRows(rows.gather(outcome.applied(), 0, outcome.applied().length), minimums, region);
+    appliedRows.addRows(
+        rows.gather(outcome.applied(), 0, outcome.applied().length), minimums, region);
     appliedRows.addConflicts(Batches.select(rows, outcome.conflicting()), region);
     buffer.add(rows, outcome.deferred());
   }

@@ -2,7 +2,6 @@ package io.sealflow.planner.engine;
 
 import io.sealflow.planner.engine.BufferedInput.Member;
 import io.sealflow.planner.plan.Shuffle;
-import io.sealflow.planner.plan.StagePlan;
 import io.sealflow.planner.plan.Task;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.engine.StageEngine;

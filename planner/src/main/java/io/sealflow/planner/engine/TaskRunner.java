@@ -1,6 +1,5 @@
 package io.sealflow.planner.engine;
 
-import io.sealflow.operators.SharedTable;
 import io.sealflow.analyzer.SealTerm;
 import io.sealflow.api.Schema;
 import io.sealflow.model.Component;
@@ -10,6 +9,7 @@ import io.sealflow.operators.OperatorFactory;
 import io.sealflow.operators.OperatorOptions;
 import io.sealflow.operators.OperatorOutput;
 import io.sealflow.operators.Rows;
+import io.sealflow.operators.SharedTable;
 import io.sealflow.operators.Speculation;
 import io.sealflow.operators.StatefulOperator;
 import io.sealflow.planner.buffer.Batches;
@@ -97,7 +97,8 @@ final class TaskRunner {
     this.sharing = sharing;
     operator =
         factory.createOperator(
-            new OperatorOptions(windowFields, isFolded, getTimeField(task), sharing.isSpeculative, sharing.table),
+            new OperatorOptions(
+                windowFields, isFolded, getTimeField(task), sharing.isSpeculative, sharing.table),
             new Router());
   }
 

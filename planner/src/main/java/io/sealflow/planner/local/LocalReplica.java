@@ -1,9 +1,9 @@
 package io.sealflow.planner.local;
 
-import io.sealflow.protocol.batch.BatchDecoder;
 import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchCodec;
+import io.sealflow.protocol.batch.BatchDecoder;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.engine.StageEngine;

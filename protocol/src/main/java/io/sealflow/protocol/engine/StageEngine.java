@@ -31,7 +31,9 @@ public interface StageEngine extends AutoCloseable {
    */
   record Context(Emitter emitter, Disk spillDirectory, MemoryBudget memoryBudget) {}
 
-  /** Accepts rows of a feed. Always succeeds, if necessary by spilling. Retains no array of them. */
+  /**
+   * Accepts rows of a feed. Always succeeds, if necessary by spilling. Retains no array of them.
+   */
   void acceptRows(int feed, Batch rows);
 
   /** Emits buffered output: after each cut or inherited entry, and at any time in mode ARRIVAL. */

@@ -1,11 +1,11 @@
 package io.sealflow.testkit.plan;
 
-import io.sealflow.protocol.batch.BatchDecoder;
-import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.planner.Bundles;
 import io.sealflow.planner.PipelineCompiler;
+import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchCodec;
+import io.sealflow.protocol.batch.BatchDecoder;
 import io.sealflow.protocol.batch.EncodedBatch;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.FeedEvaluator;

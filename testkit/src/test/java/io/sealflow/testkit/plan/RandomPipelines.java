@@ -56,8 +56,10 @@ final class RandomPipelines {
     } while (!pipelines.tryAdd("crossings", definition));
     if (random.nextBoolean()) {
       // An aggregate of the same groups shares the threshold's table.
-      String groups = definition.substring(definition.indexOf("input"), definition.indexOf("order_by"));
-      pipelines.tryAdd("totals", groups + "type: aggregate, compute: {n: count(*), v: sum(o), f: max(f)}");
+      String groups =
+          definition.substring(definition.indexOf("input"), definition.indexOf("order_by"));
+      pipelines.tryAdd(
+          "totals", groups + "type: aggregate, compute: {n: count(*), v: sum(o), f: max(f)}");
     }
     return pipelines.generate(0);
   }

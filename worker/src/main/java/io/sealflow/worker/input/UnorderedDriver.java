@@ -1,8 +1,7 @@
 package io.sealflow.worker.input;
 
-import io.sealflow.protocol.batch.BatchDecoder;
 import io.sealflow.protocol.batch.ArrayArena;
-import io.sealflow.protocol.batch.BatchCodec;
+import io.sealflow.protocol.batch.BatchDecoder;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.feed.FeedView;
@@ -22,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * as every awaited feed has been read up to it.
  */
 public final class UnorderedDriver implements InputDriver {
-  private static final ThreadLocal<ArrayArena> DECODING_ARENA = ThreadLocal.withInitial(ArrayArena::new);
+  private static final ThreadLocal<ArrayArena> DECODING_ARENA =
+      ThreadLocal.withInitial(ArrayArena::new);
 
   private record Input(int feed, boolean isAwaited, InputTracker tracker, ChunkQueue chunks) {}
 
