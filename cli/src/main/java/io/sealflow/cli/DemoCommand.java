@@ -76,7 +76,7 @@ final class DemoCommand implements Callable<Integer> {
         "== Analysis of examples/merchant-risk/pipeline.yaml%n%n%s%n%n",
         TextReport.render(Analyzer.analyze(workload.getPipeline())).strip());
     output.printf(
-        "== Run on 3 controllers, 3 ingest nodes and 3 workers, with holds from %,d cents an hour%n%n",
+        "== Run on three node processes, with holds from %,d cents an hour%n%n",
         workload.getHoldThresholdCents());
     Verdict verdict = runOnCluster(workload, output);
     verdict.violations().forEach(output::println);
@@ -121,7 +121,8 @@ final class DemoCommand implements Callable<Integer> {
       throws IOException, InterruptedException, ExecutionException {
     try (TemporaryDirectory directory = TemporaryDirectory.create()) {
       Path historyFile = directory.getPath().resolve("history");
-      try (LocalCluster cluster = LocalCluster.start(directory.getPath(), ClusterLayout.DEFAULT)) {
+      try (LocalCluster cluster =
+          LocalCluster.start(directory.getPath(), ClusterLayout.DEFAULT.withSharedNodes())) {
         new Benchmark(
                 workload, Map.of(), new ClientSettings(1, Duration.ofMillis(50)), FaultPlan.NONE)
             .recordRun(BenchCluster.of(cluster), historyFile);

@@ -37,8 +37,9 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init")
 final class RunCommand implements Callable<Integer> {
   private static final String REJECTED = "rejected";
-  private static final long INPUT_BYTES_PER_SHARD = 500_000_000;
+  private static final long INPUT_BYTES_PER_SHARD = 128_000_000;
   private static final int CORES_PER_SHARD = 8;
+  private static final int MAX_CORES_OF_SHARED_NODES = 4;
 
   @Spec private CommandSpec spec;
   @Mixin private PipelineOptions pipelineOptions;
@@ -67,9 +68,6 @@ final class RunCommand implements Callable<Integer> {
     checkNames(topology, inputs);
     PrintWriter progress = spec.commandLine().getErr();
     Files.createDirectories(outputDirectory);
-    int workerCount = 3 * Math.min(shardCount, getMaxShardCount());
-    // A file is one log, which three nodes store.
-    int ingestCount = Math.min(workerCount, 3 * InputFiles.countFiles(inputs));
     // The files are complete before they replace those of an earlier run.
     try (var staging = TemporaryDirectory.createIn(outputDirectory);
         var clusterDirectory = TemporaryDirectory.create()) {
@@ -81,8 +79,7 @@ final class RunCommand implements Callable<Integer> {
       progress.println("Starting a local cluster");
       try (rejections;
           var cluster =
-              LocalCluster.start(
-                  clusterDirectory.getPath(), new ClusterLayout(3, ingestCount, workerCount));
+              LocalCluster.start(clusterDirectory.getPath(), chooseLayout(inputs, shardCount));
           var run = new FileRun(cluster, sender)) {
         recordCounts = run.execute(bundle, topology, inputs, staging.getPath());
       }
@@ -110,12 +107,27 @@ final class RunCommand implements Callable<Integer> {
   }
 
   private static int chooseShardCount(Map<String, List<Path>> inputs) {
-    long inputBytes =
-        inputs.values().stream()
-            .flatMap(List::stream)
-            .mapToLong(file -> file.toFile().length())
-            .sum();
-    return Math.clamp(Math.ceilDiv(inputBytes, INPUT_BYTES_PER_SHARD), 1, getMaxShardCount());
+    return Math.clamp(
+        Math.ceilDiv(sumFileSizes(inputs), INPUT_BYTES_PER_SHARD), 1, getMaxShardCount());
+  }
+
+  private static long sumFileSizes(Map<String, List<Path>> inputs) {
+    return inputs.values().stream()
+        .flatMap(List::stream)
+        .mapToLong(file -> file.toFile().length())
+        .sum();
+  }
+
+  /** One controller is enough, because the run ends if any node fails. */
+  private static ClusterLayout chooseLayout(Map<String, List<Path>> inputs, int shardCount) {
+    int workerCount = 3 * Math.min(shardCount, getMaxShardCount());
+    // A file is one log, which three nodes store.
+    int ingestCount = Math.min(workerCount, 3 * InputFiles.countFiles(inputs));
+    ClusterLayout layout = new ClusterLayout(1, ingestCount, workerCount);
+    boolean sharesNodes =
+        sumFileSizes(inputs) < INPUT_BYTES_PER_SHARD
+            || Runtime.getRuntime().availableProcessors() <= MAX_CORES_OF_SHARED_NODES;
+    return sharesNodes ? layout.withSharedNodes() : layout;
   }
 
   private static int getMaxShardCount() {

@@ -15,13 +15,15 @@ import java.util.Set;
  * the first three ingest nodes are also sequencers.
  *
  * @param settings entries of the cluster file's {@code settings}, such as {@code memory: 1GiB}
+ * @param sharesNodes whether the n-th node has every role whose count is at least n
  */
 public record ClusterLayout(
     int controllerCount,
     int ingestCount,
     int workerCount,
     int gatewayCount,
-    Map<String, String> settings) {
+    Map<String, String> settings,
+    boolean sharesNodes) {
   /** Three controllers, three ingest nodes and three workers. */
   public static final ClusterLayout DEFAULT = new ClusterLayout(3, 3, 3);
 
@@ -33,6 +35,15 @@ public record ClusterLayout(
           "a cluster needs at least 1 controller, 3 ingest nodes and 3 workers, but has %d, %d and %d"
               .formatted(controllerCount, ingestCount, workerCount));
     }
+  }
+
+  public ClusterLayout(
+      int controllerCount,
+      int ingestCount,
+      int workerCount,
+      int gatewayCount,
+      Map<String, String> settings) {
+    this(controllerCount, ingestCount, workerCount, gatewayCount, settings, false);
   }
 
   public ClusterLayout(int controllerCount, int ingestCount, int workerCount) {
@@ -51,14 +62,35 @@ public record ClusterLayout(
     return nodes;
   }
 
-  private static void addNodes(
-      List<NodeSpec> nodes, NodeRole role, int count, Iterator<Integer> ports) {
+  /** Returns this layout with fewer processes, which start sooner on few cores. */
+  public ClusterLayout withSharedNodes() {
+    return new ClusterLayout(
+        controllerCount, ingestCount, workerCount, gatewayCount, settings, true);
+  }
+
+  private void addNodes(List<NodeSpec> nodes, NodeRole role, int count, Iterator<Integer> ports) {
     for (int index = 0; index < count; index++) {
       Set<NodeRole> roles = EnumSet.of(role);
       if (role == NodeRole.INGEST && index < ZONE_COUNT) {
         roles.add(NodeRole.SEQUENCER);
       }
-      String name = role.name().toLowerCase(Locale.ROOT) + "-" + (index + 1);
+      if (sharesNodes && index < nodes.size()) {
+        NodeSpec node = nodes.get(index);
+        roles.addAll(node.roles());
+        nodes.set(
+            index,
+            new NodeSpec(
+                node.id(),
+                node.name(),
+                node.zone(),
+                node.host(),
+                node.port(),
+                node.httpPort(),
+                roles));
+        continue;
+      }
+      String name =
+          (sharesNodes ? "node" : role.name().toLowerCase(Locale.ROOT)) + "-" + (index + 1);
       String zone = "zone-" + (index % ZONE_COUNT + 1);
       nodes.add(
           new NodeSpec(
