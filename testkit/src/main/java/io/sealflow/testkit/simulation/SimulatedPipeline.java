@@ -22,18 +22,21 @@ record SimulatedPipeline(
    * @param hasOrder adds a global sequence, and a sealed aggregate of it
    * @param hasCycle adds a cycle through the written output of a stage
    * @param hasCustomComponent adds {@link OrderDigest}
+   * @param hasStrings adds state with string keys, some of it released by prefix
    */
   record Variant(
       boolean hasSecondSource,
       boolean hasOrder,
       boolean hasCycle,
       boolean hasCustomComponent,
+      boolean hasStrings,
       int shardCount,
       boolean combines) {
     static Variant draw(RandomGenerator random) {
       return new Variant(
           random.nextInt(3) == 0,
           random.nextInt(3) > 0,
+          random.nextInt(4) == 0,
           random.nextInt(4) == 0,
           random.nextInt(4) == 0,
           random.nextInt(1, 3),
@@ -127,6 +130,41 @@ record SimulatedPipeline(
             - {from: events, to: digests, label: OW, gate: [key, period],
                preserves: [key, period], final: true}
       """;
+  private static final String STRING_COMPONENTS =
+      """
+        large: {type: filter, input: events, where: amount >= 35}
+        labeled:
+          type: map
+          input: large
+          add:
+            label: >-
+              CAST(amount AS string)
+              || CASE WHEN amount % 2 = 0 THEN '' ELSE ' is odd, and has a long label' END
+        balances:
+          type: aggregate
+          input: labeled
+          by: [key, label]
+          emit: running
+          order_by: [event_time, event_id]
+          release: prefix
+          compute: {balance: sum(amount), event_count: count(*)}
+        largest:
+          type: top
+          input: labeled
+          by: [key, period]
+          order_by: [amount desc, event_id]
+          limit: 2
+        first_labels:
+          type: deduplicate
+          input: labeled
+          by: [key, period, label]
+          order_by: [event_time, event_id]
+        label_counts:
+          type: aggregate
+          input: labeled
+          by: [period]
+          compute: {label_count: count(distinct label), last_label: max(label)}
+      """;
 
   static SimulatedPipeline compile(Variant variant) {
     String text =
@@ -138,7 +176,9 @@ record SimulatedPipeline(
             + (variant.hasOrder() ? ORDER_COMPONENTS : "")
             + (variant.hasCycle() ? CYCLE_COMPONENTS : "")
             + (variant.hasCustomComponent() ? CUSTOM_COMPONENTS : "")
+            + (variant.hasStrings() ? STRING_COMPONENTS : "")
             + "sinks: [events, totals, holds, period_totals, seen"
+            + (variant.hasStrings() ? ", balances, largest, first_labels, label_counts" : "")
             + (variant.hasCycle() ? ", reached" : "")
             + (variant.hasCustomComponent() ? ", order_digest.digests" : "")
             + (variant.hasSecondSource() ? ", captures, unmatched" : "")

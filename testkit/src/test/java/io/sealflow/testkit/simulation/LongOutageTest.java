@@ -16,7 +16,8 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class LongOutageTest {
   private static final SimulatedPipeline PIPELINE =
-      SimulatedPipeline.compile(new SimulatedPipeline.Variant(false, true, false, false, 2, true));
+      SimulatedPipeline.compile(
+          new SimulatedPipeline.Variant(false, true, false, false, false, 2, true));
   private static final int OUTAGE_DAY_COUNT = 7;
 
   private Simulation simulation;
