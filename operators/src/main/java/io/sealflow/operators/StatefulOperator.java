@@ -16,6 +16,9 @@ public interface StatefulOperator {
   /** Applies {@code rows} in order. They need the columns of {@link OperatorFactory}. */
   void process(int input, Rows rows);
 
+  /** Declares, before any other call, that rows will arrive sorted by the lane of their key. */
+  default void expectLanes() {}
+
   /** Applies rows of {@link Combiner#getPartialSchema}, if the factory has a combiner. */
   default void mergePartials(Rows partials) {
     throw new UnsupportedOperationException(getClass().getSimpleName() + " has no combiner");

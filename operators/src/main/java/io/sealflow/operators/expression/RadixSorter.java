@@ -63,7 +63,9 @@ public final class RadixSorter {
       return;
     }
     Column column = getColumn(keyIndex);
-    if (column.nulls() == null) {
+    if (column.isConstant()) {
+      sortByKey(from, to, keyIndex + 1);
+    } else if (column.nulls() == null) {
       sortValues(from, to, keyIndex);
     } else if (orderKeys.get(keyIndex).descending()) {
       int firstNull = moveToFront(column, false, from, to);

@@ -56,6 +56,11 @@ public class KeyedOperator implements StatefulOperator {
   }
 
   @Override
+  public void expectLanes() {
+    context.getTables().forEach(each -> each.table().expectLanes());
+  }
+
+  @Override
   public void mergePartials(Rows partials) {
     visitChunks(partials, logic::mergeChunk);
   }

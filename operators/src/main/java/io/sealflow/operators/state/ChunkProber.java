@@ -4,12 +4,15 @@ import io.sealflow.operators.expression.Bitmaps;
 
 /**
  * Finds the slots of a chunk of keys in passes, so that the processor overlaps their cache misses.
- * A pass that can miss has no branch on what it loads and no store: where speculative store bypass
- * is disabled, a load waits for the addresses of all earlier stores (journal/operator-state.md).
+ * A pass that can miss has no branch on what it loads, and no store whose address depends on it
+ * (journal/operator-state.md). State that is in the cache is probed in one pass.
  */
 final class ChunkProber {
-  private static final int CACHED_WORD_COUNT = 1 << 12;
-  private static final int CACHE_LINE_WORD_COUNT = 8;
+  private static final int CACHED_WORD_COUNT = 1 << 13;
+
+  /** A lane's range of slots is loaded whole if it has at most this many words for each row. */
+  private static final int MAX_LANE_WORDS_PER_ROW = 64;
+
 
   private final int keyWordCount;
   private final boolean isSimpleKey;
@@ -20,29 +23,30 @@ final class ChunkProber {
   ChunkProber(SlotFormat format) {
     keyWordCount = format.keyWordCount();
     isSimpleKey = format.hasSimpleKey();
-    prefetchedWord = Math.min(format.stride() - 1, CACHE_LINE_WORD_COUNT) - keyWordCount;
+    prefetchedWord = Math.min(format.stride() - 1, SlotArray.CACHE_LINE_WORD_COUNT) - keyWordCount;
   }
 
   /** Sets the first {@code rowCount} slots of {@code result}, whose windows are set. */
   void findSlots(EncodedKeys keys, int rowCount, boolean isInserting, Slots result) {
-    long wordCount = 0;
-    for (WindowTable window : result.windows) {
-      wordCount += window.getWordCount();
-    }
-    boolean isCached = wordCount <= CACHED_WORD_COUNT;
     setHomeSlots(keys.hashes(), rowCount, result);
-    if (!isCached) {
-      prefetchHomeSlots(rowCount, result);
+    WindowTable window = result.windows[0];
+    if (result.windows.length == 1 && isSimpleKey && tryLoadSlots(window, keys, rowCount, result)) {
+      if (probeCachedSlots(window, keys, rowCount, isInserting, result)) {
+        findSlots(keys, rowCount, false, result);
+      }
+      return;
     }
+    if (result.windows.length == 1) {
+      result.locateSlots(window, rowCount);
+    }
+    prefetchHomeSlots(rowCount, result);
     int[] unresolvedRows =
         Bitmaps.toIndexes(
             isSimpleKey
                 ? findMismatches(keys.words()[0], rowCount, result)
                 : Bitmaps.createFull(rowCount),
             rowCount);
-    if (!isCached) {
-      prefetchNextSlots(unresolvedRows, result);
-    }
+    prefetchNextSlots(unresolvedRows, result);
     if (resolveRows(keys, unresolvedRows, isInserting, result)) {
       findSlots(keys, rowCount, false, result);
     }
@@ -50,17 +54,71 @@ final class ChunkProber {
 
   private static void setHomeSlots(long[] hashes, int rowCount, Slots result) {
     if (result.windows.length == 1) {
-      WindowTable window = result.windows[0];
-      for (int row = 0; row < rowCount; row++) {
-        result.slots[row] = window.getHomeSlot(hashes[row]);
-      }
-      result.locateSlots(window, rowCount);
+      result.windows[0].hashing.computeHomeSlots(hashes, rowCount, result.slots);
       return;
     }
     for (int row = 0; row < rowCount; row++) {
       WindowTable window = result.getWindow(row);
-      result.setSlot(row, window, window.getHomeSlot(hashes[row]));
+      result.setSlot(row, window, window.hashing.getHomeSlot(hashes[row]));
     }
+  }
+
+  /** Returns whether the slots that the chunk will probe are in the cache, loading them if cheap. */
+  private static boolean tryLoadSlots(
+      WindowTable window, EncodedKeys keys, int rowCount, Slots result) {
+    if (window.getWordCount() <= CACHED_WORD_COUNT) {
+      return true;
+    }
+    int lane = Lanes.getLane(keys.hashes()[0]);
+    if (!window.hashing.hasRanges() || lane != Lanes.getLane(keys.hashes()[rowCount - 1])) {
+      return false;
+    }
+    if (lane != window.loadedLane) {
+      if (window.getWordCount() / Lanes.COUNT > (long) MAX_LANE_WORDS_PER_ROW * rowCount) {
+        return false;
+      }
+      long capacity = window.hashing.getCapacity();
+      result.prefetchSink =
+          window.array.loadSlots(
+              (int) (capacity * lane / Lanes.COUNT), (int) (capacity * (lane + 1) / Lanes.COUNT));
+      window.loadedLane = lane;
+    }
+    return true;
+  }
+
+  /** Returns whether an insertion has rebuilt the table, which invalidates the results. */
+  private static boolean probeCachedSlots(
+      WindowTable window, EncodedKeys keys, int rowCount, boolean isInserting, Slots result) {
+    int rebuildCount = window.rebuildCount;
+    for (int row = 0; row < rowCount; row++) {
+      if (window.rebuildCount == rebuildCount) {
+        row = findPresentKeys(window.array, keys.words()[0], row, rowCount, result);
+      }
+      if (row < rowCount) {
+        resolveRow(window, keys, row, isInserting, result);
+      }
+    }
+    return window.rebuildCount != rebuildCount;
+  }
+
+  /** Resolves rows from {@code from} on, and returns the first that is not a plain hit. */
+  private static int findPresentKeys(SlotArray array, long[] keys, int from, int to, Slots result) {
+    int stride = array.stride;
+    for (int row = from; row < to; row++) {
+      int slot = result.slots[row];
+      long[] page = array.getPage(slot);
+      int offset = array.getOffset(slot) + 1;
+      while (page[offset - 1] != keys[row] || (page[offset] & StateLayout.LIVE) == 0) {
+        if (page[offset] == 0 || offset + stride >= page.length) {
+          return row;
+        }
+        offset += stride;
+        result.slots[row] = ++slot;
+      }
+      result.words[row] = page;
+      result.offsets[row] = offset;
+    }
+    return to;
   }
 
   private void prefetchHomeSlots(int rowCount, Slots result) {
@@ -93,7 +151,7 @@ final class ChunkProber {
   /** Loads what the probes of {@code rows} read next, unless their home slot is empty. */
   private void prefetchNextSlots(int[] rows, Slots result) {
     int stride = result.windows[0].format.stride();
-    int distance = Math.max(stride, CACHE_LINE_WORD_COUNT);
+    int distance = Math.max(stride, SlotArray.CACHE_LINE_WORD_COUNT);
     long sum = 0;
     for (int row : rows) {
       long[] page = result.words[row];
@@ -112,14 +170,17 @@ final class ChunkProber {
     for (int row : rows) {
       WindowTable window = result.getWindow(row);
       int rebuildCount = window.rebuildCount;
-      int slot = window.findSlot(keys, row, isInserting);
+      resolveRow(window, keys, row, isInserting, result);
       isRebuilt |= window.rebuildCount != rebuildCount;
-      if (slot < 0) {
-        result.slots[row] = slot;
-      } else {
-        result.setSlot(row, window, slot);
-      }
     }
     return isRebuilt;
+  }
+
+  /** The words of an absent key are those of an arbitrary slot, so that they can be prefetched. */
+  private static void resolveRow(
+      WindowTable window, EncodedKeys keys, int row, boolean isInserting, Slots result) {
+    int slot = window.findSlot(keys, row, isInserting);
+    result.setSlot(row, window, Math.max(0, slot));
+    result.slots[row] = slot;
   }
 }

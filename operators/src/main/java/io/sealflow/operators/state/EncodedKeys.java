@@ -64,6 +64,11 @@ record EncodedKeys(long[][] words, Column[] strings, long[] hashes) {
     return (hash + word) * 0x6A09E667F3BCC909L;
   }
 
+  /** Returns a hash whose high half looks random for every set of keys. */
+  static long scrambleHash(long hash) {
+    return (hash ^ (hash >>> Integer.SIZE)) * 0xD6E8FEB86659FD93L;
+  }
+
   void computeHashes(int rowCount) {
     long[] firstWords = words[0];
     for (int row = 0; row < rowCount; row++) {

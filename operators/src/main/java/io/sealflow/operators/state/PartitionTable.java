@@ -38,6 +38,8 @@ public final class PartitionTable {
   private Slots result = new Slots(0);
   private long[] hashes = {};
 
+  private boolean hasLanes;
+
   /** The size of the last removed window, which the next new window is likely to reach. */
   private int expectedCount;
 
@@ -59,6 +61,11 @@ public final class PartitionTable {
     allocator = new SlotArray.Allocator(format.stride(), format.codecs().size());
     prober = new ChunkProber(format);
     absentWindow = createWindow(Batch.of(1), 0);
+  }
+
+  /** Arranges the table, which must be empty, for keys that arrive sorted by their lane. */
+  public void expectLanes() {
+    hasLanes = true;
   }
 
   /** Returns the slots of at least one key, creating the partitions that are absent. */
@@ -226,15 +233,15 @@ public final class PartitionTable {
     return rowWindows.toArray(WindowTable[]::new);
   }
 
-  private WindowTable createWindow(Batch windowValues, int partitionCount) {
-    return new WindowTable(windowValues, format, allocator, partitionCount);
+  private WindowTable createWindow(Batch windowValues, long capacity) {
+    return new WindowTable(windowValues, format, allocator, new SlotHashing(hasLanes), capacity);
   }
 
   private WindowTable getWindow(Batch values, int row, boolean isInserting) {
     Batch windowValues = values.gather(new int[] {row}, 0, 1);
     WindowTable window = windows.get(windowValues);
     if (window == null && isInserting) {
-      window = createWindow(windowValues, expectedCount);
+      window = createWindow(windowValues, expectedCount + expectedCount / 2L);
       expectedCount = 0;
       windows.put(windowValues, window);
     }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * old pages, so growth leaves no garbage in the old generation (journal/operator-state.md).
  */
 final class SlotArray {
+  static final int CACHE_LINE_WORD_COUNT = 8;
   private static final int MAX_PAGE_WORD_COUNT = 1 << 18;
   private static final long[] NO_PAGE = {};
 
@@ -86,6 +87,19 @@ final class SlotArray {
     }
     pages[page] = NO_PAGE;
     objectPages[page] = null;
+  }
+
+  /** Loads the slots {@code from} to {@code to - 1} into the cache; returns a sum of their words. */
+  long loadSlots(int from, int to) {
+    long sum = 0;
+    for (int slot = from; slot < to; slot = (slot | slotMask) + 1) {
+      long[] page = getPage(slot);
+      int end = getOffset(Math.min(to - 1, slot | slotMask)) + stride;
+      for (int offset = getOffset(slot); offset < end; offset += CACHE_LINE_WORD_COUNT) {
+        sum += page[offset];
+      }
+    }
+    return sum;
   }
 
   /** Returns false if all objects in the page of {@code slot} are null. */

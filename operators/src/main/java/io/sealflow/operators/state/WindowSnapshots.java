@@ -18,7 +18,7 @@ import java.util.function.BiFunction;
  * for each word, so that each is packed into the bits that its range needs.
  *
  * <pre>
- * window: batch(windowValues) partitionCount(4) isHashScrambled(1) block...
+ * window: batch(windowValues) partitionCount(4) capacity(4) isHashScrambled(1) block...
  * block:  batch(words) hasObjects(1) [(isPresent(1) [object])...]
  * batch:  byteCount(4) bytes
  * </pre>
@@ -29,7 +29,8 @@ final class WindowSnapshots {
   static void writeWindow(WindowTable window, DataOutput output) throws IOException {
     writeBatch(window.windowValues, output);
     output.writeInt(window.getLiveCount());
-    output.writeBoolean(window.isHashScrambled);
+    output.writeInt(window.hashing.getCapacity());
+    output.writeBoolean(window.hashing.isScrambled);
     Column[] columns = new Column[window.format.stride()];
     int maxRowCount = Math.min(window.getLiveCount(), Slots.CHUNK_ROW_COUNT);
     Arrays.setAll(columns, _ -> Column.of(FieldType.INT64, new long[maxRowCount]));
@@ -40,13 +41,13 @@ final class WindowSnapshots {
     }
   }
 
-  /** Reads a window into the table that {@code factory} creates for its values and its size. */
+  /** Reads a window into the table that {@code factory} creates for its values and capacity. */
   static WindowTable readWindow(DataInput input, BiFunction<Batch, Integer, WindowTable> factory)
       throws IOException {
     Batch windowValues = readBatch(input);
     int partitionCount = input.readInt();
-    WindowTable window = factory.apply(windowValues, partitionCount);
-    window.isHashScrambled = input.readBoolean();
+    WindowTable window = factory.apply(windowValues, input.readInt());
+    window.hashing.isScrambled = input.readBoolean();
     while (window.getLiveCount() < partitionCount) {
       readBlock(window, input);
     }

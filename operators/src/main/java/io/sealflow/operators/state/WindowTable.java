@@ -18,38 +18,39 @@ import java.util.function.Consumer;
 final class WindowTable {
   private static final int MIN_CAPACITY = 4;
   private static final int MAX_CAPACITY = Integer.MAX_VALUE - 16;
-  private static final int MAX_COLLISIONS_PER_KEY = 4;
 
   final Batch windowValues;
   final SlotFormat format;
   SlotArray array;
   int rebuildCount;
 
+  /** The lane whose slots were last loaded into the cache. */
+  int loadedLane = -1;
+
   /** Whether every partition has the flag FINISHED. */
   boolean isFinished;
 
-  /** Set when the keys have a stride that the multiplicative hash maps to clusters. */
-  boolean isHashScrambled;
-
+  final SlotHashing hashing;
   private final SlotArray.Allocator allocator;
   private final int keyWordCount;
   private final boolean isSimpleKey;
   private int capacity;
   private int liveCount;
-  private int usedCount;
-
-  /** The slots that insertions have skipped since the last rebuild. */
-  private long collisionCount;
 
   WindowTable(
-      Batch windowValues, SlotFormat format, SlotArray.Allocator allocator, int expectedCount) {
+      Batch windowValues,
+      SlotFormat format,
+      SlotArray.Allocator allocator,
+      SlotHashing hashing,
+      long capacity) {
+    this.hashing = hashing;
     this.windowValues = windowValues;
     this.format = format;
     this.allocator = allocator;
     keyWordCount = format.keyWordCount();
     isSimpleKey = format.hasSimpleKey();
     array = new SlotArray(allocator, 0);
-    rebuild(expectedCount + expectedCount / 2L);
+    rebuild(capacity);
   }
 
   int getLiveCount() {
@@ -63,7 +64,7 @@ final class WindowTable {
   /** Returns the slot of the key at {@code row}, or -1 if it is absent and not to be inserted. */
   int findSlot(EncodedKeys keys, int row, boolean isInserting) {
     long firstWord = keys.words()[0][row];
-    for (int slot = getHomeSlot(keys.hashes()[row]); ; slot = getNextSlot(slot)) {
+    for (int slot = hashing.getHomeSlot(keys.hashes()[row]); ; slot = getNextSlot(slot)) {
       long[] page = array.getPage(slot);
       int offset = array.getOffset(slot);
       long header = page[offset + keyWordCount];
@@ -92,8 +93,8 @@ final class WindowTable {
 
   /** Releases memory if most partitions have been removed. */
   void shrinkIfSparse() {
-    if (liveCount < usedCount / 4) {
-      rebuild(2L * liveCount);
+    if (liveCount < hashing.getUsedCount() / 4) {
+      rebuild(hashing.chooseCapacity(liveCount));
     }
   }
 
@@ -168,21 +169,16 @@ final class WindowTable {
     for (int word = 0; word < keyWordCount; word++) {
       hash = EncodedKeys.mixHash(hash, source[sourceOffset + word]);
     }
-    for (int slot = getHomeSlot(hash); ; slot = getNextSlot(slot)) {
+    for (int slot = hashing.getHomeSlot(hash); ; slot = getNextSlot(slot)) {
       long[] page = array.getOrAllocatePage(slot);
       int offset = array.getOffset(slot);
       if (page[offset + keyWordCount] == 0) {
         System.arraycopy(source, sourceOffset, page, offset, array.stride);
         liveCount++;
-        usedCount++;
+        hashing.countKey(hash);
         return slot;
       }
     }
-  }
-
-  int getHomeSlot(long hash) {
-    long mixed = isHashScrambled ? (hash ^ (hash >>> 32)) * 0xD6E8FEB86659FD93L : hash;
-    return (int) (((mixed >>> 32) * capacity) >>> 32);
   }
 
   private int getNextSlot(int slot) {
@@ -207,13 +203,8 @@ final class WindowTable {
   }
 
   private int insertKey(int slot, EncodedKeys keys, int row) {
-    int distance = slot - getHomeSlot(keys.hashes()[row]);
-    collisionCount += distance < 0 ? distance + capacity : distance;
-    boolean isClustered =
-        !isHashScrambled && collisionCount > MAX_COLLISIONS_PER_KEY * (usedCount + 256L);
-    if (isClustered || 4L * (usedCount + 1) > 3L * capacity) {
-      isHashScrambled |= isClustered;
-      rebuild(2L * liveCount + 2);
+    if (!hashing.tryAddKey(keys.hashes()[row], slot)) {
+      rebuild(hashing.chooseCapacity(liveCount));
       return findSlot(keys, row, true);
     }
     long[] page = array.getPage(slot);
@@ -227,7 +218,6 @@ final class WindowTable {
       array.setObject(slot, object++, EncodedKeys.getStringKey(column, row));
     }
     liveCount++;
-    usedCount++;
     isFinished = false;
     return slot;
   }
@@ -243,11 +233,10 @@ final class WindowTable {
     }
     SlotArray old = array;
     int oldCapacity = capacity;
-    capacity = (int) Math.max(MIN_CAPACITY, requestedCapacity + 1);
+    capacity = (int) Math.max(MIN_CAPACITY, requestedCapacity);
     array = new SlotArray(allocator, capacity);
     liveCount = 0;
-    usedCount = 0;
-    collisionCount = 0;
+    hashing.reset(capacity);
     rebuildCount++;
     int[] oldSlots = new int[Math.min(oldCapacity, old.slotMask + 1) + 1];
     for (int page = 0; page < old.pages.length; page++) {

@@ -1,5 +1,8 @@
 package io.sealflow.operators.state;
 
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.api.Codec;
@@ -62,6 +65,51 @@ class PartitionTableTest {
       }
       assertThat(table.getPartitionCount()).isEqualTo(expectedCounts.size());
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300, 20_000, 400_000})
+  void keysInLaneOrderAreFoundAndDoNotCluster(int keyCount) {
+    countWord = layout.addWord();
+    PartitionTable table = new PartitionTable(FIELDS, new int[] {0}, layout);
+    table.expectLanes();
+    long[] values = random.longs(keyCount).toArray();
+    Column zeros = Column.of(FieldType.TIMESTAMP, new long[keyCount]);
+    Batch keys = Batch.of(keyCount, zeros, Column.of(FieldType.INT64, values));
+    long[] lanes = new long[keyCount];
+    Lanes.computeLanes(FIELDS.subList(1, 2), keys.project(new int[] {1}), lanes);
+    for (int pass = 1; pass <= 2; pass++) {
+      for (int lane = 0; lane < Lanes.COUNT; lane++) {
+        int current = lane;
+        int[] rows = IntStream.range(0, keyCount).filter(row -> lanes[row] == current).toArray();
+        for (int from = 0; from < rows.length; from += Slots.CHUNK_ROW_COUNT) {
+          int to = Math.min(rows.length, from + Slots.CHUNK_ROW_COUNT);
+          incrementCounts(table.findOrInsert(keys.gather(rows, from, to)), pass);
+        }
+        WindowTable window = table.getWindows().stream().findAny().orElse(null);
+        if (window != null && lane % 16 == 0) {
+          assertThat(findLongestCluster(window)).isLessThan(1000);
+          assertThat(window.hashing.getCapacity()).isLessThan(3 * keyCount);
+        }
+      }
+    }
+    assertThat(table.getPartitionCount()).isEqualTo(keyCount);
+  }
+
+  private void incrementCounts(Slots slots, long expectedCount) {
+    long[] counts = new long[slots.getCount()];
+    Arrays.setAll(counts, row -> ++slots.getWords(row)[slots.getOffset(row) + countWord]);
+    assertThat(counts).containsOnly(expectedCount);
+  }
+
+  private static int findLongestCluster(WindowTable window) {
+    int[] slots = window.getLiveSlots(0);
+    int longest = 0;
+    for (int index = 0, length = 0; index < slots.length; index++) {
+      length = index > 0 && slots[index] == slots[index - 1] + 1 ? length + 1 : 1;
+      longest = Math.max(longest, length);
+    }
+    return longest;
   }
 
   private Batch generateKeys(long keyStride, int windowCount) {

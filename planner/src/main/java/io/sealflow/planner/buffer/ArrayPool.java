@@ -1,5 +1,6 @@
 package io.sealflow.planner.buffer;
 
+import java.util.Arrays;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import java.util.ArrayDeque;
@@ -26,14 +27,18 @@ final class ArrayPool {
     for (Column column : batch.columns()) {
       long[] source = column.values();
       long[] values = takeArray(rows.length);
-      for (int index = 0; index < rows.length; index++) {
-        values[index] = source[rows[index]];
+      if (column.isConstant()) {
+        Arrays.fill(values, source[0]);
+      } else {
+        for (int index = 0; index < rows.length; index++) {
+          values[index] = source[rows[index]];
+        }
       }
       boolean[] nulls = column.nulls() == null ? null : new boolean[rows.length];
       for (int index = 0; nulls != null && index < rows.length; index++) {
         nulls[index] = column.isNull(rows[index]);
       }
-      columns.add(new Column(column.type(), values, nulls, column.dictionary()));
+      columns.add(new Column(column.type(), values, nulls, column.dictionary(), column.isConstant()));
     }
     return new Batch(rows.length, columns);
   }

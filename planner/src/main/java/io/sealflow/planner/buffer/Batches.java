@@ -23,9 +23,15 @@ public final class Batches {
     long byteCount = 0;
     for (Column column : batch.columns()) {
       byteCount += COLUMN_OVERHEAD_BYTES + (long) Long.BYTES * column.values().length;
-      for (String string : column.dictionary()) {
-        byteCount += STRING_OVERHEAD_BYTES + string.length();
-      }
+      byteCount += getMemoryBytes(column.dictionary());
+    }
+    return byteCount;
+  }
+
+  static long getMemoryBytes(String[] dictionary) {
+    long byteCount = 0;
+    for (String string : dictionary) {
+      byteCount += STRING_OVERHEAD_BYTES + string.length();
     }
     return byteCount;
   }
@@ -66,8 +72,12 @@ public final class Batches {
 
   /** Returns {@code batch} with {@code values} as an additional, last int64 column. */
   public static Batch appendColumn(Batch batch, long[] values) {
+    return appendColumn(batch, Column.of(FieldType.INT64, values));
+  }
+
+  public static Batch appendColumn(Batch batch, Column column) {
     List<Column> columns = new ArrayList<>(batch.columns());
-    columns.add(Column.of(FieldType.INT64, values));
+    columns.add(column);
     return new Batch(batch.rowCount(), columns);
   }
 

@@ -1,5 +1,6 @@
 package io.sealflow.planner.buffer;
 
+import java.util.stream.Stream;
 import io.sealflow.operators.expression.RadixSorter;
 import io.sealflow.operators.expression.RowOrder;
 import io.sealflow.planner.progress.ClosedRegion;
@@ -86,6 +87,14 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
     }
   }
 
+  /** Returns false only if {@code newRegion} closes no row. */
+  public boolean mayRelease(ClosedRegion newRegion) {
+    return Stream.concat(
+            chunks.stream().map(Chunk::minimums),
+            spilledRuns.stream().flatMap(run -> run.blocks().stream()).map(SpilledRun.Block::minimums))
+        .anyMatch(newRegion::mayContain);
+  }
+
   /** Removes the rows that {@code newRegion} closes. Read all of them before the next release. */
   public SortedRows release(ClosedRegion newRegion) {
     List<Run> runs = new ArrayList<>();
@@ -128,7 +137,7 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
   private Run.Range splitChunk(Chunk chunk) {
     Run.Range open = chunk.open();
     Batch batch = open.batch();
-    if (isSortedByAwaitedTime()) {
+    if (isSortedByAwaitedTime(batch)) {
       int end = findFirstOpenRow(open);
       keepRows(chunk, end);
       return new Run.Range(batch, open.from(), end);
@@ -146,10 +155,13 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
     return new Run.Range(Batches.select(batch, closedRows), 0, closedRows.length);
   }
 
-  private boolean isSortedByAwaitedTime() {
-    return !runOrder.keys().isEmpty()
-        && !runOrder.keys().getFirst().descending()
-        && region.isPrefixOf(runOrder.keys().getFirst().column());
+  private boolean isSortedByAwaitedTime(Batch batch) {
+    for (RowOrder.Key key : runOrder.keys()) {
+      if (!batch.getColumn(key.column()).isConstant()) {
+        return !key.descending() && region.isPrefixOf(key.column());
+      }
+    }
+    return false;
   }
 
   private int findFirstOpenRow(Run.Range rows) {

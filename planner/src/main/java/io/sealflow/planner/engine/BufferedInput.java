@@ -1,5 +1,6 @@
 package io.sealflow.planner.engine;
 
+import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.api.Schema;
 import io.sealflow.model.SortKey;
 import io.sealflow.operators.Speculation;
@@ -34,40 +35,38 @@ final class BufferedInput {
 
   private final List<Member> members;
   private final Member first;
-  private final Layout shuffleLayout;
-  private final long maskBits;
+  private final SharedColumns columns;
   private final Layout layout;
-  private final int[] columns;
   private final Wait wait;
   private final RowOrder leadingOrder;
   private final List<Reader> readers = new ArrayList<>();
   private final RowBuffer buffer;
   private final @Nullable SpeculativeInput speculativeInput;
+  private final @Nullable SortedLanes lanes;
 
   BufferedInput(
       List<Member> members,
       Layout shuffleLayout,
       Map<String, SealMap> sources,
       StageEngine.Context context) {
-    this.shuffleLayout = shuffleLayout;
     this.members = members;
     first = members.getFirst();
-    List<String> streams = members.stream().map(each -> each.input().stream()).distinct().toList();
-    maskBits = shuffleLayout.getMaskBits(streams);
-    List<String> fields =
-        shuffleLayout.fields().stream()
-            .filter(
-                field -> members.stream().anyMatch(each -> each.input().fields().contains(field)))
-            .toList();
-    layout = new Layout(fields, streams.size() == 1 ? List.of() : shuffleLayout.subsets());
-    columns = shuffleLayout.getColumns(layout);
+    columns = SharedColumns.of(members, shuffleLayout);
+    layout = columns.layout();
+    List<String> fields = layout.fields();
     wait = new Wait(first.input().waitTerms(), fields);
     leadingOrder = createLeadingOrder(first, layout);
     // Rows of different keys never interact, so ordering by key only makes ties shorter.
     boolean isShared = members.size() > 1;
     List<String> commonGate = new ArrayList<>(fields);
     members.forEach(member -> commonGate.retainAll(member.runner().getTask().analysis().gate()));
-    RowOrder sharedOrder = isShared ? extendOrder(leadingOrder, commonGate, layout) : leadingOrder;
+    Speculation speculation = first.runner().getSpeculation();
+    boolean hasLanes = speculation == null && canUseLanes(members);
+    List<RowOrder.Key> keys = new ArrayList<>(leadingOrder.keys());
+    if (hasLanes) {
+      keys.addFirst(new RowOrder.Key(layout.getColumnCount(), false));
+    }
+    RowOrder sharedOrder = extendOrder(new RowOrder(keys), isShared ? commonGate : List.of(), layout);
     for (Member member : members) {
       readers.add(
           new Reader(
@@ -78,16 +77,23 @@ final class BufferedInput {
     buffer =
         new RowBuffer(
             order,
-            startsWithTimestamp(first) ? new RowOrder(order.keys().subList(0, 1)) : order,
+            startsWithTimestamp(first) ? new RowOrder(order.keys().subList(0, hasLanes ? 2 : 1)) : order,
             wait.resolve(sources),
             context.spillDirectory(),
             context.memoryBudget());
-    Speculation speculation = first.runner().getSpeculation();
+    MemoryBudget budget = context.memoryBudget();
+    lanes = hasLanes ? new SortedLanes(LaneKey.createBuffer(members, layout, budget), buffer, order, budget, this::deliver) : null;
     speculativeInput =
         speculation == null
             ? null
             : new SpeculativeInput(
                 speculation, first, shuffleLayout, layout, buffer, context.memoryBudget());
+  }
+
+  private static boolean canUseLanes(List<Member> members) {
+    return members.getFirst().input().handling() == Task.Handling.SORT
+        && startsWithTimestamp(members.getFirst())
+        && !LaneKey.findFields(members).isEmpty();
   }
 
   /** Returns whether the order starts with a sealed timestamp, on which few rows tie. */
@@ -146,8 +152,12 @@ final class BufferedInput {
       speculativeInput.acceptRows(shuffled);
       return;
     }
-    int[] rows = shuffleLayout.findRows(shuffled, maskBits);
-    Batch batch = shuffled.project(columns);
+    int[] rows = columns.findRows(shuffled);
+    Batch batch = columns.project(shuffled);
+    if (lanes != null) {
+      lanes.acceptRows(batch, rows);
+      return;
+    }
     if (first.input().handling() != Task.Handling.UNSEALED_READ) {
       buffer.add(batch, rows);
       return;
@@ -160,6 +170,9 @@ final class BufferedInput {
 
   /** Returns the work that must precede the release of what {@code sources} close. */
   Work prepareRelease(Map<String, SealMap> sources) {
+    if (lanes != null) {
+      return lanes.releaseRows(wait.resolve(sources));
+    }
     return speculativeInput == null
         ? Work.DONE
         : speculativeInput.prepareRelease(wait.resolve(sources));
@@ -197,6 +210,9 @@ final class BufferedInput {
 
   void writeSnapshot(DataOutput output) throws IOException {
     buffer.writeSnapshot(output);
+    if (lanes != null) {
+      lanes.writeSnapshot(output);
+    }
     if (speculativeInput != null) {
       speculativeInput.writeSnapshot(output);
     }
@@ -204,8 +220,17 @@ final class BufferedInput {
 
   void readSnapshot(DataInput input, Map<String, SealMap> sources) throws IOException {
     buffer.readSnapshot(input, wait.resolve(sources));
+    if (lanes != null) {
+      lanes.readSnapshot(input);
+    }
     if (speculativeInput != null) {
       speculativeInput.readSnapshot(input);
+    }
+  }
+
+  void closeLanes() {
+    if (lanes != null) {
+      lanes.close();
     }
   }
 

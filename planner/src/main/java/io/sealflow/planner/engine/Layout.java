@@ -15,6 +15,10 @@ record Layout(List<String> fields, List<String> subsets) {
     return IntStream.concat(narrower.fields.stream().mapToInt(this::requireColumn), mask).toArray();
   }
 
+  int getColumnCount() {
+    return fields.size() + (subsets.isEmpty() ? 0 : 1);
+  }
+
   int requireColumn(String field) {
     int column = fields.indexOf(field);
     if (column < 0) {

@@ -125,11 +125,20 @@ public final class ShardEngine implements StageEngine {
     }
     // Output that is released by prefix does not wait for the close of a large window.
     addAction(outputs::flush);
+    inputs.getFoldedLanes().forEach(lanes -> phases.add(lanes::applyRows));
     getHeldOutputs().forEach(held -> phases.add(() -> held.release(sources)));
     runners.forEach(runner -> phases.add(runner::finishPartitions));
     reads.forEach(input -> phases.add(() -> input.deliverClosedRows(sources)));
     runners.forEach(runner -> phases.add(runner::deletePartitions));
     addAction(outputs::flush);
+    addAction(this::freeLanesAtEnd);
+  }
+
+  /** Lanes are empty once every source has ended, and their arrays will not be used again. */
+  private void freeLanesAtEnd() {
+    if (sources.values().stream().allMatch(closed -> closed.getMinTime() == SealMap.CLOSED)) {
+      inputs.closeLanes();
+    }
   }
 
   private void addAction(Runnable action) {
@@ -195,6 +204,9 @@ public final class ShardEngine implements StageEngine {
     for (BufferedInput input : inputs.getBufferedInputs()) {
       input.writeSnapshot(output);
     }
+    for (FoldedLanes lanes : inputs.getFoldedLanes()) {
+      lanes.writeSnapshot(output);
+    }
     for (TaskRunner runner : runners) {
       runner.writeSnapshot(output);
     }
@@ -211,6 +223,9 @@ public final class ShardEngine implements StageEngine {
     sources.putAll(SOURCES_CODEC.decode(Batches.readBytes(snapshot)).regions());
     for (BufferedInput input : inputs.getBufferedInputs()) {
       input.readSnapshot(snapshot, sources);
+    }
+    for (FoldedLanes lanes : inputs.getFoldedLanes()) {
+      lanes.readSnapshot(snapshot);
     }
     for (TaskRunner runner : runners) {
       runner.readSnapshot(snapshot);
@@ -230,6 +245,7 @@ public final class ShardEngine implements StageEngine {
   @Override
   public void close() {
     inputs.getBufferedInputs().forEach(BufferedInput::closeSpeculation);
+    inputs.closeLanes();
     getBuffers().forEach(RowBuffer::close);
   }
 

@@ -1,5 +1,6 @@
 package io.sealflow.planner.engine;
 
+import io.sealflow.api.Field;
 import io.sealflow.planner.engine.BufferedInput.Member;
 import io.sealflow.planner.plan.Shuffle;
 import io.sealflow.planner.plan.Task;
@@ -16,6 +17,7 @@ import java.util.function.Consumer;
 final class StageInputs {
   private final List<Consumer<Batch>> routes = new ArrayList<>();
   private final List<BufferedInput> bufferedInputs = new ArrayList<>();
+  private final List<FoldedLanes> foldedLanes = new ArrayList<>();
   private final List<TaskRunner> runners;
   private final Map<String, SealMap> sources;
   private final StageEngine.Context context;
@@ -55,20 +57,30 @@ final class StageInputs {
     Layout layout = new Layout(records.fields(), records.subsets());
     List<Consumer<Batch>> targets = new ArrayList<>();
     Map<Object, List<Member>> sharing = new LinkedHashMap<>();
+    Map<List<Field>, List<Member>> folds = new LinkedHashMap<>();
     for (Shuffle.Port port : records.ports()) {
       TaskRunner runner = runners.get(port.task());
       Task task = runner.getTask();
       Task.Input input = task.inputs().get(port.input());
-      if (!isBuffered(input)) {
+      Member member = new Member(runner, input);
+      List<Field> laneFields = LaneKey.findFields(List.of(member));
+      if (!isBuffered(input) && runner.isTableShared()) {
         // The owner of a shared table gets its rows through the task that shares it.
-        if (!runner.isTableShared()) {
-          targets.add(new InputPort(runner, input, layout)::deliver);
-        }
+        continue;
+      }
+      if (input.handling() == Task.Handling.FOLD && !laneFields.isEmpty()) {
+        folds.computeIfAbsent(laneFields, _ -> new ArrayList<>()).add(member);
+      } else if (!isBuffered(input)) {
+        targets.add(new InputPort(runner, input, layout)::deliver);
       } else {
         sharing
             .computeIfAbsent(task.getSortIdentity(input), _ -> new ArrayList<>())
-            .add(new Member(runner, input));
+            .add(member);
       }
+    }
+    for (List<Member> members : folds.values()) {
+      foldedLanes.add(new FoldedLanes(members, layout, context.memoryBudget()));
+      targets.addFirst(foldedLanes.getLast()::acceptRows);
     }
     for (List<Member> members : sharing.values()) {
       bufferedInputs.add(new BufferedInput(members, layout, sources, context));
@@ -80,6 +92,15 @@ final class StageInputs {
 
   void accept(int shuffle, Batch rows) {
     routes.get(shuffle).accept(rows);
+  }
+
+  void closeLanes() {
+    bufferedInputs.forEach(BufferedInput::closeLanes);
+    foldedLanes.forEach(FoldedLanes::close);
+  }
+
+  List<FoldedLanes> getFoldedLanes() {
+    return foldedLanes;
   }
 
   List<BufferedInput> getBufferedInputs() {

@@ -122,6 +122,14 @@ final class TaskRunner {
     return component.getInputs().get(input.index()).schema();
   }
 
+  List<String> getGateFields() {
+    return factory.getGateFields();
+  }
+
+  void expectLanes() {
+    operator.expectLanes();
+  }
+
   /** Returns the fields that break ties in the canonical order. */
   List<String> getReadFields(Task.Input input) {
     return OperatorCatalog.getReadFields(component, factory, input.index());

@@ -1,5 +1,10 @@
 package io.sealflow.planner.engine;
 
+import io.sealflow.operators.state.Lanes;
+import io.sealflow.planner.buffer.LaneBuffer;
+import java.util.PrimitiveIterator;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import io.sealflow.planner.buffer.SortedRows;
 import java.util.function.Consumer;
 
@@ -8,10 +13,32 @@ interface Work {
   /** The sorted slices that one call processes; a few milliseconds. */
   int SLICES_PER_CALL = 4;
 
+  /** The rows of lanes after which a call ends. */
+  int LANE_ROWS_PER_CALL = 16_384;
+
   Work DONE = () -> true;
 
   /** Does a few milliseconds of the work; returns true when it is complete. */
   boolean proceed();
+
+  /** Returns the work of calling {@code action} for each lane with rows, and then {@code onEnd}. */
+  static Work forEachLane(LaneBuffer lanes, IntConsumer action, Runnable onEnd) {
+    PrimitiveIterator.OfInt remaining = IntStream.range(0, Lanes.COUNT).iterator();
+    return () -> {
+      for (int rowCount = 0; remaining.hasNext(); ) {
+        if (rowCount >= LANE_ROWS_PER_CALL) {
+          return false;
+        }
+        int lane = remaining.nextInt();
+        if (lanes.getRowCount(lane) > 0) {
+          rowCount += lanes.getRowCount(lane);
+          action.accept(lane);
+        }
+      }
+      onEnd.run();
+      return true;
+    };
+  }
 
   /** Returns the work of passing all of {@code rows} to {@code action}. */
   static Work forEachSlice(SortedRows rows, Consumer<SortedRows.Slice> action) {

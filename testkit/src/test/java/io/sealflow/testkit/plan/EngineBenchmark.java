@@ -41,6 +41,10 @@ import java.util.stream.IntStream;
  */
 public final class EngineBenchmark {
   private static final long TICK_NANOS = 20_000_000;
+
+  /** The ingest nodes that divide the producers among them, which makes batches smaller. */
+  private static final int SERVER_COUNT = Integer.getInteger("sealflow.serverCount", 1);
+
   static final LogGroup CARD_EVENTS = new LogGroup(LogGroup.Kind.SOURCE, 0);
 
   private final CompiledPipeline pipeline;
@@ -106,7 +110,11 @@ public final class EngineBenchmark {
         shuffledBytes = 0;
         warmUpCollectionMillis = getCollectionMillis();
       }
-      serveEntries(generateEntries(load, nanos));
+      List<byte[]> entries = generateEntries(load, nanos);
+      for (int server = 0; server < SERVER_COUNT; server++) {
+        int size = entries.size();
+        serveEntries(entries.subList(size * server / SERVER_COUNT, size * (server + 1) / SERVER_COUNT));
+      }
       if (load.marks() != null && load.marks().getSealedMillis(nanos) > sealedMillis) {
         sealedMillis = load.marks().getSealedMillis(nanos);
         SealMap region = SealMap.ofAllKeys(sealedMillis);

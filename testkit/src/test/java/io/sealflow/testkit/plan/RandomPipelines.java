@@ -18,7 +18,7 @@ import java.util.function.Predicate;
 
 /** Generates pipelines by adding random components, and keeps those that the analyzer accepts. */
 final class RandomPipelines {
-  private static final String SOURCE =
+  static final String SOURCE =
       """
         %s:
           fields: {id: int64, ts: timestamp, k: int64, j: int64, v: int64, s: string, f: float64,

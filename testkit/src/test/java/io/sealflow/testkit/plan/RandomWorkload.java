@@ -20,10 +20,19 @@ final class RandomWorkload {
 
   private final Source source;
   private final Random random;
+  private final int keyCount;
+  private final int stringCount;
   private final List<Tuple> events = new ArrayList<>();
   private SealMap sealed = SealMap.EMPTY;
 
   RandomWorkload(Source source, Random random) {
+    this(source, random, KEY_COUNT, KEY_COUNT);
+  }
+
+  /** Creates a workload with {@code keyCount} values of k, and {@code stringCount} of s. */
+  RandomWorkload(Source source, Random random, int keyCount, int stringCount) {
+    this.keyCount = keyCount;
+    this.stringCount = stringCount;
     this.source = source;
     this.random = random;
   }
@@ -64,10 +73,10 @@ final class RandomWorkload {
     return Tuple.of(
         (long) random.nextInt(200),
         time,
-        (long) random.nextInt(KEY_COUNT),
+        (long) random.nextInt(keyCount),
         (long) random.nextInt(3),
         (long) random.nextInt(-5, 15),
-        "s" + random.nextInt(KEY_COUNT),
+        "s" + random.nextInt(stringCount),
         random.nextInt(100) * Math.pow(10, random.nextInt(-9, 9)),
         random.nextInt(3) == 0 ? null : Long.valueOf(random.nextInt(3)));
   }

@@ -1,0 +1,94 @@
+package io.sealflow.planner.engine;
+
+import io.sealflow.operators.state.Lanes;
+import io.sealflow.planner.buffer.Batches;
+import io.sealflow.planner.buffer.LaneBuffer;
+import io.sealflow.planner.engine.BufferedInput.Member;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.engine.MemoryBudget;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * Collects the rows of tasks that fold them in any order, and applies them a lane at a time. The
+ * tasks emit nothing before a step, so the delay cannot be observed.
+ */
+final class FoldedLanes implements AutoCloseable {
+  /** More rows would gain little, and would lengthen the step that applies the rest. */
+  private static final int MAX_LANE_ROW_COUNT = 1 << 12;
+
+  /** Lanes with fewer rows are joined, because every batch has a fixed cost. */
+  private static final int MIN_LANE_ROW_COUNT = 256;
+
+  private final SharedColumns columns;
+  private final List<InputPort> ports;
+  private final LaneBuffer lanes;
+  private final MemoryBudget budget;
+  private final Rebatcher smallLanes = new Rebatcher(this::deliverRows);
+
+  FoldedLanes(List<Member> members, Layout shuffleLayout, MemoryBudget budget) {
+    this.budget = budget;
+    columns = SharedColumns.of(members, shuffleLayout);
+    ports =
+        members.stream()
+            .map(member -> new InputPort(member.runner(), member.input(), columns.layout()))
+            .toList();
+    lanes = LaneKey.createBuffer(members, columns.layout(), budget);
+  }
+
+  /** Accepts a batch in the layout of the shuffle. */
+  void acceptRows(Batch shuffled) {
+    lanes.addRows(columns.project(shuffled), columns.findRows(shuffled));
+    boolean isEmptied = lanes.hasLargeDictionary() || !budget.allowsUnspillableRows();
+    for (int lane = 0; lane < Lanes.COUNT; lane++) {
+      if (lanes.getRowCount(lane) > (isEmptied ? 0 : MAX_LANE_ROW_COUNT)) {
+        applyLane(lane);
+      }
+    }
+    if (isEmptied) {
+      finishLanes();
+    }
+  }
+
+  /** Returns the work of applying all rows, which must precede the close of partitions. */
+  Work applyRows() {
+    return Work.forEachLane(lanes, this::applyLane, this::finishLanes);
+  }
+
+  private void applyLane(int lane) {
+    Batch rows = lanes.getLane(lane);
+    if (rows.rowCount() < MIN_LANE_ROW_COUNT) {
+      smallLanes.add(rows);
+    } else {
+      deliverRows(rows);
+    }
+    lanes.clearLane(lane);
+  }
+
+  private void finishLanes() {
+    smallLanes.flush();
+    lanes.trimMemory();
+  }
+
+  private void deliverRows(Batch rows) {
+    ports.forEach(port -> port.deliver(rows));
+  }
+
+  void writeSnapshot(DataOutput output) throws IOException {
+    lanes.writeSnapshot(output);
+  }
+
+  void readSnapshot(DataInput input) throws IOException {
+    for (int count = input.readInt(); count > 0; count--) {
+      Batch batch = Batches.readBatch(input);
+      lanes.addRows(batch, Batches.getRange(0, batch.rowCount()));
+    }
+  }
+
+  @Override
+  public void close() {
+    lanes.close();
+  }
+}
