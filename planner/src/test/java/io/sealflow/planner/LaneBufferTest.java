@@ -33,9 +33,11 @@ class LaneBufferTest {
     Random random = new Random(seed);
     for (int round = 0; round < 300; round++) {
       Batch batch = generateBatch(random);
-      int[] rows = IntStream.range(0, batch.rowCount()).filter(_ -> random.nextInt(9) > 0).toArray();
+      int[] rows =
+          IntStream.range(0, batch.rowCount()).filter(_ -> random.nextInt(9) > 0).toArray();
       long[] lanes = buffer.computeLanes(batch);
-      Arrays.stream(rows).forEach(row -> expectedLanes.get((int) lanes[row]).add(batch.getRow(row)));
+      Arrays.stream(rows)
+          .forEach(row -> expectedLanes.get((int) lanes[row]).add(batch.getRow(row)));
       buffer.addRows(batch, rows);
       if (random.nextBoolean()) {
         checkAndRemoveRows(random, new double[] {0, 0.02, 0.6, 1}[random.nextInt(4)]);
@@ -76,7 +78,8 @@ class LaneBufferTest {
       long time = least + random.nextInt(timeCount);
       int string = least + random.nextInt(stringCount);
       builder.addRow(
-          Arrays.asList(random.nextLong(), time < 0 ? null : time, string < 0 ? null : "s" + string));
+          Arrays.asList(
+              random.nextLong(), time < 0 ? null : time, string < 0 ? null : "s" + string));
     }
     return BatchCodec.decode(BatchCodec.encode(builder.build()));
   }

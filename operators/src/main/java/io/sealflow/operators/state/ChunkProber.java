@@ -13,7 +13,6 @@ final class ChunkProber {
   /** A lane's range of slots is loaded whole if it has at most this many words for each row. */
   private static final int MAX_LANE_WORDS_PER_ROW = 64;
 
-
   private final int keyWordCount;
   private final boolean isSimpleKey;
 
@@ -63,7 +62,9 @@ final class ChunkProber {
     }
   }
 
-  /** Returns whether the slots that the chunk will probe are in the cache, loading them if cheap. */
+  /**
+   * Returns whether the slots that the chunk will probe are in the cache, loading them if cheap.
+   */
   private static boolean tryLoadSlots(
       WindowTable window, EncodedKeys keys, int rowCount, Slots result) {
     if (window.getWordCount() <= CACHED_WORD_COUNT) {

@@ -89,7 +89,9 @@ final class SlotArray {
     objectPages[page] = null;
   }
 
-  /** Loads the slots {@code from} to {@code to - 1} into the cache; returns a sum of their words. */
+  /**
+   * Loads the slots {@code from} to {@code to - 1} into the cache; returns a sum of their words.
+   */
   long loadSlots(int from, int to) {
     long sum = 0;
     for (int slot = from; slot < to; slot = (slot | slotMask) + 1) {

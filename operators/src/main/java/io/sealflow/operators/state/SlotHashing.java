@@ -63,7 +63,8 @@ final class SlotHashing {
   }
 
   int getHomeSlot(long hash) {
-    return scaleHash(isScrambled ? EncodedKeys.scrambleHash(hash) << skippedBitCount : hash, capacity);
+    return scaleHash(
+        isScrambled ? EncodedKeys.scrambleHash(hash) << skippedBitCount : hash, capacity);
   }
 
   /** As {@link #getHomeSlot}, in loops that the compiler vectorizes. */
@@ -116,7 +117,8 @@ final class SlotHashing {
     if (laneUsedCounts.length == 0 || newCapacity < MIN_CAPACITY_FOR_RANGES) {
       return newCapacity;
     }
-    double fullestLaneShare = (double) Arrays.stream(laneUsedCounts).max().orElseThrow() / usedCount;
+    double fullestLaneShare =
+        (double) Arrays.stream(laneUsedCounts).max().orElseThrow() / usedCount;
     return Math.max(newCapacity, (long) (1.8 * Lanes.COUNT * fullestLaneShare * liveCount));
   }
 }

@@ -1,10 +1,10 @@
 package io.sealflow.planner.buffer;
 
-import java.util.Arrays;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -38,7 +38,8 @@ final class ArrayPool {
       for (int index = 0; nulls != null && index < rows.length; index++) {
         nulls[index] = column.isNull(rows[index]);
       }
-      columns.add(new Column(column.type(), values, nulls, column.dictionary(), column.isConstant()));
+      columns.add(
+          new Column(column.type(), values, nulls, column.dictionary(), column.isConstant()));
     }
     return new Batch(rows.length, columns);
   }

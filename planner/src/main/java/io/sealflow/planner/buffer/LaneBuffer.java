@@ -1,7 +1,5 @@
 package io.sealflow.planner.buffer;
 
-import java.util.Collections;
-import java.util.stream.IntStream;
 import io.sealflow.api.Field;
 import io.sealflow.operators.state.Lanes;
 import io.sealflow.protocol.batch.ArrayArena;
@@ -11,8 +9,9 @@ import io.sealflow.protocol.engine.MemoryBudget;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Holds rows in the {@link Lanes} of their keys, unsorted, in arrays that it reuses. It cannot
@@ -142,7 +141,8 @@ public final class LaneBuffer implements AutoCloseable {
 
   /** Writes the number of batches, and the batches. Adding them restores the buffer. */
   public void writeSnapshot(DataOutput output) throws IOException {
-    output.writeInt((int) IntStream.range(0, Lanes.COUNT).filter(lane -> getRowCount(lane) > 0).count());
+    output.writeInt(
+        (int) IntStream.range(0, Lanes.COUNT).filter(lane -> getRowCount(lane) > 0).count());
     for (int lane = 0; lane < Lanes.COUNT; lane++) {
       if (getRowCount(lane) > 0) {
         Batches.writeBatch(getLane(lane), output);

@@ -157,7 +157,8 @@ final class LaneRows {
       for (int row = 0; row < rowCounts[lane]; row++) {
         int source = row * oldStride;
         System.arraycopy(laneWords, source, laneWords, row * stride, word);
-        System.arraycopy(laneWords, source + word + 1, laneWords, row * stride + word, stride - word);
+        System.arraycopy(
+            laneWords, source + word + 1, laneWords, row * stride + word, stride - word);
       }
     }
   }

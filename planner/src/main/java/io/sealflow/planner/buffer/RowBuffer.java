@@ -1,6 +1,5 @@
 package io.sealflow.planner.buffer;
 
-import java.util.stream.Stream;
 import io.sealflow.operators.expression.RadixSorter;
 import io.sealflow.operators.expression.RowOrder;
 import io.sealflow.planner.progress.ClosedRegion;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Holds rows until a seal closes them, and then releases them sorted. Each batch becomes a sorted
@@ -91,7 +91,9 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
   public boolean mayRelease(ClosedRegion newRegion) {
     return Stream.concat(
             chunks.stream().map(Chunk::minimums),
-            spilledRuns.stream().flatMap(run -> run.blocks().stream()).map(SpilledRun.Block::minimums))
+            spilledRuns.stream()
+                .flatMap(run -> run.blocks().stream())
+                .map(SpilledRun.Block::minimums))
         .anyMatch(newRegion::mayContain);
   }
 

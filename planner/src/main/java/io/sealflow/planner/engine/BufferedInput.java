@@ -1,6 +1,5 @@
 package io.sealflow.planner.engine;
 
-import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.api.Schema;
 import io.sealflow.model.SortKey;
 import io.sealflow.operators.Speculation;
@@ -12,6 +11,7 @@ import io.sealflow.planner.buffer.SortedRows;
 import io.sealflow.planner.plan.Task;
 import io.sealflow.planner.progress.Wait;
 import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.seal.SealMap;
 import java.io.DataInput;
@@ -66,7 +66,8 @@ final class BufferedInput {
     if (hasLanes) {
       keys.addFirst(new RowOrder.Key(layout.getColumnCount(), false));
     }
-    RowOrder sharedOrder = extendOrder(new RowOrder(keys), isShared ? commonGate : List.of(), layout);
+    RowOrder sharedOrder =
+        extendOrder(new RowOrder(keys), isShared ? commonGate : List.of(), layout);
     for (Member member : members) {
       readers.add(
           new Reader(
@@ -77,12 +78,18 @@ final class BufferedInput {
     buffer =
         new RowBuffer(
             order,
-            startsWithTimestamp(first) ? new RowOrder(order.keys().subList(0, hasLanes ? 2 : 1)) : order,
+            startsWithTimestamp(first)
+                ? new RowOrder(order.keys().subList(0, hasLanes ? 2 : 1))
+                : order,
             wait.resolve(sources),
             context.spillDirectory(),
             context.memoryBudget());
     MemoryBudget budget = context.memoryBudget();
-    lanes = hasLanes ? new SortedLanes(LaneKey.createBuffer(members, layout, budget), buffer, order, budget, this::deliver) : null;
+    lanes =
+        hasLanes
+            ? new SortedLanes(
+                LaneKey.createBuffer(members, layout, budget), buffer, order, budget, this::deliver)
+            : null;
     speculativeInput =
         speculation == null
             ? null

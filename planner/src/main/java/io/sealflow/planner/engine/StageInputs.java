@@ -73,9 +73,7 @@ final class StageInputs {
       } else if (!isBuffered(input)) {
         targets.add(new InputPort(runner, input, layout)::deliver);
       } else {
-        sharing
-            .computeIfAbsent(task.getSortIdentity(input), _ -> new ArrayList<>())
-            .add(member);
+        sharing.computeIfAbsent(task.getSortIdentity(input), _ -> new ArrayList<>()).add(member);
       }
     }
     for (List<Member> members : folds.values()) {

@@ -2,11 +2,11 @@ package io.sealflow.planner.engine;
 
 import io.sealflow.operators.state.Lanes;
 import io.sealflow.planner.buffer.LaneBuffer;
+import io.sealflow.planner.buffer.SortedRows;
 import java.util.PrimitiveIterator;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
-import io.sealflow.planner.buffer.SortedRows;
-import java.util.function.Consumer;
 
 /** A part of a seal step. */
 interface Work {

@@ -113,7 +113,8 @@ public final class EngineBenchmark {
       List<byte[]> entries = generateEntries(load, nanos);
       for (int server = 0; server < SERVER_COUNT; server++) {
         int size = entries.size();
-        serveEntries(entries.subList(size * server / SERVER_COUNT, size * (server + 1) / SERVER_COUNT));
+        serveEntries(
+            entries.subList(size * server / SERVER_COUNT, size * (server + 1) / SERVER_COUNT));
       }
       if (load.marks() != null && load.marks().getSealedMillis(nanos) > sealedMillis) {
         sealedMillis = load.marks().getSealedMillis(nanos);

@@ -4,23 +4,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.analyzer.Analysis;
 import io.sealflow.analyzer.Analyzer;
+import io.sealflow.model.load.PipelineLoader;
 import io.sealflow.planner.Bundles;
 import io.sealflow.planner.PipelineCompiler;
 import io.sealflow.planner.local.LocalPipeline;
 import io.sealflow.protocol.engine.CompiledPipeline;
+import io.sealflow.protocol.metadata.NodeRole;
 import io.sealflow.simulator.Simulation;
+import io.sealflow.testkit.oracle.Oracle;
+import io.sealflow.testkit.oracle.Tuple;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import io.sealflow.model.load.PipelineLoader;
-import io.sealflow.protocol.metadata.NodeRole;
-import io.sealflow.testkit.oracle.Oracle;
-import io.sealflow.testkit.oracle.Tuple;
 
-/** Steps that are large enough to be sorted in their lanes, with and without the memory for that. */
+/**
+ * Steps that are large enough to be sorted in their lanes, with and without the memory for that.
+ */
 class LanesTest {
   private static final String COMPONENTS =
       """
