@@ -13,7 +13,6 @@ import io.sealflow.protocol.log.LogMap;
 import io.sealflow.protocol.log.LogPosition;
 import io.sealflow.protocol.wire.WireReader;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -32,9 +31,8 @@ public final class FileJournal implements Journal {
   private static final Duration MAINTENANCE_PERIOD = Duration.ofMillis(100);
   private static final long MAX_QUEUED_BYTES = 32 << 20;
   private static final long MAX_COPIED_BYTES_PER_PERIOD = 4 << 20;
-  private static final int EVICTION_STEP_COUNT = 16;
 
-  /** Bounds the index, which takes about 80 bytes of heap for each record. */
+  /** Bounds the index, which takes about 40 bytes of heap for each record. */
   private static final long MAX_RECORD_COUNT = Runtime.getRuntime().maxMemory() / 400;
 
   private final JournalSettings settings;
@@ -43,10 +41,9 @@ public final class FileJournal implements Journal {
   private final CreditPolicy creditPolicy;
   private final JournalScrubber scrubber;
   private final LogMap<LogIndex> indexes = new LogMap<>();
-  private final ArrayDeque<JournalRecord> cache = new ArrayDeque<>();
+  private final WriteBuffer writeBuffer;
   private final List<Consumer<LogPosition>> corruptionListeners = new ArrayList<>();
   private byte[] readBuffer = NO_PAYLOAD;
-  private long cachedBytes;
   private boolean recycling;
   private boolean wasSyncRequested;
 
@@ -60,11 +57,12 @@ public final class FileJournal implements Journal {
     budgetBytes = settings.budgetBytes();
     creditPolicy = new CreditPolicy(settings.reserveBytes());
     files = new JournalFiles(loop, directory, settings);
-    for (JournalFile file : files.getUsedFiles()) {
-      file.records.forEach(this::applyRecord);
-    }
-    scrubber = new JournalScrubber(files, this::loadRecord);
-    committer = new GroupCommitter(loop, files, settings.minSyncInterval());
+    files.scanRecords(this::replayRecord);
+    writeBuffer = new WriteBuffer(settings.cacheBytes());
+    scrubber = new JournalScrubber(files, indexes, this::loadRecord);
+    committer =
+        new GroupCommitter(
+            loop, files, writeBuffer, settings.minSyncInterval(), this::relocateRecord);
   }
 
   /** Opens or creates the journal in the subdirectory {@code journal} of {@code disk}. */
@@ -107,14 +105,8 @@ public final class FileJournal implements Journal {
     JournalRecord record =
         new JournalRecord(JournalRecord.Type.ENTRY, index.log, offset, tag, byteCount);
     record.pendingEntry = entry;
-    index.apply(record);
     committer.enqueue(record);
-    record.cachedEntry = entry;
-    cache.add(record);
-    cachedBytes += record.accountedBytes;
-    if (cachedBytes > settings.cacheBytes()) {
-      evictEntries();
-    }
+    index.apply(record);
   }
 
   @Override
@@ -130,8 +122,8 @@ public final class FileJournal implements Journal {
 
   @Override
   public long getTag(LogId log, long offset, long absentTag) {
-    JournalRecord record = findEntry(log, offset);
-    return record == null ? absentTag : record.tag;
+    LogIndex index = indexes.get(log);
+    return index == null ? absentTag : index.getTag(offset, absentTag);
   }
 
   @Override
@@ -140,14 +132,15 @@ public final class FileJournal implements Journal {
     if (record == null) {
       return null;
     }
-    if (record.cachedEntry != null || record.pendingEntry != null) {
-      return record.cachedEntry != null ? record.cachedEntry : record.pendingEntry;
+    if (!Locations.isInFile(record.location)) {
+      JournalRecord queued = committer.getQueuedRecord(record.location);
+      return queued.pendingEntry != null
+          ? queued.pendingEntry
+          : GroupCommitter.ENTRY_CODEC.decode(requireNonNull(queued.pendingPayload));
     }
-    JournalFile file = record.file;
-    if (file == null) {
-      return GroupCommitter.ENTRY_CODEC.decode(requireNonNull(record.pendingPayload));
-    }
-    return loadRecord(record, file)
+    growReadBuffer(record);
+    return writeBuffer.readRecord(files.getFile(record.location), record, readBuffer)
+            || loadRecord(record)
         ? GroupCommitter.ENTRY_CODEC.decode(
             new WireReader(readBuffer, RecordFormat.HEADER_BYTES, record.payloadLength))
         : null;
@@ -194,7 +187,7 @@ public final class FileJournal implements Journal {
   @Override
   public byte @Nullable [] getAttachment(LogId log) {
     LogIndex index = indexes.get(log);
-    JournalRecord record = index == null ? null : index.getAttachment();
+    JournalRecord record = index == null ? null : index.findRecord(JournalRecord.ATTACHMENT_KEY);
     return record == null ? null : readPayload(record);
   }
 
@@ -247,23 +240,26 @@ public final class FileJournal implements Journal {
 
   private @Nullable JournalRecord findEntry(LogId log, long offset) {
     LogIndex index = indexes.get(log);
-    return index == null ? null : index.findEntry(offset);
-  }
-
-  /** Evicts many entries in one loop, in which their cache misses overlap. */
-  private void evictEntries() {
-    while (cachedBytes > settings.cacheBytes() - settings.cacheBytes() / EVICTION_STEP_COUNT) {
-      JournalRecord evicted = cache.removeFirst();
-      cachedBytes -= evicted.accountedBytes;
-      evicted.cachedEntry = null;
-    }
+    return index == null || offset < 0 ? null : index.findRecord(offset);
   }
 
   private void addRecord(JournalRecord.Type type, LogId log, long offset, byte[] payload) {
     JournalRecord record = new JournalRecord(type, log, offset, 0, payload.length);
     record.pendingPayload = payload;
-    applyRecord(record);
     committer.enqueue(record);
+    applyRecord(record);
+  }
+
+  private void replayRecord(JournalRecord record) {
+    files.getFile(record.location).listRecord(getOrCreateIndex(record.log).log, record.getKey());
+    applyRecord(record);
+  }
+
+  private void relocateRecord(JournalRecord record, long oldLocation) {
+    LogIndex index = indexes.get(record.log);
+    if (index != null) {
+      index.relocateRecord(record, oldLocation);
+    }
   }
 
   private void applyRecord(JournalRecord record) {
@@ -276,7 +272,7 @@ public final class FileJournal implements Journal {
   private LogIndex getOrCreateIndex(LogId log) {
     LogIndex index = indexes.get(log);
     if (index == null) {
-      index = new LogIndex(log);
+      index = new LogIndex(log, files);
       indexes.set(log, index);
     }
     return index;
@@ -284,20 +280,21 @@ public final class FileJournal implements Journal {
 
   /** Returns a copy of the payload of a live record, or null if it is corrupt. */
   private byte @Nullable [] readPayload(JournalRecord record) {
-    JournalFile file = record.file;
-    if (file == null || record.type == JournalRecord.Type.DROP_PREFIX) {
-      return file == null ? record.pendingPayload : NO_PAYLOAD;
+    if (!Locations.isInFile(record.location)) {
+      return committer.getQueuedRecord(record.location).pendingPayload;
     }
-    return loadRecord(record, file)
+    if (record.type == JournalRecord.Type.DROP_PREFIX) {
+      return NO_PAYLOAD;
+    }
+    return loadRecord(record)
         ? Arrays.copyOfRange(readBuffer, RecordFormat.HEADER_BYTES, record.getSize())
         : null;
   }
 
   /** Fills {@link #readBuffer}; removes and reports a corrupt record, and then returns false. */
-  private boolean loadRecord(JournalRecord record, JournalFile file) {
-    if (readBuffer.length < record.getSize()) {
-      readBuffer = new byte[Math.max(record.getSize(), 2 * readBuffer.length)];
-    }
+  private boolean loadRecord(JournalRecord record) {
+    JournalFile file = files.getFile(record.location);
+    growReadBuffer(record);
     if (file.readRecord(record, readBuffer)) {
       return true;
     }
@@ -309,6 +306,12 @@ public final class FileJournal implements Journal {
       corruptionListeners.forEach(listener -> listener.accept(position));
     }
     return false;
+  }
+
+  private void growReadBuffer(JournalRecord record) {
+    if (readBuffer.length < record.getSize()) {
+      readBuffer = new byte[Math.max(record.getSize(), 2 * readBuffer.length)];
+    }
   }
 
   private void runMaintenance() {
@@ -327,7 +330,7 @@ public final class FileJournal implements Journal {
     liveBytes = 0;
     garbageBytes = 0;
     for (JournalFile file : files.getUsedFiles()) {
-      recordCount += file.records.size();
+      recordCount += file.getRecordCount();
       liveBytes += file.liveBytes;
       garbageBytes += file.writePosition - file.liveBytes;
     }
@@ -368,11 +371,13 @@ public final class FileJournal implements Journal {
 
   private void copyLiveRecords(JournalFile file) {
     while (file.liveBytes > 0 && committer.getQueuedBytes() < MAX_COPIED_BYTES_PER_PERIOD) {
-      JournalRecord record = file.records.get(file.compactedCount++);
-      byte[] payload = record.live ? readPayload(record) : null;
-      if (payload != null) {
-        record.detachFile(payload);
+      JournalRecord record = file.findLiveRecord(file.compactedCount++, indexes);
+      byte[] payload = record == null ? null : readPayload(record);
+      if (record != null && payload != null) {
+        long fileLocation = record.location;
+        record.pendingPayload = payload;
         committer.enqueue(record);
+        relocateRecord(record, fileLocation);
       }
     }
   }

@@ -6,9 +6,11 @@ import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.wire.RecordCodec;
 import io.sealflow.protocol.wire.WireWriter;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ObjLongConsumer;
 
 /** Writes queued records in order, with one write and one fsync in flight at a time. */
 final class GroupCommitter {
@@ -21,10 +23,11 @@ final class GroupCommitter {
   private final EventLoop loop;
   private final JournalFiles files;
   private final long minSyncIntervalNanos;
-  private final ArrayDeque<JournalRecord> queue = new ArrayDeque<>();
+  private final List<JournalRecord> queue = new ArrayList<>();
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private final WireWriter recordWriter = new WireWriter();
-  private ByteBuffer buffer = ByteBuffer.allocateDirect(4096);
+  private final WriteBuffer buffer;
+  private final ObjLongConsumer<JournalRecord> onWritten;
   private long queuedBytes;
   private long enqueuedCount;
   private long durableCount;
@@ -36,7 +39,17 @@ final class GroupCommitter {
   /** Whether a group commit is scheduled or in flight. */
   private boolean busy = true;
 
-  GroupCommitter(EventLoop loop, JournalFiles files, Duration minSyncInterval) {
+  /**
+   * {@code onWritten} receives each record that has reached its file, and its previous location.
+   */
+  GroupCommitter(
+      EventLoop loop,
+      JournalFiles files,
+      WriteBuffer buffer,
+      Duration minSyncInterval,
+      ObjLongConsumer<JournalRecord> onWritten) {
+    this.buffer = buffer;
+    this.onWritten = onWritten;
     this.loop = loop;
     this.files = files;
     minSyncIntervalNanos = minSyncInterval.toNanos();
@@ -44,11 +57,17 @@ final class GroupCommitter {
     files.syncExistingFiles(() -> finishCommit(0));
   }
 
+  /** Queues {@code record} and sets its location. */
   void enqueue(JournalRecord record) {
+    record.location = Locations.ofQueue(enqueuedCount);
     queue.add(record);
     queuedBytes += record.getSize();
     enqueuedCount++;
     scheduleCommit();
+  }
+
+  JournalRecord getQueuedRecord(long location) {
+    return queue.get((int) (Locations.getSequence(location) - enqueuedCount + queue.size()));
   }
 
   void sync(Runnable onDurable) {
@@ -99,22 +118,30 @@ final class GroupCommitter {
     encodePayload(queue.getFirst());
     JournalFile file = files.getFileFor(queue.getFirst().getSize());
     int groupPosition = file.writePosition;
-    int previousCount = file.records.size();
-    buffer.clear();
+    int recordCount = writeRecords(file);
+    queue.subList(0, recordCount).clear();
+    int groupBytes = file.writePosition - groupPosition;
+    files.preallocateBlocks(file, groupBytes);
+    queuedBytes -= groupBytes;
+    writtenBytes += groupBytes;
+    syncCount++;
+    nextCommitNanos = loop.getMonotonicNanos() + (queue.isEmpty() ? minSyncIntervalNanos : 0);
+    files.syncFile(file, () -> finishCommit(recordCount));
+  }
+
+  /** Writes the first queued records, of which one is already encoded, and returns their count. */
+  private int writeRecords(JournalFile file) {
+    int groupPosition = file.writePosition;
+    int recordCount = 0;
     do {
-      writeRecord(queue.removeFirst(), file, groupPosition);
-      if (queue.isEmpty() || buffer.position() >= MAX_GROUP_BYTES) {
+      writeRecord(queue.get(recordCount++), file, groupPosition);
+      if (recordCount == queue.size() || file.writePosition - groupPosition >= MAX_GROUP_BYTES) {
         break;
       }
-      encodePayload(queue.getFirst());
-    } while (files.hasRoom(file, queue.getFirst().getSize()));
-    queuedBytes -= buffer.position();
-    writtenBytes += buffer.position();
-    syncCount++;
-    files.writeGroup(file, groupPosition, buffer.flip());
-    nextCommitNanos = loop.getMonotonicNanos() + (queue.isEmpty() ? minSyncIntervalNanos : 0);
-    int recordCount = file.records.size() - previousCount;
-    files.syncFile(file, () -> finishCommit(recordCount));
+      encodePayload(queue.get(recordCount));
+    } while (files.hasRoom(file, queue.get(recordCount).getSize()));
+    buffer.flushBytes(file);
+    return recordCount;
   }
 
   /** Fills {@link #recordWriter} with room for the header, and the payload. */
@@ -133,14 +160,12 @@ final class GroupCommitter {
   }
 
   private void writeRecord(JournalRecord record, JournalFile file, int groupPosition) {
-    if (buffer.remaining() < record.getSize()) {
-      buffer =
-          ByteBuffer.allocateDirect(2 * (buffer.position() + record.getSize())).put(buffer.flip());
-    }
+    long queueLocation = record.location;
+    record.location = Locations.ofFile(file.generation, file.writePosition);
     RecordFormat.writeHeader(recordWriter.getBuffer(), record, file.salt, groupPosition);
-    buffer.put(recordWriter.getBuffer(), 0, record.getSize());
-    record.assignFile(file, file.writePosition);
-    file.writePosition += record.getSize();
+    buffer.addRecord(file, recordWriter.getBuffer(), record.getSize());
+    file.listRecord(record.log, record.getKey());
+    onWritten.accept(record, queueLocation);
   }
 
   private void finishCommit(int recordCount) {

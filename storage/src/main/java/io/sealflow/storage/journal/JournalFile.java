@@ -1,10 +1,15 @@
 package io.sealflow.storage.journal;
 
 import io.sealflow.protocol.env.DiskFile;
+import io.sealflow.protocol.log.LogId;
+import io.sealflow.protocol.log.LogMap;
 import io.sealflow.protocol.wire.Checksums;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,6 +22,7 @@ final class JournalFile {
   static final long FREE = 0;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(JournalFile.class);
+  private static final int MIN_LIST_CAPACITY = 64;
   private static final int MAGIC = 0x53464a4c;
   private static final int FORMAT_VERSION = 2;
   private static final int CHECKED_HEADER_BYTES = 24;
@@ -27,8 +33,13 @@ final class JournalFile {
   final String name;
   final DiskFile file;
 
-  /** In file order, including those that are no longer live. */
-  final List<JournalRecord> records = new ArrayList<>();
+  // The records in file order, including those that are no longer live.
+  private LogId[] recordLogs = {};
+  private long[] recordKeys = {};
+  private int recordCount;
+
+  /** The address of position 0 in the {@link WriteBuffer}. */
+  long bufferAddress = Long.MIN_VALUE;
 
   /** Orders the files that are in use. */
   long generation = FREE;
@@ -52,11 +63,37 @@ final class JournalFile {
   void reset(long newGeneration, long newSalt) {
     generation = newGeneration;
     salt = newSalt;
-    records.clear();
+    recordLogs = new LogId[0];
+    recordKeys = new long[0];
+    recordCount = 0;
     compactedCount = 0;
     writePosition = FIRST_RECORD_POSITION;
     writeHeaders();
     allocatedBytes = file.getSize();
+  }
+
+  /** Lists a record, so that compaction and scrubbing can find it in the index. */
+  void listRecord(LogId log, long key) {
+    if (recordCount == recordKeys.length) {
+      int capacity = Math.max(MIN_LIST_CAPACITY, recordCount + recordCount / 2);
+      recordLogs = Arrays.copyOf(recordLogs, capacity);
+      recordKeys = Arrays.copyOf(recordKeys, capacity);
+    }
+    recordLogs[recordCount] = log;
+    recordKeys[recordCount++] = key;
+  }
+
+  int getRecordCount() {
+    return recordCount;
+  }
+
+  /**
+   * Returns the listed record {@code recordIndex} if it is live and still in this file, or null.
+   */
+  @Nullable JournalRecord findLiveRecord(int recordIndex, LogMap<LogIndex> indexes) {
+    LogIndex index = indexes.get(recordLogs[recordIndex]);
+    JournalRecord record = index == null ? null : index.findRecord(recordKeys[recordIndex]);
+    return record != null && Locations.getGeneration(record.location) == generation ? record : null;
   }
 
   /** Reads the generation and salt. A file without an intact header stays free. */
@@ -87,7 +124,7 @@ final class JournalFile {
    * @param rewriteTail whether to write the last group commit again. After a failed fsync the page
    *     cache can hold bytes that no later fsync would write.
    */
-  void scanRecords(boolean rewriteTail) {
+  void scanRecords(boolean rewriteTail, Consumer<JournalRecord> onRecord) {
     ByteBuffer contents = ByteBuffer.allocate(Math.toIntExact(file.getSize()));
     file.read(0, contents);
     List<JournalRecord> found = new ArrayList<>();
@@ -95,7 +132,7 @@ final class JournalFile {
     for (int position = FIRST_RECORD_POSITION; position < contents.limit(); ) {
       if (RecordFormat.isIntact(contents, position, salt)) {
         JournalRecord record = RecordFormat.readRecord(contents, position);
-        record.position = position;
+        record.location = Locations.ofFile(generation, position);
         found.add(record);
         lastGroupPosition = RecordFormat.readGroupPosition(contents, position);
         position += record.getSize();
@@ -104,15 +141,15 @@ final class JournalFile {
       }
     }
     for (JournalRecord record : found) {
-      if (record.position != writePosition) {
-        if (record.position > lastGroupPosition) {
+      int position = Locations.getPosition(record.location);
+      if (position != writePosition) {
+        if (position > lastGroupPosition) {
           break;
         }
-        LOGGER.warn(
-            "Bytes {} to {} of journal file {} are corrupt", writePosition, record.position, name);
+        LOGGER.warn("Bytes {} to {} of journal file {} are corrupt", writePosition, position, name);
       }
-      record.assignFile(this, record.position);
-      writePosition = record.position + record.getSize();
+      onRecord.accept(record);
+      writePosition = position + record.getSize();
     }
     if (rewriteTail) {
       writeHeaders();
@@ -127,7 +164,7 @@ final class JournalFile {
   /** Reads {@code record} to the start of {@code target}; returns whether it is intact. */
   boolean readRecord(JournalRecord record, byte[] target) {
     ByteBuffer bytes = ByteBuffer.wrap(target, 0, record.getSize());
-    return file.read(record.position, bytes) == record.getSize()
+    return file.read(Locations.getPosition(record.location), bytes) == record.getSize()
         && RecordFormat.isIntact(bytes, 0, salt);
   }
 

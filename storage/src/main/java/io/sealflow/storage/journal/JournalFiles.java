@@ -1,5 +1,7 @@
 package io.sealflow.storage.journal;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.EventLoop;
 import java.nio.ByteBuffer;
@@ -7,8 +9,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,13 +34,17 @@ final class JournalFiles {
   private final ByteBuffer zeros;
   private final ArrayDeque<JournalFile> usedFiles = new ArrayDeque<>();
   private final ArrayDeque<JournalFile> freeFiles = new ArrayDeque<>();
+  private final Map<Long, JournalFile> filesByGeneration = new HashMap<>();
   private @Nullable JournalFile activeFile;
+  private @Nullable JournalFile recentFile;
 
   private boolean directoryDirty;
   private long lastGeneration;
   private long nextNameNumber;
 
-  /** Reads the existing files. Writes nothing unless all of them have a known format version. */
+  /**
+   * Reads the headers of the files. Writes nothing unless all of them have a known format version.
+   */
   JournalFiles(EventLoop loop, Disk directory, JournalSettings settings) {
     this.loop = loop;
     this.directory = directory;
@@ -59,13 +68,33 @@ final class JournalFiles {
         file.reset(JournalFile.FREE, 0);
         freeFiles.add(file);
       } else {
-        file.scanRecords(file.generation == lastGeneration);
-        usedFiles.add(file);
+        addUsedFile(file);
       }
     }
   }
 
-  /** Makes the state that the constructor has read durable. */
+  /** Passes the records of the existing files to {@code onRecord}, oldest first. */
+  void scanRecords(Consumer<JournalRecord> onRecord) {
+    usedFiles.forEach(file -> file.scanRecords(file.generation == lastGeneration, onRecord));
+  }
+
+  /** Returns the file of a live record. */
+  JournalFile getFile(long location) {
+    long generation = Locations.getGeneration(location);
+    if (recentFile == null || recentFile.generation != generation) {
+      recentFile = requireNonNull(filesByGeneration.get(generation));
+    }
+    return recentFile;
+  }
+
+  /** Adds {@code byteCount} to the live bytes of the file at {@code location}, if it is in one. */
+  void addLiveBytes(long location, int byteCount) {
+    if (Locations.isInFile(location)) {
+      getFile(location).liveBytes += byteCount;
+    }
+  }
+
+  /** Makes the state that {@link #scanRecords} has read durable. */
   void syncExistingFiles(Runnable onDurable) {
     List<JournalFile> files = new ArrayList<>(freeFiles);
     if (!usedFiles.isEmpty()) {
@@ -99,7 +128,7 @@ final class JournalFiles {
     if (file == null || !hasRoom(file, recordBytes)) {
       file = freeFiles.isEmpty() ? createFile() : freeFiles.removeFirst();
       file.reset(++lastGeneration, loop.getRandom().nextLong());
-      usedFiles.add(file);
+      addUsedFile(file);
       activeFile = file;
     }
     return file;
@@ -107,7 +136,7 @@ final class JournalFiles {
 
   /** A record that is larger than a file gets a file of its own. */
   boolean hasRoom(JournalFile file, int recordBytes) {
-    return file.records.isEmpty() || (long) file.writePosition + recordBytes <= fileBytes;
+    return file.getRecordCount() == 0 || (long) file.writePosition + recordBytes <= fileBytes;
   }
 
   /** Makes the contents and the name of {@code file} durable. */
@@ -123,6 +152,7 @@ final class JournalFiles {
   /** Frees the oldest file, whose records must be durably dropped or copied. */
   void recycleOldestFile(Runnable onRecycled) {
     JournalFile file = usedFiles.removeFirst();
+    filesByGeneration.remove(file.generation);
     file.reset(JournalFile.FREE, 0);
     file.file.sync(
         () -> {
@@ -139,18 +169,22 @@ final class JournalFiles {
   }
 
   /**
-   * Writes a group commit. A small one that would grow the file is followed by zeros, so that the
-   * next ones allocate no blocks. Ahead of large ones, zeros would only double the disk traffic.
+   * Follows a small group commit of {@code length} bytes that has grown the file with zeros, so
+   * that the next ones allocate no blocks. Ahead of large ones, zeros would only double the disk
+   * traffic.
    */
-  void writeGroup(JournalFile file, int position, ByteBuffer group) {
-    int length = group.remaining();
-    file.file.write(position, group);
-    long endPosition = (long) position + length;
+  void preallocateBlocks(JournalFile file, int length) {
+    long endPosition = file.writePosition;
     if (endPosition > file.allocatedBytes && length <= zeros.capacity() / MIN_GROUPS_PER_STEP) {
       zeros.clear().limit(Math.clamp(fileBytes - endPosition, 0, zeros.capacity()));
       file.allocatedBytes = endPosition + zeros.remaining();
       file.file.write(endPosition, zeros);
     }
+  }
+
+  private void addUsedFile(JournalFile file) {
+    usedFiles.add(file);
+    filesByGeneration.put(file.generation, file);
   }
 
   private JournalFile createFile() {

@@ -1,12 +1,13 @@
 package io.sealflow.storage.journal;
 
-import static java.util.Objects.requireNonNull;
-
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.log.LogId;
 import org.jspecify.annotations.Nullable;
 
-/** One change of a log, and where it is stored. */
+/**
+ * One change of a log, and where it is stored. The object lives only until the record is written;
+ * {@link LogIndex} keeps its numbers.
+ */
 final class JournalRecord {
   /** The order of the constants is part of the disk format. */
   enum Type {
@@ -17,6 +18,11 @@ final class JournalRecord {
     DROP_LOG
   }
 
+  // The keys of a log's records other than entries, whose key is their offset.
+  static final long ATTACHMENT_KEY = -1;
+  static final long DROP_PREFIX_KEY = -2;
+  static final long UNINDEXED_KEY = -3;
+
   final Type type;
   final LogId log;
   final long offset;
@@ -25,23 +31,13 @@ final class JournalRecord {
   /** For a new entry, an estimate until the group commit encodes it. */
   int payloadLength;
 
-  /** The size with which the record counts toward its log; unlike the length, it is fixed. */
-  final int accountedBytes;
+  /** See {@link Locations}. */
+  long location;
 
-  /** Null while the record waits for a group commit. */
-  @Nullable JournalFile file;
-
-  int position;
-
-  /** While {@link #file} is null, either this or {@link #pendingEntry} holds the contents. */
+  /** While the record is queued, either this or {@link #pendingEntry} holds the contents. */
   byte @Nullable [] pendingPayload;
 
   @Nullable LogEntry pendingEntry;
-
-  @Nullable LogEntry cachedEntry;
-
-  /** Whether the index refers to this record, so that its file cannot be recycled. */
-  boolean live;
 
   JournalRecord(Type type, LogId log, long offset, long tag, int payloadLength) {
     this.type = type;
@@ -49,33 +45,18 @@ final class JournalRecord {
     this.offset = offset;
     this.tag = tag;
     this.payloadLength = payloadLength;
-    accountedBytes = RecordFormat.HEADER_BYTES + payloadLength;
   }
 
   int getSize() {
     return RecordFormat.HEADER_BYTES + payloadLength;
   }
 
-  void setLive(boolean newLive) {
-    if (file != null && live != newLive) {
-      file.liveBytes += newLive ? getSize() : -getSize();
-    }
-    live = newLive;
-  }
-
-  void assignFile(JournalFile newFile, int newPosition) {
-    file = newFile;
-    position = newPosition;
-    pendingPayload = null;
-    pendingEntry = null;
-    newFile.records.add(this);
-    newFile.liveBytes += live ? getSize() : 0;
-  }
-
-  /** Detaches this live record from its file, so that it can be written again. */
-  void detachFile(byte[] payload) {
-    requireNonNull(file).liveBytes -= getSize();
-    file = null;
-    pendingPayload = payload;
+  long getKey() {
+    return switch (type) {
+      case ENTRY -> offset;
+      case ATTACHMENT -> ATTACHMENT_KEY;
+      case DROP_PREFIX -> DROP_PREFIX_KEY;
+      case DROP_SUFFIX, DROP_LOG -> UNINDEXED_KEY;
+    };
   }
 }

@@ -1,6 +1,7 @@
 package io.sealflow.storage.journal;
 
-import java.util.function.BiConsumer;
+import io.sealflow.protocol.log.LogMap;
+import java.util.function.Consumer;
 
 /**
  * Reads a journal's live entries in the background, so that a corrupt one is repaired while its
@@ -13,7 +14,8 @@ final class JournalScrubber {
   private static final int CALLS_BETWEEN_PASSES = 6000;
 
   private final JournalFiles files;
-  private final BiConsumer<JournalRecord, JournalFile> verifier;
+  private final LogMap<LogIndex> indexes;
+  private final Consumer<JournalRecord> verifier;
   private int pauseCallCount = CALLS_BETWEEN_PASSES;
 
   /** The pass ends with this file, so that it does not follow the writer through recent entries. */
@@ -23,7 +25,8 @@ final class JournalScrubber {
   private int recordIndex;
   private long passCount;
 
-  JournalScrubber(JournalFiles files, BiConsumer<JournalRecord, JournalFile> verifier) {
+  JournalScrubber(JournalFiles files, LogMap<LogIndex> indexes, Consumer<JournalRecord> verifier) {
+    this.indexes = indexes;
     this.files = files;
     this.verifier = verifier;
   }
@@ -56,14 +59,13 @@ final class JournalScrubber {
     pauseCallCount = CALLS_BETWEEN_PASSES;
   }
 
-  @SuppressWarnings("ReferenceEquality") // Compaction moves a record to another file.
   private long scrubFile(JournalFile file, long budgetBytes) {
     long remainingBytes = budgetBytes;
-    while (remainingBytes > 0 && recordIndex < file.records.size()) {
-      JournalRecord record = file.records.get(recordIndex++);
-      if (record.live && record.file == file && record.type == JournalRecord.Type.ENTRY) {
+    while (remainingBytes > 0 && recordIndex < file.getRecordCount()) {
+      JournalRecord record = file.findLiveRecord(recordIndex++, indexes);
+      if (record != null && record.type == JournalRecord.Type.ENTRY) {
         remainingBytes -= record.getSize();
-        verifier.accept(record, file);
+        verifier.accept(record);
       }
     }
     return remainingBytes;

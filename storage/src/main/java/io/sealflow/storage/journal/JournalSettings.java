@@ -6,7 +6,7 @@ import java.time.Duration;
  * The sizes and limits of a {@link FileJournal}.
  *
  * @param fileBytes the size of one journal file
- * @param cacheBytes the encoded size of the recent entries that stay in memory
+ * @param cacheBytes the size of the recent records that stay in memory
  * @param budgetBytes the size of the files in use above which writers get no credit
  * @param reserveBytes the free disk space below which writers get no credit. Half of it may be used
  *     by entries that are already in flight and a quarter by small output logs; the rest is kept
@@ -14,7 +14,7 @@ import java.time.Duration;
  * @param minSyncInterval the least time between the starts of two group commits
  */
 public record JournalSettings(
-    int fileBytes, long cacheBytes, long budgetBytes, long reserveBytes, Duration minSyncInterval) {
+    int fileBytes, int cacheBytes, long budgetBytes, long reserveBytes, Duration minSyncInterval) {
   public static final JournalSettings DEFAULT =
       new JournalSettings(16 << 20, 8 << 20, 64L << 30, 512 << 20, Duration.ofMillis(2));
 

@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -86,6 +87,36 @@ class FileJournalTest {
         node.restart();
         assertThat(readState()).isEqualTo(expected);
       }
+    }
+  }
+
+  /** Entries pass through the queue, the write buffer and their files, and are compacted. */
+  @ParameterizedTest
+  @MethodSource("getSeeds")
+  void returnsTheEntriesOfAMapWhereverTheyAreStored(long seed) {
+    startNode(seed, JournalSettings.SMALL);
+    RandomGenerator random = simulation.getRandom();
+    TreeMap<Long, LogEntry> expected = new TreeMap<>();
+    for (int step = 0; step < 400; step++) {
+      long offset = random.nextLong(200);
+      if (random.nextInt(40) == 0) {
+        journal.dropSuffix(LOG, offset);
+        expected.tailMap(offset).clear();
+      } else if (random.nextInt(40) == 0) {
+        journal.dropPrefix(LOG, offset / 2);
+      } else {
+        byte[] batch = new byte[random.nextInt(random.nextInt(10) == 0 ? 10_000 : 1000)];
+        random.nextBytes(batch);
+        expected.put(offset, new LogEntry.Rows(batch));
+        journal.append(LOG, offset, step, expected.get(offset));
+      }
+      expected.headMap(journal.getStartOffset(LOG)).clear();
+      simulation.runFor(Duration.ofMillis(random.nextInt(3) * 15L));
+      for (long probe : new long[] {offset, random.nextLong(-3, 200)}) {
+        assertThat(getBatch(journal.read(LOG, probe))).isEqualTo(getBatch(expected.get(probe)));
+      }
+      assertThat(journal.getEndOffset(LOG))
+          .isEqualTo(expected.isEmpty() ? journal.getStartOffset(LOG) : expected.lastKey() + 1);
     }
   }
 
@@ -222,6 +253,10 @@ class FileJournalTest {
 
   private long readValue(LogId log, long offset) {
     return ByteBuffer.wrap(((LogEntry.Rows) journal.read(log, offset)).batch()).getLong();
+  }
+
+  private static byte @Nullable [] getBatch(@Nullable LogEntry entry) {
+    return entry instanceof LogEntry.Rows(byte[] batch) ? batch : null;
   }
 
   private void syncJournal() {
