@@ -1,11 +1,15 @@
 package io.sealflow.operators.expression;
 
+import java.util.stream.LongStream;
 import io.sealflow.protocol.batch.ArrayArena;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Row sets with one bit per row. Bits at and beyond the row count are undefined. */
 public final class Bitmaps {
+  /** A vector loop cannot shift each element by its own distance, but it can load this. */
+  private static final long[] BITS = LongStream.range(0, Long.SIZE).map(bit -> 1L << bit).toArray();
+
   private Bitmaps() {}
 
   public static long[] createEmpty(int rowCount) {
@@ -48,6 +52,37 @@ public final class Bitmaps {
     return bits;
   }
 
+  /** Returns the rows whose value is below {@code min} or above {@code max}, which is not less. */
+  static long[] findRowsOutside(long[] values, long min, long max, int rowCount) {
+    long[] bits = createEmpty(rowCount);
+    long range = max - min;
+    int fullWordCount = rowCount >>> 6;
+    for (int word = 0; word < fullWordCount; word++) {
+      long result = 0;
+      for (int bit = 0; bit < Long.SIZE; bit++) {
+        result |= getExcessMask(values[(word << 6) + bit] - min, range) & BITS[bit];
+      }
+      bits[word] = result;
+    }
+    for (int row = fullWordCount << 6; row < rowCount; row++) {
+      bits[fullWordCount] |= getExcessMask(values[row] - min, range) & (1L << row);
+    }
+    return bits;
+  }
+
+  /** Returns -1 if {@code value > limit}, unsigned, and otherwise 0 (Hacker's Delight, 2-12). */
+  private static long getExcessMask(long value, long limit) {
+    return ((~limit & value) | ((~limit | value) & (limit - value))) >> 63;
+  }
+
+  /** Replaces {@code bits} with its complement, and returns it. */
+  static long[] invert(long[] bits) {
+    for (int word = 0; word < bits.length; word++) {
+      bits[word] = ~bits[word];
+    }
+    return bits;
+  }
+
   public static int countRows(long[] bits, int rowCount) {
     int count = 0;
     for (int word = 0; word < bits.length; word++) {
@@ -66,9 +101,18 @@ public final class Bitmaps {
     int[] indexes = arena.allocateInts(countRows(bits, rowCount));
     int position = 0;
     for (int word = 0; word < bits.length; word++) {
-      for (long rest = getDefinedBits(bits, word, rowCount); rest != 0; rest &= rest - 1) {
+      long rest = getDefinedBits(bits, word, rowCount);
+      int end = position + Long.bitCount(rest);
+      // Groups of eight mispredict fewer branches. The next word overwrites the surplus indexes.
+      for (; position < end && position + 8 <= indexes.length; position += 8) {
+        for (int index = 0; index < 8; index++, rest &= rest - 1) {
+          indexes[position + index] = (word << 6) + Long.numberOfTrailingZeros(rest);
+        }
+      }
+      for (; rest != 0; rest &= rest - 1) {
         indexes[position++] = (word << 6) + Long.numberOfTrailingZeros(rest);
       }
+      position = end;
     }
     return indexes;
   }

@@ -1,5 +1,6 @@
 package io.sealflow.operators.expression;
 
+import io.sealflow.protocol.batch.Column;
 import io.sealflow.api.FieldType;
 import io.sealflow.model.expression.Expression.ComparisonOperator;
 import java.util.Arrays;
@@ -18,15 +19,16 @@ record ComparisonEvaluator(ComparisonOperator operator, ValueEvaluator left, Val
     Failures failures = new Failures(rowCount);
     left.addHardFailures(failures);
     right.addHardFailures(failures);
-    long[] leftKeys = left.column().values();
-    long[] rightKeys = right.column().values();
+    Column leftKeys = left.column();
+    Column rightKeys = right.column();
     if (left.column().type() == FieldType.STRING
         || left.column().type() == FieldType.FLOAT64
         || left.wideValues() != null
         || right.wideValues() != null) {
-      leftKeys = new long[rowCount];
-      rightKeys = new long[rowCount];
-      Arrays.setAll(leftKeys, row -> compareRow(left, right, row));
+      long[] comparisons = new long[rowCount];
+      Arrays.setAll(comparisons, row -> compareRow(left, right, row));
+      leftKeys = Column.of(FieldType.INT64, comparisons);
+      rightKeys = Column.of(FieldType.INT64, new long[rowCount]);
     }
     long[] bits =
         switch (operator) {
@@ -71,7 +73,12 @@ record ComparisonEvaluator(ComparisonOperator operator, ValueEvaluator left, Val
     };
   }
 
-  private static long[] findEqualRows(long[] left, long[] right, int rowCount) {
+  private static long[] findEqualRows(Column leftKeys, Column rightKeys, int rowCount) {
+    long[] left = leftKeys.values();
+    long[] right = rightKeys.values();
+    if (rightKeys.isConstant()) {
+      return Bitmaps.invert(Bitmaps.findRowsOutside(left, right[0], right[0], rowCount));
+    }
     long[] bits = Bitmaps.createEmpty(rowCount);
     for (int word = 0; word < bits.length; word++) {
       long result = 0;
@@ -85,7 +92,15 @@ record ComparisonEvaluator(ComparisonOperator operator, ValueEvaluator left, Val
     return bits;
   }
 
-  private static long[] findLessRows(long[] left, long[] right, int rowCount) {
+  private static long[] findLessRows(Column leftKeys, Column rightKeys, int rowCount) {
+    long[] left = leftKeys.values();
+    long[] right = rightKeys.values();
+    if (rightKeys.isConstant()) {
+      return Bitmaps.findRowsOutside(left, right[0], Long.MAX_VALUE, rowCount);
+    }
+    if (leftKeys.isConstant()) {
+      return Bitmaps.findRowsOutside(right, Long.MIN_VALUE, left[0], rowCount);
+    }
     long[] bits = Bitmaps.createEmpty(rowCount);
     for (int word = 0; word < bits.length; word++) {
       long result = 0;

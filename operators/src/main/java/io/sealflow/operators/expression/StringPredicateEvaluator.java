@@ -1,7 +1,6 @@
 package io.sealflow.operators.expression;
 
 import io.sealflow.protocol.batch.Column;
-import java.util.Arrays;
 import java.util.function.Predicate;
 
 /** Tests a string once per dictionary entry, or once per row if there are fewer rows. */
@@ -27,11 +26,27 @@ record StringPredicateEvaluator(ValueEvaluator operand, Predicate<String> predic
 
   private long[] testDictionary(Column column, int rowCount) {
     long[] results = new long[column.dictionary().length];
-    Arrays.setAll(results, index -> predicate.test(column.dictionary()[index]) ? 1 : 0);
-    if (Arrays.stream(results).allMatch(result -> result == results[0])) {
+    int[] changes = new int[results.length];
+    int changeCount = 0;
+    for (int index = 0; index < results.length; index++) {
+      results[index] = predicate.test(column.dictionary()[index]) ? 1 : 0;
+      if (index > 0 && results[index] != results[index - 1]) {
+        changes[changeCount++] = index;
+      }
+    }
+    if (changeCount == 0) {
       return results[0] == 0 ? Bitmaps.createEmpty(rowCount) : Bitmaps.createFull(rowCount);
     }
-    long[] indexes = column.values();
+    if (changeCount > 2) {
+      return gatherResults(results, column.values(), rowCount);
+    }
+    // The entries whose result differs from the first one's are consecutive.
+    long last = changeCount == 2 ? changes[1] - 1L : Long.MAX_VALUE;
+    long[] bits = Bitmaps.findRowsOutside(column.values(), changes[0], last, rowCount);
+    return results[0] == 0 ? Bitmaps.invert(bits) : bits;
+  }
+
+  private static long[] gatherResults(long[] results, long[] indexes, int rowCount) {
     long[] bits = Bitmaps.createEmpty(rowCount);
     for (int word = 0; word < bits.length; word++) {
       long result = 0;

@@ -10,16 +10,7 @@ public record TruthVector(long[] trueRows, long[] nullRows, Failures failures) {
   }
 
   static TruthVector fromValues(ValueVector vector, int rowCount) {
-    long[] values = vector.column().values();
-    long[] bits = Bitmaps.createEmpty(rowCount);
-    for (int word = 0; word < bits.length; word++) {
-      long result = 0;
-      int end = Math.min(rowCount, (word + 1) << 6);
-      for (int row = word << 6; row < end; row++) {
-        result |= values[row] << row;
-      }
-      bits[word] = result;
-    }
+    long[] bits = Bitmaps.findRowsOutside(vector.column().values(), 0, 0, rowCount);
     return of(bits, Bitmaps.fromFlags(vector.column().nulls(), rowCount), vector.failures());
   }
 
