@@ -1,8 +1,8 @@
 package io.sealflow.operators.expression;
 
-import java.util.stream.LongStream;
 import io.sealflow.protocol.batch.ArrayArena;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Row sets with one bit per row. Bits at and beyond the row count are undefined. */

@@ -1,8 +1,8 @@
 package io.sealflow.operators.expression;
 
-import io.sealflow.protocol.batch.Column;
 import io.sealflow.api.FieldType;
 import io.sealflow.model.expression.Expression.ComparisonOperator;
+import io.sealflow.protocol.batch.Column;
 import java.util.Arrays;
 
 /** Compares two vectors of one type, without branches on the values. */

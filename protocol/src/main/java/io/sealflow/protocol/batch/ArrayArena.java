@@ -14,15 +14,14 @@ public final class ArrayArena {
   /** Allocates ordinary arrays of exactly the requested length, which stay valid. */
   public static final ArrayArena HEAP = new ArrayArena(0);
 
-  /** With {@link #MAX_ARRAYS_PER_CLASS}, bounds the memory that an arena retains. */
-  private static final int SIZE_CLASS_COUNT = 16;
-
-  private static final int MAX_ARRAYS_PER_CLASS = 96;
+  private static final int SIZE_CLASS_COUNT = 17;
+  private static final long MAX_RETAINED_LONG_BYTES = 32 << 20;
+  private static final long MAX_RETAINED_INT_BYTES = 8 << 20;
   private static final int CACHED_CONSTANT_COUNT = 16;
 
   private final int maxLength;
-  private final Pool<long[]> longs = new Pool<>(long[]::new);
-  private final Pool<int[]> ints = new Pool<>(int[]::new);
+  private final Pool<long[]> longs = new Pool<>(long[]::new, MAX_RETAINED_LONG_BYTES / Long.BYTES);
+  private final Pool<int[]> ints = new Pool<>(int[]::new, MAX_RETAINED_INT_BYTES / Integer.BYTES);
   private final long[][] constants = new long[CACHED_CONSTANT_COUNT][];
   private int nextConstantIndex;
 
@@ -107,9 +106,13 @@ public final class ArrayArena {
     private final IntFunction<T> factory;
     private final List<List<T>> arraysByClass = new ArrayList<>();
     private final int[] usedCounts = new int[SIZE_CLASS_COUNT];
+    private long freeCapacity;
+    private boolean hasOverflowed;
 
-    Pool(IntFunction<T> factory) {
+    /** Creates a pool that retains arrays with at most {@code capacity} elements in total. */
+    Pool(IntFunction<T> factory, long capacity) {
       this.factory = factory;
+      freeCapacity = capacity;
       for (int sizeClass = 0; sizeClass < SIZE_CLASS_COUNT; sizeClass++) {
         arraysByClass.add(new ArrayList<>());
       }
@@ -119,15 +122,25 @@ public final class ArrayArena {
       List<T> arrays = arraysByClass.get(sizeClass);
       if (usedCounts[sizeClass] == arrays.size()) {
         T array = factory.apply(getCapacity(sizeClass));
-        if (arrays.size() == MAX_ARRAYS_PER_CLASS) {
+        if (getCapacity(sizeClass) > freeCapacity) {
+          hasOverflowed = true;
           return array;
         }
+        freeCapacity -= getCapacity(sizeClass);
         arrays.add(array);
       }
       return arrays.get(usedCounts[sizeClass]++);
     }
 
+    /** After an overflow, the arrays that were not used make room for those of other sizes. */
     void reset() {
+      for (int sizeClass = 0; hasOverflowed && sizeClass < SIZE_CLASS_COUNT; sizeClass++) {
+        List<T> arrays = arraysByClass.get(sizeClass);
+        List<T> unused = arrays.subList(usedCounts[sizeClass], arrays.size());
+        freeCapacity += (long) unused.size() * getCapacity(sizeClass);
+        unused.clear();
+      }
+      hasOverflowed = false;
       Arrays.fill(usedCounts, 0);
     }
   }

@@ -21,14 +21,6 @@ final class ChunkSender {
   private static final byte[] NO_BATCH = {};
   private static final int[] NO_ROWS = {};
 
-  /** A prime, so that consecutive reads start at distant logs. */
-  private static final int TURN_STRIDE = 7919;
-
-  /** With more shards, spans are larger, which amortizes the work for each shard. */
-  private static final int SHARDS_PER_SPAN = 32;
-
-  private static final int MAX_SPAN_SIZE_FACTOR = 8;
-
   private final CommittedLogs logs;
   private final Map<LogGroup, FeedEvaluator> evaluators = new HashMap<>();
   private long readCount;
@@ -78,9 +70,7 @@ final class ChunkSender {
         maxShard = Math.max(maxShard, view.shard());
       }
     }
-    int sizeFactor = Math.min(MAX_SPAN_SIZE_FACTOR, 1 + maxShard / SHARDS_PER_SPAN);
-    return EntrySpan.read(
-        logs, cohort.start(), cohort.limits(), readCount * TURN_STRIDE, sizeFactor);
+    return EntrySpan.read(logs, cohort.start(), cohort.limits(), readCount, maxShard + 1);
   }
 
   /** Returns null if the span has no rows. */

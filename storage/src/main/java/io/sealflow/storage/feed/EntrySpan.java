@@ -8,13 +8,19 @@ import io.sealflow.protocol.log.CommittedLogs;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.log.LogId;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.List;
 
 /** The committed entries that follow some positions, up to the size of one chunk. */
 final class EntrySpan {
   /** Large enough to amortize the work for each shard, and small enough for the processor cache. */
   private static final int MAX_ROW_COUNT = 1 << 13;
+
+  /** Consecutive entries of a log share one range, which each reader has to receive and apply. */
+  private static final int ENTRIES_PER_TURN = 4;
+
+  /** Its multiples modulo 1 are evenly spread, so that all logs get equally many turns. */
+  private static final double GOLDEN_RATIO = 1.618033988749895;
 
   private static final byte[] NO_BATCH = {};
   private static final int MAX_BYTES = 1 << 20;
@@ -25,7 +31,7 @@ final class EntrySpan {
 
   private final Positions start;
   private final long[] endOffsets;
-  private final List<Item> items = new ArrayList<>();
+  private List<Item> items = new ArrayList<>();
   private final long sizeFactor;
   private long rowCount;
   private long byteCount;
@@ -37,37 +43,69 @@ final class EntrySpan {
   }
 
   /**
-   * Reads one entry from each log in turn, so that a backlog advances evenly toward the next step.
+   * Reads a few entries from each log in turn, so that a backlog advances evenly toward the next
+   * step.
    *
    * @param limits the offsets at which to stop
-   * @param firstTurn varies the log that goes first
-   * @param sizeFactor multiplies the limits on rows and bytes
+   * @param spanNumber varies the log that goes first
+   * @param shardCount the number of shards among which the rows will be divided
    */
   static EntrySpan read(
-      CommittedLogs logs, Positions start, long[] limits, long firstTurn, int sizeFactor) {
-    EntrySpan span = new EntrySpan(start, sizeFactor);
+      CommittedLogs logs, Positions start, long[] limits, long spanNumber, int shardCount) {
+    EntrySpan span = new EntrySpan(start, getSizeFactor(shardCount));
     int activeCount = start.logIndexes().length;
+    int firstSlot = (int) (spanNumber * GOLDEN_RATIO % 1 * activeCount);
     int[] activeSlots = new int[activeCount];
-    LogId[] logIds = new LogId[activeCount];
-    for (int slot = 0; slot < activeCount; slot++) {
-      activeSlots[slot] = Math.floorMod(firstTurn + slot, activeCount);
-      logIds[slot] = start.group().getLog(start.logIndexes()[slot]);
+    for (int turn = 0; turn < activeCount; turn++) {
+      activeSlots[turn] = (firstSlot + turn) % activeCount;
     }
     while (activeCount > 0 && !span.isFull()) {
       int keptCount = 0;
       for (int turn = 0; turn < activeCount && !span.isFull(); turn++) {
         int slot = activeSlots[turn];
-        long offset = span.endOffsets[slot];
-        LogEntry entry = offset >= limits[slot] ? null : logs.readCommitted(logIds[slot], offset);
-        if (entry != null) {
-          span.addEntry(slot, entry);
+        if (span.readTurn(logs, slot, limits[slot])) {
           activeSlots[keptCount++] = slot;
         }
       }
       activeCount = keptCount;
     }
-    span.items.sort(Comparator.comparingInt(Item::slot));
+    span.sortItemsByLog();
     return span;
+  }
+
+  /**
+   * Larger spans amortize the work for each shard. Beyond four times the size they delay appends by
+   * milliseconds, so they then grow more slowly.
+   */
+  private static int getSizeFactor(int shardCount) {
+    return Math.clamp(Math.ceilDiv(shardCount, 32), Math.min(4, Math.ceilDiv(shardCount, 4)), 8);
+  }
+
+  /** Returns whether the log may have further entries below {@code limit}. */
+  private boolean readTurn(CommittedLogs logs, int slot, long limit) {
+    LogId log = start.group().getLog(start.logIndexes()[slot]);
+    for (int count = 0; count < ENTRIES_PER_TURN && !isFull(); count++) {
+      LogEntry entry = endOffsets[slot] < limit ? logs.readCommitted(log, endOffsets[slot]) : null;
+      if (entry == null) {
+        return false;
+      }
+      addEntry(slot, entry);
+    }
+    return true;
+  }
+
+  /** A counting sort: an entry's position follows from the ranges of the logs. */
+  private void sortItemsByLog() {
+    int[] positions = new int[endOffsets.length];
+    for (int slot = 1; slot < positions.length; slot++) {
+      positions[slot] =
+          positions[slot - 1] + (int) (endOffsets[slot - 1] - start.offsets()[slot - 1]);
+    }
+    Item[] sorted = new Item[items.size()];
+    for (Item item : items) {
+      sorted[positions[item.slot]++] = item;
+    }
+    items = Arrays.asList(sorted);
   }
 
   boolean isEmpty() {
