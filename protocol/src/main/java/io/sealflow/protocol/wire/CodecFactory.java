@@ -2,7 +2,6 @@ package io.sealflow.protocol.wire;
 
 import static java.util.stream.Collectors.joining;
 
-import io.sealflow.protocol.feed.FeedChunk;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.Constructor;
@@ -49,10 +48,7 @@ final class CodecFactory {
           (value, writer) -> writer.writeUnsigned(((Enum<?>) value).ordinal()),
           reader -> constants[reader.readBounded(constants.length - 1)]);
     } else if (type.isRecord()) {
-      Codec derived = createRecordCodec(type);
-      return type == FeedChunk.class
-          ? FeedChunkCodec.create(derived.layout())
-          : AppendCodecs.specializeCodec(type, derived);
+      return DirectCodecs.specializeCodec(type, createRecordCodec(type));
     } else if (type.isSealed()) {
       return createUnionCodec(type.getPermittedSubclasses());
     }

@@ -9,6 +9,7 @@ import io.sealflow.protocol.log.LogId;
 import io.sealflow.protocol.log.LogMessages.Acknowledgement;
 import io.sealflow.protocol.log.LogMessages.Append;
 import io.sealflow.protocol.log.LogMessages.AppendStatus;
+import io.sealflow.protocol.log.LogPosition;
 import io.sealflow.protocol.seal.SealMap;
 import java.util.List;
 import java.util.Random;
@@ -30,6 +31,7 @@ class DirectCodecsTest {
           List.of(events, new LogEntry.Mark(SealMap.FULL), events).subList(0, random.nextInt(4));
       assertEqualEncodings(log);
       assertEqualEncodings(events);
+      assertEqualEncodings(new LogPosition(log, drawLong()));
       FeedChunk.Range range =
           new FeedChunk.Range(
               (int) drawLong(), drawLong(), drawLong(), drawLong(), (int) drawLong());

@@ -50,12 +50,12 @@ final class LogIndex {
   void apply(JournalRecord record) {
     switch (record.type) {
       case ENTRY -> putEntry(record);
-      case ATTACHMENT -> fillSlot(stateSlots, record);
+      case ATTACHMENT -> replaceSlot(stateSlots, record);
       case DROP_PREFIX -> {
         removeEntries(startOffset, record.offset);
         startOffset = record.offset;
         endOffset = Math.max(endOffset, startOffset);
-        fillSlot(stateSlots, record);
+        replaceSlot(stateSlots, record);
       }
       case DROP_SUFFIX -> removeEntries(record.offset, Long.MAX_VALUE);
       case DROP_LOG -> {
@@ -149,8 +149,12 @@ final class LogIndex {
     }
     lastPageNumber = pageNumber;
     lastPage = page;
-    fillSlot(page, record);
-    endOffset = Math.max(endOffset, record.offset + 1);
+    if (record.offset < endOffset) {
+      replaceSlot(page, record);
+    } else {
+      fillSlot(page, record);
+      endOffset = record.offset + 1;
+    }
   }
 
   private long @Nullable [] findSlots(long key) {
@@ -202,9 +206,13 @@ final class LogIndex {
     }
   }
 
+  private void replaceSlot(long[] slots, JournalRecord record) {
+    clearSlot(slots, getSlot(record.getKey()));
+    fillSlot(slots, record);
+  }
+
   private void fillSlot(long[] slots, JournalRecord record) {
     int slot = getSlot(record.getKey());
-    clearSlot(slots, slot);
     slots[slot + TAG] = record.tag;
     storeLocation(slots, slot, record, record.getSize());
     liveBytes += record.getSize();

@@ -13,7 +13,6 @@ import io.sealflow.protocol.log.LogGroup;
 import io.sealflow.protocol.log.LogId;
 import io.sealflow.protocol.log.LogMap;
 import io.sealflow.protocol.log.LogMessages;
-import io.sealflow.protocol.log.LogMessages.FetchEntries;
 import io.sealflow.protocol.log.LogMessages.LogUpdate;
 import io.sealflow.protocol.log.LogMessages.SegmentId;
 import io.sealflow.protocol.log.LogPosition;
@@ -71,9 +70,9 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
     this.journal = journal;
     appendHandler = new AppendHandler(context, metadata, journal);
     gapFiller = new GapFiller(context, metadata, journal, replicas, this::handleFilledGap);
+    new FetchServer(context, replicas);
     Network network = context.network();
     network.setHandler(LogUpdate.class, this::handleLogUpdate);
-    network.setHandler(FetchEntries.class, this::handleFetch);
     network.setHandler(LogMessages.CheckSegments.class, this::handleCheckSegments);
     journal.addCorruptionListener(this::handleCorruption);
     metadata.addListener(this::handleMetadataChange);
@@ -218,14 +217,6 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
     } else if (tail != null && recoveringController != null) {
       reportTail(replica, tail, recoveringController);
     }
-  }
-
-  private void handleFetch(Peer peer, FetchEntries request) {
-    LogReplica replica = replicas.get(request.log());
-    peer.send(
-        replica == null || !peer.isWritable()
-            ? new LogMessages.FetchedEntries(request, List.of(), null)
-            : replica.serveFetch(request));
   }
 
   private void handleCheckSegments(Peer peer, LogMessages.CheckSegments request) {

@@ -2,35 +2,41 @@ package io.sealflow.protocol.wire;
 
 import static java.util.Objects.requireNonNull;
 
+import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.log.LogGroup;
 import io.sealflow.protocol.log.LogId;
 import io.sealflow.protocol.log.LogMessages.Acknowledgement;
 import io.sealflow.protocol.log.LogMessages.Append;
 import io.sealflow.protocol.log.LogMessages.AppendStatus;
+import io.sealflow.protocol.log.LogPosition;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Encodes without reflection the records that every log entry needs on its way to a replica. The
+ * Encodes without reflection the records of which messages carry one for each entry or log. The
  * bytes equal those of the derived codecs.
  */
-final class AppendCodecs {
+final class DirectCodecs {
   private static final LogGroup.Kind[] KINDS = LogGroup.Kind.values();
   private static final AppendStatus[] STATUSES = AppendStatus.values();
 
-  private AppendCodecs() {}
+  private DirectCodecs() {}
 
   /** Returns the direct codec of {@code type}, or {@code derived} if it has none. */
   static Codec specializeCodec(Class<?> type, Codec derived) {
     String layout = derived.layout();
     if (type == LogId.class) {
-      return Codec.of(layout, AppendCodecs::writeLog, AppendCodecs::readLog);
+      return Codec.of(layout, DirectCodecs::writeLog, DirectCodecs::readLog);
+    } else if (type == LogPosition.class) {
+      return Codec.of(layout, DirectCodecs::writePosition, DirectCodecs::readPosition);
+    } else if (type == FeedChunk.class) {
+      return FeedChunkCodec.create(layout);
     } else if (type == LogEntry.Events.class) {
-      return Codec.of(layout, AppendCodecs::writeEvents, AppendCodecs::readEvents);
+      return Codec.of(layout, DirectCodecs::writeEvents, DirectCodecs::readEvents);
     } else if (type == Acknowledgement.class) {
       return Codec.of(
-          layout, AppendCodecs::writeAcknowledgement, AppendCodecs::readAcknowledgement);
+          layout, DirectCodecs::writeAcknowledgement, DirectCodecs::readAcknowledgement);
     } else if (type == Append.class) {
       Codec entryCodec = CodecFactory.getCodec(LogEntry.class);
       return Codec.<Append>of(
@@ -51,6 +57,15 @@ final class AppendCodecs {
     LogGroup.Kind kind = KINDS[reader.readBounded(KINDS.length - 1)];
     return new LogId(
         new LogGroup(kind, ScalarCodecs.readInt(reader)), ScalarCodecs.readInt(reader));
+  }
+
+  private static void writePosition(LogPosition position, WireWriter writer) {
+    writeLog(position.log(), writer);
+    writer.writeSigned(position.offset());
+  }
+
+  private static LogPosition readPosition(WireReader reader) {
+    return new LogPosition(readLog(reader), reader.readSigned());
   }
 
   private static void writeEvents(LogEntry.Events events, WireWriter writer) {
