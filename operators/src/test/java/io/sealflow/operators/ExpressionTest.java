@@ -154,6 +154,34 @@ class ExpressionTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"<, -1, -1", "<=, -1, 0", "=, 0, 0", ">=, 0, 1", ">, 1, 1"})
+  void comparesWithConstantsOfAnyMagnitude(String operator, int minSign, int maxSign) {
+    Random random = new Random(1);
+    List<Long> values = List.of(Long.MIN_VALUE, -Long.MAX_VALUE, -1L, 0L, 1L, 5L, Long.MAX_VALUE);
+    for (long constant : values.subList(1, values.size())) {
+      List<List<Object>> rows = new ArrayList<>();
+      List<String> expected = new ArrayList<>();
+      for (int remaining = 60 + random.nextInt(80); remaining > 0; remaining--) {
+        long value = values.get(random.nextInt(values.size()));
+        rows.add(
+            Fixtures.createRow(
+                constant, "" + (char) ('a' + values.indexOf(value)), value, 0.0, 0, 0));
+        int sign = Long.compare(value, constant);
+        expected.add(String.valueOf(sign >= minSign && sign <= maxSign));
+      }
+      String letter = "'" + (char) ('a' + values.indexOf(constant)) + "'";
+      for (String text : List.of("amount %s " + constant, "amount %s key", "name %s " + letter)) {
+        Component component =
+            Fixtures.loadComponent(
+                "{type: map, input: events, select: {value: \""
+                    + text.formatted(operator)
+                    + "\"}}");
+        assertThat(evaluateRows(component, rows)).as(text).isEqualTo(expected);
+      }
+    }
+  }
+
   /** Evaluates in new arrays, and requires the same result in recycled and constant ones. */
   private static List<String> evaluateRows(Component component, List<List<Object>> rows) {
     Batch input = Fixtures.createBatch(component.getInputs().getFirst().schema(), rows);

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealflow.model.Component;
 import io.sealflow.model.load.PipelineFiles;
 import io.sealflow.model.load.PipelineLoader;
+import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -52,9 +55,18 @@ class LookupTest {
                 Fixtures.createRow(-1, "c"),
                 Fixtures.createRow(3, "c"),
                 Fixtures.createRow(Long.MIN_VALUE, "c")));
-    Rows output = Operators.createStateless(component).apply(0, Rows.of(input), _ -> {}).rows();
-    Column values = output.getColumn(output.getColumnCount() - 1);
-    assertThat(IntStream.range(0, 6).mapToObj(values::getObject))
-        .containsExactly(10L, null, 20L, null, null, null);
+    List<Long> expected = Arrays.asList(10L, null, 20L, null, null, null);
+    StatelessOperator operator = Operators.createStateless(component);
+    ArrayArena arena = new ArrayArena();
+    Random random = new Random(1);
+    for (int round = 0; round < 200; round++) {
+      int[] rows = random.ints(random.nextInt(1 << (round % 7)), 0, expected.size()).toArray();
+      arena.reset();
+      Rows selected = Rows.of(input, arena).select(rows, rows.length);
+      Rows output = operator.apply(0, selected, _ -> {}).rows();
+      Column values = output.getColumn(output.getColumnCount() - 1);
+      assertThat(IntStream.range(0, rows.length).mapToObj(values::getObject).toArray())
+          .isEqualTo(Arrays.stream(rows).mapToObj(expected::get).toArray());
+    }
   }
 }

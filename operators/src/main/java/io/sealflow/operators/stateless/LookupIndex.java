@@ -5,6 +5,7 @@ import io.sealflow.api.FieldType;
 import io.sealflow.operators.state.PartitionTable;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;
+import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import java.util.Arrays;
@@ -42,28 +43,38 @@ final class LookupIndex {
     }
   }
 
-  int[] findRows(Batch keys) {
+  /** Returns the table row of each key, in an array that may be longer. */
+  int[] findRows(Batch keys, ArrayArena arena) {
     Column key = keys.columns().size() == 1 ? keys.getColumn(0) : null;
     if (key == null) {
       return probeTable(keys);
     }
     int[] rows;
     if (denseRows != null) {
-      rows = readDenseIndex(denseRows, denseMinimum, key.values(), keys.rowCount());
+      rows = readDenseIndex(denseRows, denseMinimum, key.values(), keys.rowCount(), arena);
     } else if (key.type() == FieldType.STRING && key.dictionary().length < keys.rowCount()) {
       int entryCount = key.dictionary().length;
       Column entries =
           Column.ofStrings(LongStream.range(0, entryCount).toArray(), key.dictionary());
       rows =
           readDenseIndex(
-              probeTable(Batch.of(entryCount, entries)), 0, key.values(), keys.rowCount());
+              probeTable(Batch.of(entryCount, entries)), 0, key.values(), keys.rowCount(), arena);
     } else {
       return probeTable(keys);
     }
-    for (int row = 0; key.nulls() != null && row < rows.length; row++) {
+    for (int row = 0; key.nulls() != null && row < keys.rowCount(); row++) {
       rows[row] = key.isNull(row) ? missingRow : rows[row];
     }
     return rows;
+  }
+
+  /** Returns whether any of the first {@code count} results of {@link #findRows} is no match. */
+  boolean hasMissingRow(int[] rows, int count) {
+    int maxRow = -1;
+    for (int index = 0; index < count; index++) {
+      maxRow = Math.max(maxRow, rows[index]);
+    }
+    return maxRow == missingRow;
   }
 
   private void buildDenseIndex(long[] keys) {
@@ -79,8 +90,9 @@ final class LookupIndex {
   }
 
   /** A key outside the index reads its last entry. */
-  private static int[] readDenseIndex(int[] index, long minimum, long[] keys, int rowCount) {
-    int[] rows = new int[rowCount];
+  private static int[] readDenseIndex(
+      int[] index, long minimum, long[] keys, int rowCount, ArrayArena arena) {
+    int[] rows = arena.allocateInts(rowCount);
     int last = index.length - 1;
     for (int row = 0; row < rowCount; row++) {
       long position = keys[row] - minimum;

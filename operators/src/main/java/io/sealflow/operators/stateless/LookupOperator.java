@@ -21,8 +21,15 @@ public final class LookupOperator implements StatelessOperator {
   private final BitSet keyColumnSet = new BitSet();
   private final LookupIndex index;
 
-  /** The table's other columns, with one more row of nulls for keys without a match. */
-  private final List<Column> valueColumns = new ArrayList<>();
+  /**
+   * A column of the table, with one more row, a null, for keys without a match.
+   *
+   * @param matchingRows the same without that row. It has no null flags unless the table has nulls,
+   *     so that every later loop takes its shortest path.
+   */
+  private record ValueColumn(Column allRows, Column matchingRows) {}
+
+  private final List<ValueColumn> valueColumns = new ArrayList<>();
 
   public LookupOperator(Component.Lookup component) {
     Schema input = component.getInputs().getFirst().schema();
@@ -32,16 +39,16 @@ public final class LookupOperator implements StatelessOperator {
     Schema schema = component.table().schema();
     BatchBuilder builder = new BatchBuilder(schema);
     component.table().rows().forEach(builder::addRow);
+    Batch matchingRows = builder.build();
+    builder.addRange(matchingRows, 0, matchingRows.rowCount());
     Batch table = builder.addRow(Arrays.asList(new Object[schema.size()])).build();
     index =
         new LookupIndex(
             Arrays.stream(keyColumns).mapToObj(input::getField).toList(),
-            table
-                .slice(0, table.rowCount() - 1)
-                .project(component.on().stream().mapToInt(schema::requireIndex).toArray()));
+            matchingRows.project(component.on().stream().mapToInt(schema::requireIndex).toArray()));
     for (int column = 0; column < schema.size(); column++) {
       if (!component.on().contains(schema.getField(column).name())) {
-        valueColumns.add(table.getColumn(column));
+        valueColumns.add(new ValueColumn(table.getColumn(column), matchingRows.getColumn(column)));
       }
     }
   }
@@ -64,7 +71,7 @@ public final class LookupOperator implements StatelessOperator {
   public Result apply(int input, Rows rows, ErrorSink errors) {
     Matches matches = new Matches(rows.project(keyColumns));
     Rows output = rows;
-    for (Column column : valueColumns) {
+    for (ValueColumn column : valueColumns) {
       output =
           output.appendColumn(rows.hasColumns(keyColumnSet) ? () -> matches.gather(column) : null);
     }
@@ -75,21 +82,19 @@ public final class LookupOperator implements StatelessOperator {
   private final class Matches {
     private final Rows keys;
     private int @Nullable [] tableRows;
+    private boolean hasMissingRow;
 
     Matches(Rows keys) {
       this.keys = keys;
     }
 
-    Column gather(Column column) {
+    Column gather(ValueColumn column) {
       if (tableRows == null) {
-        tableRows = index.findRows(keys.toBatch());
+        tableRows = index.findRows(keys.toBatch(), keys.getArena());
+        hasMissingRow = index.hasMissingRow(tableRows, keys.getRowCount());
       }
-      Column values = column.gather(tableRows, 0, tableRows.length);
-      boolean[] nulls = values.nulls();
-      // Without null flags, every later loop over the column takes its shortest path.
-      return nulls != null && Arrays.equals(nulls, new boolean[nulls.length])
-          ? new Column(values.type(), values.values(), null, values.dictionary())
-          : values;
+      Column source = hasMissingRow ? column.allRows() : column.matchingRows();
+      return source.gather(tableRows, 0, keys.getRowCount(), keys.getArena());
     }
   }
 }

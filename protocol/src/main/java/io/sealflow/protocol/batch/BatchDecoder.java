@@ -78,7 +78,8 @@ public final class BatchDecoder {
       position = header.read(bytes, position, rowCount);
       if (columns == null || columns.get(column)) {
         if (decoderIndex == decoders.size()) {
-          decoders.add(new ColumnDecoder(header.type, totalRowCount, arena));
+          decoders.add(
+              new ColumnDecoder(header.type, totalRowCount, rowCount == totalRowCount, arena));
         }
         decoders.get(decoderIndex++).append(bytes, header, rowCount);
       }

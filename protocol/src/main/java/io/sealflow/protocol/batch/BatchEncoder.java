@@ -140,7 +140,7 @@ public final class BatchEncoder {
     if (newIndexesPlusOne.length < dictionary.length) {
       newIndexesPlusOne = new int[dictionary.length];
     }
-    StringDictionary used = new StringDictionary();
+    StringDictionary used = new StringDictionary(Math.min(dictionary.length, rowCount));
     long[] newIndexes = getCodes();
     for (int row = translateKnownIndexes(indexes, newIndexes, 0);
         row < rowCount;
@@ -148,10 +148,21 @@ public final class BatchEncoder {
       int index = (int) indexes[row];
       newIndexesPlusOne[index] = used.getOrAddIndex(dictionary[index]) + 1;
     }
-    Arrays.fill(newIndexesPlusOne, 0, dictionary.length, 0);
+    clearNewIndexes(indexes, dictionary.length);
     String[] strings = used.toArray();
     writeDictionary(strings);
     writeBlock(newIndexes, rowCount, 0, BitPacking.getWidth(strings.length - 1L));
+  }
+
+  /** One shard's rows may use a small part of a dictionary. */
+  private void clearNewIndexes(long[] indexes, int dictionarySize) {
+    if (dictionarySize <= rowCount) {
+      Arrays.fill(newIndexesPlusOne, 0, dictionarySize, 0);
+      return;
+    }
+    for (int row = 0; row < rowCount; row++) {
+      newIndexesPlusOne[(int) indexes[row]] = 0;
+    }
   }
 
   private void writeDictionary(String[] strings) {

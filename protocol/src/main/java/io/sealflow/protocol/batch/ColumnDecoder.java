@@ -13,7 +13,7 @@ final class ColumnDecoder {
   private final ArrayArena arena;
   private final FieldType type;
   private final int totalRowCount;
-  private final @Nullable StringDictionary dictionary;
+  private final @Nullable StringDecoder dictionary;
 
   /** The value for each index of the current batch; for a string, its index in the dictionary. */
   private long[] entries = NO_ENTRIES;
@@ -26,11 +26,11 @@ final class ColumnDecoder {
   private long constant;
   private boolean @Nullable [] nulls;
 
-  ColumnDecoder(FieldType type, int totalRowCount, ArrayArena arena) {
+  ColumnDecoder(FieldType type, int totalRowCount, boolean isSingleBatch, ArrayArena arena) {
     this.type = type;
     this.totalRowCount = totalRowCount;
     this.arena = arena;
-    dictionary = type == FieldType.STRING ? new StringDictionary() : null;
+    dictionary = type == FieldType.STRING ? new StringDecoder(isSingleBatch) : null;
   }
 
   void append(byte[] bytes, ColumnHeader header, int rowCount) {
@@ -46,14 +46,14 @@ final class ColumnDecoder {
       }
     }
     long[] target = values != null ? values : allocateValues();
-    int from = isDelta ? size + 1 : size;
     int to = size + rowCount;
-    BitPacking.unpack(
-        bytes, header.valuesPosition, header.base, header.width, target, from, to - from);
     if (isDelta) {
-      target[size] = header.firstValue;
-      accumulateDeltas(target, size, to);
-    } else if (needsTranslation) {
+      decodeDeltas(bytes, header, target, size, to);
+    } else {
+      BitPacking.unpack(
+          bytes, header.valuesPosition, header.base, header.width, target, size, rowCount);
+    }
+    if (needsTranslation) {
       translateIndexes(entries, target, size, to);
     }
     if (header.hasNulls()) {
@@ -98,8 +98,7 @@ final class ColumnDecoder {
     return isIdentity;
   }
 
-  private int readStrings(
-      byte[] bytes, ColumnHeader header, StringDictionary strings, int maxCount) {
+  private int readStrings(byte[] bytes, ColumnHeader header, StringDecoder strings, int maxCount) {
     int position = header.dictionaryPosition;
     int count = 0;
     while (count < maxCount && position < header.dictionaryPosition + header.dictionarySize) {
@@ -121,11 +120,22 @@ final class ColumnDecoder {
     }
   }
 
-  private static void accumulateDeltas(long[] values, int from, int to) {
-    long sum = 0;
-    for (int row = from; row < to; row++) {
-      sum += values[row];
-      values[row] = sum;
+  private static void decodeDeltas(
+      byte[] bytes, ColumnHeader header, long[] target, int from, int to) {
+    long value = header.firstValue;
+    long base = header.base;
+    if (header.width == 0) {
+      for (int row = from; row < to; row++, value += base) {
+        target[row] = value;
+      }
+      return;
+    }
+    target[from] = value;
+    BitPacking.unpack(
+        bytes, header.valuesPosition, base, header.width, target, from + 1, to - from - 1);
+    for (int row = from + 1; row < to; row++) {
+      value += target[row];
+      target[row] = value;
     }
   }
 

@@ -66,7 +66,7 @@ public final class EncodedBatch {
   }
 
   public Column decodeColumn(int column) {
-    ColumnDecoder decoder = new ColumnDecoder(getType(column), rowCount, ArrayArena.HEAP);
+    ColumnDecoder decoder = new ColumnDecoder(getType(column), rowCount, true, ArrayArena.HEAP);
     decoder.append(bytes, headers[column], rowCount);
     return decoder.build();
   }

@@ -84,7 +84,7 @@ class BatchCodecTest {
   @Test
   void distinguishesStringsThatDifferInOneByteOrInLength() {
     BatchBuilder builder = new BatchBuilder(List.of(FieldType.STRING));
-    for (int length = 0; length < 20; length++) {
+    for (int length = 0; length < 50; length++) {
       for (int position = -1; position < length; position++) {
         char[] text = new char[length];
         if (position >= 0) {
@@ -94,7 +94,17 @@ class BatchCodecTest {
       }
     }
     Batch batch = builder.build();
-    assertThat(getRows(BatchCodec.decode(BatchCodec.encode(batch)))).isEqualTo(getRows(batch));
+    for (int rowCount : new int[] {200, batch.rowCount()}) {
+      Batch part = batch.slice(0, rowCount);
+      byte[] bytes = BatchCodec.encode(part);
+      Batch twice =
+          BatchDecoder.decodeAll(
+              List.of(bytes, bytes), BitSet.valueOf(new long[] {1}), ArrayArena.HEAP);
+      Batch expected = BatchBuilder.concatenate(List.of(part, part));
+
+      assertThat(getRows(twice)).isEqualTo(getRows(expected));
+      assertThat(BatchCodec.encode(twice)).isEqualTo(BatchCodec.encode(expected));
+    }
   }
 
   @Test
