@@ -50,7 +50,7 @@ Not built: credit in bytes instead of a flag. One entry can hold 8,192 rows, so 
 
 **A full disk.** Fixed shares let several upstream outputs use the whole reserve and stop the stage that would free them. A share of a quarter of the remaining space left nothing for the 18th log; the remaining space divided by the number of logs serves all 30 of the test. A step whose rows a downstream stage can hold in neither memory nor disk still waits for space, with an alarm.
 
-**The independence check.** It demanded `none` output for as long as the controllers are absent. Truncation and subscriptions need the controllers, so a finite journal must end in backpressure; ignoring `disk_budget` instead would fill the disk. When two journals are at their budget, the check now lifts the budget and requires the output within the same 10 s, with the role still absent. Any other wait for the role still fails.
+**The independence check.** It demanded `none` output for as long as the controllers are absent. Truncation and subscriptions need the controllers, so a finite journal must end in backpressure; ignoring `disk_budget` instead would fill the disk. When two journals are at their budget, the check now lifts the budget and requires the output within the same 10 s, with the role still absent. Any other wait for the role still fails: the patch `write-only-with-controllers` is detected by seed 100. At the highest load, 8 of 120 seeds needed the budget lifted, and all then continued.
 
 ## Second reading of two late changes
 
@@ -71,4 +71,4 @@ With end-to-end checks alone, 14 of the first 18 patches failed within 400 seeds
 
 A first `report-refusal-early` survived 600 seeds, because requests complete in order and so still waited for their mark. It also seemed detected once, by a seed that failed without it; `bin/check-mutations` now repeats each seed unpatched.
 
-All 21 patches have been detected, not all on the same commit. The slowest were `starve-output-logs` (seed 796), `skip-recovery-copy` (737) and `omit-removed-logs` (244).
+Those 21 patches were all detected on commit `ba4f5fb`. The slowest were `skip-recovery-copy` (seed 1,614) and `starve-output-logs` (1,253).
