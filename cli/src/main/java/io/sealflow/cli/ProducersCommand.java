@@ -2,16 +2,14 @@ package io.sealflow.cli;
 
 import io.sealflow.client.AdminClient;
 import io.sealflow.client.SealflowClient;
-import io.sealflow.protocol.control.Done;
 import io.sealflow.protocol.control.SealExplanation;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.Source;
 import java.io.PrintWriter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -51,44 +49,43 @@ final class ProducersCommand {
     }
   }
 
+  /** The arguments of {@code add} and {@code remove}. */
+  static final class MembershipOptions {
+    @Mixin private final ClusterOptions cluster = new ClusterOptions();
+
+    @Parameters(paramLabel = "SOURCE", index = "0", description = "The source.")
+    private String source = "";
+
+    @Parameters(
+        paramLabel = "PRODUCER",
+        index = "1..*",
+        arity = "1..*",
+        description = "The producers' names.")
+    private List<String> producers = new ArrayList<>();
+  }
+
   @Command(name = "add", description = "Adds members. Nothing more closes until they seal it.")
-  void addProducers(
-      @Mixin ClusterOptions options,
-      @Parameters(paramLabel = "SOURCE", index = "0", description = "The source.") String source,
-      @Parameters(
-              paramLabel = "PRODUCER",
-              index = "1..*",
-              arity = "1..*",
-              description = "The producers' names.")
-          List<String> producers) {
-    try (SealflowClient client = options.connect()) {
-      printOutcomes(producers, name -> client.getAdminClient().addProducer(source, name), "Added");
-    }
+  void addProducers(@Mixin MembershipOptions options) {
+    setMembership(options, true);
   }
 
   @Command(
       name = "remove",
       description = "Fences and removes members. Their saved events stay in their windows.")
-  void removeProducers(
-      @Mixin ClusterOptions options,
-      @Parameters(paramLabel = "SOURCE", index = "0", description = "The source.") String source,
-      @Parameters(
-              paramLabel = "PRODUCER",
-              index = "1..*",
-              arity = "1..*",
-              description = "The producers' names.")
-          List<String> producers) {
-    try (SealflowClient client = options.connect()) {
-      printOutcomes(
-          producers, name -> client.getAdminClient().removeProducer(source, name), "Removed");
-    }
+  void removeProducers(@Mixin MembershipOptions options) {
+    setMembership(options, false);
   }
 
-  private void printOutcomes(
-      List<String> producers, Function<String, CompletableFuture<Done>> change, String verb) {
-    for (String producer : producers) {
-      change.apply(producer).join();
-      getOutput().printf("%s producer %s.%n", verb, producer);
+  private void setMembership(MembershipOptions options, boolean isMember) {
+    try (SealflowClient client = options.cluster.connect()) {
+      AdminClient admin = client.getAdminClient();
+      for (String producer : options.producers) {
+        (isMember
+                ? admin.addProducer(options.source, producer)
+                : admin.removeProducer(options.source, producer))
+            .join();
+        getOutput().printf("%s producer %s.%n", isMember ? "Added" : "Removed", producer);
+      }
     }
   }
 

@@ -1,20 +1,18 @@
 package io.sealflow.cli;
 
-import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.client.AdminClient;
 import io.sealflow.client.SealflowClient;
+import io.sealflow.gateway.format.SealKeys;
 import io.sealflow.model.Values;
 import io.sealflow.protocol.seal.KeyRange;
 import io.sealflow.protocol.seal.SealKey;
 import io.sealflow.protocol.seal.SealMap;
-import io.sealflow.protocol.topology.SealSpec;
 import io.sealflow.protocol.topology.Source;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -95,20 +93,7 @@ final class SealCommand implements Callable<Integer> {
   }
 
   private static SealKey parseKey(Source source, String text) {
-    SealSpec seal = source.seal();
-    List<Field> fields =
-        seal == null
-            ? List.of()
-            : seal.keyFields().stream().map(source.schema()::getField).toList();
-    String[] parts = text.split(",", Math.max(1, fields.size()));
-    if (parts.length != fields.size()) {
-      throw new IllegalArgumentException(
-          "--key %s must have one value for each of the key fields %s"
-              .formatted(text, fields.stream().map(Field::name).toList()));
-    }
-    return SealKey.ofValues(
-        IntStream.range(0, parts.length)
-            .mapToObj(index -> Values.parseValue(fields.get(index).type(), parts[index]))
-            .toList());
+    return SealKeys.parseKey(
+        source, List.of(text.split(",", Math.max(1, SealKeys.getKeyFields(source).size()))));
   }
 }

@@ -41,7 +41,7 @@ class UnreadSinkTest {
               simulation,
               ClusterLayout.DEFAULT.createNodes(),
               WorkerSettings.DEFAULT,
-              JournalSettings.SMALL.withBudgetBytes(1 << 20))
+              JournalSettings.SMALL.withBudgetBytes(256 << 10))
           .connect(simulation.addClient());
 
   @ParameterizedTest
@@ -53,7 +53,7 @@ class UnreadSinkTest {
         client
             .getAdminClient()
             .deploy(bundle, new PipelineCompiler().compile(bundle).getTopology()));
-    Producer producer = await(client.openProducer(ProducerOptions.of("events", "0")));
+    Producer producer = await(client.openProducer(ProducerOptions.of("events", "0").withTimeout(Duration.ofSeconds(20))));
 
     assertThat(sendUntilFailure(producer, divisor))
         .hasMessageContainingAll("sink '" + sink + "'", "consume " + sink + " --subscription");
@@ -64,13 +64,15 @@ class UnreadSinkTest {
     simulation.runFor(Duration.ofSeconds(5));
     assertThat(await(client.getAdminClient().getStorageAlarms()).getFirst()).contains("'reader'");
     long recordCount = 0;
-    for (int round = 0; round < 120; round++) {
+    for (int round = 0; round < 120 && recordCount <= producer.getLastSavedSequence(); round++) {
       recordCount += readAvailable(consumer);
       await(consumer.commit(consumer.getCursor()));
       simulation.runFor(Duration.ofSeconds(1));
     }
     assertThat(recordCount).isEqualTo(producer.getLastSavedSequence() + 1);
-    assertThat(await(client.getAdminClient().getStorageAlarms())).isEmpty();
+    simulation.runFor(Duration.ofSeconds(15));
+assertThat(readAvailable(consumer)).isZero();
+assertThat(await(client.getAdminClient().getStorageAlarms())).isEmpty();
   }
 
   private Throwable sendUntilFailure(Producer producer, long divisor) {

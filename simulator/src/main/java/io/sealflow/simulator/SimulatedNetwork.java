@@ -27,6 +27,8 @@ public final class SimulatedNetwork {
   }
 
   private static final int HIGH_WATER_BYTES = 4 << 20;
+  private static final long MIN_LATENCY_NANOS = 100_000;
+  private static final long MAX_LATENCY_NANOS = 1_000_000;
   private static final long MAX_REORDER_DELAY_NANOS = 200_000_000;
 
   private static final class Link {
@@ -46,8 +48,7 @@ public final class SimulatedNetwork {
   private final Map<Class<?>, long[]> messageCounts = new HashMap<>();
   private final WireWriter writer = new WireWriter();
   private Filter filter = (sender, receiver, message) -> true;
-  private long minLatencyNanos = 100_000;
-  private long maxLatencyNanos = 1_000_000;
+
   private double lossProbability;
   private double duplicationProbability;
   private double reorderProbability;
@@ -58,12 +59,6 @@ public final class SimulatedNetwork {
   SimulatedNetwork(Simulation simulation, SplittableRandom random) {
     this.simulation = simulation;
     this.random = random;
-  }
-
-  /** Sets the range of the one-way latency; the default is 0.1 to 1 ms. */
-  public void setLatency(Duration min, Duration max) {
-    minLatencyNanos = Math.max(1, min.toNanos());
-    maxLatencyNanos = Math.max(minLatencyNanos, max.toNanos());
   }
 
   /** Sets the probabilities that a message is lost, sent twice, or delayed by up to 200 ms. */
@@ -193,7 +188,7 @@ public final class SimulatedNetwork {
       link.frameSendNanos = nowNanos;
       link.frame = new ArrayList<>(4);
       long latencyNanos =
-          sender == receiver ? 1 : random.nextLong(minLatencyNanos, maxLatencyNanos + 1);
+          sender == receiver ? 1 : random.nextLong(MIN_LATENCY_NANOS, MAX_LATENCY_NANOS + 1);
       link.lastArrivalNanos =
           Math.max(link.lastArrivalNanos, nowNanos + latencyNanos + link.extraDelayNanos);
       scheduleArrival(link, sender, receiver, link.frame, link.lastArrivalNanos);
@@ -205,7 +200,7 @@ public final class SimulatedNetwork {
   private void sendOutOfOrder(Link link, int sender, int receiver, byte[] encoded) {
     // Squaring the fraction makes short delays, which race with replies, the most frequent.
     double fraction = random.nextDouble();
-    long delayNanos = minLatencyNanos + (long) (fraction * fraction * MAX_REORDER_DELAY_NANOS);
+    long delayNanos = MIN_LATENCY_NANOS + (long) (fraction * fraction * MAX_REORDER_DELAY_NANOS);
     link.queuedBytes += encoded.length;
     scheduleArrival(
         link, sender, receiver, List.of(encoded), simulation.getElapsedNanos() + delayNanos);

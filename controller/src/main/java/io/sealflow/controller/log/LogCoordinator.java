@@ -150,9 +150,7 @@ public final class LogCoordinator implements LogCloser {
             () ->
                 new ControlException(
                     ControlException.Code.INVALID_REQUEST,
-                    "'"
-                        + name
-                        + "' is not the log of a producer or an output, such as SOURCE-0-0"));
+                    "no producer or output has written a log '" + name + "'; 'cluster status' names the blocked logs"));
   }
 
   private LogDescription describeLog(LogId log) {

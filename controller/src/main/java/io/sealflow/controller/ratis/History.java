@@ -71,11 +71,4 @@ public record History(
     }
     return RecordCodec.of(History.class).decode(reader);
   }
-
-  /** Makes {@code file} durable, and its name in each directory up to {@code root}. */
-  static void syncPath(Path file, Path root) throws IOException {
-    for (Path path = file; path != null && path.startsWith(root); path = path.getParent()) {
-      DurableFiles.syncPath(path);
-    }
-  }
 }

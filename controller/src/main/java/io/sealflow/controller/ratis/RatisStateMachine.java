@@ -113,7 +113,7 @@ final class RatisStateMachine extends BaseStateMachine {
     try (Stream<Path> paths = Files.list(logDirectory)) {
       Set<Path> logFiles = paths.collect(Collectors.toSet());
       if (isPaused || !logFiles.equals(durableLogFiles)) {
-        History.syncPath(logDirectory, root);
+        DurableFiles.syncWithAncestors(logDirectory, root);
         durableLogFiles = logFiles;
       }
       return CompletableFuture.completedFuture(null);
@@ -132,7 +132,7 @@ final class RatisStateMachine extends BaseStateMachine {
   public void reinitialize() throws IOException {
     SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
     Path file = snapshot.getFile().getPath();
-    History.syncPath(file, root);
+    DurableFiles.syncWithAncestors(file, root);
     startFrom(History.readFile(file), snapshot.getTermIndex());
   }
 
@@ -195,7 +195,7 @@ final class RatisStateMachine extends BaseStateMachine {
     File file = storage.getSnapshotFile(position.getTerm(), position.getIndex());
     history.writeFile(file.toPath());
     MD5Hash digest = MD5FileUtil.computeAndSaveMd5ForFile(file);
-    History.syncPath(file.toPath(), root);
+    DurableFiles.syncWithAncestors(file.toPath(), root);
     storage.updateLatestSnapshot(
         new SingleFileSnapshotInfo(new FileInfo(file.toPath(), digest), position));
   }

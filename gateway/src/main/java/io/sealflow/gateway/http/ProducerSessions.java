@@ -38,7 +38,7 @@ final class ProducerSessions {
   private static final class Session {
     final ReentrantLock lock = new ReentrantLock(true);
     @Nullable Producer producer;
-    long lastUseNanos;
+    long lastUseNanos = System.nanoTime();
 
     void end() {
       if (producer != null) {
@@ -60,8 +60,7 @@ final class ProducerSessions {
 
   void runTask(String source, String name, Mode mode, Task task) throws IOException {
     ProducerOptions options = ProducerOptions.of(source, name).withTimeout(OUTCOME_TIMEOUT);
-    Session session = sessions.computeIfAbsent(options, _ -> new Session());
-    session.lock.lock();
+    Session session = lockSession(options);
     try {
       if (mode == Mode.NEW_SESSION) {
         session.end();
@@ -81,7 +80,17 @@ final class ProducerSessions {
     }
   }
 
-  private void runInSession(Session session, ProducerOptions options, Task task)
+  private Session lockSession(ProducerOptions options) {
+while (true) {
+ Session session = sessions.computeIfAbsent(options, _ -> new Session());
+ session.lock.lock();
+ // An idle session may have been removed before the lock was taken.
+ if (session.equals(sessions.get(options))) { return session; }
+ session.lock.unlock();
+}
+}
+
+private void runInSession(Session session, ProducerOptions options, Task task)
       throws IOException {
     try {
       if (session.producer == null) {
@@ -96,11 +105,13 @@ final class ProducerSessions {
   }
 
   private void endIdleSessions() {
-    for (Session session : sessions.values()) {
+    for (Map.Entry<ProducerOptions, Session> entry : sessions.entrySet()) {
+Session session = entry.getValue();
       if (session.lock.tryLock()) {
         try {
           if (System.nanoTime() - session.lastUseNanos > IDLE_TIMEOUT.toNanos()) {
-            session.end();
+session.end();
+sessions.remove(entry.getKey(), session);
           }
         } finally {
           session.lock.unlock();

@@ -2,11 +2,11 @@ package io.sealflow.gateway.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sealflow.api.FieldType;
+import io.sealflow.gateway.format.SealKeys;
 import io.sealflow.model.Values;
 import io.sealflow.protocol.seal.KeyRange;
 import io.sealflow.protocol.seal.SealKey;
 import io.sealflow.protocol.seal.SealMap;
-import io.sealflow.protocol.topology.SealSpec;
 import io.sealflow.protocol.topology.Source;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,25 +57,11 @@ record SealRequest(@Nullable String before, @Nullable JsonNode keys, @Nullable J
   }
 
   private static SealKey parseKey(JsonNode key, Source source) {
-    SealSpec seal = source.seal();
-    List<Integer> fields = seal == null ? List.of() : seal.keyFields();
     List<JsonNode> parts = key.isArray() ? key.valueStream().toList() : List.of(key);
-    if (parts.size() != fields.size()
-        || parts.stream().anyMatch(part -> part.isNull() || !part.isValueNode())) {
+    if (parts.stream().anyMatch(part -> part.isNull() || !part.isValueNode())) {
       throw new IllegalArgumentException(
-          "a key of the source '"
-              + source.name()
-              + "' has "
-              + fields.size()
-              + " values, but one is "
-              + key);
+          "a key must be a value or a list of values, but is " + key);
     }
-    List<Object> values = new ArrayList<>();
-    for (int index = 0; index < fields.size(); index++) {
-      values.add(
-          Values.parseValue(
-              source.schema().getField(fields.get(index)).type(), parts.get(index).asText()));
-    }
-    return SealKey.ofValues(values);
+    return SealKeys.parseKey(source, parts.stream().map(JsonNode::asText).toList());
   }
 }

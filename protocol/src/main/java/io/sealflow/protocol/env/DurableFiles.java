@@ -21,6 +21,13 @@ public final class DurableFiles {
     }
   }
 
+  /** Makes {@code file} durable, and its name in each directory up to {@code root}. */
+  public static void syncWithAncestors(Path file, Path root) throws IOException {
+    for (Path path = file; path != null && path.startsWith(root); path = path.getParent()) {
+      syncPath(path);
+    }
+  }
+
   /** Creates {@code directory} and its missing ancestors, and makes their names durable. */
   public static Path createDirectories(Path directory) throws IOException {
     Path parent = directory.toAbsolutePath().getParent();

@@ -1,0 +1,36 @@
+package io.sealflow.gateway.format;
+
+import io.sealflow.api.Field;
+import io.sealflow.model.Values;
+import io.sealflow.protocol.seal.SealKey;
+import io.sealflow.protocol.topology.SealSpec;
+import io.sealflow.protocol.topology.Source;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Parses the seal keys that commands and HTTP requests name. */
+public final class SealKeys {
+  private SealKeys() {}
+
+  /** Returns the key fields of the seal of {@code source}; none if it has no seal. */
+  public static List<Field> getKeyFields(Source source) {
+    SealSpec seal = source.seal();
+    return seal == null
+        ? List.of()
+        : seal.keyFields().stream().map(source.schema()::getField).toList();
+  }
+
+  /** Parses one text for each key field, or throws {@link IllegalArgumentException}. */
+  public static SealKey parseKey(Source source, List<String> texts) {
+    List<Field> fields = getKeyFields(source);
+    if (texts.size() != fields.size()) {
+      throw new IllegalArgumentException(
+          "the key %s must have one value for each of the key fields %s of source '%s'"
+              .formatted(texts, fields.stream().map(Field::name).toList(), source.name()));
+    }
+    return SealKey.ofValues(
+        IntStream.range(0, texts.size())
+            .mapToObj(index -> Values.parseValue(fields.get(index).type(), texts.get(index)))
+            .toList());
+  }
+}
