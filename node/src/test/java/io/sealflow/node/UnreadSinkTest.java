@@ -53,7 +53,10 @@ class UnreadSinkTest {
         client
             .getAdminClient()
             .deploy(bundle, new PipelineCompiler().compile(bundle).getTopology()));
-    Producer producer = await(client.openProducer(ProducerOptions.of("events", "0").withTimeout(Duration.ofSeconds(20))));
+    Producer producer =
+        await(
+            client.openProducer(
+                ProducerOptions.of("events", "0").withTimeout(Duration.ofSeconds(20))));
 
     assertThat(sendUntilFailure(producer, divisor))
         .hasMessageContainingAll("sink '" + sink + "'", "consume " + sink + " --subscription");
@@ -71,8 +74,8 @@ class UnreadSinkTest {
     }
     assertThat(recordCount).isEqualTo(producer.getLastSavedSequence() + 1);
     simulation.runFor(Duration.ofSeconds(15));
-assertThat(readAvailable(consumer)).isZero();
-assertThat(await(client.getAdminClient().getStorageAlarms())).isEmpty();
+    assertThat(readAvailable(consumer)).isZero();
+    assertThat(await(client.getAdminClient().getStorageAlarms())).isEmpty();
   }
 
   private Throwable sendUntilFailure(Producer producer, long divisor) {

@@ -150,7 +150,9 @@ public final class LogCoordinator implements LogCloser {
             () ->
                 new ControlException(
                     ControlException.Code.INVALID_REQUEST,
-                    "no producer or output has written a log '" + name + "'; 'cluster status' names the blocked logs"));
+                    "no producer or output has written a log '"
+                        + name
+                        + "'; 'cluster status' names the blocked logs"));
   }
 
   private LogDescription describeLog(LogId log) {

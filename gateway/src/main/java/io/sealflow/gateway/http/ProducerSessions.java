@@ -81,16 +81,18 @@ final class ProducerSessions {
   }
 
   private Session lockSession(ProducerOptions options) {
-while (true) {
- Session session = sessions.computeIfAbsent(options, _ -> new Session());
- session.lock.lock();
- // An idle session may have been removed before the lock was taken.
- if (session.equals(sessions.get(options))) { return session; }
- session.lock.unlock();
-}
-}
+    while (true) {
+      Session session = sessions.computeIfAbsent(options, _ -> new Session());
+      session.lock.lock();
+      // An idle session may have been removed before the lock was taken.
+      if (session.equals(sessions.get(options))) {
+        return session;
+      }
+      session.lock.unlock();
+    }
+  }
 
-private void runInSession(Session session, ProducerOptions options, Task task)
+  private void runInSession(Session session, ProducerOptions options, Task task)
       throws IOException {
     try {
       if (session.producer == null) {
@@ -106,12 +108,12 @@ private void runInSession(Session session, ProducerOptions options, Task task)
 
   private void endIdleSessions() {
     for (Map.Entry<ProducerOptions, Session> entry : sessions.entrySet()) {
-Session session = entry.getValue();
+      Session session = entry.getValue();
       if (session.lock.tryLock()) {
         try {
           if (System.nanoTime() - session.lastUseNanos > IDLE_TIMEOUT.toNanos()) {
-session.end();
-sessions.remove(entry.getKey(), session);
+            session.end();
+            sessions.remove(entry.getKey(), session);
           }
         } finally {
           session.lock.unlock();
