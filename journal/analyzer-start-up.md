@@ -39,3 +39,15 @@ of 6,000 components. The launcher sets `ReservedCodeCacheSize`.
 
 Through `bin/sealflow` at load 65, twice the core count: 1.63-1.81 s for 60 components, and 3.83-4.71 s for 6,000. The
 first target is therefore not confirmed; it needs an idle machine.
+
+## Second round
+
+| Change | Measured | Kept |
+|---|---|---|
+| None, idle machine | 0.86 to 1.09 s | |
+| Creating the training run's credentials in another JVM. One cached class that refers to Bouncy Castle made every JVM verify two signed jars, 0.13 s in the class log | 0.75 to 0.93 s, with a cache that had grown from 57 to 79 MB | Yes |
+| A cache of 23 MB for `analyze` alone, because the JVM loads every cached class | Medians of 11 alternating runs under load, without the launcher: 0.82 s to 0.64 s; minima 0.65 s and 0.58 s | Yes |
+| Excluding picocli's SQL converters and closures | 0.65 s against 0.64 s | No |
+
+The launcher's checksum of all sources takes 34 ms, and so does finding the JDK. picocli's 200 classes take about
+0.1 s, because their class file version is too old for the cache.

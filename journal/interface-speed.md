@@ -62,3 +62,18 @@ errors with a sequential parse. The sorted outputs of all runs that were compare
 
 `send` with a wait for each acknowledgement is limited to 120 calls/s by the 8 ms linger. That was left, because
 the linger is what lets producers share messages.
+
+## Start-up of `demo` and `run`
+
+A profile of `run` showed that each node spent more time in the JIT compilers than in its event loop, so the number
+of JVMs decides the time on few cores. `demo`, and `run` on a small input or on up to four cores, now start three nodes
+with all roles. `run` has one controller, since it ends if any node fails, and a shard for each 128 MB instead of 500 MB.
+The training run of the class cache now deploys a pipeline and sends events. These changes were measured together.
+
+| Command | Before | After |
+|---|---|---|
+| `demo` on two cores of a loaded machine | 24.6 s | 17.6 s |
+| `run` of 1,000 rows on three cores of a loaded machine | 13.9 s | 5.4 s |
+
+One thread limits each hop of a single file: 0.18 µs for a row in the client's loop, 0.24 in an ingest node and 0.43 in
+a worker. Parsing takes 0.9 µs on up to 16 threads, so it was left unchanged.

@@ -26,7 +26,7 @@ public final class StartupTraining {
 
   /** Takes an empty directory and a pipeline file. */
   public static void main(String[] arguments) throws IOException, InterruptedException {
-    Path path = Path.of(arguments[0], ClusterFile.DEFAULT_NAME);
+    Path path = Path.of(arguments[0], ClusterFile.DEFAULT_NAME).toAbsolutePath();
     List<NodeSpec> nodes = ClusterLayout.DEFAULT.withSharedNodes().createNodes();
     new ClusterFile(path, nodes, Map.of()).write();
     String clusterOption = "--cluster=" + path;

@@ -6,9 +6,10 @@ import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.SealflowClient;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
@@ -38,7 +39,8 @@ final class ProducerSessions {
   private static final class Session {
     final ReentrantLock lock = new ReentrantLock(true);
     @Nullable Producer producer;
-    long lastUseNanos = System.nanoTime();
+    int requestCount;
+    long lastUseNanos;
 
     void end() {
       if (producer != null) {
@@ -49,7 +51,7 @@ final class ProducerSessions {
   }
 
   private final SealflowClient client;
-  private final Map<ProducerOptions, Session> sessions = new ConcurrentHashMap<>();
+  private final Map<ProducerOptions, Session> sessions = new HashMap<>();
 
   ProducerSessions(SealflowClient client) {
     this.client = client;
@@ -60,7 +62,8 @@ final class ProducerSessions {
 
   void runTask(String source, String name, Mode mode, Task task) throws IOException {
     ProducerOptions options = ProducerOptions.of(source, name).withTimeout(OUTCOME_TIMEOUT);
-    Session session = lockSession(options);
+    Session session = acquireSession(options);
+    session.lock.lock();
     try {
       if (mode == Mode.NEW_SESSION) {
         session.end();
@@ -75,21 +78,20 @@ final class ProducerSessions {
         runInSession(session, options, task);
       }
     } finally {
-      session.lastUseNanos = System.nanoTime();
       session.lock.unlock();
+      releaseSession(session);
     }
   }
 
-  private Session lockSession(ProducerOptions options) {
-    while (true) {
-      Session session = sessions.computeIfAbsent(options, _ -> new Session());
-      session.lock.lock();
-      // An idle session may have been removed before the lock was taken.
-      if (session.equals(sessions.get(options))) {
-        return session;
-      }
-      session.lock.unlock();
-    }
+  private synchronized Session acquireSession(ProducerOptions options) {
+    Session session = sessions.computeIfAbsent(options, _ -> new Session());
+    session.requestCount++;
+    return session;
+  }
+
+  private synchronized void releaseSession(Session session) {
+    session.requestCount--;
+    session.lastUseNanos = System.nanoTime();
   }
 
   private void runInSession(Session session, ProducerOptions options, Task task)
@@ -106,18 +108,13 @@ final class ProducerSessions {
     }
   }
 
-  private void endIdleSessions() {
-    for (Map.Entry<ProducerOptions, Session> entry : sessions.entrySet()) {
-      Session session = entry.getValue();
-      if (session.lock.tryLock()) {
-        try {
-          if (System.nanoTime() - session.lastUseNanos > IDLE_TIMEOUT.toNanos()) {
-            session.end();
-            sessions.remove(entry.getKey(), session);
-          }
-        } finally {
-          session.lock.unlock();
-        }
+  private synchronized void endIdleSessions() {
+    for (Iterator<Session> iterator = sessions.values().iterator(); iterator.hasNext(); ) {
+      Session session = iterator.next();
+      if (session.requestCount == 0
+          && System.nanoTime() - session.lastUseNanos > IDLE_TIMEOUT.toNanos()) {
+        session.end();
+        iterator.remove();
       }
     }
   }
