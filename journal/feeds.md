@@ -36,9 +36,6 @@ count changed as well, so this is not a controlled comparison.
 
 ## Left
 
-A filter-only feed to a single shard still decodes, gathers and encodes (about 40 ns per event).
-Passing packed columns through and filtering on the worker would save perhaps half of that.
-
 With 272 shards on separate machines, an ingest node evaluated its rows about 50 times and its readers
 applied no step. Merging cohorts under a backlog did not prevent that. A shuffle in two hops, or keeping
 the encoded chunks of recent spans for readers that fall behind, has not been tried.
