@@ -262,9 +262,12 @@ final class LogController {
         ProducerRecord producer = context.getMetadata().getProducer(id);
         SealMap floor = producer == null ? SealMap.EMPTY : producer.floor();
         removalExpected = false;
+        // On the same nodes, the writer and the readers keep their connections and streams.
+        List<Integer> previousNodes =
+            log.segments().isEmpty() ? List.of() : log.segments().getLast().getNodeIds();
         commitRecord(
             LogTransitions.openLog(
-                log, writerId, selector.selectReplicas(List.of(), List.of()), floor));
+                log, writerId, selector.selectReplicas(previousNodes, List.of()), floor));
         return;
       }
     }

@@ -29,6 +29,7 @@ import java.util.Map;
 public final class LogCoordinator implements LogCloser {
   private static final Duration TICK_PERIOD = Duration.ofMillis(200);
   private static final Duration MAINTENANCE_PERIOD = Duration.ofSeconds(1);
+  private static final Duration OPTIONAL_ROLL_INTERVAL = Duration.ofMillis(250);
 
   private final LeaderContext context;
   private final ClusterMetadata metadata;
@@ -36,6 +37,7 @@ public final class LogCoordinator implements LogCloser {
   private final ReplicaSelector selector;
   private final SegmentMover mover;
   private final Map<LogId, LogController> controllers = new LinkedHashMap<>();
+  private long nextOptionalRollNanos = Long.MIN_VALUE;
 
   /** Starts the coordinator for one term; {@code LogCoordinator::new} is a factory of it. */
   public LogCoordinator(LeaderContext context, ProducerAdmission admission) {
@@ -85,13 +87,7 @@ public final class LogCoordinator implements LogCloser {
         (request, call) ->
             getWritableLog(request.session().log(), call)
                 .openSegment(request.session(), request.session().writerId(), request, call));
-    context.setCallHandler(
-        LogRequests.CheckRoll.class,
-        (request, call) ->
-            call.reply(
-                new LogRequests.RollAdvice(
-                    getWritableLog(request.session().log(), call)
-                        .isRollAdvised(request.session(), request.suspectedNodes()))));
+    context.setCallHandler(LogRequests.CheckRoll.class, this::handleRollCheck);
     context.setCallHandler(
         LogMessages.ReportSilentWriters.class,
         (request, call) -> {
@@ -117,6 +113,24 @@ public final class LogCoordinator implements LogCloser {
             LogMessages.TailReport.class,
             (peer, report) ->
                 getController(report.log()).handleTailReport(peer.getNodeId(), report));
+  }
+
+  /**
+   * A writer with one silent replica still commits, so its roll can wait. Under overload every
+   * writer has one, and their rolls would add to the load. Rolls off dead nodes do not wait.
+   */
+  private void handleRollCheck(
+      LogRequests.CheckRoll request, IncomingCall<LogRequests.RollAdvice> call) {
+    long nowNanos = context.getLoop().getMonotonicNanos();
+    boolean isOptional = request.suspectedNodes().size() == 1;
+    boolean isDeferred = isOptional && nowNanos < nextOptionalRollNanos;
+    boolean isAdvised =
+        getWritableLog(request.session().log(), call)
+            .isRollAdvised(request.session(), isDeferred ? List.of() : request.suspectedNodes());
+    if (isAdvised && isOptional && !isDeferred) {
+      nextOptionalRollNanos = nowNanos + OPTIONAL_ROLL_INTERVAL.toNanos();
+    }
+    call.reply(new LogRequests.RollAdvice(isAdvised));
   }
 
   private void handleJoin(LogRequests.JoinSource request, IncomingCall<LogDescription> call) {

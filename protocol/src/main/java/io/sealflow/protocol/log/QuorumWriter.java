@@ -64,6 +64,7 @@ public final class QuorumWriter implements LogWriter {
   private long lastRollCheckNanos;
 
   private long rollDelayNanos;
+  private final RollBackoff backoff = new RollBackoff();
 
   QuorumWriter(
       LogWriters writers, ControlRequest<LogDescription> describeRequest, Listener listener) {
@@ -154,7 +155,7 @@ public final class QuorumWriter implements LogWriter {
     }
     List<Integer> suspectedNodes = getSuspectedNodes();
     boolean hasQuorum = channels.size() - suspectedNodes.size() >= QUORUM;
-    if (suspectedNodes.isEmpty() && !rollAdvised) {
+    if (!rollAdvised && (suspectedNodes.isEmpty() || !backoff.hasElapsed(nowNanos))) {
       lastRollCheckNanos = nowNanos;
     } else if (nowNanos - lastRollCheckNanos
         >= (hasQuorum ? rollDelayNanos : URGENT_ROLL_INTERVAL_NANOS)) {
@@ -204,6 +205,9 @@ public final class QuorumWriter implements LogWriter {
     lastRollCheckNanos = loop.getMonotonicNanos();
     rollDelayNanos = ROLL_SPREAD_NANOS;
     if (advice.advised()) {
+      if (!getSuspectedNodes().isEmpty()) {
+        backoff.recordRoll(lastRollCheckNanos);
+      }
       changeSegment(
           new LogRequests.RollLog(
               getSession(), getCommittedOffset(), getCommittedState(), getSuspectedNodes()));

@@ -29,9 +29,12 @@ public final class FeedServer {
   private static final int TICK_MILLIS = 20;
 
   /** With more readers, a period has more ticks, which bounds the message rate. */
-  private static final int READERS_PER_TICK = 20;
+  private static final int READERS_PER_TICK = 10;
 
-  private static final long SLICE_NANOS = Duration.ofMillis(1).toNanos();
+  private static final int MAX_FRAMES_PER_SLICE = 20;
+
+  private static final long MIN_SLICE_NANOS = Duration.ofMillis(1).toNanos();
+  private static final long MAX_SLICE_NANOS = Duration.ofMillis(10).toNanos();
 
   /** Bounds a slice under a simulated clock, which stands still during a task. */
   private static final int MAX_TURNS_PER_SLICE = 64;
@@ -48,6 +51,7 @@ public final class FeedServer {
   private final Queue<ReaderSession> unflushedSessions = new ArrayDeque<>();
   private long tick;
   private long passTick;
+  private long yieldNanos;
   private int periodMillis = TICK_MILLIS;
   private boolean hasStreamChanges;
   private boolean isPassRunning;
@@ -120,6 +124,7 @@ public final class FeedServer {
     scheduler.beginPass();
     isPassRunning = true;
     if (!isSliceScheduled) {
+      yieldNanos = nowNanos;
       runSlice();
     }
   }
@@ -129,7 +134,7 @@ public final class FeedServer {
     sessions.values().forEach(session -> streams.addAll(session.getStreams()));
     scheduler.setStreams(streams);
     int readerCount = (int) sessions.values().stream().filter(ReaderSession::hasStreams).count();
-    periodMillis = TICK_MILLIS * (1 + readerCount / READERS_PER_TICK);
+    periodMillis = TICK_MILLIS * Math.max(1, readerCount / READERS_PER_TICK);
     hasStreamChanges = false;
   }
 
@@ -142,22 +147,28 @@ public final class FeedServer {
   private void runSlice() {
     isSliceScheduled = !(flushSessions() && continuePass() && flushSessions());
     if (isSliceScheduled) {
+      yieldNanos = loop.getMonotonicNanos();
       loop.schedule(YIELD_DELAY, this::runSlice);
     }
   }
 
   /** Sends a bounded number of frames; returns whether all requested sessions are flushed. */
   private boolean flushSessions() {
-    for (int frameCount = 0; frameCount < READERS_PER_TICK && !unflushedSessions.isEmpty(); ) {
+    for (int frameCount = 0; frameCount < MAX_FRAMES_PER_SLICE && !unflushedSessions.isEmpty(); ) {
       frameCount += unflushedSessions.remove().flush(tick, periodMillis) ? 1 : 0;
     }
     return unflushedSessions.isEmpty();
   }
 
-  /** Serves cohorts for one slice; returns whether the pass has ended. */
+  /**
+   * Serves cohorts for one slice; returns whether the pass has ended. The slice lasts as long as
+   * the pause before it, so a saturated node cannot spend all its time on accepting entries that it
+   * never serves.
+   */
   private boolean continuePass() {
     CompiledPipeline pipeline = pipelineSupplier.get();
     long startNanos = loop.getMonotonicNanos();
+    long sliceNanos = Math.clamp(startNanos - yieldNanos, MIN_SLICE_NANOS, MAX_SLICE_NANOS);
     for (int turnCount = 1; isPassRunning; turnCount++) {
       Cohort cohort = scheduler.selectCohort();
       if (pipeline == null || cohort == null) {
@@ -166,7 +177,7 @@ public final class FeedServer {
       } else {
         scheduler.completeTurn(cohort, sender.sendChunk(pipeline, cohort));
         if (turnCount == MAX_TURNS_PER_SLICE
-            || loop.getMonotonicNanos() - startNanos > SLICE_NANOS) {
+            || loop.getMonotonicNanos() - startNanos > sliceNanos) {
           return false;
         }
       }
