@@ -50,7 +50,7 @@ key hash, and fold from sorted buffers" has the code.
 Wrong guess: the gain of 32 shards was not available to lanes. The operators' prefetching had
 improved in between, and separate shards also have small tables that grow cheaply. Worse, inserting
 keys in hash order into a growing linear-probing table is quadratic. Before the tables could detect
-clustering, a run that takes a minute had not ended after ten.
+clustering, a run that takes a minute had not ended after ten. lanes.md has the design that works.
 
 **4. Recycle the buffers' arrays (chosen).** Buffered rows live for 300 ms or more, so young
 collections copied all of them. Three runs of `main` with a 128 MiB young generation:

@@ -58,9 +58,47 @@ Ranges are from three runs.
 | `hourly_totals` (four aggregates) | 64 to 73 |
 | `tested_cards` (7.4 million groups) | 215 to 239 |
 
+## Pages, and what a miss costs
+
+On real worker processes with a seventh of Pivara's load, young collections paused for 300 to 990 ms, and a
+worker's heap reached 2.1 GB for 2.9 million cards. The pauses were page faults: each rebuild of a table left its
+old array in the old generation, so the next one was copied to memory that had never been touched.
+
+A reference loop on this virtual machine, at a load average of 8:
+
+| Operation | Cost |
+|---|---|
+| First touch of heap | 3.9 ns per byte with transparent huge pages, 0.7 without |
+| Independent random loads within 4 MB | 2.5 to 6 ns |
+| The same within 32 MB to 1 GB | 22 to 30 ns, with and without huge pages |
+
+The step between 4 and 16 MB is where a TLB of 4 KiB pages ends, so the host probably maps memory in small pages.
+Nine probes per event then have a floor of about 200 ns, unless their order changes (lanes.md).
+
+Figures below are ns per row from `OperatorBenchmark`, both variants at the same time, at a load of 18 to 28. Card
+components varied by 30% between runs of the same code.
+
+| Change | Effect |
+|---|---|
+| Slots in pages of up to 2 MB, which a rebuild reuses | No change per row (totals 82 to 81). With the next two changes and without huge pages, young collections of real workers fell from 345 to 200 ns per event |
+| Strings as 10-bit codes in the header | `impossible_travel` 574 to 484. The collector had spent 210 ns per event on scanning its references |
+| Arrays of up to 64 words in the slot | `amount_profile` 411 to 203 |
+| Snapshots as bit-packed columns | 12.6 million cards: 228 MB in 0.8 s to 100 MB in 0.33 s |
+| The last record's time in the header | A card's slot 40 to 32 bytes, or 32 to 24. No measurable change in time |
+| One pass for state that is in the cache | See lanes.md |
+
+- **Wrong guess:** probing in rounds, with a branch-free compaction of the unresolved rows in the loop that misses,
+  would overlap collisions too. Totals went from 46 to 103: a store whose address depends on a missing load ended the
+  overlap. With separate loops for loading and compacting they took 87 against 60. What remains of it is one extra
+  prefetch for the rows that miss their home slot.
+- **Not built:** an index of row numbers over dense rows grows without moving state, but costs a second TLB miss per row.
+- `main` gained nothing: its 300,000 consecutive keys have no collisions, and a probe costs its cache lines.
+
 ## What remains
 
-- Totals take twice the reference loop. In the last profile most samples were cache misses.
 - Combining 8,192 rows of 300,000 merchants costs more than aggregating them directly (69 against 51). It pays only with few groups or a hot key.
 - Join and top keep one object per key, which costs two more cache misses per row.
-- A snapshot blocks its thread: 0.4 to 0.7 s for 11 million cards. The first close of 300,000 totals, on cold code, took 150 to 200 ms in slices, of which the key sort is one.
+- A snapshot, its restore and a rebuild each block the thread, for about 27 ns per key in the case of a snapshot.
+  Copy-on-write pages would not help, because a step writes to every page. Checkpoints are rarer instead: the interval
+  is 300 times their cost, where it was 40 times.
+- The first close of 300,000 totals, on cold code, took 150 to 200 ms in slices, of which the key sort is one.

@@ -22,18 +22,6 @@ import org.jspecify.annotations.Nullable;
  * is an object, so that it takes no room in the slots.
  */
 final class IntegerSumAccumulator implements Accumulator {
-  private static final Codec<Long> CARRY_CODEC =
-      new Codec<>() {
-        @Override
-        public void write(Long carry, DataOutput output) throws IOException {
-          output.writeLong(carry);
-        }
-
-        @Override
-        public Long read(DataInput input) throws IOException {
-          return input.readLong();
-        }
-      };
 
   /** Null if every row has a value, so that the sum of a partition is never null. */
   private final StateLayout.@Nullable Flag hasValue;
@@ -46,7 +34,7 @@ final class IntegerSumAccumulator implements Accumulator {
     hasValue = isEveryRowIncluded ? null : layout.addFlag();
     hasCarry = layout.addFlag();
     lowWord = layout.addWord();
-    carryObject = layout.addObject(CARRY_CODEC);
+    carryObject = layout.addObject(StateLayout.LONG_CODEC);
   }
 
   @Override

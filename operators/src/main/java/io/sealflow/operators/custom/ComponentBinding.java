@@ -53,6 +53,7 @@ final class ComponentBinding implements Configuration {
   private final Schema keySchema;
   private final List<BitSet> readColumns = new ArrayList<>();
   private long timeToLiveMillis;
+  private int declaredObjectCount;
   private boolean hasTimers;
   private boolean isConfigured;
 
@@ -81,11 +82,17 @@ final class ComponentBinding implements Configuration {
     ComponentBinding binding = new ComponentBinding(definition, instance);
     instance.configure(binding);
     binding.isConfigured = true;
+    binding.declaredObjectCount = binding.layout.getObjectCount();
     return binding;
   }
 
   List<BitSet> getReadColumns() {
     return readColumns;
+  }
+
+  /** Returns the number of the component's objects, which precede those of the runtime. */
+  int getDeclaredObjectCount() {
+    return declaredObjectCount;
   }
 
   /** Returns 0 if state never expires. */

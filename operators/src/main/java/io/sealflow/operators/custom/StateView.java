@@ -31,6 +31,7 @@ final class StateView implements State {
   private final StateLayout.Flag hasState;
   private final int wordCount;
   private final int objectCount;
+  private final int declaredObjectCount;
   private final StateLayout.@Nullable BitField[] stringCodes;
   private final long[] emptyWords;
   private Slots slots;
@@ -56,6 +57,7 @@ final class StateView implements State {
     this.hasState = hasState;
     wordCount = binding.layout.getWordCount();
     objectCount = binding.layout.getObjectCount();
+    declaredObjectCount = binding.getDeclaredObjectCount();
     stringCodes = new StateLayout.BitField[objectCount];
     Arrays.setAll(stringCodes, binding.stringCodes::get);
     emptyWords = new long[wordCount];
@@ -74,7 +76,7 @@ final class StateView implements State {
       slots.prefetchWord(Math.min(end, wordCount) - 1);
     }
     usedLines = 0;
-    for (int index = 0; index < objectCount; index++) {
+    for (int index = 0; index < declaredObjectCount; index++) {
       if (stringCodes[index] == null) {
         slots.prefetchObject(index);
       }
@@ -124,6 +126,16 @@ final class StateView implements State {
   /** Sets a word of the runtime's own, outside any callback. */
   void putWord(int word, long value) {
     words[offset + word] = value;
+  }
+
+  /** Sets an object of the runtime's own, outside any callback. */
+  void putObject(int index, Object value) {
+    slots.setObject(row, index, value);
+  }
+
+  /** Returns all bits if the partition has state, and otherwise none. */
+  long getStateMask() {
+    return -Long.bitCount(getWord(hasState.word()) & hasState.mask());
   }
 
   @Override
@@ -195,7 +207,7 @@ final class StateView implements State {
   @SuppressWarnings("unchecked") // Only setObject with the same slot stores the object.
   public <T> @Nullable T getObject(ObjectSlot<T> slot) {
     StateLayout.BitField field = stringCodes[slot.index()];
-    int code = field == null ? StringPool.NO_CODE : field.getValue(getWord(field.word()));
+    int code = field == null ? StringPool.NO_CODE : (int) field.getValue(getWord(field.word()));
     return (T)
         (code == StringPool.NO_CODE ? getStoredObject(slot.index()) : strings.getString(code));
   }
@@ -258,7 +270,7 @@ final class StateView implements State {
     slots.setObject(row, index, value);
   }
 
-  private @Nullable Object getStoredObject(int index) {
+  @Nullable Object getStoredObject(int index) {
     return slots.isPresent(row) ? slots.getObject(row, index) : null;
   }
 

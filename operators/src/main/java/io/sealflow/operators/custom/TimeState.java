@@ -21,7 +21,7 @@ final class TimeState {
   private final long timeToLiveMillis;
   private final int timerWord;
   private final int queuedWord;
-  private final int lastRecordWord;
+  private final @Nullable AccessTime lastRecord;
   private final PriorityQueue<Entry> queue =
       new PriorityQueue<>(
           Comparator.comparingLong(Entry::timeMillis)
@@ -35,7 +35,7 @@ final class TimeState {
     timeToLiveMillis = binding.getTimeToLiveMillis();
     timerWord = binding.hasTimers() ? binding.layout.addWord() : -1;
     queuedWord = binding.hasTimers() ? binding.layout.addWord() : -1;
-    lastRecordWord = timeToLiveMillis > 0 ? binding.layout.addWord() : -1;
+    lastRecord = timeToLiveMillis > 0 ? new AccessTime(binding.layout) : null;
   }
 
   /** Maps {@code Long.MAX_VALUE}, which never passes, to {@link #NO_TIME}. Its own inverse. */
@@ -44,7 +44,7 @@ final class TimeState {
   }
 
   boolean isEnabled() {
-    return timerWord >= 0 || lastRecordWord >= 0;
+    return timerWord >= 0 || lastRecord != null;
   }
 
   int getTimerWord() {
@@ -60,27 +60,28 @@ final class TimeState {
   }
 
   long getLastAccess(StateView state) {
-    return lastRecordWord < 0 ? 0 : state.getWord(lastRecordWord);
+    return lastRecord == null ? 0 : lastRecord.getMillis(state);
   }
 
   void recordAccess(StateView state, long timeMillis) {
-    if (lastRecordWord >= 0) {
-      state.putWord(lastRecordWord, timeMillis);
+    if (lastRecord != null) {
+      lastRecord.setMillis(state, timeMillis);
     }
   }
 
   boolean isExpired(StateView state, long timeMillis) {
-    if (lastRecordWord < 0 || state.isNew()) {
+    if (lastRecord == null) {
       return false;
     }
-    long lastRecord = state.getWord(lastRecordWord);
-    return timeMillis >= lastRecord
-        && Long.compareUnsigned(timeMillis - lastRecord, timeToLiveMillis) >= 0;
+    long lastMillis = lastRecord.getMillis(state);
+    // Whether a partition is new is unpredictable, so that is not a branch.
+    long elapsedMillis = (timeMillis - lastMillis) & state.getStateMask();
+    return Long.compareUnsigned(elapsedMillis, timeToLiveMillis) >= 0 && timeMillis >= lastMillis;
   }
 
   /** Returns true twice per time to live. Sweeps only free memory; they never change output. */
   boolean beginSweep(long timeMillis) {
-    if (lastRecordWord < 0 || timeMillis < nextSweepMillis) {
+    if (lastRecord == null || timeMillis < nextSweepMillis) {
       return false;
     }
     nextSweepMillis =

@@ -241,7 +241,7 @@ public final class PartitionTable {
     Batch windowValues = values.gather(new int[] {row}, 0, 1);
     WindowTable window = windows.get(windowValues);
     if (window == null && isInserting) {
-      window = createWindow(windowValues, expectedCount + expectedCount / 2L);
+      window = createWindow(windowValues, expectedCount * (hasLanes ? 4L : 3L) / 2);
       expectedCount = 0;
       windows.put(windowValues, window);
     }

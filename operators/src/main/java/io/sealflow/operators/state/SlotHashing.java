@@ -104,14 +104,14 @@ final class SlotHashing {
       }
     }
     if (4L * (usedCount + 1) > 3L * capacity
-        || (hasRanges && 5L * Lanes.COUNT * laneUsedCounts[Lanes.getLane(hash)] > 4L * capacity)) {
+        || (hasRanges && 10L * Lanes.COUNT * laneUsedCounts[Lanes.getLane(hash)] > 7L * capacity)) {
       return false;
     }
     countKey(hash);
     return true;
   }
 
-  /** Returns a capacity of which {@code liveCount} keys fill about half, also in each lane. */
+  /** Returns a capacity of which {@code liveCount} keys fill half, and less in each lane. */
   long chooseCapacity(int liveCount) {
     long newCapacity = 2L * liveCount + 3;
     if (laneUsedCounts.length == 0 || newCapacity < MIN_CAPACITY_FOR_RANGES) {
@@ -119,6 +119,6 @@ final class SlotHashing {
     }
     double fullestLaneShare =
         (double) Arrays.stream(laneUsedCounts).max().orElseThrow() / usedCount;
-    return Math.max(newCapacity, (long) (1.8 * Lanes.COUNT * fullestLaneShare * liveCount));
+    return Math.max(newCapacity, (long) (2.3 * Lanes.COUNT * fullestLaneShare * liveCount));
   }
 }

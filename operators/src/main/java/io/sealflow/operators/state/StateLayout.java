@@ -1,5 +1,8 @@
 package io.sealflow.operators.state;
 
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import io.sealflow.api.Codec;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +17,20 @@ public final class StateLayout {
 
   /** The partition's final output has been emitted, and its state is retained for readers. */
   static final long FINISHED = 4;
+
+  /** For numbers that few partitions need, and that therefore get no word. */
+  public static final Codec<Long> LONG_CODEC =
+      new Codec<>() {
+        @Override
+        public void write(Long value, DataOutput output) throws IOException {
+          output.writeLong(value);
+        }
+
+        @Override
+        public Long read(DataInput input) throws IOException {
+          return input.readLong();
+        }
+      };
 
   private final List<Codec<?>> codecs = new ArrayList<>();
   private int wordCount = 1;
@@ -36,12 +53,12 @@ public final class StateLayout {
 
   /** The bits {@code mask} of the word at {@code word}, which start at {@code shift}. */
   public record BitField(int word, int shift, long mask) {
-    public int getValue(long containingWord) {
-      return (int) ((containingWord & mask) >>> shift);
+    public long getValue(long containingWord) {
+      return (containingWord & mask) >>> shift;
     }
 
-    public long withValue(long containingWord, int value) {
-      return (containingWord & ~mask) | ((long) value << shift);
+    public long withValue(long containingWord, long value) {
+      return (containingWord & ~mask) | (value << shift);
     }
   }
 
@@ -61,7 +78,7 @@ public final class StateLayout {
     return new Flag(bit.word(), bit.mask());
   }
 
-  /** Returns a new field of {@code bitCount} bits, from 1 to 31. */
+  /** Returns a new field of {@code bitCount} bits, from 1 to 63. */
   public BitField addBitField(int bitCount) {
     if (usedBitCount + bitCount > Long.SIZE) {
       flagWord = addWord();

@@ -1,5 +1,7 @@
 package io.sealflow.operators.custom;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -249,6 +251,18 @@ public class CustomHostTest {
     assertThat(Fixtures.getValues(harness.advanceTime(201).getOutput("out")))
         .containsExactly(Fixtures.createRow(1, 200, 2));
     assertThat(harness.advanceTime(1100).getOperator().getPartitionCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {Long.MIN_VALUE + 1, -1500, (1L << 44) - 1500, Long.MAX_VALUE - 10_000})
+  void expiryIsExactAtAnyTime(long start) {
+    ComponentHarness harness = createHarness(Sessions.class, PREFIX_PATH);
+    for (long offset : new long[] {0, 999, 1499, 2498, 3498, 4497}) {
+      harness.sendRecord("events", Map.of("key", 1, "time", start + offset)).restartComponent();
+    }
+    assertThat(harness.closePartitions().getOutput("out"))
+        .map(row -> row.get("value"))
+        .containsExactly(1L, 2L, 3L, 4L, 1L, 2L);
   }
 
   @Test

@@ -17,7 +17,7 @@ import java.util.List;
  */
 final class FoldedLanes implements AutoCloseable {
   /** More rows would gain little, and would lengthen the step that applies the rest. */
-  private static final int MAX_LANE_ROW_COUNT = 1 << 12;
+  private static final int MAX_LANE_ROW_COUNT = 1 << 13;
 
   /** Lanes with fewer rows are joined, because every batch has a fixed cost. */
   private static final int MIN_LANE_ROW_COUNT = 256;

@@ -8,8 +8,8 @@ import java.time.Duration;
  * one keeps input on disk, so the interval follows both the cost and the amount of input.
  */
 final class CheckpointSchedule {
-  /** A busy node spends about 1/40 of its time on checkpoints, within the limits below. */
-  private static final int TARGET_COST_FACTOR = 40;
+  /** A busy node spends about 1/300 of its time on checkpoints, within the limits below. */
+  private static final int TARGET_COST_FACTOR = 300;
 
   /** However urgent they are, a node spends at most 1/10 of its time on checkpoints. */
   private static final int MIN_COST_FACTOR = 10;

@@ -1,0 +1,69 @@
+# Lanes
+
+## Problem
+
+A Pivara event probes nine state tables. On real workers, loading the home slots alone took 340 ns per event, about
+40 ns per probe, for the merchant tables of 3 MB as for the card tables of 150 MB: between two batches of 600 rows, other
+shards and processes evict everything. A miss costs that much because it also misses the TLB (operator-state.md).
+
+Order matters only within a key. If a step applies its rows in 64 lanes by key hash, and a lane has one range of each
+table, then a merchant lane touches 50 KB and a card lane 2.5 MB. The floor becomes one write and one read of each row,
+and one miss for each distinct key.
+
+## Method
+
+`EngineBenchmark pivara 12 shards=7` with `-Dsealflow.serverCount=9`, which has the batch and table sizes of 9 ingest
+nodes and 21 workers. Figures are ns per event, for the stages `hourly_totals` and `card_velocity` (accept and step)
+and the collector. The variants of one table ran at the same time, at a load average of 14 to 27 on 32 hardware threads,
+where everything takes up to twice its idle time. The cores differed by up to 18%.
+
+With one shard and batches of 40,000 rows, the first version of lanes was slower than none (626 to 753): a lane of 45,000
+rows does not fit the cache, and the busiest lanes overflowed into the sorted buffer.
+
+## Options
+
+**1. The lane as first sort key of the existing buffer.** Tried earlier without gain (canonical-sort.md). Each slice then
+takes ten rows from each of 450 runs, and keys in hash order made a growing table quadratic.
+
+**2. One array for each lane and column.** No copy at the step, but a batch writes to 500 pages: 8 ns per value.
+Prefetching the targets changed nothing (86 + 23 against 102).
+
+| | No lanes | Option 2 |
+|---|---|---|
+| Both stages and the collector | 1,317 | 1,089 |
+| Of which loading home slots | 197 | 81 |
+| Of which scattering rows | | 128 |
+
+**3. One array of whole rows for each lane, transposed at the step (chosen).** Scattering fell to 69, and transposing
+costs 20. A column that is constant in all held rows, as windows mostly are, is not stored.
+
+**4. Probing a lane in one pass (chosen).** With the misses gone, the five passes of a probe cost 20 ns of instructions.
+A table now loads a small lane's range sequentially and probes it in one loop.
+
+| | No lanes | Option 3 | Options 3 and 4 |
+|---|---|---|---|
+| `hourly_totals` | 553 | 453 | 332 |
+| `card_velocity` | 560 | 520 | 460 |
+| Collector | 109 | 83 | 74 |
+
+The quadratic growth is gone because a table counts keys by lane and grows when any range is full: the first lane
+sizes it for all. That needs a scrambled hash. Tables under 8,192 slots ignore the lane bits.
+
+A load limit of 2/3 instead of 0.8 gained about 6% in the card stage, after correcting for the cores; the limit is 0.7.
+Trying the one-pass loop before the general probe for rows that miss their home slot lost 20 ns, because new keys walk twice.
+
+## Fewer rows
+
+`tested_cards` and `cash_out_alerts` kept state for rows that cannot make their conditions true. The planner now drops
+those in the feed, and treats `max(x) >= c` as a filter on `x`. That removed one of three card tables from 99% of the
+rows. It was not timed by itself.
+
+## What remains
+
+- The card stage is a third new keys and rebuilds during the first 30 s, when the tables fill.
+- Components with the same key still have a table each. After lanes, sharing would save about 8 ns for each merchant
+  table, and one miss for 55% of the events in the card stage.
+- `gross_volume_alerts` emits on arrival, so it cannot collect rows, and costs 65 to 85 ns.
+- Compilation is a fixed cost of each process: 0.13 cores per worker between 20 and 40 s after the start, spread over
+  500 methods. Thresholds of 15,000 or 100,000 calls instead of 1,000, and less inlining, moved as much time into
+  the event loop as they saved, within the noise of single runs.
