@@ -1,6 +1,5 @@
 package io.sealflow.operators.aggregate;
 
-import io.sealflow.api.Codec;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.operators.expression.Bitmaps;
@@ -8,9 +7,6 @@ import io.sealflow.operators.expression.VectorBuilder;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;
 import io.sealflow.protocol.batch.Column;
-import java.io.DataInput;
-import java.io.DataOutput;
-import java.io.IOException;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Objects;

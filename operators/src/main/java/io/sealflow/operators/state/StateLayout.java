@@ -1,9 +1,9 @@
 package io.sealflow.operators.state;
 
+import io.sealflow.api.Codec;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import io.sealflow.api.Codec;
 import java.util.ArrayList;
 import java.util.List;
 
