@@ -136,6 +136,7 @@ public final class Benchmark {
       List<HistoryRecord.Session> sessions = load.waitUntilSent();
       sessions.forEach(context.history());
       ServerUsage serverUsage = usage.get();
+      LOGGER.info("The load has ended; waiting until the pipeline has processed its backlog");
       List<LogPosition> ends = waitUntilDrained(cluster, client, context);
       readers.readUntil(ends);
       if (faultPlan.hasFaults()) {
