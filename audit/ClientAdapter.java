@@ -107,6 +107,8 @@ public final class ClientAdapter {
       case "send" -> sendRows(producer, request);
       case "seal" -> discardResult(sendSeal(producer, request));
       case "abort" -> discardResult(CompletableFuture.runAsync(producer::abort, Runnable::run));
+      case "remove" ->
+          discardResult(client.getAdminClient().removeProducer(request.source, request.producer));
       case "subscribe" -> openConsumer(request);
       case "poll" -> callAsync(() -> pollEntries(consumer, request.truncate));
       case "commit" -> discardResult(consumer.commit(Cursor.parse(request.cursor)));

@@ -40,6 +40,26 @@ class Gateway:
         body, response = self._send_request("GET", f"/v1/sinks/{sink}?{query}")
         return [json.loads(line) for line in body.splitlines()], response.headers["Sealflow-Cursor"]
 
+    def send_until_answered(
+        self, method: str, path: str, body: str | None = None
+    ) -> tuple[bytes, http.client.HTTPResponse]:
+        """Returns the first response that does not ask for a retry."""
+        while True:
+            connection = http.client.HTTPSConnection(
+                self._address, timeout=REQUEST_TIMEOUT_SECONDS, context=self._context
+            )
+            try:
+                connection.request(method, path, body)
+                response = connection.getresponse()
+                content = response.read()
+                if b'"rejected"' in content or (response.status != 503 and b"PRODUCER_FENCED" not in content):
+                    return content, response
+            except (OSError, http.client.HTTPException):
+                pass
+            finally:
+                connection.close()
+            time.sleep(RETRY_DELAY_SECONDS)
+
     def _call_producer(self, request: Json) -> Json:
         if request["operation"] == "open":
             path = f"/v1/sources/{request['source']}/producers/{request['producer']}"
@@ -59,20 +79,7 @@ class Gateway:
         return {}
 
     def _send_request(self, method: str, path: str, body: str | None = None) -> tuple[bytes, http.client.HTTPResponse]:
-        while True:
-            connection = http.client.HTTPSConnection(
-                self._address, timeout=REQUEST_TIMEOUT_SECONDS, context=self._context
-            )
-            try:
-                connection.request(method, path, body)
-                response = connection.getresponse()
-                content = response.read()
-                if response.status == 200 or b'"rejected"' in content:
-                    return content, response
-                if response.status != 503 and b"PRODUCER_FENCED" not in content:
-                    raise RuntimeError(f"{method} {path} returned {response.status}: {content!r}")
-            except (OSError, http.client.HTTPException):
-                pass
-            finally:
-                connection.close()
-            time.sleep(RETRY_DELAY_SECONDS)
+        content, response = self.send_until_answered(method, path, body)
+        if response.status != 200 and b'"rejected"' not in content:
+            raise RuntimeError(f"{method} {path} returned {response.status}: {content!r}")
+        return content, response

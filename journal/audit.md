@@ -32,3 +32,18 @@ for another event, which the importer declares with `withImmutableInput()`.
 `window` now reports the overflow, and the case expects that again. Treating every window as fallible would add an
 error stage and eager evaluation to each source with a derived window. Such a source instead gets an implicit `min`,
 which ingest checks from the batch header, so the plans of the examples are unchanged. It refuses only timestamps 292 million years ago.
+
+## The second audit
+
+It followed the work on speed, which reuses arrays and rewrote the journal, the batch encoding and the state tables.
+The model that made it had written none of that.
+
+| Method | Result |
+|---|---|
+| Reading the reuse of former producers' logs | Two faults with credentials for one name. A replica trusted the connection that had last written the log, so the former name could put its own event at the offset of the new name's first one, which was then acknowledged and lost. And a replica whose metadata lagged refused the new name. A replica now checks the name for each segment, once its metadata is as new as the session (`LogReuseTest`) |
+| `PlannedExecutionTest` on a build that overwrites every array when it is recycled, and whose chunks, pages, lanes and slices hold 2 to 64 elements | 2,100 new seeds agreed with the oracle. The usual limits are too large for those inputs to reach a second page or chunk |
+| Reading the journal, the encodings, speculation, lanes and feeds | No fault |
+| `check_interfaces.py`, written from the manual's new promises | No violation |
+
+The wrong guess was that a retained array would be the first fault. One path came close: a constant column is shared
+instead of copied, and a `RowBuffer` recycles its constant columns. It is safe only because `SliceSorter` copies them.

@@ -52,6 +52,13 @@ Not built: credit in bytes instead of a flag. One entry can hold 8,192 rows, so 
 
 **The independence check.** It demanded `none` output for as long as the controllers are absent. Truncation and subscriptions need the controllers, so a finite journal must end in backpressure; ignoring `disk_budget` instead would fill the disk. When two journals are at their budget, the check now lifts the budget and requires the output within the same 10 s, with the role still absent. Any other wait for the role still fails: the patch `write-only-with-controllers` is detected by seed 100. At the highest load, 8 of 120 seeds needed the budget lifted, and all then continued.
 
+A model that had not written this change read it, and judged it as strict as promise 6 demands. The promise forbids waiting for a role; the design also requires backpressure on a full journal, and truncation only through the controllers, so the old check demanded more than the design can give. The new branch adds space and nothing else: the role stays isolated, and the required row is the same. Two limits remain:
+
+- While two journals are at their budget, a wait for the role that ends by a timeout of 10 to 20 s would pass. Seeds without an exhausted budget, which are most, still fail on it.
+- Any two full journals lift the budget, even if they do not hold the stalled log. A stall with another cause still fails after the second 10 s.
+
+The promise therefore holds for an outage only until `disk_budget` is used up, as docs/guarantees.md says.
+
 ## Second reading of two late changes
 
 - **Truncation behind the furthest checkpoints** was safe, but could stall. It ranked checkpoints by the sum of their offsets, so a stopped replica that was far ahead in one log stayed among the best two, and held back another log for whose truncation its peers waited. It now takes the pair whose minimum is furthest.

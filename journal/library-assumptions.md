@@ -38,7 +38,8 @@ produced: the tests observe fsync calls through the flight recorder's `jdk.FileF
 | Reading a damaged segment with `WARN_AND_RETURN` yields its intact prefix, and a closed segment ends at the index in its name | `LogSegment.readSegmentFile`, `SegmentedRaftLogInputStream` |
 | The append limit (default 4 MB) is raised above the largest command. The pending limits (64 MB, 65,536 entries) exceed it | `RaftServerConfigKeys` |
 | Admitting a majority at once needs `member.majority-add`, which is set. Pre-vote is on by default | `RaftServerConfigKeys` |
-| Netty runs tail tasks after each iteration's tasks, and a queued one keeps the loop awake | `SingleThreadEventLoop` |
+| `ManualIoEventLoop.run` does not block for a negative wait, and has no timeout for 0. It also returns for Netty's own tasks and timers, such as the connect and handshake timeouts | `ManualIoEventLoop.BlockingIoHandlerContext` |
+| A task from another thread wakes that loop. After `shutdownGracefully`, `run` must still be called until the loop has terminated | `ManualIoEventLoop.execute`, `runAllTasksBeforeDestroy` |
 | An `IOException` in a write closes the channel | `AbstractChannel.handleWriteError` |
 | `commitTransaction` fails if any send of the transaction has, also one that failed in the client | `KafkaProducer` |
 | A `read_committed` consumer's end offset is the last stable offset, so the exporter asks the admin client | `KafkaConsumer.endOffsets` |

@@ -180,6 +180,11 @@ final class LogCluster {
     runOnLeader(transaction -> Arrays.stream(records).forEach(transaction::put));
   }
 
+  /** Asks the latest leader to delete {@code records}; it may not. */
+  void deleteRecords(List<? extends MetadataRecord> records) {
+    runOnLeader(transaction -> records.forEach(record -> transaction.delete(record.getKey())));
+  }
+
   /** Asks the latest leader to truncate the logs of {@code group} behind what has been served. */
   void truncateLogs(LogGroup group, int logCount, int retainedCount) {
     runOnLeader(

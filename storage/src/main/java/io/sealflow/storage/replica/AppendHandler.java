@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.sealflow.protocol.env.Metrics;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.env.Peer;
+import io.sealflow.protocol.env.Principal;
 import io.sealflow.protocol.log.EntrySizes;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.log.LogId;
@@ -16,6 +17,7 @@ import io.sealflow.protocol.log.LogMessages.AppendStatus;
 import io.sealflow.protocol.log.LogMessages.SegmentId;
 import io.sealflow.protocol.log.PeerOutbox;
 import io.sealflow.protocol.log.ProducerProgress;
+import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.LogAccess;
 import io.sealflow.storage.journal.Journal;
@@ -43,6 +45,7 @@ final class AppendHandler {
   private static final class WriterSession {
     final LogReplica replica;
     @Nullable Peer peer;
+    long peerSegmentNumber;
     long lastHeardNanos = ProducerProgress.NEVER_HEARD;
     long segmentNumber;
     long silentSinceNanos;
@@ -164,17 +167,23 @@ final class AppendHandler {
         && append.segmentNumber() > session.replica.getRecord().version()) {
       return false;
     }
-    if (!peer.equals(session.peer)
-        && !LogAccess.canWrite(peer.getPrincipal(), append.log(), metadata)) {
-      String reason = peer.getPrincipal() + " may not write log " + append.log();
-      rejectAppend(peer, append, AppendStatus.INVALID, reason);
-      return true;
+    // Between two segments, a producer's log may have passed to another name.
+    if (!peer.equals(session.peer) || append.segmentNumber() != session.peerSegmentNumber) {
+      if (isNameUncertain(peer, session.replica)) {
+        return false;
+      }
+      if (!LogAccess.canWrite(peer.getPrincipal(), append.log(), metadata)) {
+        String reason = peer.getPrincipal() + " may not write log " + append.log();
+        rejectAppend(peer, append, AppendStatus.INVALID, reason);
+        return true;
+      }
     }
     if (tail == null || tail.segmentNumber != append.segmentNumber() || isFenced(session)) {
       rejectAppend(peer, append, AppendStatus.FENCED, "");
       return true;
     }
     session.peer = peer;
+    session.peerSegmentNumber = append.segmentNumber();
     session.lastHeardNanos = nowNanos;
     session.silentSinceNanos = nowNanos;
     session.replica.commitEntries(append.committedOffset());
@@ -192,6 +201,14 @@ final class AppendHandler {
       queueAcknowledgement(session);
     }
     return true;
+  }
+
+  /** A pushed record can be newer than the metadata, which says whose log it is. */
+  private boolean isNameUncertain(Peer peer, LogReplica replica) {
+    WrittenLog known = metadata.getWrittenLog(replica.log);
+    return peer.getPrincipal().role() == Principal.Role.PRODUCER
+        && known.version() < replica.getRecord().version()
+        && known.writerId() != replica.getRecord().writerId();
   }
 
   private void storeEntries(SegmentTail tail, Append append) {
