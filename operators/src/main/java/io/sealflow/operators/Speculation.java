@@ -19,6 +19,9 @@ public interface Speculation {
   /** Takes every row of the input once. Applies none of them unless {@code isApplyAllowed}. */
   Outcome offerRows(Rows rows, boolean isApplyAllowed);
 
+  /** Returns the indexes of those deferred rows that can still have an effect. */
+  int[] findRelevantRows(Rows rows);
+
   /** Undoes the effect of applied rows whose partitions are still open. */
   void retractRows(Rows rows);
 }

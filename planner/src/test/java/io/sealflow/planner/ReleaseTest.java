@@ -1,5 +1,8 @@
 package io.sealflow.planner;
 
+import java.util.Collections;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import static io.sealflow.planner.PipelineFixture.HOUR;
 import static io.sealflow.planner.PipelineFixture.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -42,6 +45,42 @@ class ReleaseTest {
     assertThat(test.drainAndRead("totals")).containsExactly(createRow(1, 0, 110));
     assertThat(test.drainAndRead("counts")).containsExactly(createRow(0, 1));
     assertThat(test.pipeline.getPartitionCount()).as("the total of the open hour").isEqualTo(1);
+  }
+
+  @Test
+  void findsCrossingsAmongManyRowsThatOneSealCloses() {
+    PipelineFixture test =
+        new PipelineFixture(
+            """
+            components:
+              holds: {type: threshold, input: events, by: [key, hour], order_by: [time],
+                      when: sum(value) >= 100, select: {time: time}}
+            sinks: [holds]
+            """);
+    Random random = new Random(1);
+    long[] sums = new long[40];
+    Map<Long, List<Object>> expected = new LinkedHashMap<>();
+    List<long[]> entries = new ArrayList<>();
+    for (int time = 0; time < 300_000; time++) {
+      int key = random.nextInt(sums.length);
+      long value = random.nextInt(-10, 11);
+      sums[key] += value;
+      if (sums[key] >= 100) {
+        expected.putIfAbsent((long) key, createRow(key, 0, time));
+      }
+      if (time % 1000 == 0) {
+        entries.add(new long[3000]);
+      }
+      System.arraycopy(new long[] {time, key, value}, 0, entries.getLast(), time % 1000 * 3, 3);
+    }
+    Collections.shuffle(entries, random);
+    entries.forEach(entry -> test.append("events", entry));
+    test.pipeline.drain();
+
+    test.pipeline.seal("events", SealMap.ofAllKeys(HOUR));
+
+    assertThat(test.drainAndRead("holds")).hasSizeGreaterThan(20).containsExactlyInAnyOrderElementsOf(expected.values());
+    assertThat(test.pipeline.findDivergentOutputs()).isEmpty();
   }
 
   @Test

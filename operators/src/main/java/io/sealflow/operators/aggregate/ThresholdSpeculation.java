@@ -1,5 +1,6 @@
 package io.sealflow.operators.aggregate;
 
+import java.util.function.Consumer;
 import io.sealflow.operators.Rows;
 import io.sealflow.operators.SharedTable;
 import io.sealflow.operators.Speculation;
@@ -56,14 +57,20 @@ final class ThresholdSpeculation implements Speculation {
 
   @Override
   public Outcome offerRows(Rows rows, boolean isApplyAllowed) {
-    chunkStart = 0;
-    KeyedOperator.visitChunks(
+    visitChunks(rows, chunk -> offerChunk(chunk, isApplyAllowed));
+    return new Outcome(applied.removeAll(), deferred.removeAll(), conflicting.removeAll());
+  }
+
+  @Override
+  public int[] findRelevantRows(Rows rows) {
+    visitChunks(
         rows,
         chunk -> {
-          offerChunk(chunk, isApplyAllowed);
-          chunkStart += chunk.getRowCount();
+          Slots slots = table.getTable().find(gate.getKeys(0, chunk).toBatch());
+          int rowCount = slots.findRowsWithout(hasCrossed, uncrossedRows);
+          deferred.addRows(Bitmaps.createFull(rowCount), rowCount);
         });
-    return new Outcome(applied.removeAll(), deferred.removeAll(), conflicting.removeAll());
+    return deferred.removeAll();
   }
 
   @Override
@@ -72,6 +79,17 @@ final class ThresholdSpeculation implements Speculation {
         rows,
         chunk ->
             aggregates.retractRows(table.getTable().find(gate.getKeys(0, chunk).toBatch()), chunk));
+  }
+
+  /** Visits chunks, with {@code chunkStart} at the index of each one's first row. */
+  private void visitChunks(Rows rows, Consumer<Rows> consumer) {
+    chunkStart = 0;
+    KeyedOperator.visitChunks(
+        rows,
+        chunk -> {
+          consumer.accept(chunk);
+          chunkStart += chunk.getRowCount();
+        });
   }
 
   private void offerChunk(Rows chunk, boolean isApplyAllowed) {

@@ -157,6 +157,19 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
     return new Run.Range(Batches.select(batch, closedRows), 0, closedRows.length);
   }
 
+  /** Returns whether {@code closed} holds the rows below some value of the first sort key. */
+  public boolean isReleasedInOrder(ClosedRegion closed) {
+    return !runOrder.keys().isEmpty()
+        && !runOrder.keys().getFirst().descending()
+        && !closed.parts().isEmpty()
+        && closed.isPrefixOf(runOrder.keys().getFirst().column());
+  }
+
+  /** Returns that value, for a region that {@link #isReleasedInOrder}. */
+  public long getClosedTime(ClosedRegion closed) {
+    return closed.getClosedTime(runOrder.keys().getFirst().column());
+  }
+
   private boolean isSortedByAwaitedTime(Batch batch) {
     for (RowOrder.Key key : runOrder.keys()) {
       if (!batch.getColumn(key.column()).isConstant()) {

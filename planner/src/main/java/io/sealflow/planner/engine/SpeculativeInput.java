@@ -28,6 +28,7 @@ final class SpeculativeInput implements AutoCloseable {
   private final InputPort offeredPort;
   private final InputPort bufferedPort;
   private final SpeculativeRows appliedRows;
+  private final DeferredRows deferredRows;
   private final Rebatcher evictedRows = new Rebatcher(this::retractRows);
 
   SpeculativeInput(
@@ -55,6 +56,12 @@ final class SpeculativeInput implements AutoCloseable {
     bufferedColumns = offeredLayout.getColumns(bufferLayout);
     offeredPort = new InputPort(runner, member.input(), offeredLayout, fields);
     bufferedPort = new InputPort(runner, member.input(), bufferLayout);
+    deferredRows =
+        new DeferredRows(
+            buffer,
+            bufferedPort,
+            rows -> Batches.select(rows, speculation.findRelevantRows(bufferedPort.selectRows(rows))),
+            budget);
     Layout gate = new Layout(runner.getTask().analysis().gate(), List.of());
     appliedRows = new SpeculativeRows(bufferLayout.getColumns(gate), budget);
   }
@@ -74,7 +81,7 @@ final class SpeculativeInput implements AutoCloseable {
     appliedRows.addRows(
         rows.gather(outcome.applied(), 0, outcome.applied().length), minimums, region);
     appliedRows.addConflicts(Batches.select(rows, outcome.conflicting()), region);
-    buffer.add(rows, outcome.deferred());
+    deferredRows.addRows(rows, outcome.deferred());
   }
 
   /** Returns the work that must precede the buffer's release of {@code next}. */
@@ -83,13 +90,14 @@ final class SpeculativeInput implements AutoCloseable {
       return Work.DONE;
     }
     BooleanSupplier advance = appliedRows.advance(buffer.getRegion(), next, evictedRows::add);
-    return () -> {
+    Work eviction = () -> {
       boolean isComplete = advance.getAsBoolean();
       if (isComplete) {
         evictedRows.flush();
       }
       return isComplete;
     };
+    return eviction.andThen(deferredRows.prepareRelease(next));
   }
 
   private void retractRows(Batch rows) {
@@ -99,15 +107,18 @@ final class SpeculativeInput implements AutoCloseable {
 
   void writeSnapshot(DataOutput output) throws IOException {
     appliedRows.writeSnapshot(output, buffer.getRegion());
+    deferredRows.writeSnapshot(output);
   }
 
-  /** Restores the applied rows, after the buffer. */
+  /** Restores the rows, after the buffer. */
   void readSnapshot(DataInput input) throws IOException {
     appliedRows.readSnapshot(input, buffer.getRegion());
+    deferredRows.readSnapshot(input);
   }
 
   @Override
   public void close() {
     appliedRows.close();
+    deferredRows.close();
   }
 }

@@ -1,5 +1,8 @@
 package io.sealflow.planner.engine;
 
+import java.util.List;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import io.sealflow.operators.state.Lanes;
 import io.sealflow.planner.buffer.LaneBuffer;
 import io.sealflow.planner.buffer.SortedRows;
@@ -20,6 +23,17 @@ interface Work {
 
   /** Does a few milliseconds of the work; returns true when it is complete. */
   boolean proceed();
+
+  /** Returns this work followed by {@code next}. */
+  default Work andThen(Work next) {
+    Deque<Work> remaining = new ArrayDeque<>(List.of(this, next));
+    return () -> {
+      while (!remaining.isEmpty() && remaining.element().proceed()) {
+        remaining.remove();
+      }
+      return remaining.isEmpty();
+    };
+  }
 
   /** Returns the work of calling {@code action} for each lane with rows, and then {@code onEnd}. */
   static Work forEachLane(LaneBuffer lanes, IntConsumer action, Runnable onEnd) {

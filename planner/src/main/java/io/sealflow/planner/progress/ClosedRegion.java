@@ -37,6 +37,19 @@ public record ClosedRegion(List<Part> parts) {
         .allMatch(bound -> bound.timeColumn() == column && bound.times().isUniform());
   }
 
+  /** Returns the part of this region whose times are below {@code limit}. */
+  public ClosedRegion limitTimes(long limit) {
+    List<Part> limited = new ArrayList<>();
+    for (Part part : parts) {
+      List<Bound> bounds = new ArrayList<>();
+      for (Bound bound : part.bounds()) {
+        bounds.add(new Bound(bound.timeColumn(), bound.times().mapTimes(time -> Math.min(time, limit))));
+      }
+      limited.add(new Part(part.keyColumns(), bounds));
+    }
+    return new ClosedRegion(limited);
+  }
+
   /**
    * Returns this region without key columns, for the time columns renumbered by {@code newColumns}.
    * It holds the times that are closed for every key or, if {@code forAnyKey}, for at least one.

@@ -37,7 +37,7 @@ import java.util.stream.IntStream;
 /**
  * Measures the thread CPU time per event of one replica of the feeds and engines that read {@code
  * card_events}, at 2,000,000 events per simulated second. Arguments: the workload, the seconds (the
- * first quarter is warm-up), and planner options as {@code name=value}.
+ * first quarter is warm-up), and planner options as {@code name=value}. {@code -Dsealflow.sealIntervalMillis=10000} gives {@code main} one mark per hour.
  */
 public final class EngineBenchmark {
   private static final long TICK_NANOS = 20_000_000;
@@ -96,7 +96,7 @@ public final class EngineBenchmark {
             0,
             isPivara ? 1 : 360,
             start,
-            isPivara ? 1000 : 100,
+            Integer.getInteger("sealflow.sealIntervalMillis", isPivara ? 1000 : 100),
             0,
             millis));
   }
