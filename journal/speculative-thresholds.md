@@ -41,15 +41,29 @@ copies and allocation about 10.
 A hand-written loop on the same machine gives the floor: 15 ns for loading a 48-byte slot among 300,000
 Zipf keys, and 23 ns with all updates.
 
+## Late seals
+
+A group that is near the threshold defers all its rows until a step shows that it has crossed. With one
+mark per hour that is 70% of all rows. The same happened at 20M events/s whenever steps were late: the
+extra sorting made the worker later still. Deferred rows now stay unsorted, and a step releases them in
+intervals of 32,768 rows, dropping those of groups that have crossed meanwhile. Two runs each, side by side:
+
+| `EngineBenchmark main`, accept + step | Sorted on arrival | Dropped before the sort |
+|---|---|---|
+| A mark every 100 ms | 29.9 + 5.0, 32.1 + 5.4 | 32.2 + 5.9, 30.7 + 5.5 |
+| One mark per hour | 47.6 + 24.4, 48.7 + 24.4 | 40.1 + 11.6, 40.3 + 12.1 |
+
 ## Wrong guesses
 
 - **That generated code would be needed.** One fused loop and one loop per accumulator took 23.2 and
   23.5 ns. Memory is the limit.
+- **That the first write to a slot paid for ownership of its cache line.** A blind store as the prefetch
+  took 22 ns against 20.
 - **That larger chunks would amortize their overhead.** 512, 2,048 and 16,384 rows took 106, 100 and 153 ns.
 - **That removing the sort would halve the worker.** It removed a sixth; the two probes had been the larger part.
 
 ## Limits
 
 - Thresholds that share a sort, as three do in Pivara, do not speculate.
-- With one mark per hour, the rows of every group that crosses are still sorted: about 70% of all rows.
+- Beyond a quarter of the memory budget, and under seals of key ranges, deferred rows are sorted on arrival.
 - Rows that are disordered over more than 32 steps pay for the scans and for the sort.

@@ -1,8 +1,5 @@
 package io.sealflow.planner;
 
-import java.util.Collections;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import static io.sealflow.planner.PipelineFixture.HOUR;
 import static io.sealflow.planner.PipelineFixture.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealflow.protocol.seal.KeyRange;
 import io.sealflow.protocol.seal.SealMap;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -79,7 +79,9 @@ class ReleaseTest {
 
     test.pipeline.seal("events", SealMap.ofAllKeys(HOUR));
 
-    assertThat(test.drainAndRead("holds")).hasSizeGreaterThan(20).containsExactlyInAnyOrderElementsOf(expected.values());
+    assertThat(test.drainAndRead("holds"))
+        .hasSizeGreaterThan(20)
+        .containsExactlyInAnyOrderElementsOf(expected.values());
     assertThat(test.pipeline.findDivergentOutputs()).isEmpty();
   }
 

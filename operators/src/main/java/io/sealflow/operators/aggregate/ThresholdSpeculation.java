@@ -1,6 +1,5 @@
 package io.sealflow.operators.aggregate;
 
-import java.util.function.Consumer;
 import io.sealflow.operators.Rows;
 import io.sealflow.operators.SharedTable;
 import io.sealflow.operators.Speculation;
@@ -16,6 +15,7 @@ import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Adds a group's rows to a threshold's aggregates on arrival, for as long as the {@link

@@ -60,7 +60,8 @@ final class SpeculativeInput implements AutoCloseable {
         new DeferredRows(
             buffer,
             bufferedPort,
-            rows -> Batches.select(rows, speculation.findRelevantRows(bufferedPort.selectRows(rows))),
+            rows ->
+                Batches.select(rows, speculation.findRelevantRows(bufferedPort.selectRows(rows))),
             budget);
     Layout gate = new Layout(runner.getTask().analysis().gate(), List.of());
     appliedRows = new SpeculativeRows(bufferLayout.getColumns(gate), budget);
@@ -90,13 +91,14 @@ final class SpeculativeInput implements AutoCloseable {
       return Work.DONE;
     }
     BooleanSupplier advance = appliedRows.advance(buffer.getRegion(), next, evictedRows::add);
-    Work eviction = () -> {
-      boolean isComplete = advance.getAsBoolean();
-      if (isComplete) {
-        evictedRows.flush();
-      }
-      return isComplete;
-    };
+    Work eviction =
+        () -> {
+          boolean isComplete = advance.getAsBoolean();
+          if (isComplete) {
+            evictedRows.flush();
+          }
+          return isComplete;
+        };
     return eviction.andThen(deferredRows.prepareRelease(next));
   }
 

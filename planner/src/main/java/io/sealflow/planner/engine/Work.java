@@ -1,11 +1,11 @@
 package io.sealflow.planner.engine;
 
-import java.util.List;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import io.sealflow.operators.state.Lanes;
 import io.sealflow.planner.buffer.LaneBuffer;
 import io.sealflow.planner.buffer.SortedRows;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
 import java.util.PrimitiveIterator;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;

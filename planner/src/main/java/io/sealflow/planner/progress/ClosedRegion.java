@@ -43,7 +43,8 @@ public record ClosedRegion(List<Part> parts) {
     for (Part part : parts) {
       List<Bound> bounds = new ArrayList<>();
       for (Bound bound : part.bounds()) {
-        bounds.add(new Bound(bound.timeColumn(), bound.times().mapTimes(time -> Math.min(time, limit))));
+        bounds.add(
+            new Bound(bound.timeColumn(), bound.times().mapTimes(time -> Math.min(time, limit))));
       }
       limited.add(new Part(part.keyColumns(), bounds));
     }

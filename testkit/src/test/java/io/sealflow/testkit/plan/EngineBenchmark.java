@@ -37,7 +37,8 @@ import java.util.stream.IntStream;
 /**
  * Measures the thread CPU time per event of one replica of the feeds and engines that read {@code
  * card_events}, at 2,000,000 events per simulated second. Arguments: the workload, the seconds (the
- * first quarter is warm-up), and planner options as {@code name=value}. {@code -Dsealflow.sealIntervalMillis=10000} gives {@code main} one mark per hour.
+ * first quarter is warm-up), and planner options as {@code name=value}. {@code
+ * -Dsealflow.sealIntervalMillis=10000} gives {@code main} one mark per hour.
  */
 public final class EngineBenchmark {
   private static final long TICK_NANOS = 20_000_000;
