@@ -84,6 +84,7 @@ components varied by 30% between runs of the same code.
 | Strings as 10-bit codes in the header | `impossible_travel` 574 to 484. The collector had spent 210 ns per event on scanning its references |
 | Arrays of up to 64 words in the slot | `amount_profile` 411 to 203 |
 | Snapshots as bit-packed columns | 12.6 million cards: 228 MB in 0.8 s to 100 MB in 0.33 s |
+| Snapshots from one page at a time, in blocks of 128 KB, with one encoder | 7.9 million cards: 255 to 76 ms |
 | The last record's time in the header | A card's slot 40 to 32 bytes, or 32 to 24. No measurable change in time |
 | One pass for state that is in the cache | See lanes.md |
 
@@ -98,7 +99,7 @@ components varied by 30% between runs of the same code.
 
 - Combining 8,192 rows of 300,000 merchants costs more than aggregating them directly (69 against 51). It pays only with few groups or a hot key.
 - Join and top keep one object per key, which costs two more cache misses per row.
-- A snapshot, its restore and a rebuild each block the thread, for about 27 ns per key in the case of a snapshot.
+- A snapshot, its restore and a rebuild each block the thread, a snapshot for 6 to 10 ns per card.
   Copy-on-write pages would not help, because a step writes to every page. Checkpoints are rarer instead: the interval
   is 300 times their cost, where it was 40 times.
 - The first close of 300,000 totals, on cold code, took 150 to 200 ms in slices, of which the key sort is one.

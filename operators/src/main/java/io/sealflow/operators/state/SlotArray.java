@@ -68,6 +68,11 @@ final class SlotArray {
     return (slot & slotMask) * stride;
   }
 
+  /** Returns the end of up to {@code maxCount} slots from {@code from} that are in one page. */
+  int findRangeEnd(int from, int maxCount) {
+    return from + Math.min(maxCount, getSlotCount(from >>> pageShift) - (from & slotMask));
+  }
+
   /** Returns the page of {@code slot}, which is allocated and zeroed on the first call. */
   long[] getOrAllocatePage(int slot) {
     long[] page = getPage(slot);

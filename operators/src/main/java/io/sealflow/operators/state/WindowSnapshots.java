@@ -1,5 +1,6 @@
 package io.sealflow.operators.state;
 
+import io.sealflow.protocol.batch.BatchEncoder;
 import io.sealflow.api.Codec;
 import io.sealflow.api.FieldType;
 import io.sealflow.protocol.batch.Batch;
@@ -24,18 +25,23 @@ import java.util.function.BiFunction;
  * </pre>
  */
 final class WindowSnapshots {
+  /** Bounds the slots of a block, so that it is transposed within the cache. */
+  private static final int MAX_BLOCK_WORD_COUNT = 1 << 14;
+
   private WindowSnapshots() {}
 
   static void writeWindow(WindowTable window, DataOutput output) throws IOException {
-    writeBatch(window.windowValues, output);
+    BatchEncoder encoder = new BatchEncoder(0);
+    writeBytes(encoder.encode(window.windowValues), output);
     output.writeInt(window.getLiveCount());
     output.writeInt(window.hashing.getCapacity());
     output.writeBoolean(window.hashing.isScrambled);
     Column[] columns = new Column[window.format.stride()];
-    int maxRowCount = Math.min(window.getLiveCount(), Slots.CHUNK_ROW_COUNT);
+    int maxSlotCount = Math.max(Slots.CHUNK_ROW_COUNT, MAX_BLOCK_WORD_COUNT / columns.length);
+    int maxRowCount = Math.min(window.getLiveCount(), maxSlotCount);
     Arrays.setAll(columns, _ -> Column.of(FieldType.INT64, new long[maxRowCount]));
     try {
-      window.visitLiveSlots(slots -> writeBlock(window, slots, List.of(columns), output));
+      window.visitLiveSlots(maxSlotCount, slots -> writeBlock(window, slots, List.of(columns), encoder, output));
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
@@ -55,24 +61,30 @@ final class WindowSnapshots {
   }
 
   private static void writeBlock(
-      WindowTable window, int[] slots, List<Column> columns, DataOutput output) {
+      WindowTable window, int[] slots, List<Column> columns, BatchEncoder encoder, DataOutput output) {
     SlotArray array = window.array;
-    for (int word = 0; word < array.stride; word++) {
-      long[] values = columns.get(word).values();
-      for (int row = 0; row < slots.length; row++) {
-        values[row] = array.getPage(slots[row])[array.getOffset(slots[row]) + word];
-      }
+    int[] offsets = new int[slots.length];
+    for (int row = 0; row < slots.length; row++) {
+      offsets[row] = array.getOffset(slots[row]);
     }
-    boolean hasObjects =
-        array.objectStride > 0 && Arrays.stream(slots).anyMatch(array::mayHaveObjects);
+    for (int word = 0; word < array.stride; word++) {
+      gatherWord(array.getPage(slots[0]), offsets, word, columns.get(word).values());
+    }
+    boolean hasObjects = array.mayHaveObjects(slots[0]);
     try {
-      writeBatch(new Batch(slots.length, columns), output);
+      writeBytes(encoder.encode(new Batch(slots.length, columns)), output);
       output.writeBoolean(hasObjects);
       for (int row = 0; hasObjects && row < slots.length; row++) {
         writeObjects(window, slots[row], output);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void gatherWord(long[] page, int[] offsets, int word, long[] values) {
+    for (int row = 0; row < offsets.length; row++) {
+      values[row] = page[offsets[row] + word];
     }
   }
 
@@ -110,8 +122,7 @@ final class WindowSnapshots {
     return (Codec<Object>) window.format.codecs().get(index);
   }
 
-  private static void writeBatch(Batch batch, DataOutput output) throws IOException {
-    byte[] bytes = BatchCodec.encode(batch);
+  private static void writeBytes(byte[] bytes, DataOutput output) throws IOException {
     output.writeInt(bytes.length);
     output.write(bytes);
   }

@@ -108,29 +108,39 @@ final class WindowTable {
   /** Returns the live slots whose header has none of {@code excludedFlags}. */
   int[] getLiveSlots(long excludedFlags) {
     int[] slots = new int[liveCount + 1];
-    return Arrays.copyOf(slots, findLiveSlots(array, 0, capacity, excludedFlags, slots));
+    int count = 0;
+    for (int from = 0, to; from < capacity; from = to) {
+      to = array.findRangeEnd(from, capacity);
+      count = findLiveSlots(array, from, to, excludedFlags, slots, count);
+    }
+    return Arrays.copyOf(slots, count);
   }
 
-  /** Calls {@code visitor} with all live slots, in chunks that are not empty. */
-  void visitLiveSlots(Consumer<int[]> visitor) {
-    int[] slots = new int[Slots.CHUNK_ROW_COUNT + 1];
+  /** Calls {@code visitor} with all live slots, 1 to {@code maxCount} of one page at a time. */
+  void visitLiveSlots(int maxCount, Consumer<int[]> visitor) {
+    int[] slots = new int[Math.min(maxCount, capacity) + 1];
     for (int from = 0, to; from < capacity; from = to) {
-      to = from + Math.min(Slots.CHUNK_ROW_COUNT, capacity - from);
-      int count = findLiveSlots(array, from, to, 0, slots);
+      to = array.findRangeEnd(from, maxCount);
+      int count = findLiveSlots(array, from, to, 0, slots, 0);
       if (count > 0) {
         visitor.accept(Arrays.copyOf(slots, count));
       }
     }
   }
 
-  /** Returns the number of results; {@code slots} needs room for one more. */
-  private int findLiveSlots(SlotArray source, int from, int to, long excludedFlags, int[] slots) {
-    int count = 0;
-    for (int slot = from; slot < to; slot++) {
+  /**
+   * Appends the live slots of a range in one page to the {@code oldCount} of {@code slots}, which
+   * needs room for one more. Returns the new count.
+   */
+  private int findLiveSlots(
+      SlotArray source, int from, int to, long excludedFlags, int[] slots, int oldCount) {
+    long[] page = source.getPage(from);
+    int stride = source.stride;
+    int count = oldCount;
+    for (int slot = from, offset = source.getOffset(from) + keyWordCount; slot < to; slot++, offset += stride) {
       slots[count] = slot;
-      long header = source.getPage(slot)[source.getOffset(slot) + keyWordCount];
-      long excluded = header & excludedFlags;
-      count += (int) (header & StateLayout.LIVE & ~((excluded | -excluded) >>> (Long.SIZE - 1)));
+      long excluded = page[offset] & excludedFlags;
+      count += (int) (page[offset] & StateLayout.LIVE & ~((excluded | -excluded) >>> (Long.SIZE - 1)));
     }
     return count;
   }
@@ -241,19 +251,21 @@ final class WindowTable {
     int[] oldSlots = new int[Math.min(oldCapacity, old.slotMask + 1) + 1];
     for (int page = 0; page < old.pages.length; page++) {
       int from = page << old.pageShift;
-      int to = from + Math.min(oldCapacity - from, old.slotMask + 1);
-      moveSlots(old, oldSlots, findLiveSlots(old, from, to, 0, oldSlots));
+      int to = old.findRangeEnd(from, oldCapacity);
+      moveSlots(old, oldSlots, findLiveSlots(old, from, to, 0, oldSlots, 0));
       old.freePage(page);
     }
     array.allocateRemainingPages();
     allocator.dropFreePages();
   }
 
+  /** Moves {@code count} slots of one page. */
   private void moveSlots(SlotArray old, int[] oldSlots, int count) {
+    int objectCount = count > 0 && old.mayHaveObjects(oldSlots[0]) ? old.objectStride : 0;
     for (int index = 0; index < count; index++) {
       int oldSlot = oldSlots[index];
       int slot = addSlotWords(old.getPage(oldSlot), old.getOffset(oldSlot));
-      for (int object = 0; object < old.objectStride && old.mayHaveObjects(oldSlot); object++) {
+      for (int object = 0; object < objectCount; object++) {
         array.setObject(slot, object, old.getObject(oldSlot, object));
       }
     }
