@@ -85,7 +85,8 @@ public final class PartitionTable {
   /** Calls {@code visitor} with the slots and keys of all partitions, in chunks, in hash order. */
   public void visitPartitions(BiConsumer<Slots, Supplier<Batch>> visitor) {
     for (WindowTable window : getWindows()) {
-      window.visitLiveSlots(Slots.CHUNK_ROW_COUNT, 
+      window.visitLiveSlots(
+          Slots.CHUNK_ROW_COUNT,
           chunk -> visitor.accept(Slots.ofWindow(window, chunk), () -> readKeys(window, chunk)));
       window.shrinkIfSparse();
     }

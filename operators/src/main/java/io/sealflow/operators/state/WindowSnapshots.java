@@ -1,10 +1,10 @@
 package io.sealflow.operators.state;
 
-import io.sealflow.protocol.batch.BatchEncoder;
 import io.sealflow.api.Codec;
 import io.sealflow.api.FieldType;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchCodec;
+import io.sealflow.protocol.batch.BatchEncoder;
 import io.sealflow.protocol.batch.Column;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -41,7 +41,8 @@ final class WindowSnapshots {
     int maxRowCount = Math.min(window.getLiveCount(), maxSlotCount);
     Arrays.setAll(columns, _ -> Column.of(FieldType.INT64, new long[maxRowCount]));
     try {
-      window.visitLiveSlots(maxSlotCount, slots -> writeBlock(window, slots, List.of(columns), encoder, output));
+      window.visitLiveSlots(
+          maxSlotCount, slots -> writeBlock(window, slots, List.of(columns), encoder, output));
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
@@ -61,7 +62,11 @@ final class WindowSnapshots {
   }
 
   private static void writeBlock(
-      WindowTable window, int[] slots, List<Column> columns, BatchEncoder encoder, DataOutput output) {
+      WindowTable window,
+      int[] slots,
+      List<Column> columns,
+      BatchEncoder encoder,
+      DataOutput output) {
     SlotArray array = window.array;
     int[] offsets = new int[slots.length];
     for (int row = 0; row < slots.length; row++) {

@@ -137,10 +137,13 @@ final class WindowTable {
     long[] page = source.getPage(from);
     int stride = source.stride;
     int count = oldCount;
-    for (int slot = from, offset = source.getOffset(from) + keyWordCount; slot < to; slot++, offset += stride) {
+    for (int slot = from, offset = source.getOffset(from) + keyWordCount;
+        slot < to;
+        slot++, offset += stride) {
       slots[count] = slot;
       long excluded = page[offset] & excludedFlags;
-      count += (int) (page[offset] & StateLayout.LIVE & ~((excluded | -excluded) >>> (Long.SIZE - 1)));
+      count +=
+          (int) (page[offset] & StateLayout.LIVE & ~((excluded | -excluded) >>> (Long.SIZE - 1)));
     }
     return count;
   }
