@@ -150,8 +150,10 @@ class InterfaceChecks:
             yield f"{sink} holds {actual}; expected {expected}"
 
     def _write_lines(self, name: str, event_ids: range) -> Path:
+        """Empty lines leave more gaps in the sequence numbers than a log remembers."""
+        lines = (f"{event_id},{event_id}\n" + "\n" * (event_id % 100 == 0) for event_id in event_ids)
         file = self._directory / name
-        file.write_text("id,time\n" + "".join(f"{event_id},{event_id}\n" for event_id in event_ids))
+        file.write_text("id,time\n" + "".join(lines))
         return file
 
     def _call_gateway(self, method: str, path: str, body: str | None) -> Json:

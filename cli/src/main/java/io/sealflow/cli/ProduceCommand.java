@@ -98,7 +98,12 @@ final class ProduceCommand implements Callable<Integer> {
     try (SealflowClient client = clusterOptions.connect()) {
       AdminClient admin = client.getAdminClient();
       var history = admin.describeProducer(source, producerName).join().history();
-      try (Producer producer = client.openProducer(createOptions()).join();
+      boolean isRepeated =
+          fingerprint != null
+              && firstSequence == null
+              && history.inputs().stream()
+                  .anyMatch(input -> fingerprint.equals(input.fingerprint()));
+      try (Producer producer = client.openProducer(createOptions(isRepeated)).join();
           RejectionFile rejections = new RejectionFile(rejectedPath)) {
         long nextSequence = producer.getLastSavedSequence() + 1;
         InputNumbering numbering =
@@ -129,10 +134,12 @@ final class ProduceCommand implements Callable<Integer> {
     return ExitStatus.SUCCESS;
   }
 
-  private ProducerOptions createOptions() {
+  /** The lines of repeated files are those that had their numbers before, whatever the gaps. */
+  private ProducerOptions createOptions(boolean isRepeated) {
     ProducerOptions options =
         ProducerOptions.of(source, producerName)
             .withMaxBufferedEvents(InputSender.MAX_BUFFERED_EVENTS);
+    options = isRepeated ? options.withImmutableInput() : options;
     return maxLateness == null
         ? options
         : options.withAutoSeal(ProducerOptions.AutoSeal.EVENT_TIME, maxLateness);

@@ -121,7 +121,7 @@ final class EntryAssembler {
     long endSequence = request.getSequence(toRow - 1);
     for (int row = fromRow; row < toRow && endSequence - lastSequence != toRow - row; row++) {
       long sequence = request.getSequence(row);
-      if (!isInputImmutable && sequence - 1 > lastSequence) {
+      if (sequence - 1 > lastSequence) {
         skippedRanges.add(lastSequence + 1);
         skippedRanges.add(sequence - 1);
       }
@@ -186,7 +186,7 @@ final class EntryAssembler {
           Code.OUTCOME_UNKNOWN,
           "it is no longer known whether sequence number %d was saved or refused"
               .formatted(sequence));
-    } else if (state.skipped().isForgotten(sequence)) {
+    } else if (!isInputImmutable && state.skipped().isForgotten(sequence)) {
       request.refuseRow(
           row,
           Code.OUTCOME_UNKNOWN,

@@ -107,6 +107,14 @@ class ClusterCommandsTest {
       assertThat(pipeline.readDrained("ids"))
           .map(List::getFirst)
           .containsExactlyInAnyOrder(1L, 2L, 3L, 4L, 5L, 6L);
+
+      // More gaps in the line numbers than a log remembers.
+      Path sparse =
+          Files.writeString(directory.resolve("sparse.csv"), "id\n" + "7\n\n".repeat(3000));
+      for (String expected : List.of("3000 saved, 0 already", "0 saved, 3000 already")) {
+        assertThat(execute("produce", "events", sparse, "--producer", "sparse").output())
+            .startsWith(expected + " saved, 0 rejected");
+      }
     }
   }
 

@@ -226,6 +226,15 @@ class ProducerTest {
     assertThat(getServedIds()).hasSize(ProducerState.MAX_SKIPPED_RANGES + 2);
   }
 
+  @Test
+  void laterSessionRefusesANumberThatImmutableInputHasSkipped() {
+    Producer producer = openProducer(OPTIONS.withImmutableInput());
+    cluster.await(producer.sendBatch(new long[] {3, 4, 9}, createBatch(0, 3, 0)));
+
+    assertThat(getFailure(cluster.openProducer().send(7, List.of(7, 0, 1))))
+        .hasMessageContaining("skipped");
+  }
+
   /** Leaves two gaps more than a log remembers. */
   private void sendOddSequenceNumbers(Producer producer) {
     long[] sequences = new long[ProducerState.MAX_SKIPPED_RANGES + 2];
