@@ -52,6 +52,9 @@ sizes it for all. That needs a scrambled hash. Tables under 8,192 slots ignore t
 A load limit of 2/3 instead of 0.8 gained about 6% in the card stage, after correcting for the cores; the limit is 0.7.
 Trying the one-pass loop before the general probe for rows that miss their home slot lost 20 ns, because new keys walk twice.
 
+When memory is short, rows bypass the lanes. Forcing that gave 1,576 in total, against 1,558 before lanes and 1,077 with
+them: the merge of 450 short runs then costs what the locality gains.
+
 ## Fewer rows
 
 `tested_cards` and `cash_out_alerts` kept state for rows that cannot make their conditions true. The planner now drops
@@ -60,10 +63,16 @@ rows. It was not timed by itself.
 
 ## What remains
 
+On real processes, one shard with a seventh of the load, cards and merchants took 1,250 to 1,280 ns per event and replica
+after 90 s, at a load average of 43: 730 in the engine, 310 in feeds, logs and the network, 120 in the compiler, 70 in
+checkpoints and 15 in the collector.
+
 - The card stage is a third new keys and rebuilds during the first 30 s, when the tables fill.
 - Components with the same key still have a table each. After lanes, sharing would save about 8 ns for each merchant
   table, and one miss for 55% of the events in the card stage.
 - `gross_volume_alerts` emits on arrival, so it cannot collect rows, and costs 65 to 85 ns.
+- Every stage has all shards, because the planner does not know that 28 of the 32 get almost no rows. At 100,000 events/s
+  each of 21 workers still used 0.13 cores besides compiling. Fewer shards for such stages would need rates, or resharding.
 - Compilation is a fixed cost of each process: 0.13 cores per worker between 20 and 40 s after the start, spread over
   500 methods. Thresholds of 15,000 or 100,000 calls instead of 1,000, and less inlining, moved as much time into
   the event loop as they saved, within the noise of single runs.

@@ -40,15 +40,28 @@ final class FoldedLanes implements AutoCloseable {
 
   /** Accepts a batch in the layout of the shuffle. */
   void acceptRows(Batch shuffled) {
-    lanes.addRows(columns.project(shuffled), columns.findRows(shuffled));
-    boolean isEmptied = lanes.hasLargeDictionary() || !budget.allowsUnspillableRows();
+    Batch batch = columns.project(shuffled);
+    int[] rows = columns.findRows(shuffled);
+    if (!budget.allowsUnspillableRows()) {
+      applyLanesAbove(0);
+      finishLanes();
+      ports.forEach(port -> port.deliver(batch, rows));
+      return;
+    }
+    lanes.addRows(batch, rows);
+    if (lanes.hasLargeDictionary()) {
+      applyLanesAbove(0);
+      finishLanes();
+    } else {
+      applyLanesAbove(MAX_LANE_ROW_COUNT);
+    }
+  }
+
+  private void applyLanesAbove(int rowCount) {
     for (int lane = 0; lane < Lanes.COUNT; lane++) {
-      if (lanes.getRowCount(lane) > (isEmptied ? 0 : MAX_LANE_ROW_COUNT)) {
+      if (lanes.getRowCount(lane) > rowCount) {
         applyLane(lane);
       }
-    }
-    if (isEmptied) {
-      finishLanes();
     }
   }
 
