@@ -75,6 +75,20 @@ methods that run 30 to 100 times a second. Differences are against another node 
 | No uncommon traps | +3 to +16 | -1 to -4 |
 | An AOT cache trained on a real ingest node and worker | +1 | -2 to -5, which is within the noise |
 
+On an idle machine, two clusters side by side. A is `MaxInlineLevel=4` without inlining of streams or bimorphic calls.
+
+| Options | Ingest: compilers + rest | Worker: compilers + rest | Server cores |
+|---|---|---|---|
+| Those of [main-job-speed](main-job-speed.md), two runs | 9.0 + 79.4, 8.6 + 77.8 | 21.9 + 76.6, 18.7 + 76.0 | 1.275, 1.218 |
+| A | 6.9 + 81.5 | 18.5 + 87.5 | 1.283 |
+| A, and no C2 for the control plane | 6.2 + 88.7 | 11.6 + 92.9 | 1.322 |
+| A, and very high tier-4 thresholds | 8.2 + 93.9 | 8.3 + 95.1 | 1.365 |
+| A, and C2 only for the data path | 5.5 + 93.5 | 10.5 + 96.0 | 1.356 |
+| A, tier-3 thresholds / 7, tier-4 thresholds / 3 | 8.3 + 75.9 | 11.5 + 77.0 | 1.166 |
+
+The guess that code which runs 50 times a second is as good in C1 was wrong. The last row compiles 20% more at the
+start, which one-core machines cannot afford. Only the lower tier-3 thresholds were kept.
+
 ## Controllers
 
 Three controllers take 0.09 cores at ten steps a second, and the goal of 0.05 is missed. A step wakes threads 55 times,

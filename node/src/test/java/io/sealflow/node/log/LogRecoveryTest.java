@@ -4,11 +4,13 @@ import static io.sealflow.node.log.LogCluster.CUT_LOG;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.protocol.control.CallMessages;
+import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.log.LogMessages;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.simulator.SimulatedNetwork;
 import io.sealflow.simulator.SimulatedNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -156,6 +158,30 @@ class LogRecoveryTest {
     assertThat(writer.fencingReason).isNull();
     assertThat(cluster.getRecord(CUT_LOG).epoch()).isEqualTo(1);
     cluster.runUntil(() -> cluster.isFullyReplicated(CUT_LOG, 501));
+  }
+
+  @Test
+  void restartedReplicaCatchesUpAtALimitedRate() {
+    int entryCount = 60;
+    getNode(2).crash();
+    for (int index = 0; index < entryCount; index++) {
+      writer.appendEntry(new LogEntry.Rows(new byte[256 << 10]));
+      cluster.runFor(20);
+    }
+    cluster.runUntil(() -> writer.committedEntries.size() == entryCount);
+    List<Long> fetchNanos = new ArrayList<>();
+    network.setFilter(
+        (_, _, message) -> {
+          if (message instanceof LogMessages.FetchEntries) {
+            fetchNanos.add(cluster.simulation.getElapsedNanos());
+          }
+          return true;
+        });
+    getNode(2).restart();
+    cluster.runUntil(() -> cluster.isFullyReplicated(CUT_LOG, entryCount));
+    // 15 MiB take four periods of 100 ms, of which the first and the last may be partial.
+    assertThat(Duration.ofNanos(fetchNanos.getLast() - fetchNanos.getFirst()))
+        .isBetween(Duration.ofMillis(200), Duration.ofSeconds(1));
   }
 
   @Test

@@ -24,7 +24,12 @@ final class RecordingWriter implements LogWriter.Listener {
   /** Appends an entry that no other writer has, if the writer is open. */
   void appendEntry() {
     if (opened && fencingReason == null) {
-      LogEntry entry = new LogEntry.StepComplete(process.getLoop().getRandom().nextLong());
+      appendEntry(new LogEntry.StepComplete(process.getLoop().getRandom().nextLong()));
+    }
+  }
+
+  void appendEntry(LogEntry entry) {
+    if (opened && fencingReason == null) {
       pendingEntries.put(writer.append(entry), entry);
     }
   }

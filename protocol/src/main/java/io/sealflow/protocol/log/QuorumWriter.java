@@ -57,6 +57,10 @@ public final class QuorumWriter implements LogWriter {
   private EventLoop.@Nullable Timer call;
 
   private boolean rollAdvised;
+
+  /** A roll stops commits, so it waits until all entries are committed, or for the next tick. */
+  private boolean isRollDue;
+
   private boolean sendScheduled;
   private boolean creditReported = true;
 
@@ -143,6 +147,9 @@ public final class QuorumWriter implements LogWriter {
         }
         rollAdvised |= acknowledgement.rollAdvised();
         commitEntries(getQuorumOffset());
+        if (isRollDue && phase == Phase.WRITING && getCommittedOffset() == getNextOffset()) {
+          rollSegment();
+        }
       }
     }
   }
@@ -151,6 +158,10 @@ public final class QuorumWriter implements LogWriter {
     long nowNanos = loop.getMonotonicNanos();
     channels.forEach(channel -> channel.handleTick(nowNanos));
     if (phase != Phase.WRITING || call != null) {
+      return;
+    }
+    if (isRollDue) {
+      rollSegment();
       return;
     }
     List<Integer> suspectedNodes = getSuspectedNodes();
@@ -204,14 +215,16 @@ public final class QuorumWriter implements LogWriter {
   private void handleAdvice(LogRequests.RollAdvice advice) {
     lastRollCheckNanos = loop.getMonotonicNanos();
     rollDelayNanos = ROLL_SPREAD_NANOS;
-    if (advice.advised()) {
-      if (!getSuspectedNodes().isEmpty()) {
-        backoff.recordRoll(lastRollCheckNanos);
-      }
-      changeSegment(
-          new LogRequests.RollLog(
-              getSession(), getCommittedOffset(), getCommittedState(), getSuspectedNodes()));
+    isRollDue = advice.advised();
+  }
+
+  private void rollSegment() {
+    if (!getSuspectedNodes().isEmpty()) {
+      backoff.recordRoll(loop.getMonotonicNanos());
     }
+    changeSegment(
+        new LogRequests.RollLog(
+            getSession(), getCommittedOffset(), getCommittedState(), getSuspectedNodes()));
   }
 
   /** Stops committing until the controllers name a later segment. */
@@ -256,6 +269,7 @@ public final class QuorumWriter implements LogWriter {
             .map(nodeId -> new ReplicaChannel(writers, nodeId, getLog(), segmentNumber, window))
             .toList();
     rollAdvised = false;
+    isRollDue = false;
     rollDelayNanos = loop.getRandom().nextLong(ROLL_SPREAD_NANOS);
     lastRollCheckNanos = loop.getMonotonicNanos();
     sendEntries();

@@ -1,6 +1,7 @@
 package io.sealflow.storage.replica;
 
 import io.sealflow.protocol.env.NodeContext;
+import io.sealflow.protocol.log.EntrySizes;
 import io.sealflow.protocol.log.LogId;
 import io.sealflow.protocol.log.LogMap;
 import io.sealflow.protocol.log.LogMessages.FetchEntries;
@@ -22,6 +23,12 @@ final class GapFiller {
   private static final int MAX_FETCH_COUNT = 16;
   private static final long FETCH_TIMEOUT_NANOS = Duration.ofMillis(300).toNanos();
 
+  /**
+   * Limits the copying of entries for which no writer waits. At full speed it competes with appends
+   * for the peers' event loops and for the disks.
+   */
+  private static final long BACKGROUND_BYTES_PER_PERIOD = 4 << 20;
+
   private record Fetch(LogReplica replica, FetchEntries request, long sentNanos) {}
 
   private final NodeContext context;
@@ -36,6 +43,7 @@ final class GapFiller {
   private final Map<LogId, Integer> failureCounts = new HashMap<>();
 
   private long fetchedEntryCount;
+  private long backgroundBudgetBytes = BACKGROUND_BYTES_PER_PERIOD;
 
   GapFiller(
       NodeContext context,
@@ -63,7 +71,9 @@ final class GapFiller {
     }
   }
 
-  void expireFetches() {
+  /** Renews the budget of background copying, and expires unanswered fetches. */
+  void beginPeriod() {
+    backgroundBudgetBytes = BACKGROUND_BYTES_PER_PERIOD;
     long nowNanos = context.loop().getMonotonicNanos();
     for (Fetch fetch : List.copyOf(fetches.values())) {
       if (nowNanos - fetch.sentNanos() >= FETCH_TIMEOUT_NANOS) {
@@ -87,6 +97,12 @@ final class GapFiller {
     if (request == null || (!recovering && journal.isFull(replica.log, request.fromOffset()))) {
       return;
     }
+    if (isBackground(replica, request)) {
+      if (backgroundBudgetBytes <= 0) {
+        return;
+      }
+      backgroundBudgetBytes -= LogReplica.MAX_FETCH_BYTES;
+    }
     List<Integer> peers =
         replica.getRecord().getReplicaNodes(request.fromOffset()).stream()
             .filter(nodeId -> nodeId != context.node().id())
@@ -98,6 +114,13 @@ final class GapFiller {
     context.network().getPeer(candidates.get(choice % candidates.size())).send(request);
   }
 
+  /** A restarted node acknowledges nothing in an open segment, so only a recovery waits for it. */
+  private boolean isBackground(LogReplica replica, FetchEntries request) {
+    SegmentTail tail = replica.getTail();
+    return request.fromOffset() < replica.getRecord().baseOffset()
+        || (replica.isOpen() && tail != null && tail.incarnation != context.incarnation());
+  }
+
   private void handleReply(FetchedEntries reply) {
     // A reply counts even after its fetch has expired. Otherwise a peer that is slower than
     // FETCH_TIMEOUT_NANOS would fill no gap, and writers that need this replica would stall.
@@ -106,6 +129,10 @@ final class GapFiller {
       return;
     }
     Fetch fetch = fetches.get(replica.log);
+    if (fetch != null && isBackground(replica, reply.request())) {
+      long byteCount = reply.entries().stream().mapToLong(EntrySizes::estimateBytes).sum();
+      backgroundBudgetBytes += LogReplica.MAX_FETCH_BYTES - byteCount;
+    }
     if (replica.storeFetched(reply)) {
       fetchedEntryCount += reply.entries().size();
       fetches.remove(replica.log);

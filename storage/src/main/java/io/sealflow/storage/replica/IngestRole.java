@@ -241,7 +241,7 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
 
   private void repairReplicas() {
     appendHandler.retryDeferredAppends();
-    gapFiller.expireFetches();
+    gapFiller.beginPeriod();
     sortedReplicas.forEach(gapFiller::checkReplica);
   }
 

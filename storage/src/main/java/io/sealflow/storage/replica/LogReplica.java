@@ -32,7 +32,7 @@ final class LogReplica {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogReplica.class);
   private static final RecordCodec<Checkpoint> CHECKPOINT_CODEC = RecordCodec.of(Checkpoint.class);
   private static final LogEntry LOST_ENTRY = new LogEntry.Mark(SealMap.EMPTY);
-  private static final long MAX_FETCH_BYTES = 256 << 10;
+  static final long MAX_FETCH_BYTES = 256 << 10;
   private static final int MAX_FETCH_ENTRY_COUNT = 4096;
 
   // The interval bounds the entries that a restart reads to rebuild the tail. It grows with the
