@@ -71,3 +71,7 @@ however long those took. Every zone had such a machine, so no step was applied, 
 checkpoints, so a replica that is more than a checkpoint interval behind already copies one.
 
 ## Left
+
+With 170 shards on 575 machines at 5M events/s, an ingest node evaluated 1.04 times its share of the rows,
+the loss of ten machines included. A server's period grows with its readers, so 333 shards would wait
+660 ms for their rows. A shuffle in two hops would avoid that, and has not been tried.

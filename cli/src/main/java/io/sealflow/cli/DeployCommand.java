@@ -21,9 +21,6 @@ import picocli.CommandLine.Spec;
 final class DeployCommand implements Callable<Integer> {
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(1);
 
-  /** Every ingest node serves every shard, and 272 shards overloaded them (docs/scaling.md). */
-  private static final int MAX_DEFAULT_SHARD_COUNT = 60;
-
   @Spec private CommandSpec spec;
   @Mixin private PipelineOptions pipelineOptions;
   @Mixin private ClusterOptions clusterOptions;
@@ -32,8 +29,7 @@ final class DeployCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     int workerCount =
         ClusterFile.read(clusterOptions.getClusterPath()).getNodeIds(NodeRole.WORKER).size();
-    Bundle bundle =
-        pipelineOptions.loadBundle(Math.clamp(workerCount / 3, 1, MAX_DEFAULT_SHARD_COUNT));
+    Bundle bundle = pipelineOptions.loadBundle(Math.max(1, workerCount / 3));
     Topology topology = new PipelineCompiler().compile(bundle).getTopology();
     try (SealflowClient client = clusterOptions.connect()) {
       client.getAdminClient().deploy(bundle, topology).join();

@@ -26,8 +26,7 @@ final class PipelineOptions {
   @Option(
       names = "--shards",
       paramLabel = "N",
-      description =
-          "The shards of each keyed stage. Default: one for every three workers, at most 60.")
+      description = "The shards of each keyed stage. Default: one for every three workers.")
   private @Nullable Integer shardCount;
 
   @Option(names = "--no-verify", description = "Skip the quick test of custom components.")
