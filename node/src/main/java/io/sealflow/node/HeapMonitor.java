@@ -3,7 +3,9 @@ package io.sealflow.node;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
+import java.lang.management.MemoryUsage;
 import java.util.List;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,6 +19,9 @@ final class HeapMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(HeapMonitor.class);
   private static final double WARNING_RATIO = 0.8;
 
+  /** State grows without leaving garbage, so the JVM's own first full collection comes too late. */
+  private static final double COLLECTION_RATIO = 0.9;
+
   // Of the heap's pools, only the old generation supports a usage threshold.
   private final List<MemoryPoolMXBean> oldPools =
       ManagementFactory.getMemoryPoolMXBeans().stream()
@@ -26,14 +31,21 @@ final class HeapMonitor {
 
   /** Returns the share of the old generation that was in use after its last collection. */
   double getLiveRatio() {
+    return getUsedRatio(MemoryPoolMXBean::getCollectionUsage);
+  }
+
+  private double getUsedRatio(Function<MemoryPoolMXBean, MemoryUsage> usage) {
     return oldPools.stream()
         .mapToDouble(
-            pool ->
-                (double) pool.getCollectionUsage().getUsed() / (double) pool.getUsage().getMax())
+            pool -> (double) usage.apply(pool).getUsed() / (double) pool.getUsage().getMax())
         .reduce(0, Math::max);
   }
 
   void checkUsage() {
+    if (getLiveRatio() < WARNING_RATIO
+        && getUsedRatio(MemoryPoolMXBean::getUsage) >= COLLECTION_RATIO) {
+      ManagementFactory.getMemoryMXBean().gc();
+    }
     double ratio = getLiveRatio();
     if (ratio >= WARNING_RATIO && !hasWarned) {
       LOGGER.warn(

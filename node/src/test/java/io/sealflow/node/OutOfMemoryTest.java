@@ -2,6 +2,7 @@ package io.sealflow.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -22,14 +23,46 @@ class OutOfMemoryTest {
     }
   }
 
+  /** Keeps a small part of what it allocates, and prints how much once the monitor notices it. */
+  static final class SlowlyGrowingState {
+    private SlowlyGrowingState() {}
+
+    public static void main(String[] arguments) {
+      HeapMonitor monitor = new HeapMonitor();
+      List<byte[]> state = new ArrayList<>();
+      while (monitor.getLiveRatio() < 0.8) {
+        state.add(new byte[1 << 16]);
+        for (int count = 0; count < 20; count++) {
+          state.set(0, new byte[1 << 16]);
+        }
+        monitor.checkUsage();
+      }
+      System.out.print(Math.round(100 * monitor.getLiveRatio()));
+    }
+  }
+
   @Test
-  void fullHeapEndsTheProcessWithTheCauseAndTheRemedy() throws Exception {
+  void stateThatLeavesNoGarbageIsNoticedBeforeTheHeapIsFull() throws Exception {
+    Process process = startJvm(SlowlyGrowingState.class, "-Xmn4m");
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+
+    assertThat(process.waitFor()).isZero();
+    assertThat(Integer.parseInt(output.lines().toList().getLast())).isBetween(80, 95);
+  }
+
+  private static Process startJvm(Class<?> mainClass, String... options) throws IOException {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(NodeJvm.OUT_OF_MEMORY_OPTIONS);
+    command.addAll(List.of(options));
     command.addAll(List.of("-XX:+UseSerialGC", "-Xmx64m", "-cp"));
-    command.addAll(List.of(System.getProperty("java.class.path"), GrowingState.class.getName()));
-    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    command.addAll(List.of(System.getProperty("java.class.path"), mainClass.getName()));
+    return new ProcessBuilder(command).redirectErrorStream(true).start();
+  }
+
+  @Test
+  void fullHeapEndsTheProcessWithTheCauseAndTheRemedy() throws Exception {
+    Process process = startJvm(GrowingState.class);
     String log = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
 
     assertThat(process.waitFor()).isEqualTo(3);
