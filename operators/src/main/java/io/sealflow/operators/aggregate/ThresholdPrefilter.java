@@ -21,18 +21,10 @@ final class ThresholdPrefilter implements UnaryOperator<Rows> {
 
   @Override
   public Rows apply(Rows rows) {
-    return anyFilter == null ? rows : rows.filter(findRows(rows));
-  }
-
-  /** Returns the indexes of the rows that are not dropped. */
-  int[] findRows(Rows rows) {
-    if (anyFilter != null) {
-      return Bitmaps.toIndexes(anyFilter.evaluate(Scope.of(rows)).trueRows(), rows.getRowCount());
+    if (anyFilter == null) {
+      return rows;
     }
-    int[] all = new int[rows.getRowCount()];
-    for (int row = 0; row < all.length; row++) {
-      all[row] = row;
-    }
-    return all;
+    long[] relevantRows = anyFilter.evaluate(Scope.of(rows)).trueRows();
+    return rows.filter(Bitmaps.toIndexes(relevantRows, rows.getRowCount()));
   }
 }

@@ -6,6 +6,7 @@ import io.sealflow.operators.Speculation;
 import io.sealflow.operators.expression.RadixSorter;
 import io.sealflow.operators.expression.RowOrder;
 import io.sealflow.planner.buffer.Batches;
+import io.sealflow.planner.buffer.LaneBuffer;
 import io.sealflow.planner.buffer.RowBuffer;
 import io.sealflow.planner.buffer.SortedRows;
 import io.sealflow.planner.plan.Task;
@@ -41,8 +42,7 @@ final class BufferedInput {
   private final RowOrder leadingOrder;
   private final List<Reader> readers = new ArrayList<>();
   private final RowBuffer buffer;
-  private final @Nullable SpeculativeInput speculativeInput;
-  private final @Nullable SortedLanes lanes;
+  private final @Nullable SortFront front;
 
   BufferedInput(
       List<Member> members,
@@ -85,16 +85,14 @@ final class BufferedInput {
             context.spillDirectory(),
             context.memoryBudget());
     MemoryBudget budget = context.memoryBudget();
-    lanes =
-        hasLanes
-            ? new SortedLanes(
-                LaneKey.createBuffer(members, layout, budget), buffer, order, budget, this::deliver)
-            : null;
-    speculativeInput =
-        speculation == null
-            ? null
-            : new SpeculativeInput(
-                speculation, first, shuffleLayout, layout, buffer, context.memoryBudget());
+    if (speculation != null) {
+      front = new SpeculativeInput(speculation, first, shuffleLayout, layout, buffer, budget);
+    } else if (hasLanes) {
+      LaneBuffer lanes = LaneKey.createBuffer(members, layout, budget);
+      front = new SortedLanes(columns, lanes, buffer, order, budget, this::deliver);
+    } else {
+      front = null;
+    }
   }
 
   private static boolean canUseLanes(List<Member> members) {
@@ -155,16 +153,12 @@ final class BufferedInput {
 
   /** Accepts a batch in the layout of the shuffle. */
   void accept(Batch shuffled) {
-    if (speculativeInput != null) {
-      speculativeInput.acceptRows(shuffled);
+    if (front != null) {
+      front.acceptRows(shuffled);
       return;
     }
     int[] rows = columns.findRows(shuffled);
     Batch batch = columns.project(shuffled);
-    if (lanes != null) {
-      lanes.acceptRows(batch, rows);
-      return;
-    }
     if (first.input().handling() != Task.Handling.UNSEALED_READ) {
       buffer.add(batch, rows);
       return;
@@ -177,12 +171,7 @@ final class BufferedInput {
 
   /** Returns the work that must precede the release of what {@code sources} close. */
   Work prepareRelease(Map<String, SealMap> sources) {
-    if (lanes != null) {
-      return lanes.releaseRows(wait.resolve(sources));
-    }
-    return speculativeInput == null
-        ? Work.DONE
-        : speculativeInput.prepareRelease(wait.resolve(sources));
+    return front == null ? Work.DONE : front.prepareRelease(wait.resolve(sources));
   }
 
   SortedRows release(Map<String, SealMap> sources) {
@@ -217,33 +206,21 @@ final class BufferedInput {
 
   void writeSnapshot(DataOutput output) throws IOException {
     buffer.writeSnapshot(output);
-    if (lanes != null) {
-      lanes.writeSnapshot(output);
-    }
-    if (speculativeInput != null) {
-      speculativeInput.writeSnapshot(output);
+    if (front != null) {
+      front.writeSnapshot(output);
     }
   }
 
   void readSnapshot(DataInput input, Map<String, SealMap> sources) throws IOException {
     buffer.readSnapshot(input, wait.resolve(sources));
-    if (lanes != null) {
-      lanes.readSnapshot(input);
-    }
-    if (speculativeInput != null) {
-      speculativeInput.readSnapshot(input);
+    if (front != null) {
+      front.readSnapshot(input);
     }
   }
 
-  void closeLanes() {
-    if (lanes != null) {
-      lanes.close();
-    }
-  }
-
-  void closeSpeculation() {
-    if (speculativeInput != null) {
-      speculativeInput.close();
+  void closeFront() {
+    if (front != null) {
+      front.close();
     }
   }
 }

@@ -137,7 +137,7 @@ public final class ShardEngine implements StageEngine {
   /** Lanes are empty once every source has ended, and their arrays will not be used again. */
   private void freeLanesAtEnd() {
     if (sources.values().stream().allMatch(closed -> closed.getMinTime() == SealMap.CLOSED)) {
-      inputs.closeLanes();
+      inputs.closeUnspillableRows();
     }
   }
 
@@ -244,8 +244,7 @@ public final class ShardEngine implements StageEngine {
 
   @Override
   public void close() {
-    inputs.getBufferedInputs().forEach(BufferedInput::closeSpeculation);
-    inputs.closeLanes();
+    inputs.closeUnspillableRows();
     getBuffers().forEach(RowBuffer::close);
   }
 

@@ -23,7 +23,7 @@ import java.util.function.Consumer;
  * {@link LaneBuffer} and are sorted there. Those that do not fit move to a {@link RowBuffer}, with
  * their lane as a last column and as its first sort key, so the order is the same either way.
  */
-final class SortedLanes implements AutoCloseable {
+final class SortedLanes implements SortFront {
   /** Bounds the duration of one call, in which a whole lane is sorted and applied. */
   private static final int MAX_LANE_ROW_COUNT = 1 << 16;
 
@@ -33,6 +33,7 @@ final class SortedLanes implements AutoCloseable {
   /** Rows move if a step closes fewer than one in this many, because every step inspects them. */
   private static final int MAX_ROWS_PER_CLOSED_ROW = 32;
 
+  private final SharedColumns columns;
   private final LaneBuffer lanes;
   private final RowBuffer buffer;
   private final RowOrder order;
@@ -44,11 +45,13 @@ final class SortedLanes implements AutoCloseable {
 
   /** Creates the lanes in front of {@code buffer}, which is sorted by {@code order}. */
   SortedLanes(
+      SharedColumns columns,
       LaneBuffer lanes,
       RowBuffer buffer,
       RowOrder order,
       MemoryBudget budget,
       Consumer<SortedRows.Slice> reader) {
+    this.columns = columns;
     this.lanes = lanes;
     this.buffer = buffer;
     this.order = order;
@@ -57,8 +60,12 @@ final class SortedLanes implements AutoCloseable {
     movedRows = new Rebatcher(buffer::add);
   }
 
-  /** Accepts {@code rows} of {@code batch}, which must be open. */
-  void acceptRows(Batch batch, int[] rows) {
+  @Override
+  public void acceptRows(Batch shuffled) {
+    acceptRows(columns.project(shuffled), columns.findRows(shuffled));
+  }
+
+  private void acceptRows(Batch batch, int[] rows) {
     if (!budget.allowsUnspillableRows()) {
       moveAllRows();
       buffer.add(Batches.appendColumn(batch, lanes.computeLanes(batch)), rows);
@@ -84,7 +91,8 @@ final class SortedLanes implements AutoCloseable {
    * Returns the work that precedes the buffer's release of {@code next}: the closed rows of the
    * lanes go to the reader, or else to the buffer.
    */
-  Work releaseRows(ClosedRegion next) {
+  @Override
+  public Work prepareRelease(ClosedRegion next) {
     int rowCount = lanes.getRowCount();
     if (next.equals(buffer.getRegion())) {
       return Work.DONE;
@@ -146,12 +154,13 @@ final class SortedLanes implements AutoCloseable {
         batch, new Column(FieldType.INT64, values, null, Column.NO_DICTIONARY, true));
   }
 
-  void writeSnapshot(DataOutput output) throws IOException {
+  @Override
+  public void writeSnapshot(DataOutput output) throws IOException {
     lanes.writeSnapshot(output);
   }
 
-  /** Restores the lanes, after the buffer. */
-  void readSnapshot(DataInput input) throws IOException {
+  @Override
+  public void readSnapshot(DataInput input) throws IOException {
     for (int count = input.readInt(); count > 0; count--) {
       Batch batch = Batches.readBatch(input);
       acceptRows(batch, Batches.getRange(0, batch.rowCount()));

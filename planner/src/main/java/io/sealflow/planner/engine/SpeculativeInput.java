@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /** Keeps out of a sorted buffer the rows that its only reader can apply on arrival. */
-final class SpeculativeInput implements AutoCloseable {
+final class SpeculativeInput implements SortFront {
   private final Speculation speculation;
   private final RowBuffer buffer;
   private final MemoryBudget budget;
@@ -67,8 +67,8 @@ final class SpeculativeInput implements AutoCloseable {
     appliedRows = new SpeculativeRows(bufferLayout.getColumns(gate), budget);
   }
 
-  /** Accepts a batch in the layout of the shuffle. */
-  void acceptRows(Batch shuffled) {
+  @Override
+  public void acceptRows(Batch shuffled) {
     Batch offered = shuffled.project(offeredColumns);
     if (maskBits != 0) {
       offered = Batches.select(offered, shuffleLayout.findRows(shuffled, maskBits));
@@ -85,8 +85,8 @@ final class SpeculativeInput implements AutoCloseable {
     deferredRows.addRows(rows, outcome.deferred());
   }
 
-  /** Returns the work that must precede the buffer's release of {@code next}. */
-  Work prepareRelease(ClosedRegion next) {
+  @Override
+  public Work prepareRelease(ClosedRegion next) {
     if (next.equals(buffer.getRegion())) {
       return Work.DONE;
     }
@@ -107,13 +107,14 @@ final class SpeculativeInput implements AutoCloseable {
     buffer.add(rows);
   }
 
-  void writeSnapshot(DataOutput output) throws IOException {
+  @Override
+  public void writeSnapshot(DataOutput output) throws IOException {
     appliedRows.writeSnapshot(output, buffer.getRegion());
     deferredRows.writeSnapshot(output);
   }
 
-  /** Restores the rows, after the buffer. */
-  void readSnapshot(DataInput input) throws IOException {
+  @Override
+  public void readSnapshot(DataInput input) throws IOException {
     appliedRows.readSnapshot(input, buffer.getRegion());
     deferredRows.readSnapshot(input);
   }

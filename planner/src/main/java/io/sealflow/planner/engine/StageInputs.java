@@ -92,8 +92,8 @@ final class StageInputs {
     routes.get(shuffle).accept(rows);
   }
 
-  void closeLanes() {
-    bufferedInputs.forEach(BufferedInput::closeLanes);
+  void closeUnspillableRows() {
+    bufferedInputs.forEach(BufferedInput::closeFront);
     foldedLanes.forEach(FoldedLanes::close);
   }
 
