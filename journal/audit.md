@@ -41,10 +41,11 @@ The model that made it had written none of that.
 | Method | Result |
 |---|---|
 | Reading the reuse of former producers' logs | Two faults with credentials for one name. A replica trusted the connection that had last written the log, so the former name could put its own event at the offset of the new name's first one, which was then acknowledged and lost. And a replica whose metadata lagged refused the new name. A replica now checks the name for each segment, once its metadata is as new as the session (`LogReuseTest`) |
-| `PlannedExecutionTest` on a build that overwrites every array when it is recycled, and whose chunks, pages, lanes and slices hold 2 to 64 elements | 2,100 new seeds agreed with the oracle. The usual limits are too large for those inputs to reach a second page or chunk |
+| `PlannedExecutionTest` on a build that overwrites every array when it is recycled, and whose chunks, pages, lanes and slices hold 2 to 64 elements | 12,200 random pipelines agreed with the oracle. The usual limits are too large for those inputs to reach a second page or chunk |
 | Reading the journal, the encodings, speculation, lanes and feeds | No fault |
 | `check_interfaces.py`, written from the manual's new promises | No violation |
 | Repeating `produce` with a file that has an empty line after each record | 1,975 of 3,000 saved records were listed as rejected with `OUTCOME_UNKNOWN`, which invites sending them again. Repeated files now count as immutable input. Such input also logs its gaps now; otherwise a later session's event under a skipped number would be acknowledged and dropped |
+| Reading the pacing of a replica's catch-up | `sealflow_ingest_repairing_logs` counted fetches in flight, so it was 0 in each pause, and an operator who waited for it could erase a second copy. It now counts logs with gaps |
 
 The wrong guess was that a retained array would be the first fault. One path came close: a constant column is shared
 instead of copied, and a `RowBuffer` recycles its constant columns. It is safe only because `SliceSorter` copies them.

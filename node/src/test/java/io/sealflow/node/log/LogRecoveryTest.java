@@ -185,6 +185,22 @@ class LogRecoveryTest {
   }
 
   @Test
+  void reportsARepairUntilTheLastEntryIsCopied() {
+    int entryCount = 60;
+    for (int index = 0; index < entryCount; index++) {
+      writer.appendEntry(new LogEntry.Rows(new byte[256 << 10]));
+      cluster.runFor(20);
+    }
+    cluster.runUntil(() -> writer.committedEntries.size() == entryCount);
+    getNode(2).getDisk().wipe();
+    getNode(2).restart();
+    cluster.runUntil(() -> cluster.getRole(2).readCommitted(CUT_LOG, 0) != null);
+
+    cluster.runUntil(() -> getNode(2).getMetric("sealflow_ingest_repairing_logs") == 0);
+    assertThat(cluster.isFullyReplicated(CUT_LOG, entryCount)).isTrue();
+  }
+
+  @Test
   void countsNoAcknowledgementOfAnEarlierSegment() {
     int address = writer.process.getAddress();
     network.cut(address, 2);

@@ -87,10 +87,6 @@ final class GapFiller {
     return fetchedEntryCount;
   }
 
-  int getFetchCount() {
-    return fetches.size();
-  }
-
   private void startFetch(LogReplica replica) {
     boolean recovering = replica.getRecord().status() == WrittenLog.Status.RECOVERING;
     FetchEntries request = replica.findGap();

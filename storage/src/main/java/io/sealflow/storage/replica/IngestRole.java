@@ -273,7 +273,10 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
   private void collectMetrics(Metrics.Samples samples) {
     samples.add("sealflow_ingest_logs", Map.of(), sortedReplicas.size());
     appendHandler.collectMetrics(samples);
-    samples.add("sealflow_ingest_repairing_logs", Map.of(), gapFiller.getFetchCount());
+    samples.add(
+        "sealflow_ingest_repairing_logs",
+        Map.of(),
+        (double) sortedReplicas.stream().filter(replica -> replica.findGap() != null).count());
     samples.add(
         "sealflow_ingest_repaired_entries_total",
         Map.of(),
