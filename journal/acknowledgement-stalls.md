@@ -23,6 +23,10 @@ Longest stall in ms on idle 32-core machines, one figure for each run. Rows are 
 Serving one fetch at a time was expected to suffice, and did not help on machine 1. Why that machine stalled twice as
 long is not known; tracing on machine 2 showed no slow fsync. The later start of a roll was not measured by itself.
 
+A test of the rate limit showed that a restarted node also fetches for segments that have not rolled yet, so the limit
+covers those too. With all changes, on six cores of a machine with a load average of 45, five kills and wipes in one run
+stalled for 82, 34, 25, 24 and 23 ms. The first return is always the slowest, probably because its code has never run.
+
 **Not built: a roll without a pause.** A writer could keep committing on the two replicas that both segments share.
 The controllers would have to promise to keep them, accept a roll below an offset that a step has covered, and a
 replica would have to carry the loss of a corrupt entry into the new segment. That would remove 20 ms.
