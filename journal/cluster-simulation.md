@@ -79,3 +79,5 @@ With end-to-end checks alone, 14 of the first 18 patches failed within 400 seeds
 A first `report-refusal-early` survived 600 seeds, because requests complete in order and so still waited for their mark. It also seemed detected once, by a seed that failed without it; `bin/check-mutations` now repeats each seed unpatched.
 
 Those 21 patches were all detected on commit `ba4f5fb`. The slowest were `skip-recovery-copy` (seed 1,614) and `starve-output-logs` (1,253).
+
+One run of `await-one-source` never ended, which showed a fault of the unpatched code. A row buffer that throws has already counted the batch that it refuses. Until its stopped engine was closed, any other shard of the node spilled that buffer in an endless loop, one empty file at a time. Spilling now stops when it releases nothing.

@@ -68,7 +68,12 @@ public final class MemoryBudget {
       if (spillBytes == 0 || spillBytes > spillSpaceBytes.getAsLong()) {
         return;
       }
+      long previousBytes = usedBytes;
       largest.spill();
+      if (usedBytes >= previousBytes) {
+        // A buffer whose engine has thrown may count rows that it cannot spill, until it is closed.
+        return;
+      }
     }
   }
 

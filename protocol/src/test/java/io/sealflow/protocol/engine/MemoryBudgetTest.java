@@ -1,0 +1,46 @@
+package io.sealflow.protocol.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealflow.protocol.env.Disk;
+import org.junit.jupiter.api.Test;
+
+class MemoryBudgetTest {
+  private static final long BUFFER_BYTES = 200;
+
+  /** Counts bytes that it has no rows for, as after an exception in the middle of a change. */
+  private static final class FailedBuffer implements MemoryBudget.Spillable {
+    private int spillCount;
+
+    @Override
+    public long getMemoryBytes() {
+      return BUFFER_BYTES;
+    }
+
+    @Override
+    public Disk getSpillDirectory() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void releaseSpareMemory() {}
+
+    @Override
+    public void spill() {
+      assertThat(++spillCount).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void stopsSpillingWhenASpillReleasesNothing() {
+    MemoryBudget budget = new MemoryBudget(BUFFER_BYTES / 2);
+    FailedBuffer buffer = new FailedBuffer();
+    budget.register(buffer);
+    budget.addUsage(BUFFER_BYTES);
+
+    budget.spillExcess();
+
+    assertThat(buffer.spillCount).isEqualTo(1);
+    assertThat(budget.isExceeded()).isTrue();
+  }
+}
