@@ -85,6 +85,21 @@ A profile of three ingest nodes at 2M events/s, after changes 1 to 3 and 6, at a
 |---|---|---|---|---|
 | 5.8 | 8.6 | 1.9 | 5.6 | 2.4 |
 
+A later profile gave 21 ns for these together, and 2.0 ns for decoding on the worker. The first version's
+profile had 36 ns for decoding, filtering and encoding, against 14 now, but it was sampled on the kernel's
+tick (see below) in a run that fell behind.
+
+The CPU time of whole processes did not resolve changes 1 and 2 on the shared machine. These are ingest
+cores at 800,000 events/s, with both versions running at once on four cores, at load averages of 24 to 45:
+
+| Change | Before | After |
+|---|---|---|
+| 1 | 0.367, 0.424, 0.375 | 0.364, 0.420, 0.334 |
+| 2 | 0.404, 0.373, 0.319 | 0.400, 0.393, 0.316 |
+
+In three runs one after the other, change 2 was 7 to 16% worse. Those had a start-up cache that kept
+the JDK's array accessors out of the optimizing compiler, which may explain it; the table's runs had none.
+
 ## Not adopted
 
 | Option | Result |
