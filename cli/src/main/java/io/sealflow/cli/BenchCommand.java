@@ -8,6 +8,7 @@ import io.sealflow.testkit.bench.BenchCluster;
 import io.sealflow.testkit.bench.Benchmark;
 import io.sealflow.testkit.bench.FaultKind;
 import io.sealflow.testkit.bench.FaultPlan;
+import io.sealflow.testkit.bench.NodeCounts;
 import io.sealflow.testkit.bench.PartialReport;
 import io.sealflow.testkit.workload.Workload;
 import io.sealflow.transport.ClusterFile;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -87,11 +89,14 @@ final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--ingest-nodes",
       paramLabel = "N",
-      description = "Local ingest nodes. Default: 3.")
-  private int ingestCount = 3;
+      description = "Local ingest nodes. Default: enough for the workload and the rate.")
+  private @Nullable Integer ingestCount;
 
-  @Option(names = "--workers", paramLabel = "N", description = "Local worker nodes. Default: 3.")
-  private int workerCount = 3;
+  @Option(
+      names = "--workers",
+      paramLabel = "N",
+      description = "Local worker nodes. Default: enough for the workload and the rate.")
+  private @Nullable Integer workerCount;
 
   @Option(names = "--tls", description = "Encrypt the local cluster's loopback connections too.")
   private boolean encryptsLoopback;
@@ -114,11 +119,18 @@ final class BenchCommand implements Callable<Integer> {
     Workload workload = loadOptions.createWorkload();
     FaultPlan faultPlan = createFaultPlan();
     BenchCluster given = clusterOptions.isSpecified() ? openCluster(clusterOptions) : null;
+    NodeCounts defaults = NodeCounts.of(workload.getSettings());
+    NodeCounts local =
+        new NodeCounts(
+            Objects.requireNonNullElse(ingestCount, defaults.ingestCount()),
+            Objects.requireNonNullElse(workerCount, defaults.workerCount()));
     Benchmark benchmark =
         new Benchmark(
             workload,
             planOptions.getPlannerOptions(
-                given != null ? given.file().getNodeIds(NodeRole.WORKER).size() : workerCount),
+                given != null
+                    ? given.file().getNodeIds(NodeRole.WORKER).size()
+                    : local.workerCount()),
             clientOptions.getSettings(workload.getSettings().rate()),
             faultPlan);
     try (TemporaryDirectory temporary = TemporaryDirectory.create()) {
@@ -129,7 +141,7 @@ final class BenchCommand implements Callable<Integer> {
       } else {
         try (LocalCluster cluster =
             LocalCluster.start(
-                keptDirectory != null ? keptDirectory : temporary.getPath(), createLayout())) {
+                keptDirectory != null ? keptDirectory : temporary.getPath(), createLayout(local))) {
           run = benchmark.recordRun(BenchCluster.of(cluster), history);
         }
       }
@@ -142,12 +154,13 @@ final class BenchCommand implements Callable<Integer> {
     return new BenchCluster(file, options.readCredential(file), null);
   }
 
-  private ClusterLayout createLayout() {
+  private ClusterLayout createLayout(NodeCounts counts) {
     Map<String, String> settings = new TreeMap<>(clusterSettings);
     if (encryptsLoopback) {
       settings.put(ClusterFile.ENCRYPT_LOOPBACK, "true");
     }
-    return new ClusterLayout(controllerCount, ingestCount, workerCount, 0, settings);
+    return new ClusterLayout(
+        controllerCount, counts.ingestCount(), counts.workerCount(), 0, settings);
   }
 
   private FaultPlan createFaultPlan() {
