@@ -61,6 +61,23 @@ them: the merge of 450 short runs then costs what the locality gains.
 those in the feed, and treats `max(x) >= c` as a filter on `x`. That removed one of three card tables from 99% of the
 rows. It was not timed by itself.
 
+## At full scale
+
+`bench --workload pivara --event-start 2026-01-01T23:59:30Z --warm-up 20 --duration 20` on the idle machine, at commit
+`f71c861`, which also has the faster feeds and appends. Each row is one run, and all were verified.
+
+| Ingest nodes, workers | Server cores | Of which workers | Of which their C2 compilers | Fast hold p99 | Acknowledgement p99 |
+|---|---|---|---|---|---|
+| 9, 21 (not sustained) | 20.6 | 15.7 | 3.5 | 2.53 s | 1,260 ms |
+| 9, 21 | 18.3 | 14.1 | 3.5 | 2.21 s | 388 ms |
+| 9, 21, without huge pages | 17.4 | 13.4 | 3.1 | 1.54 s | 247 ms |
+| 6, 12 | 11.9 | 8.8 | 1.6 | 1.56 s | 36 ms |
+| 3, 9 | 9.6 | 7.4 | 1.4 | 1.76 s | 36 ms |
+
+Each further process costs about half a core. With 9 workers, compilation rises from 0.5 to 2.2 cores in the ten seconds
+after the hour and the day close. `PerMethodTrapLimit=0` with `PerBytecodeTrapLimit=0`, which avoid recompilation, saved
+0.12 cores of compilation on three workers and added 0.13 to their event loops (two runs each).
+
 ## What remains
 
 On real processes, one shard with a seventh of the load, cards and merchants took 1,250 to 1,280 ns per event and replica
