@@ -74,6 +74,9 @@ rows. It was not timed by itself.
 | 6, 12 | 11.9 | 8.8 | 1.6 | 1.56 s | 36 ms |
 | 3, 9 | 9.6 | 7.4 | 1.4 | 1.76 s | 36 ms |
 
+The whole six minutes ran only for one shard with a quarter of the rate, cards and merchants, on six shared cores: verified,
+920 ns per event and replica on the workers, fast hold p99 1.46 s.
+
 Each further process costs about half a core. With 9 workers, compilation rises from 0.5 to 2.2 cores in the ten seconds
 after the hour and the day close. `PerMethodTrapLimit=0` with `PerBytecodeTrapLimit=0`, which avoid recompilation, saved
 0.12 cores of compilation on three workers and added 0.13 to their event loops (two runs each).
