@@ -41,7 +41,7 @@ The model that made it had written none of that.
 | Method | Result |
 |---|---|
 | Reading the reuse of former producers' logs | Two faults with credentials for one name. A replica trusted the connection that had last written the log, so the former name could put its own event at the offset of the new name's first one, which was then acknowledged and lost. And a replica whose metadata lagged refused the new name. A replica now checks the name for each segment, once its metadata is as new as the session (`LogReuseTest`) |
-| `PlannedExecutionTest` on a build that overwrites every array when it is recycled, and whose chunks, pages, lanes and slices hold 2 to 64 elements | 12,200 random pipelines agreed with the oracle. The usual limits are too large for those inputs to reach a second page or chunk |
+| `PlannedExecutionTest` on a build that overwrites every array when it is recycled, and whose chunks, pages, lanes and slices hold 2 to 64 elements | 14,000 random pipelines agreed with the oracle. The usual limits are too large for those inputs to reach a second page or chunk |
 | Reading the journal, the encodings, speculation, lanes and feeds | No fault |
 | `check_interfaces.py`, written from the manual's new promises | No violation |
 | Repeating `produce` with a file that has an empty line after each record | 1,975 of 3,000 saved records were listed as rejected with `OUTCOME_UNKNOWN`, which invites sending them again. Repeated files now count as immutable input. Such input also logs its gaps now; otherwise a later session's event under a skipped number would be acknowledged and dropped |
@@ -49,3 +49,17 @@ The model that made it had written none of that.
 
 The wrong guess was that a retained array would be the first fault. One path came close: a constant column is shared
 instead of copied, and a `RowBuffer` recycles its constant columns. It is safe only because `SliceSorter` copies them.
+
+| Commit | Seeds | Result |
+|---|---|---|
+| 44124c5, e798a1b, 9d87abd | 9101, 9102, 9103 | Holds. The first preceded all three fixes, so the fault runs found none of them |
+| 3788327 | 9201 to 9203; 9204 for the interfaces | Holds |
+| 3788327, ten machines | 9301 | No verdict: its node faults had not been started, and it was stopped during the check |
+| 3788327, ten machines | 9302 | Holds, with real power loss, a partition and a replaced machine |
+
+Left as it is:
+
+- `retention` now uses the leader's wall clock. A leader whose clock is wrong by more than the retention deletes
+  records early, unless a subscription holds them. Found by reading; the manual names the dependence.
+- A resumed `produce` that is killed after it has opened its session and before it has stored that fact cannot be
+  resumed by default. It fails with a message and saves nothing twice. Found by reading.
