@@ -3,7 +3,7 @@
 Figures are server cores for `sealflow bench` at 2M events/s, nine node processes, 20 s of warm-up and
 20 s measured. Each is one run, and runs of one configuration differ by up to 40% on these virtual
 machines, so only differences that repeated on several machines were adopted.
-[Benchmarks](../docs/benchmarks.md) has the final figures.
+[Benchmarks](../docs/benchmarks.md) has the final figures, and the last section the later work.
 
 ## Roofline
 
@@ -63,3 +63,23 @@ every cache line of the batch first, with independent loads, and the smaller bat
 
 The first profiles were read at 2 ms a sample. The kernel's timer ticks every 4 ms, so every figure
 was half of the truth, and the goal looked much nearer than it was.
+
+## From 2.1 to 1.15 cores
+
+| Commit | Server cores, idle machine | What had changed |
+|---|---|---|
+| `f0990c9` | 2.1 | |
+| `bc08d9f` | 1.66 | [Speculative thresholds](speculative-thresholds.md), [feeds in recycled arrays](feed-speed.md), fewer objects for each append |
+| `a80d510` | 1.22, 1.28 | One table for totals and holds, vectorized packing, the [AOT cache fault, the event loop and the journal](append-speed.md) |
+| `3788327` | 1.11 to 1.17 (40 s measured) | Earlier profiling, rarer checkpoints |
+
+The floor, from loops that do nothing else, for each replica: 38 ns in the kernel to receive, sync and
+acknowledge; about 15 ns for the feed; 8 ns to send and receive its bytes; 23 ns for one slot among 300,000. That is
+84 ns, or about 260 ns for three. After 12 minutes a real ingest node took 75 ns and a worker 76 ns, and the controllers
+take 41 ns in all. In the benchmark's first minute the compilers add 10 to 30 ns on each node.
+
+**Wrong guess:** that 1.15 cores would be 4x. The peer had measured 403k to 447k over 20 s. Over 40 s, and on memory that
+had been written before, it also gains, to 485k to 509k. The goal needs 1.01 cores.
+
+Not tried: a feed period of 40 ms instead of 20, and a linger of 12 ms instead of 8. Both would spend latency that is
+now spare (100 ms and 7 ms) on fewer wake-ups with a cold cache, which are the largest remaining cost.

@@ -59,3 +59,28 @@ a table of 65,536, with 20M cards and 8% declines. The hold threshold was 1,200,
 - `sequence` at 5M fell from 7.0 to 2.6 cores between 5e5aa1a and dfa0657. That range includes ed6064f,
   which ships only the columns that a sequence's readers use.
 - The search for the highest rate began at 20M, far above the limit. Those runs gave no figures.
+
+## The second series
+
+The same kind of machine; † marks one that other jobs shared. W, D is 20, 20 unless given. Every run was verified. Hourly marks ran on a
+machine that had just finished the test suite. The peer had the distributions above.
+
+| Commit | Seeds | Options | Server cores | Ack p99 | Output p99 |
+|---|---|---|---|---|---|
+| 3788327 | 8201, 8203, 8205 | D 40 | 1.174, 1.148, 1.107 | 17.8, 17.7, 17.2 | 133, 150, 156 |
+| b59324e | 8200, 8202, 8204 | D 40 | 3.189, 3.097, 2.815 | 33.8, 30.0, 27.0 | 282, 283, 260 |
+| Peer | after each run of 3788327 | D 40 | 4.12, 3.94, 4.13 | 98, 86, 98 | 608, 904, 1,320 |
+| Peer | | 6M; 7M; 9M | 9.1; 8.0; 10.3 | 159; 8,446; 15,540 | 1,204; 9,462; 15,843 |
+| 047fa5c | 1 | 20M on 6 + 12 nodes; 28M on 9 + 15; untouched memory | 15.7; 22.7 | 9,839; 2,008 | 28,787; 29,032 |
+| 3e35fcc | 1 | 20M on 9 + 12 nodes; 28M on 12 + 15 | 9.7; 15.7 | 27; 181 | 191; 441 |
+| 3788327 | 8401, 8403, 8405 | `--rate 28000000` | 14.1, 17.5, 13.5 | 104, 285, 112 | 360, 8,561, 336 |
+| 3788327 | 8400, 8402, 8404 | `--hot-merchant-share 0.5` | 1.29, 1.21, 1.13 | 18.8, 18.5, 18.4 | 181, 165, 158 |
+| 3788327 | 8311 to 8313 † | The same | 1.48, 1.29, 1.65 | 18.7, 49.0, 29.6 | 136, 224, 253 |
+| 3788327 | 8341 to 8343 | `--seal-interval 10s` | 3.27, 3.50, 3.93 | 19.1, 23.8, 27.0 | 725, 688, 942 |
+| 3788327 | 8321 to 8323 † | `--workload sequence --rate 5000000`, 14, 14 | 2.37, 2.35, 2.10 | 18.6, 20.1, 17.7 | 95, 97, 103 |
+| 918ef93 | 8101 | `--workload pivara`, D 350 | 7.78 | 27.3 | 1,270 |
+| 3e35fcc | 8030 † | D 1,800, `--setting memory=2GiB` | 0.934 | 19.6 | 173 |
+
+The faults had the seeds 8102 (idle) and 8301 to 8304 (†). In the 28M run that fell behind, the processors waited 120 s
+for their host, against 47 and 10 s in the others. The peer's generator took more CPU than its servers at 7M and 9M, so
+its limit may be partly the generator's.
