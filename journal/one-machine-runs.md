@@ -73,12 +73,15 @@ machine that had just finished the test suite. The peer had the distributions ab
 | Peer | | 6M; 7M; 9M | 9.1; 8.0; 10.3 | 159; 8,446; 15,540 | 1,204; 9,462; 15,843 |
 | 047fa5c | 1 | 20M on 6 + 12 nodes; 28M on 9 + 15; untouched memory | 15.7; 22.7 | 9,839; 2,008 | 28,787; 29,032 |
 | 3e35fcc | 1 | 20M on 9 + 12 nodes; 28M on 12 + 15 | 9.7; 15.7 | 27; 181 | 191; 441 |
+| 3788327 | 8501, 8503, 8505 | `--rate 24000000` | 13.2, 12.3, 12.2 | 94, 69, 47 | 233, 203, 231 |
 | 3788327 | 8401, 8403, 8405 | `--rate 28000000` | 14.1, 17.5, 13.5 | 104, 285, 112 | 360, 8,561, 336 |
 | 3788327 | 8400, 8402, 8404 | `--hot-merchant-share 0.5` | 1.29, 1.21, 1.13 | 18.8, 18.5, 18.4 | 181, 165, 158 |
 | 3788327 | 8311 to 8313 † | The same | 1.48, 1.29, 1.65 | 18.7, 49.0, 29.6 | 136, 224, 253 |
 | 3788327 | 8341 to 8343 | `--seal-interval 10s` | 3.27, 3.50, 3.93 | 19.1, 23.8, 27.0 | 725, 688, 942 |
 | 3788327 | 8321 to 8323 † | `--workload sequence --rate 5000000`, 14, 14 | 2.37, 2.35, 2.10 | 18.6, 20.1, 17.7 | 95, 97, 103 |
 | 918ef93 | 8101 | `--workload pivara`, D 350 | 7.78 | 27.3 | 1,270 |
+| 3788327 | 8333 | `PIVARA --rate 3000000` | 23.0 | 55 | 28,181 |
+| 3788327 | 8332; 8331 † | `PIVARA --coordination global_order --workers 3`, 500,000; 800,000 | 5.3; 4.9 | 34; 25 | 18,661; 24,822 |
 | 3e35fcc | 8030 † | D 1,800, `--setting memory=2GiB` | 0.934 | 19.6 | 173 |
 
 The faults had the seeds 8102 (idle) and 8301 to 8304 (†). In the 28M run that fell behind, the processors waited 120 s
