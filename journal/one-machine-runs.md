@@ -84,6 +84,6 @@ machine that had just finished the test suite. The peer had the distributions ab
 | 3788327 | 8332; 8331 † | `PIVARA --coordination global_order --workers 3`, 500,000; 800,000 | 5.3; 4.9 | 34; 25 | 18,661; 24,822 |
 | 3e35fcc | 8030 † | D 1,800, `--setting memory=2GiB` | 0.934 | 19.6 | 173 |
 
-The faults had the seeds 8102 (idle) and 8301 to 8304 (†). In the 28M run that fell behind, the processors waited 120 s
+The faults had the seeds 8102 and 8306 (idle) and 8301 to 8304 (†). In the 28M run that fell behind, the processors waited 120 s
 for their host, against 47 and 10 s in the others. The peer's generator took more CPU than its servers at 7M and 9M, so
 its limit may be partly the generator's.
