@@ -23,9 +23,7 @@ import io.sealflow.protocol.metadata.WrittenLogRecord;
 import io.sealflow.protocol.seal.SealMap;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,25 +36,16 @@ final class LogController {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogController.class);
   private static final int MAX_WAITING_CALLS = 64;
   private static final Duration COMMIT_POLL_DELAY = Duration.ofMillis(50);
-  private static final long SILENCE_REPORT_NANOS = Duration.ofSeconds(2).toNanos();
-
-  /** Longer than a live writer takes to follow the advice to roll. */
-  private static final long ROLL_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
   /** Lets the removal of a producer, which needs a closed log, precede its writer's return. */
   private static final long REMOVAL_GRACE_NANOS = Duration.ofMillis(500).toNanos();
-
-  private record WaitingCall(
-      Session session,
-      long previousWriterId,
-      @Nullable RollLog roll,
-      IncomingCall<OpenedSegment> call) {}
 
   private final LeaderContext context;
   private final ReplicaSelector selector;
   private final LogId id;
   private final GapReports gapReports;
-  private final ArrayDeque<WaitingCall> waitingCalls = new ArrayDeque<>();
+  private final OpenSegmentMonitor monitor;
+  private final ArrayDeque<OpenCall> waitingCalls = new ArrayDeque<>();
   private @Nullable LogRecovery recovery;
   private boolean committing;
 
@@ -66,17 +55,12 @@ final class LogController {
   private boolean removalExpected;
   private long closedNanos;
 
-  // The remaining fields concern only the open segment with this number.
-  private long observedSegmentNumber;
-  private final Map<Integer, Long> silenceReportNanos = new HashMap<>();
-  private List<Integer> overloadedNodes = List.of();
-  private @Nullable Long rollAdvisedNanos;
-
   LogController(LeaderContext context, ReplicaSelector selector, LogId id) {
     this.context = context;
     this.selector = selector;
     this.id = id;
     gapReports = new GapReports(context);
+    monitor = new OpenSegmentMonitor(context, selector, id);
   }
 
   /** Answers {@code call} with the session's open segment, first rolling if {@code roll} says. */
@@ -89,18 +73,12 @@ final class LogController {
       call.fail(ControlException.Code.UNAVAILABLE, "too many writers are opening log " + id);
       return;
     }
-    waitingCalls.add(new WaitingCall(session, previousWriterId, roll, call));
+    waitingCalls.add(new OpenCall(session, previousWriterId, roll, call));
     advance();
   }
 
-  /** Returns whether the session should send {@link RollLog}, which also tells if it is fenced. */
-  boolean isRollAdvised(Session session, List<Integer> suspectedNodes) {
-    WrittenLog log = getRecord();
-    Segment open = log.getOpenSegment();
-    if (log.status() != Status.OPEN || open == null || open.number() != session.segmentNumber()) {
-      return log.version() > session.segmentNumber();
-    }
-    return selector.hasBetterReplicas(open, getAvoidedNodes(open, suspectedNodes));
+  OpenSegmentMonitor getMonitor() {
+    return monitor;
   }
 
   void closeForRemoval() {
@@ -110,29 +88,9 @@ final class LogController {
 
   /** Recovers the log when two replicas say that its writer is silent. */
   void reportSilentWriter(int nodeId, long segmentNumber) {
-    Segment open = observeOpenSegment();
-    if (open != null && open.number() == segmentNumber) {
-      long nowNanos = context.getLoop().getMonotonicNanos();
-      silenceReportNanos.put(nodeId, nowNanos);
-      silenceReportNanos.values().removeIf(nanos -> nowNanos - nanos > SILENCE_REPORT_NANOS);
-      if (silenceReportNanos.size() >= 2) {
-        closeLog();
-      }
+    if (monitor.confirmSilentWriter(nodeId, segmentNumber)) {
+      closeLog();
     }
-  }
-
-  /** Advises a roll away from {@code nodeId}; returns false if the open segment is not on it. */
-  boolean moveOffNode(int nodeId) {
-    Segment open = observeOpenSegment();
-    if (open == null || open.indexOfNode(nodeId) < 0) {
-      return false;
-    }
-    overloadedNodes = List.of(nodeId);
-    return true;
-  }
-
-  boolean isRollPending() {
-    return observeOpenSegment() != null && rollAdvisedNanos != null;
   }
 
   void reportGap(int nodeId, long incarnation, LogMessages.Gap gap) {
@@ -194,15 +152,10 @@ final class LogController {
     if (recovery != null) {
       recovery.handleTick();
     }
-    Segment open = observeOpenSegment();
-    long nowNanos = context.getLoop().getMonotonicNanos();
-    if (open == null || !selector.hasBetterReplicas(open, overloadedNodes)) {
-      rollAdvisedNanos = null;
-    } else if (rollAdvisedNanos != null && nowNanos - rollAdvisedNanos >= ROLL_TIMEOUT_NANOS) {
-      closeLog();
-    } else {
-      rollAdvisedNanos = rollAdvisedNanos == null ? nowNanos : rollAdvisedNanos;
-      sendRecord(getRecord(), true);
+    switch (monitor.updateRollAdvice()) {
+      case NONE -> {}
+      case ADVISED -> sendRecord(getRecord(), true);
+      case OVERDUE -> closeLog();
     }
     advance();
   }
@@ -243,7 +196,8 @@ final class LogController {
       return;
     }
     WrittenLog log = getRecord();
-    waitingCalls.removeIf(waiting -> answerCall(waiting, log));
+    waitingCalls.removeIf(
+        waiting -> waiting.answerIfDecided(log, context.getMetadata(), getAwaitedOffset()));
     if (log.status() != Status.RECOVERING) {
       recovery = null;
     }
@@ -256,7 +210,7 @@ final class LogController {
 
   private void advanceClosedLog(WrittenLog log) {
     removalExpected &= context.getLoop().getMonotonicNanos() - closedNanos < REMOVAL_GRACE_NANOS;
-    for (WaitingCall waiting : waitingCalls) {
+    for (OpenCall waiting : waitingCalls) {
       long writerId = waiting.session().writerId();
       if (selector.canOpenSegment() && !(removalExpected && writerId == log.writerId())) {
         ProducerRecord producer = context.getMetadata().getProducer(id);
@@ -273,7 +227,7 @@ final class LogController {
     }
   }
 
-  private void advanceOpenLog(WrittenLog log, @Nullable WaitingCall first) {
+  private void advanceOpenLog(WrittenLog log, @Nullable OpenCall first) {
     if (epochToClose >= log.epoch()
         || (first != null && first.session().writerId() != log.writerId())) {
       commitRecord(LogTransitions.startRecovery(log));
@@ -291,7 +245,7 @@ final class LogController {
               roll.endOffset(),
               endState,
               selector.selectReplicas(
-                  open.getNodeIds(), getAvoidedNodes(open, roll.suspectedNodes()))));
+                  open.getNodeIds(), monitor.getAvoidedNodes(open, roll.suspectedNodes()))));
     }
   }
 
@@ -307,59 +261,6 @@ final class LogController {
     }
   }
 
-  /** Returns whether the record decides the call, and answers it in that case. */
-  private boolean answerCall(WaitingCall waiting, WrittenLog log) {
-    ControlException refusal = findRefusal(waiting, log);
-    if (refusal != null) {
-      waiting.call().fail(refusal.getCode(), String.valueOf(refusal.getMessage()));
-      return true;
-    }
-    if (log.status() != Status.OPEN || log.writerId() != waiting.session().writerId()) {
-      return false;
-    }
-    Segment open = requireNonNull(log.getOpenSegment());
-    RollLog roll = waiting.roll();
-    if (roll == null || open.number() != waiting.session().segmentNumber()) {
-      waiting.call().reply(new OpenedSegment(open, log.baseState()));
-      return true;
-    }
-    long minEndOffset = Math.max(log.baseOffset(), getAwaitedOffset());
-    if (roll.endOffset() < minEndOffset || roll.endOffset() == Segment.NO_END) {
-      waiting
-          .call()
-          .fail(
-              ControlException.Code.INVALID_REQUEST,
-              "log %s is committed up to offset %d and cannot roll at offset %d"
-                  .formatted(id, minEndOffset, roll.endOffset()));
-      return true;
-    }
-    return false;
-  }
-
-  private @Nullable ControlException findRefusal(WaitingCall waiting, WrittenLog log) {
-    Session session = waiting.session();
-    if (log.version() < session.segmentNumber()) {
-      return new ControlException(ControlException.Code.UNAVAILABLE, "this leader is outdated");
-    }
-    if (log.epoch() == WrittenLog.LOST_EPOCH) {
-      return new ControlException(
-          ControlException.Code.INVALID_REQUEST,
-          "log " + id + " has lost entries; remove its producer and continue under another name");
-    }
-    ProducerRecord producer = context.getMetadata().getProducer(id);
-    if (producer != null && !producer.isMember()) {
-      return new ControlException(
-          ControlException.Code.CONFLICT,
-          "producer '%s' has left the producer set (%s)"
-              .formatted(producer.name(), producer.state()));
-    }
-    if (log.writerId() != session.writerId() && log.writerId() != waiting.previousWriterId()) {
-      return new ControlException(
-          ControlException.Code.CONFLICT, "a successor has opened log " + id);
-    }
-    return null;
-  }
-
   /** Returns the offset up to which seal steps and truncation have relied on the log. */
   private long getAwaitedOffset() {
     ClusterMetadata metadata = context.getMetadata();
@@ -367,25 +268,6 @@ final class LogController {
     return id.group().kind() == LogGroup.Kind.SOURCE
         ? Math.max(truncationOffset, metadata.getClosure(id.group().index()).getOffset(id.index()))
         : truncationOffset;
-  }
-
-  /** Returns the segment of the live writer, and forgets what concerned an earlier one. */
-  private @Nullable Segment observeOpenSegment() {
-    WrittenLog log = getRecord();
-    Segment open = log.status() == Status.OPEN ? log.getOpenSegment() : null;
-    if (open != null && open.number() != observedSegmentNumber) {
-      observedSegmentNumber = open.number();
-      silenceReportNanos.clear();
-      overloadedNodes = List.of();
-      rollAdvisedNanos = null;
-    }
-    return open;
-  }
-
-  private List<Integer> getAvoidedNodes(Segment open, List<Integer> suspectedNodes) {
-    return suspectedNodes.isEmpty() && open.number() == observedSegmentNumber
-        ? overloadedNodes
-        : suspectedNodes;
   }
 
   private void sendRecord(WrittenLog log, boolean rollAdvised) {

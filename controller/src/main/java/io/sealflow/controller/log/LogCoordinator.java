@@ -126,6 +126,7 @@ public final class LogCoordinator implements LogCloser {
     boolean isDeferred = isOptional && nowNanos < nextOptionalRollNanos;
     boolean isAdvised =
         getWritableLog(request.session().log(), call)
+            .getMonitor()
             .isRollAdvised(request.session(), isDeferred ? List.of() : request.suspectedNodes());
     if (isAdvised && isOptional && !isDeferred) {
       nextOptionalRollNanos = nowNanos + OPTIONAL_ROLL_INTERVAL.toNanos();
@@ -205,11 +206,13 @@ public final class LogCoordinator implements LogCloser {
   /** Moves one open segment at a time, so that added and returning nodes take their share. */
   private void balanceOpenSegments() {
     Integer nodeId = selector.findOverloadedNode();
-    if (nodeId == null || controllers.values().stream().anyMatch(LogController::isRollPending)) {
+    if (nodeId == null
+        || controllers.values().stream()
+            .anyMatch(controller -> controller.getMonitor().isRollPending())) {
       return;
     }
     for (LogController controller : controllers.values()) {
-      if (controller.moveOffNode(nodeId)) {
+      if (controller.getMonitor().moveOffNode(nodeId)) {
         return;
       }
     }

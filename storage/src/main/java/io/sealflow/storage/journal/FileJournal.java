@@ -29,33 +29,19 @@ public final class FileJournal implements Journal {
 
   private static final byte[] NO_PAYLOAD = {};
   private static final Duration MAINTENANCE_PERIOD = Duration.ofMillis(100);
-  private static final long MAX_QUEUED_BYTES = 32 << 20;
-  private static final long MAX_COPIED_BYTES_PER_PERIOD = 4 << 20;
 
-  /** Bounds the index, which takes about 40 bytes of heap for each record. */
-  private static final long MAX_RECORD_COUNT = Runtime.getRuntime().maxMemory() / 400;
-
-  private final JournalSettings settings;
   private final JournalFiles files;
   private final GroupCommitter committer;
-  private final CreditPolicy creditPolicy;
+  private final JournalSpace space;
+  private final JournalCompactor compactor;
   private final JournalScrubber scrubber;
   private final LogMap<LogIndex> indexes = new LogMap<>();
   private final WriteBuffer writeBuffer;
   private final List<Consumer<LogPosition>> corruptionListeners = new ArrayList<>();
   private byte[] readBuffer = NO_PAYLOAD;
-  private boolean recycling;
   private boolean wasSyncRequested;
 
-  private long budgetBytes;
-  private long measuredWrittenBytes = -1;
-  private long garbageBytes;
-  private long liveBytes;
-
   private FileJournal(EventLoop loop, Disk directory, JournalSettings settings) {
-    this.settings = settings;
-    budgetBytes = settings.budgetBytes();
-    creditPolicy = new CreditPolicy(settings.reserveBytes());
     files = new JournalFiles(loop, directory, settings);
     files.scanRecords(this::replayRecord);
     writeBuffer = new WriteBuffer(settings.cacheBytes());
@@ -63,12 +49,14 @@ public final class FileJournal implements Journal {
     committer =
         new GroupCommitter(
             loop, files, writeBuffer, settings.minSyncInterval(), this::relocateRecord);
+    space = new JournalSpace(settings, files, committer, indexes);
+    compactor = new JournalCompactor(files, committer, indexes, space, this::copyRecord);
   }
 
   /** Opens or creates the journal in the subdirectory {@code journal} of {@code disk}. */
   public static FileJournal open(EventLoop loop, Disk disk, JournalSettings settings) {
     FileJournal journal = new FileJournal(loop, disk.openDirectory("journal"), settings);
-    journal.measureSpace();
+    journal.space.measureUsage();
     loop.scheduleRepeating(MAINTENANCE_PERIOD, journal::runMaintenance);
     return journal;
   }
@@ -83,7 +71,7 @@ public final class FileJournal implements Journal {
 
   public void collectMetrics(Metrics.Samples samples) {
     samples.add("sealflow_journal_used_bytes", Map.of(), (double) files.getUsedBytes());
-    samples.add("sealflow_journal_live_bytes", Map.of(), (double) liveBytes);
+    samples.add("sealflow_journal_live_bytes", Map.of(), (double) space.getLiveBytes());
     getRetainedBytes()
         .forEach(
             (group, bytes) ->
@@ -198,44 +186,27 @@ public final class FileJournal implements Journal {
 
   @Override
   public boolean hasCredit() {
-    return creditPolicy.hasHeadroom(getUnmeasuredBytes())
-        && committer.getQueuedBytes() < MAX_QUEUED_BYTES;
+    return space.hasCredit();
   }
 
   @Override
   public boolean hasCredit(LogId log, long offset) {
-    return hasCredit()
-        || (committer.getQueuedBytes() < MAX_QUEUED_BYTES
-            && retainsLess(
-                log, offset, creditPolicy.getCreditShareBytes(log, getUnmeasuredBytes())));
+    return space.hasCredit(log, offset);
   }
 
   @Override
   public boolean isFull(LogId log, long offset) {
-    long writtenBytes = getUnmeasuredBytes();
-    return committer.getQueuedBytes() > 2 * MAX_QUEUED_BYTES
-        || !(creditPolicy.acceptsAnyLog(writtenBytes)
-            || retainsLess(log, offset, creditPolicy.getStorageShareBytes(log, writtenBytes)));
+    return space.isFull(log, offset);
   }
 
   /** Replaces the budget of the settings. */
-  public void setBudgetBytes(long newBudgetBytes) {
-    budgetBytes = newBudgetBytes;
-    measureSpace();
+  public void setBudgetBytes(long budgetBytes) {
+    space.setBudgetBytes(budgetBytes);
   }
 
   @Override
   public void addCorruptionListener(Consumer<LogPosition> listener) {
     corruptionListeners.add(listener);
-  }
-
-  private boolean retainsLess(LogId log, long offset, long limitBytes) {
-    LogIndex index = indexes.get(log);
-    return limitBytes > 0 && (index == null || index.hasFewerBytesBelow(offset, limitBytes));
-  }
-
-  private long getUnmeasuredBytes() {
-    return committer.getWrittenBytes() - measuredWrittenBytes;
   }
 
   private @Nullable JournalRecord findEntry(LogId log, long offset) {
@@ -318,67 +289,18 @@ public final class FileJournal implements Journal {
     scrubber.scrubNextRecords();
     committer.setSyncExpected(wasSyncRequested);
     wasSyncRequested = false;
-    if (committer.getWrittenBytes() != measuredWrittenBytes || !hasCredit()) {
-      measureSpace();
-    }
-
-    reclaimOldestFile();
+    space.refreshUsage();
+    compactor.reclaimOldestFile();
   }
 
-  private void measureSpace() {
-    long recordCount = 0;
-    liveBytes = 0;
-    garbageBytes = 0;
-    for (JournalFile file : files.getUsedFiles()) {
-      recordCount += file.getRecordCount();
-      liveBytes += file.liveBytes;
-      garbageBytes += file.writePosition - file.liveBytes;
-    }
-    measuredWrittenBytes = committer.getWrittenBytes();
-    long unusedBytes = budgetBytes - files.getUsedBytes();
-    creditPolicy.updateSpace(
-        recordCount > MAX_RECORD_COUNT ? Math.min(unusedBytes, 0) : unusedBytes,
-        files.getAvailableBytes(),
-        indexes.getValues());
-  }
-
-  /**
-   * Recycles the oldest file. Its live records are copied only while there is more garbage than
-   * live data, which keeps the copied bytes proportional to the appended ones, or without credit.
-   */
-  private void reclaimOldestFile() {
-    JournalFile oldest = files.getOldestFullFile();
-    if (recycling || oldest == null) {
-      return;
-    }
-    long toleratedGarbageBytes =
-        2L * settings.fileBytes()
-            + (creditPolicy.hasHeadroom(getUnmeasuredBytes()) ? liveBytes : 0);
-    if (garbageBytes > toleratedGarbageBytes) {
-      copyLiveRecords(oldest);
-    }
-    if (oldest.liveBytes == 0) {
-      recycling = true;
-      committer.sync(() -> files.recycleOldestFile(this::finishRecycling));
-    }
-  }
-
-  private void finishRecycling() {
-    recycling = false;
-    measureSpace();
-    reclaimOldestFile();
-  }
-
-  private void copyLiveRecords(JournalFile file) {
-    while (file.liveBytes > 0 && committer.getQueuedBytes() < MAX_COPIED_BYTES_PER_PERIOD) {
-      JournalRecord record = file.findLiveRecord(file.compactedCount++, indexes);
-      byte[] payload = record == null ? null : readPayload(record);
-      if (record != null && payload != null) {
-        long fileLocation = record.location;
-        record.pendingPayload = payload;
-        committer.enqueue(record);
-        relocateRecord(record, fileLocation);
-      }
+  /** Queues a copy of a live record in a file, unless it is corrupt. */
+  private void copyRecord(JournalRecord record) {
+    byte[] payload = readPayload(record);
+    if (payload != null) {
+      long fileLocation = record.location;
+      record.pendingPayload = payload;
+      committer.enqueue(record);
+      relocateRecord(record, fileLocation);
     }
   }
 }

@@ -1,0 +1,77 @@
+package io.sealflow.controller.log;
+
+import static java.util.Objects.requireNonNull;
+
+import io.sealflow.controller.leader.LeaderContext.IncomingCall;
+import io.sealflow.protocol.control.ControlException;
+import io.sealflow.protocol.log.LogRequests.OpenedSegment;
+import io.sealflow.protocol.log.LogRequests.RollLog;
+import io.sealflow.protocol.log.LogRequests.Session;
+import io.sealflow.protocol.log.WrittenLog;
+import io.sealflow.protocol.log.WrittenLog.Segment;
+import io.sealflow.protocol.log.WrittenLog.Status;
+import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.ProducerRecord;
+import org.jspecify.annotations.Nullable;
+
+/** A writer's call for the open segment of its log; {@code roll} asks for a new one. */
+record OpenCall(
+    Session session,
+    long previousWriterId,
+    @Nullable RollLog roll,
+    IncomingCall<OpenedSegment> call) {
+  /**
+   * Returns whether {@code log} decides the call, and answers it in that case.
+   *
+   * @param awaitedOffset the lowest end offset that seal steps and truncation allow
+   */
+  boolean answerIfDecided(WrittenLog log, ClusterMetadata metadata, long awaitedOffset) {
+    ControlException refusal = findRefusal(log, metadata.getProducer(log.id()));
+    if (refusal != null) {
+      call.fail(refusal.getCode(), String.valueOf(refusal.getMessage()));
+      return true;
+    }
+    if (log.status() != Status.OPEN || log.writerId() != session.writerId()) {
+      return false;
+    }
+    Segment open = requireNonNull(log.getOpenSegment());
+    if (roll == null || open.number() != session.segmentNumber()) {
+      call.reply(new OpenedSegment(open, log.baseState()));
+      return true;
+    }
+    long minEndOffset = Math.max(log.baseOffset(), awaitedOffset);
+    if (roll.endOffset() < minEndOffset || roll.endOffset() == Segment.NO_END) {
+      call.fail(
+          ControlException.Code.INVALID_REQUEST,
+          "log %s is committed up to offset %d and cannot roll at offset %d"
+              .formatted(log.id(), minEndOffset, roll.endOffset()));
+      return true;
+    }
+    return false;
+  }
+
+  private @Nullable ControlException findRefusal(
+      WrittenLog log, @Nullable ProducerRecord producer) {
+    if (log.version() < session.segmentNumber()) {
+      return new ControlException(ControlException.Code.UNAVAILABLE, "this leader is outdated");
+    }
+    if (log.epoch() == WrittenLog.LOST_EPOCH) {
+      return new ControlException(
+          ControlException.Code.INVALID_REQUEST,
+          "log "
+              + log.id()
+              + " has lost entries; remove its producer and continue under another name");
+    }
+    if (producer != null && !producer.isMember()) {
+      return new ControlException(
+          ControlException.Code.CONFLICT,
+          "producer '%s' has left the producer set (%s)"
+              .formatted(producer.name(), producer.state()));
+    }
+    if (log.writerId() != session.writerId() && log.writerId() != previousWriterId) {
+      return new ControlException(
+          ControlException.Code.CONFLICT, "a successor has opened log " + log.id());
+    }
+    return null;
+  }
+}

@@ -1,0 +1,115 @@
+package io.sealflow.controller.log;
+
+import io.sealflow.controller.leader.LeaderContext;
+import io.sealflow.protocol.log.LogId;
+import io.sealflow.protocol.log.LogRequests.RollLog;
+import io.sealflow.protocol.log.LogRequests.Session;
+import io.sealflow.protocol.log.WrittenLog;
+import io.sealflow.protocol.log.WrittenLog.Segment;
+import io.sealflow.protocol.log.WrittenLog.Status;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Tells when the open segment of one log should roll, and when its writer is gone. */
+final class OpenSegmentMonitor {
+  private static final long SILENCE_REPORT_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** Longer than a live writer takes to follow the advice to roll. */
+  private static final long ROLL_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
+
+  enum RollStatus {
+    NONE,
+    ADVISED,
+    OVERDUE
+  }
+
+  private final LeaderContext context;
+  private final ReplicaSelector selector;
+  private final LogId id;
+
+  // The remaining fields concern only the open segment with this number.
+  private long observedSegmentNumber;
+  private final Map<Integer, Long> silenceReportNanos = new HashMap<>();
+  private List<Integer> overloadedNodes = List.of();
+  private @Nullable Long rollAdvisedNanos;
+
+  OpenSegmentMonitor(LeaderContext context, ReplicaSelector selector, LogId id) {
+    this.context = context;
+    this.selector = selector;
+    this.id = id;
+  }
+
+  /** Returns whether the session should send {@link RollLog}, which also tells if it is fenced. */
+  boolean isRollAdvised(Session session, List<Integer> suspectedNodes) {
+    WrittenLog log = context.getMetadata().getWrittenLog(id);
+    Segment open = log.getOpenSegment();
+    if (log.status() != Status.OPEN || open == null || open.number() != session.segmentNumber()) {
+      return log.version() > session.segmentNumber();
+    }
+    return selector.hasBetterReplicas(open, getAvoidedNodes(open, suspectedNodes));
+  }
+
+  /** Records a replica's report, and returns whether two say that the writer is silent. */
+  boolean confirmSilentWriter(int nodeId, long segmentNumber) {
+    Segment open = observeOpenSegment();
+    if (open == null || open.number() != segmentNumber) {
+      return false;
+    }
+    long nowNanos = context.getLoop().getMonotonicNanos();
+    silenceReportNanos.put(nodeId, nowNanos);
+    silenceReportNanos.values().removeIf(nanos -> nowNanos - nanos > SILENCE_REPORT_NANOS);
+    return silenceReportNanos.size() >= 2;
+  }
+
+  /** Advises a roll away from {@code nodeId}; returns false if the open segment is not on it. */
+  boolean moveOffNode(int nodeId) {
+    Segment open = observeOpenSegment();
+    if (open == null || open.indexOfNode(nodeId) < 0) {
+      return false;
+    }
+    overloadedNodes = List.of(nodeId);
+    return true;
+  }
+
+  boolean isRollPending() {
+    return observeOpenSegment() != null && rollAdvisedNanos != null;
+  }
+
+  /** Advises a roll while better replicas exist; the first advice starts the timeout. */
+  RollStatus updateRollAdvice() {
+    Segment open = observeOpenSegment();
+    if (open == null || !selector.hasBetterReplicas(open, overloadedNodes)) {
+      rollAdvisedNanos = null;
+      return RollStatus.NONE;
+    }
+    long nowNanos = context.getLoop().getMonotonicNanos();
+    if (rollAdvisedNanos == null) {
+      rollAdvisedNanos = nowNanos;
+    }
+    return nowNanos - rollAdvisedNanos < ROLL_TIMEOUT_NANOS
+        ? RollStatus.ADVISED
+        : RollStatus.OVERDUE;
+  }
+
+  List<Integer> getAvoidedNodes(Segment open, List<Integer> suspectedNodes) {
+    return suspectedNodes.isEmpty() && open.number() == observedSegmentNumber
+        ? overloadedNodes
+        : suspectedNodes;
+  }
+
+  /** Returns the segment of the live writer, and forgets what concerned an earlier one. */
+  private @Nullable Segment observeOpenSegment() {
+    WrittenLog log = context.getMetadata().getWrittenLog(id);
+    Segment open = log.status() == Status.OPEN ? log.getOpenSegment() : null;
+    if (open != null && open.number() != observedSegmentNumber) {
+      observedSegmentNumber = open.number();
+      silenceReportNanos.clear();
+      overloadedNodes = List.of();
+      rollAdvisedNanos = null;
+    }
+    return open;
+  }
+}

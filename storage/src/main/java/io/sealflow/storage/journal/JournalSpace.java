@@ -1,0 +1,105 @@
+package io.sealflow.storage.journal;
+
+import io.sealflow.protocol.log.LogId;
+import io.sealflow.protocol.log.LogMap;
+
+/** Measures the space that a journal uses, and applies the {@link CreditPolicy} to it. */
+final class JournalSpace {
+  private static final long MAX_QUEUED_BYTES = 32 << 20;
+
+  /** Bounds the index, which takes about 40 bytes of heap for each record. */
+  private static final long MAX_RECORD_COUNT = Runtime.getRuntime().maxMemory() / 400;
+
+  private final JournalFiles files;
+  private final GroupCommitter committer;
+  private final LogMap<LogIndex> indexes;
+  private final CreditPolicy creditPolicy;
+  private final int fileBytes;
+  private long budgetBytes;
+  private long measuredWrittenBytes = -1;
+  private long garbageBytes;
+  private long liveBytes;
+
+  JournalSpace(
+      JournalSettings settings,
+      JournalFiles files,
+      GroupCommitter committer,
+      LogMap<LogIndex> indexes) {
+    this.files = files;
+    this.committer = committer;
+    this.indexes = indexes;
+    creditPolicy = new CreditPolicy(settings.reserveBytes());
+    fileBytes = settings.fileBytes();
+    budgetBytes = settings.budgetBytes();
+  }
+
+  long getLiveBytes() {
+    return liveBytes;
+  }
+
+  void setBudgetBytes(long newBudgetBytes) {
+    budgetBytes = newBudgetBytes;
+    measureUsage();
+  }
+
+  boolean hasCredit() {
+    return creditPolicy.hasHeadroom(getUnmeasuredBytes())
+        && committer.getQueuedBytes() < MAX_QUEUED_BYTES;
+  }
+
+  boolean hasCredit(LogId log, long offset) {
+    return hasCredit()
+        || (committer.getQueuedBytes() < MAX_QUEUED_BYTES
+            && retainsLess(
+                log, offset, creditPolicy.getCreditShareBytes(log, getUnmeasuredBytes())));
+  }
+
+  boolean isFull(LogId log, long offset) {
+    long writtenBytes = getUnmeasuredBytes();
+    return committer.getQueuedBytes() > 2 * MAX_QUEUED_BYTES
+        || !(creditPolicy.acceptsAnyLog(writtenBytes)
+            || retainsLess(log, offset, creditPolicy.getStorageShareBytes(log, writtenBytes)));
+  }
+
+  /**
+   * Returns whether live records should be copied: while there is more garbage than live data,
+   * which keeps the copied bytes proportional to the appended ones, or without headroom.
+   */
+  boolean needsCompaction() {
+    return garbageBytes
+        > 2L * fileBytes + (creditPolicy.hasHeadroom(getUnmeasuredBytes()) ? liveBytes : 0);
+  }
+
+  /** Measures again, unless the journal has credit and has written nothing meanwhile. */
+  void refreshUsage() {
+    if (getUnmeasuredBytes() != 0 || !hasCredit()) {
+      measureUsage();
+    }
+  }
+
+  void measureUsage() {
+    long recordCount = 0;
+    liveBytes = 0;
+    garbageBytes = 0;
+    for (JournalFile file : files.getUsedFiles()) {
+      recordCount += file.getRecordCount();
+      liveBytes += file.liveBytes;
+      garbageBytes += file.writePosition - file.liveBytes;
+    }
+    measuredWrittenBytes = committer.getWrittenBytes();
+    long unusedBytes = budgetBytes - files.getUsedBytes();
+    creditPolicy.updateSpace(
+        recordCount > MAX_RECORD_COUNT ? Math.min(unusedBytes, 0) : unusedBytes,
+        files.getAvailableBytes(),
+        indexes.getValues());
+  }
+
+  private boolean retainsLess(LogId log, long offset, long limitBytes) {
+    LogIndex index = indexes.get(log);
+    return limitBytes > 0 && (index == null || index.hasFewerBytesBelow(offset, limitBytes));
+  }
+
+  private long getUnmeasuredBytes() {
+    return committer.getWrittenBytes() - measuredWrittenBytes;
+  }
+}
