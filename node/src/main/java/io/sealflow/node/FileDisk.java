@@ -107,6 +107,8 @@ final class FileDisk implements Disk {
   /** Bounds the native buffer through which the JDK copies a heap buffer, and then retains. */
   private static final int MAX_TRANSFER_BYTES = 1 << 20;
 
+  private static final long MIN_BACKGROUND_DELETE_BYTES = 16 << 20;
+
   private final Path directory;
   private final Executor loop;
   private final Executor syncThreads;
@@ -181,7 +183,17 @@ final class FileDisk implements Disk {
 
   @Override
   public void delete(String name) {
-    DirectoryTrees.delete(directory.resolve(name));
+    Path path = directory.resolve(name);
+    if (path.toFile().length() < MIN_BACKGROUND_DELETE_BYTES) {
+      DirectoryTrees.delete(path);
+      return;
+    }
+    // The kernel frees the blocks and the cached pages at the last close, which is in the
+    // background.
+    DiskFile file = openFile(name);
+    try (file) {
+      DirectoryTrees.delete(path);
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.sealflow.operators;
 
+import io.sealflow.protocol.engine.SlicedIo;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -50,11 +51,11 @@ public interface StatefulOperator {
    */
   default void advanceTime(long timeMillis) {}
 
-  /** Writes the whole state without changing it. */
-  void writeSnapshot(DataOutput output) throws IOException;
+  /** Starts to write the whole state, which must not change until the result is complete. */
+  SlicedIo writeSnapshot(DataOutput output) throws IOException;
 
-  /** Restores a snapshot into a new operator of the same factory and options. */
-  void readSnapshot(DataInput input) throws IOException;
+  /** Starts to restore a snapshot into a new operator of the same factory and options. */
+  SlicedIo readSnapshot(DataInput input) throws IOException;
 
   /** Returns the number of partitions that have state. */
   long getPartitionCount();

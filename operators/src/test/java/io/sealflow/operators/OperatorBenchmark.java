@@ -119,7 +119,7 @@ public final class OperatorBenchmark {
     long partitionCount = operator.getPartitionCount();
     DataOutputStream snapshot = new DataOutputStream(OutputStream.nullOutputStream());
     long start = THREADS.getCurrentThreadCpuTime();
-    operator.writeSnapshot(snapshot);
+    operator.writeSnapshot(snapshot).complete();
     long middle = THREADS.getCurrentThreadCpuTime();
     operator.beginClose(PartitionSelector.ALL, false);
     while (!operator.continueClose()) {

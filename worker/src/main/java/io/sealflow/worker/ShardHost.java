@@ -4,6 +4,7 @@ import io.sealflow.protocol.control.ShardStatus;
 import io.sealflow.protocol.control.ShardStatus.GroupOffsets;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.CorruptFileException;
+import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.Metrics;
 import io.sealflow.protocol.env.Peer;
@@ -21,11 +22,13 @@ import io.sealflow.worker.checkpoint.ResumeOffsets;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.OutputPosition;
 import io.sealflow.worker.shard.ShardContext;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -58,6 +61,10 @@ final class ShardHost implements ShardContext.Listener, CheckpointDownload.Liste
   private @Nullable ShardReplica replica;
   private @Nullable Checkpointer checkpointer;
   private @Nullable CheckpointDownload download;
+
+  /** The remaining slices of the checkpoint that is being restored. */
+  private @Nullable SlicedIo restoration;
+
   private @Nullable String alarm;
   private boolean isClosed;
   private int diskWaitTickCount;
@@ -88,6 +95,10 @@ final class ShardHost implements ShardContext.Listener, CheckpointDownload.Liste
 
   /** Does a bounded amount of work; returns whether there may be more. */
   private boolean runTurn() {
+    SlicedIo slices = restoration;
+    if (slices != null && alarm == null) {
+      return callGuarded(() -> restoreSlice(slices));
+    }
     ShardReplica running = replica;
     Checkpointer runningCheckpointer = checkpointer;
     if (running == null || runningCheckpointer == null || alarm != null) {
@@ -221,7 +232,7 @@ final class ShardHost implements ShardContext.Listener, CheckpointDownload.Liste
         inputs,
         getReportedStep(frontier),
         outputs,
-        replica == null || alarm != null || replica.hasPendingWork(),
+        replica == null || restoration != null || alarm != null || replica.hasPendingWork(),
         getReportedCheckpoint(),
         getRebuildProgress(),
         alarm == null && diskWaitTickCount >= DISK_ALARM_TICKS ? getDiskAlarm() : alarm);
@@ -231,7 +242,7 @@ final class ShardHost implements ShardContext.Listener, CheckpointDownload.Liste
     Map<String, Number> values = new TreeMap<>();
     values.put("lag_steps", context.metadata().getLastStep() - getReportedStep(getFrontier()));
     values.put("stopped", alarm == null ? 0 : 1);
-    values.put("restoring", replica == null && alarm == null ? 1 : 0);
+    values.put("restoring", checkpointer == null && alarm == null ? 1 : 0);
     values.put("mismatch", replica != null && replica.hasUnresolvedMismatch() ? 1 : 0);
     values.put("checkpoint_downloads_total", downloadCount);
     values.put("checkpoint_pause_seconds", (double) getCheckpointNanos() / 1e9);
@@ -293,17 +304,44 @@ final class ShardHost implements ShardContext.Listener, CheckpointDownload.Liste
     }
     if (manifest == null) {
       store.deleteAllFiles();
+      createReplica(frontier, positions);
+      startCheckpointer();
     } else {
       store.deleteUnusedFiles(List.of());
+      restoration =
+          store.readStateFile(
+              manifest.getStateFile(),
+              input -> createReplica(frontier, positions).readState(input));
     }
+    onReady();
+  }
+
+  private ShardReplica createReplica(Frontier frontier, List<OutputPosition> positions) {
     replica =
         new ShardReplica(context, resources, pipeline, store.getDirectory(), frontier, positions);
-    if (manifest != null) {
-      store.readStateFile(manifest.getStateFile(), replica::readState);
+    return replica;
+  }
+
+  private boolean restoreSlice(SlicedIo slices) {
+    try {
+      if (slices.proceed()) {
+        restoration = null;
+        startCheckpointer();
+      }
+    } catch (IOException e) {
+      throw new IllegalStateException("the checkpoint's state file is invalid", e);
     }
+    rebuildWorkCount += rebuildWorkCount > 0 ? 1 : 0;
+    return true;
+  }
+
+  private void startCheckpointer() {
     checkpointer =
-        new Checkpointer(context, store, replica, resources.settings().checkpointInterval());
-    onReady();
+        new Checkpointer(
+            context,
+            store,
+            Objects.requireNonNull(replica),
+            resources.settings().checkpointInterval());
   }
 
   private void startDownload(String reason) {
@@ -324,6 +362,7 @@ final class ShardHost implements ShardContext.Listener, CheckpointDownload.Liste
       replica.close();
     }
     replica = null;
+    restoration = null;
     checkpointer = null;
     download = null;
   }

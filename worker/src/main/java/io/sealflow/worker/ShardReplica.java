@@ -3,6 +3,7 @@ package io.sealflow.worker;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.MemoryBudget;
+import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.log.LogId;
@@ -184,18 +185,18 @@ final class ShardReplica implements Checkpointer.Target {
   }
 
   @Override
-  public void writeState(DataOutput output) throws IOException {
+  public SlicedIo writeState(DataOutput output) throws IOException {
     for (OutputLog log : outputs) {
       log.writeState(output);
     }
-    engine.writeSnapshot(output);
+    return engine.writeSnapshot(output);
   }
 
-  void readState(DataInput input) throws IOException {
+  SlicedIo readState(DataInput input) throws IOException {
     for (OutputLog log : outputs) {
       log.readState(input);
     }
-    engine.readSnapshot(input);
+    return engine.readSnapshot(input);
   }
 
   /** Stops computing. Committed output stays readable. Not called from within the engine. */

@@ -3,6 +3,7 @@ package io.sealflow.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.env.DiskFile;
 import io.sealflow.protocol.seal.SealMap;
@@ -24,6 +25,7 @@ import java.util.stream.Stream;
 final class FakeEngine implements StageEngine {
   static final int CYCLE_DEPTH = 2;
   private static final int SPILL_ROW_COUNT = 20;
+  private static final int SNAPSHOT_SLICE_COUNT = 5000;
   private static final int RELEASE_ROW_COUNT = 16;
 
   private final int stage;
@@ -98,9 +100,24 @@ final class FakeEngine implements StageEngine {
   }
 
   @Override
-  public void writeSnapshot(DataOutput output) throws IOException {
+  public SlicedIo writeSnapshot(DataOutput output) {
     assertThat(isInStep).isFalse();
     assertThat(unflushed).isEmpty();
+    return deferAction(() -> writeFields(output));
+  }
+
+  @Override
+  public SlicedIo readSnapshot(DataInput input) {
+    return deferAction(() -> readFields(input));
+  }
+
+  /** Runs {@code action} after so many slices that the scheduler yields to the event loop. */
+  private static SlicedIo deferAction(SlicedIo.Action action) {
+    return SlicedIo.repeat(SNAPSHOT_SLICE_COUNT, () -> SlicedIo.DONE)
+        .andThen(() -> SlicedIo.of(action));
+  }
+
+  private void writeFields(DataOutput output) throws IOException {
     output.writeLong(closedTime);
     output.writeLong(number);
     output.writeLong(spillCount);
@@ -110,8 +127,7 @@ final class FakeEngine implements StageEngine {
     output.write(rows);
   }
 
-  @Override
-  public void readSnapshot(DataInput input) throws IOException {
+  private void readFields(DataInput input) throws IOException {
     closedTime = input.readLong();
     number = input.readLong();
     spillCount = input.readLong();

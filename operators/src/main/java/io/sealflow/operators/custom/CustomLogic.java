@@ -14,12 +14,17 @@ import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.engine.SlicedIo;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Calls a custom component, and turns a failed callback into an error without side effects. */
 final class CustomLogic implements OperatorLogic {
+  private static final int RESTORED_PARTITIONS_PER_SLICE = 4096;
+
   private final OperatorContext context;
   private final ComponentBinding binding;
   private final Component component;
@@ -97,24 +102,36 @@ final class CustomLogic implements OperatorLogic {
       removeEmptyPartitions(slots);
       flushOutputs(false);
     }
-    if (time.beginSweep(timeMillis)) {
-      table.visitPartitions((slots, _) -> removeExpiredPartitions(slots, timeMillis));
-    }
+    time.advanceSweep(
+        timeMillis,
+        (from, to) ->
+            table.visitPartitions(
+                from, to, (slots, _) -> removeExpiredPartitions(slots, timeMillis)));
   }
 
   @Override
-  public void onRestore() {
-    if (binding.hasTimers()) {
-      table.visitPartitions(
-          (slots, keys) -> {
-            Rows keyRows = Rows.of(keys.get());
-            state.bindSlots(slots);
-            for (int row = 0; row < slots.getCount(); row++) {
-              state.bindRow(row, true);
-              time.forgetQueuedTime(state);
-              time.enqueueTimer(state, keyRows, row);
-            }
-          });
+  public SlicedIo onRestore() {
+    time.resumeSweep();
+    long partitionCount = binding.hasTimers() ? table.getPartitionCount() : 0;
+    int sliceCount = (int) Math.ceilDiv(partitionCount, RESTORED_PARTITIONS_PER_SLICE);
+    return SlicedIo.forEach(
+        IntStream.range(0, sliceCount).boxed().toList(),
+        slice ->
+            SlicedIo.of(
+                () ->
+                    table.visitPartitions(
+                        (double) slice / sliceCount,
+                        (slice + 1.0) / sliceCount,
+                        this::enqueueTimers)));
+  }
+
+  private void enqueueTimers(Slots slots, Supplier<Batch> keys) {
+    Rows keyRows = Rows.of(keys.get());
+    state.bindSlots(slots);
+    for (int row = 0; row < slots.getCount(); row++) {
+      state.bindRow(row, true);
+      time.forgetQueuedTime(state);
+      time.enqueueTimer(state, keyRows, row);
     }
   }
 

@@ -2,6 +2,7 @@ package io.sealflow.operators.custom;
 
 import io.sealflow.operators.keyed.KeyedOperator;
 import io.sealflow.operators.keyed.OperatorContext;
+import io.sealflow.protocol.engine.SlicedIo;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -18,15 +19,15 @@ public final class CustomOperator extends KeyedOperator {
   }
 
   @Override
-  public void writeSnapshot(DataOutput output) throws IOException {
-    super.writeSnapshot(output);
-    logic.getStringPool().writeSnapshot(output);
+  public SlicedIo writeSnapshot(DataOutput output) throws IOException {
+    return super.writeSnapshot(output)
+        .andThen(() -> SlicedIo.of(() -> logic.getStringPool().writeSnapshot(output)));
   }
 
   @Override
-  public void readSnapshot(DataInput input) throws IOException {
-    super.readSnapshot(input);
-    logic.getStringPool().readSnapshot(input);
+  public SlicedIo readSnapshot(DataInput input) throws IOException {
+    return super.readSnapshot(input)
+        .andThen(() -> SlicedIo.of(() -> logic.getStringPool().readSnapshot(input)));
   }
 
   /** Adds the state of {@code source} through {@link MergeableComponent#merge}. */

@@ -26,7 +26,16 @@ final class TimeState {
       new PriorityQueue<>(
           Comparator.comparingLong(Entry::timeMillis)
               .thenComparing(Entry::key, CanonicalOrder::compareFirstRows));
-  private long nextSweepMillis = Long.MIN_VALUE;
+  private long sweptMillis = Long.MIN_VALUE;
+  private boolean isSweepResumed;
+
+  /** The fraction of the slots that the current round of the sweep has visited. */
+  private double sweptFraction;
+
+  /** Removes the expired partitions between two fractions of the slots. */
+  interface Sweeper {
+    void sweepRange(double fromFraction, double toFraction);
+  }
 
   /** The partition {@code key} may have a timer at {@code timeMillis}. */
   record Entry(long timeMillis, Batch key) {}
@@ -79,14 +88,30 @@ final class TimeState {
     return Long.compareUnsigned(elapsedMillis, timeToLiveMillis) >= 0 && timeMillis >= lastMillis;
   }
 
-  /** Returns true twice per time to live. Sweeps only free memory; they never change output. */
-  boolean beginSweep(long timeMillis) {
-    if (lastRecord == null || timeMillis < nextSweepMillis) {
-      return false;
+  /** Makes the next time the start of the sweep, so that a restore causes no complete round. */
+  void resumeSweep() {
+    isSweepResumed = true;
+  }
+
+  /**
+   * Sweeps a share of the slots that is proportional to the elapsed time, so that a round takes
+   * half the time to live. Sweeps only free memory; they never change output.
+   */
+  void advanceSweep(long timeMillis, Sweeper sweeper) {
+    if (lastRecord == null || timeMillis <= sweptMillis) {
+      return;
     }
-    nextSweepMillis =
-        timeMillis + Math.min(timeToLiveMillis / 2, Long.MAX_VALUE - Math.max(0, timeMillis));
-    return true;
+    double elapsedMillis = isSweepResumed ? 0 : (double) timeMillis - (double) sweptMillis;
+    double share = timeMillis == Long.MAX_VALUE ? 1 : 2 * elapsedMillis / (double) timeToLiveMillis;
+    sweptMillis = timeMillis;
+    isSweepResumed = false;
+    double from = share >= 1 ? 0 : sweptFraction;
+    double to = from + Math.min(1, share);
+    sweeper.sweepRange(from, Math.min(1, to));
+    if (to > 1) {
+      sweeper.sweepRange(0, to - 1);
+    }
+    sweptFraction = to % 1;
   }
 
   /** Adds a queue entry if the partition's timer is earlier than its queued time. */

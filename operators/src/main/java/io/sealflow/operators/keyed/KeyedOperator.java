@@ -7,6 +7,7 @@ import io.sealflow.operators.StatefulOperator;
 import io.sealflow.operators.state.PartitionCloser;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.protocol.batch.ArrayArena;
+import io.sealflow.protocol.engine.SlicedIo;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -94,25 +95,21 @@ public class KeyedOperator implements StatefulOperator {
   }
 
   @Override
-  public void writeSnapshot(DataOutput output) throws IOException {
+  public SlicedIo writeSnapshot(DataOutput output) throws IOException {
     output.writeInt(SNAPSHOT_VERSION);
-    for (OperatorContext.RegisteredTable each : context.getTables()) {
-      each.table().writeSnapshot(output);
-    }
+    return SlicedIo.forEach(context.getTables(), each -> each.table().writeSnapshot(output));
   }
 
   @Override
-  public void readSnapshot(DataInput input) throws IOException {
+  public SlicedIo readSnapshot(DataInput input) throws IOException {
     int version = input.readInt();
     if (version != SNAPSHOT_VERSION) {
       throw new IOException(
           "the snapshot of '%s' has version %d; expected %d"
               .formatted(context.getSignature().name(), version, SNAPSHOT_VERSION));
     }
-    for (OperatorContext.RegisteredTable each : context.getTables()) {
-      each.table().readSnapshot(input);
-    }
-    logic.onRestore();
+    return SlicedIo.forEach(context.getTables(), each -> each.table().readSnapshot(input))
+        .andThen(logic::onRestore);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.sealflow.operators.keyed;
 
 import io.sealflow.operators.Rows;
 import io.sealflow.operators.Speculation;
+import io.sealflow.protocol.engine.SlicedIo;
 
 /** What distinguishes one stateful component from another. {@link KeyedOperator} drives it. */
 public interface OperatorLogic {
@@ -20,5 +21,7 @@ public interface OperatorLogic {
   default void advanceTime(long timeMillis) {}
 
   /** Rebuilds what derives from the tables, after a snapshot has been read into them. */
-  default void onRestore() {}
+  default SlicedIo onRestore() {
+    return SlicedIo.DONE;
+  }
 }

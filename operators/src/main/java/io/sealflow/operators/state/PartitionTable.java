@@ -5,6 +5,7 @@ import io.sealflow.api.FieldType;
 import io.sealflow.operators.expression.CanonicalOrder;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.engine.SlicedIo;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -61,6 +62,7 @@ public final class PartitionTable {
     allocator = new SlotArray.Allocator(format.stride(), format.codecs().size());
     prober = new ChunkProber(format);
     absentWindow = createWindow(Batch.of(1), 0);
+    absentWindow.array.allocateRemainingPages();
   }
 
   /** Arranges the table, which must be empty, for keys that arrive sorted by their lane. */
@@ -84,11 +86,25 @@ public final class PartitionTable {
 
   /** Calls {@code visitor} with the slots and keys of all partitions, in chunks, in hash order. */
   public void visitPartitions(BiConsumer<Slots, Supplier<Batch>> visitor) {
+    visitPartitions(0, 1, visitor);
+  }
+
+  /** Visits the partitions in a range of each window's slots, given as fractions from 0 to 1. */
+  public void visitPartitions(
+      double fromFraction, double toFraction, BiConsumer<Slots, Supplier<Batch>> visitor) {
     for (WindowTable window : getWindows()) {
-      window.visitLiveSlots(
-          Slots.CHUNK_ROW_COUNT,
-          chunk -> visitor.accept(Slots.ofWindow(window, chunk), () -> readKeys(window, chunk)));
-      window.shrinkIfSparse();
+      int capacity = window.hashing.getCapacity();
+      int end = (int) (toFraction * capacity);
+      for (int from = (int) (fromFraction * capacity), to; from < end; from = to) {
+        to = window.array.findRangeEnd(from, Math.min(Slots.CHUNK_ROW_COUNT, end - from));
+        int[] chunk = window.getLiveSlots(from, to);
+        if (chunk.length > 0) {
+          visitor.accept(Slots.ofWindow(window, chunk), () -> readKeys(window, chunk));
+        }
+      }
+      if (toFraction == 1) {
+        window.shrinkIfSparse();
+      }
     }
   }
 
@@ -96,16 +112,14 @@ public final class PartitionTable {
     getWindows().forEach(this::removeWindow);
   }
 
-  public void writeSnapshot(DataOutput output) throws IOException {
+  public SlicedIo writeSnapshot(DataOutput output) throws IOException {
     output.writeInt(layout.getWordCount());
     output.writeInt(layout.getObjectCount());
     output.writeInt(windows.size());
-    for (WindowTable window : windows.values()) {
-      WindowSnapshots.writeWindow(window, output);
-    }
+    return SlicedIo.forEach(getWindows(), window -> WindowSnapshots.writeWindow(window, output));
   }
 
-  public void readSnapshot(DataInput input) throws IOException {
+  public SlicedIo readSnapshot(DataInput input) throws IOException {
     int wordCount = input.readInt();
     int objectCount = input.readInt();
     if (wordCount != layout.getWordCount() || objectCount != layout.getObjectCount()) {
@@ -113,10 +127,8 @@ public final class PartitionTable {
           "the snapshot has %d words and %d objects per partition; expected %d and %d"
               .formatted(wordCount, objectCount, layout.getWordCount(), layout.getObjectCount()));
     }
-    for (int remaining = input.readInt(); remaining > 0; remaining--) {
-      WindowTable window = WindowSnapshots.readWindow(input, this::createWindow);
-      windows.put(window.windowValues, window);
-    }
+    return SlicedIo.repeat(
+        input.readInt(), () -> WindowSnapshots.readWindow(input, this::addWindow));
   }
 
   /** Returns a copy of the list of windows, in canonical order. */
@@ -238,13 +250,19 @@ public final class PartitionTable {
     return new WindowTable(windowValues, format, allocator, new SlotHashing(hasLanes), capacity);
   }
 
+  private WindowTable addWindow(Batch windowValues, long capacity) {
+    WindowTable window = createWindow(windowValues, capacity);
+    windows.put(windowValues, window);
+    return window;
+  }
+
   private WindowTable getWindow(Batch values, int row, boolean isInserting) {
     Batch windowValues = values.gather(new int[] {row}, 0, 1);
     WindowTable window = windows.get(windowValues);
     if (window == null && isInserting) {
-      window = createWindow(windowValues, expectedCount * (hasLanes ? 4L : 3L) / 2);
+      window = addWindow(windowValues, expectedCount * (hasLanes ? 4L : 3L) / 2);
+      window.array.allocateRemainingPages();
       expectedCount = 0;
-      windows.put(windowValues, window);
     }
     return window == null ? absentWindow : window;
   }

@@ -83,6 +83,7 @@ final class SlotArray {
     for (int page = 0; page < pages.length; page++) {
       getOrAllocatePage(page << pageShift);
     }
+    allocator.dropFreePages();
   }
 
   /** Returns the page with the index {@code page} to the allocator. */

@@ -6,10 +6,10 @@ import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchCodec;
 import io.sealflow.protocol.batch.BatchEncoder;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.engine.SlicedIo;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -30,7 +30,8 @@ final class WindowSnapshots {
 
   private WindowSnapshots() {}
 
-  static void writeWindow(WindowTable window, DataOutput output) throws IOException {
+  /** Writes one block in each slice. */
+  static SlicedIo writeWindow(WindowTable window, DataOutput output) throws IOException {
     BatchEncoder encoder = new BatchEncoder(0);
     writeBytes(encoder.encode(window.windowValues), output);
     output.writeInt(window.getLiveCount());
@@ -40,25 +41,37 @@ final class WindowSnapshots {
     int maxSlotCount = Math.max(Slots.CHUNK_ROW_COUNT, MAX_BLOCK_WORD_COUNT / columns.length);
     int maxRowCount = Math.min(window.getLiveCount(), maxSlotCount);
     Arrays.setAll(columns, _ -> Column.of(FieldType.INT64, new long[maxRowCount]));
-    try {
-      window.visitLiveSlots(
-          maxSlotCount, slots -> writeBlock(window, slots, List.of(columns), encoder, output));
-    } catch (UncheckedIOException e) {
-      throw e.getCause();
-    }
+    return new SlicedIo() {
+      private int nextSlot;
+
+      @Override
+      public boolean proceed() throws IOException {
+        int from = nextSlot;
+        nextSlot = window.array.findRangeEnd(from, maxSlotCount);
+        int[] slots = window.getLiveSlots(from, nextSlot);
+        if (slots.length > 0) {
+          writeBlock(window, slots, List.of(columns), encoder, output);
+        }
+        return nextSlot == window.hashing.getCapacity();
+      }
+    };
   }
 
   /** Reads a window into the table that {@code factory} creates for its values and capacity. */
-  static WindowTable readWindow(DataInput input, BiFunction<Batch, Integer, WindowTable> factory)
+  static SlicedIo readWindow(DataInput input, BiFunction<Batch, Integer, WindowTable> factory)
       throws IOException {
     Batch windowValues = readBatch(input);
     int partitionCount = input.readInt();
     WindowTable window = factory.apply(windowValues, input.readInt());
     window.hashing.isScrambled = input.readBoolean();
-    while (window.getLiveCount() < partitionCount) {
-      readBlock(window, input);
-    }
-    return window;
+    return () -> {
+      if (window.getLiveCount() < partitionCount) {
+        readBlock(window, input);
+        return false;
+      }
+      window.array.allocateRemainingPages();
+      return true;
+    };
   }
 
   private static void writeBlock(
@@ -66,7 +79,8 @@ final class WindowSnapshots {
       int[] slots,
       List<Column> columns,
       BatchEncoder encoder,
-      DataOutput output) {
+      DataOutput output)
+      throws IOException {
     SlotArray array = window.array;
     int[] offsets = new int[slots.length];
     for (int row = 0; row < slots.length; row++) {
@@ -76,14 +90,10 @@ final class WindowSnapshots {
       gatherWord(array.getPage(slots[0]), offsets, word, columns.get(word).values());
     }
     boolean hasObjects = array.mayHaveObjects(slots[0]);
-    try {
-      writeBytes(encoder.encode(new Batch(slots.length, columns)), output);
-      output.writeBoolean(hasObjects);
-      for (int row = 0; hasObjects && row < slots.length; row++) {
-        writeObjects(window, slots[row], output);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    writeBytes(encoder.encode(new Batch(slots.length, columns)), output);
+    output.writeBoolean(hasObjects);
+    for (int row = 0; hasObjects && row < slots.length; row++) {
+      writeObjects(window, slots[row], output);
     }
   }
 

@@ -8,7 +8,6 @@ import io.sealflow.protocol.batch.Column;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
 
 /**
  * The partitions of one window: a linear-probing hash table whose slots hold the key words, the
@@ -37,6 +36,7 @@ final class WindowTable {
   private int capacity;
   private int liveCount;
 
+  /** Creates a table whose pages the caller must allocate before the first probe. */
   WindowTable(
       Batch windowValues,
       SlotFormat format,
@@ -49,8 +49,7 @@ final class WindowTable {
     this.allocator = allocator;
     keyWordCount = format.keyWordCount();
     isSimpleKey = format.hasSimpleKey();
-    array = new SlotArray(allocator, 0);
-    rebuild(capacity);
+    array = createArray(capacity);
   }
 
   int getLiveCount() {
@@ -116,16 +115,10 @@ final class WindowTable {
     return Arrays.copyOf(slots, count);
   }
 
-  /** Calls {@code visitor} with all live slots, 1 to {@code maxCount} of one page at a time. */
-  void visitLiveSlots(int maxCount, Consumer<int[]> visitor) {
-    int[] slots = new int[Math.min(maxCount, capacity) + 1];
-    for (int from = 0, to; from < capacity; from = to) {
-      to = array.findRangeEnd(from, maxCount);
-      int count = findLiveSlots(array, from, to, 0, slots, 0);
-      if (count > 0) {
-        visitor.accept(Arrays.copyOf(slots, count));
-      }
-    }
+  /** Returns the live slots from {@code from} to {@code to - 1}, which are in one page. */
+  int[] getLiveSlots(int from, int to) {
+    int[] slots = new int[to - from + 1];
+    return Arrays.copyOf(slots, findLiveSlots(array, from, to, 0, slots, 0));
   }
 
   /**
@@ -240,16 +233,10 @@ final class WindowTable {
    * page is free in time to become a new one.
    */
   private void rebuild(long requestedCapacity) {
-    if (requestedCapacity >= MAX_CAPACITY) {
-      throw new IllegalStateException(
-          liveCount + " partitions of one window exceed the state limit of a shard; add shards");
-    }
+
     SlotArray old = array;
     int oldCapacity = capacity;
-    capacity = (int) Math.max(MIN_CAPACITY, requestedCapacity);
-    array = new SlotArray(allocator, capacity);
-    liveCount = 0;
-    hashing.reset(capacity);
+    array = createArray(requestedCapacity);
     rebuildCount++;
     int[] oldSlots = new int[Math.min(oldCapacity, old.slotMask + 1) + 1];
     for (int page = 0; page < old.pages.length; page++) {
@@ -259,7 +246,18 @@ final class WindowTable {
       old.freePage(page);
     }
     array.allocateRemainingPages();
-    allocator.dropFreePages();
+  }
+
+  /** Makes the table empty, and returns its new slots. */
+  private SlotArray createArray(long requestedCapacity) {
+    if (requestedCapacity >= MAX_CAPACITY) {
+      throw new IllegalStateException(
+          liveCount + " partitions of one window exceed the state limit of a shard; add shards");
+    }
+    capacity = (int) Math.max(MIN_CAPACITY, requestedCapacity);
+    liveCount = 0;
+    hashing.reset(capacity);
+    return new SlotArray(allocator, capacity);
   }
 
   /** Moves {@code count} slots of one page. */

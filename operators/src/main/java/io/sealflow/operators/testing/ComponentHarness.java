@@ -116,10 +116,10 @@ public final class ComponentHarness {
   public ComponentHarness restartComponent() {
     try {
       ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
-      operator.writeSnapshot(new DataOutputStream(snapshot));
+      operator.writeSnapshot(new DataOutputStream(snapshot)).complete();
       operator = operatorSupplier.apply(collector);
       ByteArrayInputStream input = new ByteArrayInputStream(snapshot.toByteArray());
-      operator.readSnapshot(new DataInputStream(input));
+      operator.readSnapshot(new DataInputStream(input)).complete();
       if (input.available() > 0) {
         throw new IOException(
             "the codecs wrote " + input.available() + " more bytes than they read");

@@ -254,6 +254,23 @@ public class CustomHostTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {7, 10, 30})
+  void sweepFreesExpiredStateGraduallyWithinHalfTheTimeToLive(int stepMillis) {
+    ComponentHarness harness = createHarness(Sessions.class, PREFIX_PATH);
+    for (int key = 0; key < 2000; key++) {
+      harness.sendRecord("events", Map.of("key", key, "time", 0));
+    }
+    harness.restartComponent();
+    long previousCount = 2000;
+    for (int time = 0; time < 1500 + stepMillis; time += stepMillis) {
+      long partitionCount = harness.advanceTime(time).getOperator().getPartitionCount();
+      assertThat(previousCount - partitionCount).isBetween(0L, time < 1000 ? 0L : 200L);
+      previousCount = partitionCount;
+    }
+    assertThat(previousCount).isZero();
+  }
+
+  @ParameterizedTest
   @ValueSource(longs = {Long.MIN_VALUE + 1, -1500, (1L << 44) - 1500, Long.MAX_VALUE - 10_000})
   void expiryIsExactAtAnyTime(long start) {
     ComponentHarness harness = createHarness(Sessions.class, PREFIX_PATH);

@@ -7,6 +7,7 @@ import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.engine.SlicedIo;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -56,15 +58,41 @@ class PartitionTableTest {
         removePartitions(table, round % 40 == 0 ? 0.9 : 0.2);
       } else if (round % 25 == 0) {
         ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
-        table.writeSnapshot(new DataOutputStream(snapshot));
+        table.writeSnapshot(new DataOutputStream(snapshot)).complete();
         table = new PartitionTable(FIELDS, windowColumns, layout);
-        table.readSnapshot(new DataInputStream(new ByteArrayInputStream(snapshot.toByteArray())));
+        table
+            .readSnapshot(new DataInputStream(new ByteArrayInputStream(snapshot.toByteArray())))
+            .complete();
       } else if (round == 70) {
         table.clear();
         expectedCounts.clear();
       }
       assertThat(table.getPartitionCount()).isEqualTo(expectedCounts.size());
     }
+  }
+
+  @Test
+  void sliceOfSnapshotOrRestoreCoversFewPartitions() throws IOException {
+    PartitionTable table = new PartitionTable(FIELDS.subList(1, 2), new int[0], layout);
+    table.findOrInsert(
+        Batch.of(200_000, Column.of(FieldType.INT64, random.longs(200_000).toArray())));
+    ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
+    SlicedIo writer = table.writeSnapshot(new DataOutputStream(snapshot));
+    for (boolean isComplete = false; !isComplete; ) {
+      int previousBytes = snapshot.size();
+      isComplete = writer.proceed();
+      assertThat(snapshot.size() - previousBytes).isLessThan(1 << 17);
+    }
+    PartitionTable restored = new PartitionTable(FIELDS.subList(1, 2), new int[0], layout);
+    SlicedIo reader =
+        restored.readSnapshot(
+            new DataInputStream(new ByteArrayInputStream(snapshot.toByteArray())));
+    for (boolean isComplete = false; !isComplete; ) {
+      long previousCount = restored.getPartitionCount();
+      isComplete = reader.proceed();
+      assertThat(restored.getPartitionCount() - previousCount).isLessThan(10_000);
+    }
+    assertThat(restored.getPartitionCount()).isEqualTo(200_000);
   }
 
   @ParameterizedTest

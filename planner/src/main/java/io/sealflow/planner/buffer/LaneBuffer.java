@@ -6,6 +6,7 @@ import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.engine.MemoryBudget;
+import io.sealflow.protocol.engine.SlicedIo;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -140,14 +141,10 @@ public final class LaneBuffer implements AutoCloseable {
   }
 
   /** Writes the number of batches, and the batches. Adding them restores the buffer. */
-  public void writeSnapshot(DataOutput output) throws IOException {
-    output.writeInt(
-        (int) IntStream.range(0, Lanes.COUNT).filter(lane -> getRowCount(lane) > 0).count());
-    for (int lane = 0; lane < Lanes.COUNT; lane++) {
-      if (getRowCount(lane) > 0) {
-        Batches.writeBatch(getLane(lane), output);
-      }
-    }
+  public SlicedIo writeSnapshot(DataOutput output) throws IOException {
+    List<Integer> usedLanes =
+        IntStream.range(0, Lanes.COUNT).filter(lane -> getRowCount(lane) > 0).boxed().toList();
+    return Batches.writeBatches(usedLanes, this::getLane, output);
   }
 
   private void reportMemory() {

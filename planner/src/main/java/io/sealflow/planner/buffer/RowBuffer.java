@@ -5,6 +5,7 @@ import io.sealflow.operators.expression.RowOrder;
 import io.sealflow.planner.progress.ClosedRegion;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.engine.MemoryBudget;
+import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.wire.RecordCodec;
 import java.io.DataInput;
@@ -278,30 +279,28 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
     return spilledRuns.stream().map(SpilledRun::fileName).toList();
   }
 
-  public void writeSnapshot(DataOutput output) throws IOException {
+  /** Starts to write the current rows. A spill between the slices does not affect them. */
+  public SlicedIo writeSnapshot(DataOutput output) throws IOException {
     removeEmptyRuns();
     output.writeLong(nextFileNumber);
     output.writeInt(spilledRuns.size());
     for (SpilledRun run : spilledRuns) {
       Batches.writeBytes(RUN_CODEC.encode(run), output);
     }
-    output.writeInt(chunks.size());
-    for (Chunk chunk : chunks) {
-      Run.Range open = chunk.open();
-      Batches.writeBatch(open.batch().slice(open.from(), open.to()), output);
-    }
+    return Batches.writeBatches(
+        chunks.stream().map(Chunk::open).toList(),
+        open -> open.batch().slice(open.from(), open.to()),
+        output);
   }
 
   /** Restores a snapshot that was taken when {@code closedRegion} had been released. */
-  public void readSnapshot(DataInput input, ClosedRegion closedRegion) throws IOException {
+  public SlicedIo readSnapshot(DataInput input, ClosedRegion closedRegion) throws IOException {
     region = closedRegion;
     nextFileNumber = input.readLong();
     for (int count = input.readInt(); count > 0; count--) {
       spilledRuns.add(RUN_CODEC.decode(Batches.readBytes(input)).toMutable());
     }
-    for (int count = input.readInt(); count > 0; count--) {
-      add(Batches.readBatch(input));
-    }
+    return Batches.readBatches(input, this::add);
   }
 
   @Override

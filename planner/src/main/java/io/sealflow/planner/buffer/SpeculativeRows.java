@@ -5,6 +5,7 @@ import io.sealflow.planner.progress.ClosedRegion;
 import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.engine.MemoryBudget;
+import io.sealflow.protocol.engine.SlicedIo;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -129,23 +130,22 @@ public final class SpeculativeRows implements AutoCloseable {
   }
 
   /** Writes the rows that are open in {@code region}. */
-  public void writeSnapshot(DataOutput output, ClosedRegion region) throws IOException {
-    output.writeInt(chunks.size());
-    for (Chunk chunk : chunks) {
-      Batches.writeBatch(selectOpenRows(chunk, findRetainedRows(chunk), region), output);
-    }
+  public SlicedIo writeSnapshot(DataOutput output, ClosedRegion region) throws IOException {
+    return Batches.writeBatches(
+        chunks, chunk -> selectOpenRows(chunk, findRetainedRows(chunk), region), output);
   }
 
   /** Restores the rows. A snapshot has no conflicts, so each row counts as one. */
-  public void readSnapshot(DataInput input, ClosedRegion region) throws IOException {
-    for (int count = input.readInt(); count > 0; count--) {
-      Batch rows = Batches.readBatch(input);
-      addRows(rows, region.getMinimums(rows), region);
-      addConflicts(rows, region);
-    }
-    if (conflictMinimums != null) {
-      Arrays.fill(conflictMinimums, Long.MIN_VALUE);
-    }
+  public SlicedIo readSnapshot(DataInput input, ClosedRegion region) throws IOException {
+    return Batches.readBatches(
+        input,
+        rows -> {
+          addRows(rows, region.getMinimums(rows), region);
+          addConflicts(rows, region);
+          if (conflictMinimums != null) {
+            Arrays.fill(conflictMinimums, Long.MIN_VALUE);
+          }
+        });
   }
 
   @Override

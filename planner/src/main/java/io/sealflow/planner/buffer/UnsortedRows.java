@@ -3,13 +3,12 @@ package io.sealflow.planner.buffer;
 import io.sealflow.planner.progress.ClosedRegion;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.engine.MemoryBudget;
-import java.io.DataInput;
+import io.sealflow.protocol.engine.SlicedIo;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.PriorityQueue;
-import java.util.function.Consumer;
 
 /** Holds batches as they arrived, and returns them in the order of their least awaited time. */
 public final class UnsortedRows implements AutoCloseable {
@@ -45,18 +44,8 @@ public final class UnsortedRows implements AutoCloseable {
     return rows;
   }
 
-  public void writeSnapshot(DataOutput output) throws IOException {
-    output.writeInt(chunks.size());
-    for (Chunk chunk : chunks) {
-      Batches.writeBatch(chunk.batch, output);
-    }
-  }
-
-  /** Passes the batches of a snapshot to {@code target}. */
-  public static void readSnapshot(DataInput input, Consumer<Batch> target) throws IOException {
-    for (int count = input.readInt(); count > 0; count--) {
-      target.accept(Batches.readBatch(input));
-    }
+  public SlicedIo writeSnapshot(DataOutput output) throws IOException {
+    return Batches.writeBatches(chunks, Chunk::batch, output);
   }
 
   @Override

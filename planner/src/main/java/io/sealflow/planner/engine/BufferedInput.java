@@ -13,6 +13,7 @@ import io.sealflow.planner.plan.Task;
 import io.sealflow.planner.progress.Wait;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.engine.MemoryBudget;
+import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.seal.SealMap;
 import java.io.DataInput;
@@ -204,18 +205,16 @@ final class BufferedInput {
     }
   }
 
-  void writeSnapshot(DataOutput output) throws IOException {
-    buffer.writeSnapshot(output);
-    if (front != null) {
-      front.writeSnapshot(output);
-    }
+  SlicedIo writeSnapshot(DataOutput output) throws IOException {
+    return buffer
+        .writeSnapshot(output)
+        .andThen(() -> front == null ? SlicedIo.DONE : front.writeSnapshot(output));
   }
 
-  void readSnapshot(DataInput input, Map<String, SealMap> sources) throws IOException {
-    buffer.readSnapshot(input, wait.resolve(sources));
-    if (front != null) {
-      front.readSnapshot(input);
-    }
+  SlicedIo readSnapshot(DataInput input, Map<String, SealMap> sources) throws IOException {
+    return buffer
+        .readSnapshot(input, wait.resolve(sources))
+        .andThen(() -> front == null ? SlicedIo.DONE : front.readSnapshot(input));
   }
 
   void closeFront() {

@@ -1,11 +1,13 @@
 package io.sealflow.planner.engine;
 
+import io.sealflow.planner.buffer.Batches;
 import io.sealflow.planner.buffer.RowBuffer;
 import io.sealflow.planner.buffer.SortedRows;
 import io.sealflow.planner.buffer.UnsortedRows;
 import io.sealflow.planner.progress.ClosedRegion;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.engine.MemoryBudget;
+import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.seal.SealMap;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -87,12 +89,12 @@ final class DeferredRows implements AutoCloseable {
     return Work.forEachSlice(rows, slice -> port.deliver(slice.batch(), slice.rows()));
   }
 
-  void writeSnapshot(DataOutput output) throws IOException {
-    unsorted.writeSnapshot(output);
+  SlicedIo writeSnapshot(DataOutput output) throws IOException {
+    return unsorted.writeSnapshot(output);
   }
 
-  void readSnapshot(DataInput input) throws IOException {
-    UnsortedRows.readSnapshot(input, buffer::add);
+  SlicedIo readSnapshot(DataInput input) throws IOException {
+    return Batches.readBatches(input, buffer::add);
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.sealflow.planner.buffer.LaneBuffer;
 import io.sealflow.planner.engine.BufferedInput.Member;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.engine.MemoryBudget;
+import io.sealflow.protocol.engine.SlicedIo;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -89,15 +90,13 @@ final class FoldedLanes implements AutoCloseable {
     ports.forEach(port -> port.deliver(rows));
   }
 
-  void writeSnapshot(DataOutput output) throws IOException {
-    lanes.writeSnapshot(output);
+  SlicedIo writeSnapshot(DataOutput output) throws IOException {
+    return lanes.writeSnapshot(output);
   }
 
-  void readSnapshot(DataInput input) throws IOException {
-    for (int count = input.readInt(); count > 0; count--) {
-      Batch batch = Batches.readBatch(input);
-      lanes.addRows(batch, Batches.getRange(0, batch.rowCount()));
-    }
+  SlicedIo readSnapshot(DataInput input) throws IOException {
+    return Batches.readBatches(
+        input, batch -> lanes.addRows(batch, Batches.getRange(0, batch.rowCount())));
   }
 
   @Override

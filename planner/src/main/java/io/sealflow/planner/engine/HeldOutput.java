@@ -6,6 +6,7 @@ import io.sealflow.planner.buffer.RowBuffer;
 import io.sealflow.planner.buffer.SortedRows;
 import io.sealflow.planner.progress.Wait;
 import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.seal.SealMap;
 import java.io.DataInput;
@@ -63,13 +64,13 @@ final class HeldOutput {
     return buffer;
   }
 
-  void writeSnapshot(DataOutput output) throws IOException {
+  SlicedIo writeSnapshot(DataOutput output) throws IOException {
     output.writeLong(nextRowNumber);
-    buffer.writeSnapshot(output);
+    return buffer.writeSnapshot(output);
   }
 
-  void readSnapshot(DataInput input, Map<String, SealMap> sources) throws IOException {
+  SlicedIo readSnapshot(DataInput input, Map<String, SealMap> sources) throws IOException {
     nextRowNumber = input.readLong();
-    buffer.readSnapshot(input, wait.resolve(sources));
+    return buffer.readSnapshot(input, wait.resolve(sources));
   }
 }

@@ -8,6 +8,7 @@ import io.sealflow.planner.plan.Plan;
 import io.sealflow.planner.plan.StagePlan;
 import io.sealflow.planner.plan.Task;
 import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.seal.SealStep;
@@ -198,22 +199,17 @@ public final class ShardEngine implements StageEngine {
   }
 
   @Override
-  public void writeSnapshot(DataOutput output) throws IOException {
+  public SlicedIo writeSnapshot(DataOutput output) throws IOException {
     output.writeInt(SNAPSHOT_VERSION);
     Batches.writeBytes(SOURCES_CODEC.encode(new ClosedSources(sources)), output);
-    for (BufferedInput input : inputs.getBufferedInputs()) {
-      input.writeSnapshot(output);
-    }
-    for (FoldedLanes lanes : inputs.getFoldedLanes()) {
-      lanes.writeSnapshot(output);
-    }
-    for (TaskRunner runner : runners) {
-      runner.writeSnapshot(output);
-    }
+    return SlicedIo.forEach(inputs.getBufferedInputs(), input -> input.writeSnapshot(output))
+        .andThen(
+            () -> SlicedIo.forEach(inputs.getFoldedLanes(), lanes -> lanes.writeSnapshot(output)))
+        .andThen(() -> SlicedIo.forEach(runners, runner -> runner.writeSnapshot(output)));
   }
 
   @Override
-  public void readSnapshot(DataInput snapshot) throws IOException {
+  public SlicedIo readSnapshot(DataInput snapshot) throws IOException {
     int version = snapshot.readInt();
     if (version != SNAPSHOT_VERSION) {
       throw new IOException(
@@ -221,15 +217,11 @@ public final class ShardEngine implements StageEngine {
               .formatted(stage.name(), version, SNAPSHOT_VERSION));
     }
     sources.putAll(SOURCES_CODEC.decode(Batches.readBytes(snapshot)).regions());
-    for (BufferedInput input : inputs.getBufferedInputs()) {
-      input.readSnapshot(snapshot, sources);
-    }
-    for (FoldedLanes lanes : inputs.getFoldedLanes()) {
-      lanes.readSnapshot(snapshot);
-    }
-    for (TaskRunner runner : runners) {
-      runner.readSnapshot(snapshot);
-    }
+    return SlicedIo.forEach(
+            inputs.getBufferedInputs(), input -> input.readSnapshot(snapshot, sources))
+        .andThen(
+            () -> SlicedIo.forEach(inputs.getFoldedLanes(), lanes -> lanes.readSnapshot(snapshot)))
+        .andThen(() -> SlicedIo.forEach(runners, runner -> runner.readSnapshot(snapshot)));
   }
 
   @Override

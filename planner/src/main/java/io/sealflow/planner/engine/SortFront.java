@@ -2,6 +2,7 @@ package io.sealflow.planner.engine;
 
 import io.sealflow.planner.progress.ClosedRegion;
 import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.engine.SlicedIo;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -17,10 +18,10 @@ interface SortFront extends AutoCloseable {
   /** Returns the work that must precede the buffer's release of {@code next}. */
   Work prepareRelease(ClosedRegion next);
 
-  void writeSnapshot(DataOutput output) throws IOException;
+  SlicedIo writeSnapshot(DataOutput output) throws IOException;
 
   /** Restores the rows, after the buffer. */
-  void readSnapshot(DataInput input) throws IOException;
+  SlicedIo readSnapshot(DataInput input) throws IOException;
 
   /** Returns the memory to the budget. */
   @Override

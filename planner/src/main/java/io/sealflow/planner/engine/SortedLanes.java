@@ -13,6 +13,7 @@ import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.engine.MemoryBudget;
+import io.sealflow.protocol.engine.SlicedIo;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -155,16 +156,14 @@ final class SortedLanes implements SortFront {
   }
 
   @Override
-  public void writeSnapshot(DataOutput output) throws IOException {
-    lanes.writeSnapshot(output);
+  public SlicedIo writeSnapshot(DataOutput output) throws IOException {
+    return lanes.writeSnapshot(output);
   }
 
   @Override
-  public void readSnapshot(DataInput input) throws IOException {
-    for (int count = input.readInt(); count > 0; count--) {
-      Batch batch = Batches.readBatch(input);
-      acceptRows(batch, Batches.getRange(0, batch.rowCount()));
-    }
+  public SlicedIo readSnapshot(DataInput input) throws IOException {
+    return Batches.readBatches(
+        input, batch -> acceptRows(batch, Batches.getRange(0, batch.rowCount())));
   }
 
   @Override

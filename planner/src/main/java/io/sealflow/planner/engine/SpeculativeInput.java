@@ -7,6 +7,7 @@ import io.sealflow.planner.buffer.SpeculativeRows;
 import io.sealflow.planner.progress.ClosedRegion;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.engine.MemoryBudget;
+import io.sealflow.protocol.engine.SlicedIo;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -108,15 +109,17 @@ final class SpeculativeInput implements SortFront {
   }
 
   @Override
-  public void writeSnapshot(DataOutput output) throws IOException {
-    appliedRows.writeSnapshot(output, buffer.getRegion());
-    deferredRows.writeSnapshot(output);
+  public SlicedIo writeSnapshot(DataOutput output) throws IOException {
+    return appliedRows
+        .writeSnapshot(output, buffer.getRegion())
+        .andThen(() -> deferredRows.writeSnapshot(output));
   }
 
   @Override
-  public void readSnapshot(DataInput input) throws IOException {
-    appliedRows.readSnapshot(input, buffer.getRegion());
-    deferredRows.readSnapshot(input);
+  public SlicedIo readSnapshot(DataInput input) throws IOException {
+    return appliedRows
+        .readSnapshot(input, buffer.getRegion())
+        .andThen(() -> deferredRows.readSnapshot(input));
   }
 
   @Override

@@ -18,6 +18,7 @@ import io.sealflow.planner.plan.RecordedOrder;
 import io.sealflow.planner.plan.Task;
 import io.sealflow.planner.progress.Wait;
 import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.seal.SealMap;
 import java.io.DataInput;
@@ -212,21 +213,21 @@ final class TaskRunner {
     return operator.getPartitionCount();
   }
 
-  void writeSnapshot(DataOutput output) throws IOException {
-    operator.writeSnapshot(output);
-    for (HeldOutput held : heldOutputs.values()) {
-      held.writeSnapshot(output);
-    }
+  SlicedIo writeSnapshot(DataOutput output) throws IOException {
+    return operator
+        .writeSnapshot(output)
+        .andThen(() -> SlicedIo.forEach(heldOutputs.values(), held -> held.writeSnapshot(output)));
   }
 
   /** Restores the task, after the engine has restored the sources. */
-  void readSnapshot(DataInput input) throws IOException {
-    operator.readSnapshot(input);
-    for (HeldOutput held : heldOutputs.values()) {
-      held.readSnapshot(input, sources);
-    }
+  SlicedIo readSnapshot(DataInput input) throws IOException {
     Stream.concat(Stream.ofNullable(finisher), Stream.ofNullable(deleter))
         .forEach(closer -> closer.advance(sources));
+    return operator
+        .readSnapshot(input)
+        .andThen(
+            () ->
+                SlicedIo.forEach(heldOutputs.values(), held -> held.readSnapshot(input, sources)));
   }
 
   private final class Router implements OperatorOutput {

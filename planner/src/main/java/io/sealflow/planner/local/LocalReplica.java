@@ -82,14 +82,16 @@ final class LocalReplica {
   void restart() {
     try {
       ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
-      engine.writeSnapshot(new DataOutputStream(snapshot));
+      engine.writeSnapshot(new DataOutputStream(snapshot)).complete();
       List<String> usedFiles = engine.getSpillFiles();
       directory.listNames().stream()
           .filter(name -> !usedFiles.contains(name))
           .forEach(directory::delete);
       engine.close();
       engine = engineFactory.get();
-      engine.readSnapshot(new DataInputStream(new ByteArrayInputStream(snapshot.toByteArray())));
+      engine
+          .readSnapshot(new DataInputStream(new ByteArrayInputStream(snapshot.toByteArray())))
+          .complete();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

@@ -9,6 +9,7 @@ import io.sealflow.operators.PartitionSelector;
 import io.sealflow.operators.Rows;
 import io.sealflow.operators.StatefulOperator;
 import io.sealflow.operators.StatelessOperator;
+import io.sealflow.protocol.engine.SlicedIo;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.util.BitSet;
@@ -57,10 +58,14 @@ record StatelessOperatorFactory(Component component) implements OperatorFactory 
     }
 
     @Override
-    public void writeSnapshot(DataOutput snapshot) {}
+    public SlicedIo writeSnapshot(DataOutput snapshot) {
+      return SlicedIo.DONE;
+    }
 
     @Override
-    public void readSnapshot(DataInput snapshot) {}
+    public SlicedIo readSnapshot(DataInput snapshot) {
+      return SlicedIo.DONE;
+    }
 
     @Override
     public long getPartitionCount() {

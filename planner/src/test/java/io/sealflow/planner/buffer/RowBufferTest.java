@@ -10,10 +10,17 @@ import io.sealflow.planner.TestDisks;
 import io.sealflow.planner.progress.ClosedRegion;
 import io.sealflow.planner.progress.Wait;
 import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.engine.CorruptFileException;
 import io.sealflow.protocol.engine.MemoryBudget;
+import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.simulator.SimulatedNode;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -88,6 +95,37 @@ class RowBufferTest {
 
     assertThat(large.getSpillFiles()).hasSize(1);
     assertThat(small.getSpillFiles()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 9})
+  void spillBetweenSlicesDoesNotAffectSnapshot(int sliceCount) throws IOException {
+    MemoryBudget budget = new MemoryBudget(Long.MAX_VALUE);
+    RowBuffer buffer = createBuffer(ORDER, budget);
+    Random random = new Random(1);
+    for (int count = 0; count < 10; count++) {
+      buffer.add(RandomBatches.createBatch(random, 100, 0, 10));
+    }
+    ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
+    SlicedIo slices = buffer.writeSnapshot(new DataOutputStream(snapshot));
+    for (int slice = 0; slice < sliceCount; slice++) {
+      assertThat(slices.proceed()).isFalse();
+    }
+    buffer.spill();
+    slices.complete();
+    RowBuffer restored = createBuffer(ORDER, budget);
+    restored
+        .readSnapshot(
+            new DataInputStream(new ByteArrayInputStream(snapshot.toByteArray())),
+            closeBefore(SealMap.OPEN))
+        .complete();
+    assertThat(
+            RandomBatches.getRows(
+                BatchBuilder.concatenate(readSlices(restored.release(closeBefore(10))))))
+        .hasSize(1000)
+        .isEqualTo(
+            RandomBatches.getRows(
+                BatchBuilder.concatenate(readSlices(buffer.release(closeBefore(10))))));
   }
 
   @Test

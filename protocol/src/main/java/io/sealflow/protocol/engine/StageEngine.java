@@ -51,11 +51,15 @@ public interface StageEngine extends AutoCloseable {
    */
   boolean continueStep();
 
-  /** Writes the whole state, after a flush, without changing later output. */
-  void writeSnapshot(DataOutput output) throws IOException;
+  /**
+   * Starts to write the whole state, after a flush, without changing later output. Until the result
+   * is complete or dropped, only {@link #getPartitionCount} and {@link #close} may be called. The
+   * budget may spill meanwhile.
+   */
+  SlicedIo writeSnapshot(DataOutput output) throws IOException;
 
-  /** Restores a snapshot of any replica of the shard into a new engine. */
-  void readSnapshot(DataInput input) throws IOException;
+  /** Starts to restore a snapshot of any replica into a new engine, under the same rules. */
+  SlicedIo readSnapshot(DataInput input) throws IOException;
 
   /** Returns the names of the spill files that the current state refers to. */
   List<String> getSpillFiles();

@@ -106,7 +106,7 @@ final class PivaraSample {
       }
       engine.flush();
       ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
-      engine.writeSnapshot(new DataOutputStream(snapshot));
+      engine.writeSnapshot(new DataOutputStream(snapshot)).complete();
       snapshotLines.add(stage.name() + ": " + describeBytes(snapshot.toByteArray()));
     }
   }

@@ -4,8 +4,8 @@ import io.sealflow.protocol.env.EventLoop;
 import java.time.Duration;
 
 /**
- * Decides when a replica takes a checkpoint. Writing one occupies the event loop, and postponing
- * one keeps input on disk, so the interval follows both the cost and the amount of input.
+ * Decides when a replica takes a checkpoint. Writing one costs CPU time, and postponing one keeps
+ * input on disk, so the interval follows both the cost and the amount of input.
  */
 final class CheckpointSchedule {
   /** A busy node spends about 1/300 of its time on checkpoints, within the limits below. */
@@ -28,16 +28,16 @@ final class CheckpointSchedule {
   CheckpointSchedule(EventLoop loop, Duration interval) {
     this.loop = loop;
     intervalNanos = interval.toNanos();
-    recordCheckpoint(loop.getMonotonicNanos(), 0);
+    recordCheckpoint(0, 0);
   }
 
   long getCostNanos() {
     return costNanos;
   }
 
-  void recordCheckpoint(long startNanos, long receivedBytes) {
+  void recordCheckpoint(long durationNanos, long receivedBytes) {
     lastNanos = loop.getMonotonicNanos();
-    costNanos = lastNanos - startNanos;
+    costNanos = durationNanos;
     lastReceivedBytes = receivedBytes;
     // Replicas that pause at different times do not delay the commit of their output.
     jitter = loop.getRandom().nextDouble(0.75, 1.25);

@@ -1,6 +1,6 @@
 package io.sealflow.worker.checkpoint;
 
-import io.sealflow.protocol.engine.CorruptFileException;
+import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.DiskFile;
 import io.sealflow.protocol.wire.Checksums;
@@ -9,9 +9,6 @@ import io.sealflow.worker.checkpoint.Manifest.StoredFile;
 import io.sealflow.worker.shard.ShardContext;
 import java.io.DataInput;
 import java.io.DataOutput;
-import java.io.DataOutputStream;
-import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,7 +20,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
-import java.util.zip.CheckedInputStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,16 +40,6 @@ public final class CheckpointStore {
   private static final Duration TASK_DELAY = Duration.ofMillis(1);
   private static final String MANIFEST_NAME = "manifest";
   private static final String TEMPORARY_NAME = "manifest.tmp";
-
-  /** Writes a state file. */
-  public interface StateWriter {
-    void writeState(DataOutput output) throws IOException;
-  }
-
-  /** Reads a state file. */
-  public interface StateReader {
-    void readState(DataInput input) throws IOException;
-  }
 
   private final ShardContext context;
   private final Disk directory;
@@ -134,36 +120,14 @@ public final class CheckpointStore {
     names.forEach(directory::delete);
   }
 
-  public void readStateFile(StoredFile stateFile, StateReader reader) {
-    try (DiskFile file = directory.openFile(stateFile.name())) {
-      // The file may have been damaged since it was downloaded or its manifest was loaded.
-      CheckedInputStream checked =
-          new CheckedInputStream(FileStreams.createInput(file), new CRC32C());
-      checked.transferTo(OutputStream.nullOutputStream());
-      if ((int) checked.getChecksum().getValue() != stateFile.checksum()) {
-        throw new CorruptFileException(stateFile.name(), 0);
-      }
-      reader.readState(FileStreams.createInput(file));
-    } catch (IOException e) {
-      throw new IllegalStateException("the state file " + stateFile.name() + " is invalid", e);
-    }
+  /** Returns the slices that verify {@code stateFile} and then start and run {@code decoder}. */
+  public SlicedIo readStateFile(StoredFile stateFile, SlicedIo.ItemPart<DataInput> decoder) {
+    return StateFileReader.readFile(directory, stateFile, decoder);
   }
 
-  /** Returns null, and leaves no file, if the state exceeds {@link #getUsableBytes}. */
-  @Nullable StoredFile writeStateFile(StateWriter writer) {
+  StateFileWriter createStateFile(SlicedIo.ItemPart<DataOutput> encoder) {
     String name = "state-" + Long.toHexString(context.node().loop().getRandom().nextLong());
-    CRC32C checksum = new CRC32C();
-    try (DiskFile file = directory.openFile(name)) {
-      DataOutputStream output = FileStreams.createOutput(file, checksum, getUsableBytes());
-      writer.writeState(output);
-      output.flush();
-      return new StoredFile(name, file.getSize(), (int) checksum.getValue());
-    } catch (FileStreams.SizeLimitException e) {
-      directory.delete(name);
-      return null;
-    } catch (IOException e) {
-      throw new IllegalStateException("the state cannot be encoded: " + e.getMessage(), e);
-    }
+    return new StateFileWriter(directory, name, this::getUsableBytes, encoder);
   }
 
   /** Computes sizes and checksums, a few megabytes for each task of the event loop. */

@@ -1,5 +1,6 @@
 package io.sealflow.worker.checkpoint;
 
+import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.env.DiskFile;
 import io.sealflow.protocol.env.Peer;
 import io.sealflow.worker.checkpoint.CheckpointMessages.ChunkReply;
@@ -9,6 +10,8 @@ import io.sealflow.worker.checkpoint.Manifest.StoredFile;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.OutputPosition;
 import io.sealflow.worker.shard.ShardContext;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,7 +38,10 @@ public final class Checkpointer {
   private static final int CLEANUP_TICKS = 6;
 
   /** A running replica. */
-  public interface Target extends CheckpointStore.StateWriter {
+  public interface Target {
+    /** Starts to write the state. The replica processes no input until that is complete. */
+    SlicedIo writeState(DataOutput output) throws IOException;
+
     Frontier getFrontier();
 
     List<OutputPosition> getOutputPositions();
@@ -50,6 +56,13 @@ public final class Checkpointer {
 
   private record Candidate(Manifest manifest, BooleanSupplier commitBarrier) {}
 
+  /** A state file in progress, and the positions at its start. */
+  private record Snapshot(
+      StateFileWriter writer,
+      Frontier frontier,
+      List<OutputPosition> outputs,
+      BooleanSupplier commitBarrier) {}
+
   private final ShardContext context;
   private final CheckpointStore store;
   private final Target target;
@@ -58,6 +71,8 @@ public final class Checkpointer {
   /** The files of the checkpoint in progress; empty if there is none. */
   private List<String> pendingNames = List.of();
 
+  private @Nullable Snapshot snapshot;
+  private long snapshotNanos;
   private @Nullable Candidate durableCandidate;
   private List<OutputPosition> checkpointedOutputs;
   private Frontier checkpointedFrontier;
@@ -79,7 +94,7 @@ public final class Checkpointer {
     checkpointedOutputs = target.getOutputPositions();
   }
 
-  /** Returns how long the last checkpoint occupied the event loop. */
+  /** Returns the total duration of the slices of the last checkpoint. */
   public long getCostNanos() {
     return schedule.getCostNanos();
   }
@@ -117,19 +132,32 @@ public final class Checkpointer {
             && hasChanged();
   }
 
-  /** Does the work that needs the engine between steps; returns whether it wrote a checkpoint. */
+  /**
+   * Does the work that needs the engine between steps. Returns true after a slice of a checkpoint,
+   * and must then be called again before the replica processes input.
+   */
   public boolean onBoundary() {
-    if (isDue || ticksSinceCleanup >= CLEANUP_TICKS) {
+    if (snapshot == null && (isDue || ticksSinceCleanup >= CLEANUP_TICKS)) {
       ticksSinceCleanup = 0;
       store.deleteUnusedFiles(
           Stream.concat(pendingNames.stream(), target.getSpillFiles().stream()).toList());
     }
-    boolean isWriting = isDue;
-    isDue = false;
-    if (isWriting) {
-      writeCheckpoint();
+    if (isDue) {
+      isDue = false;
+      snapshot =
+          new Snapshot(
+              store.createStateFile(target::writeState),
+              target.getFrontier(),
+              target.getOutputPositions(),
+              target.createCommitBarrier());
+      snapshotNanos = 0;
+      pendingNames = List.of(snapshot.writer.getName());
     }
-    return isWriting;
+    if (snapshot == null) {
+      return false;
+    }
+    writeSlice(snapshot);
+    return true;
   }
 
   public void onChunkRequest(Peer peer, ChunkRequest request) {
@@ -158,10 +186,19 @@ public final class Checkpointer {
         || !checkpointedOutputs.equals(target.getOutputPositions());
   }
 
-  private void writeCheckpoint() {
+  private void writeSlice(Snapshot current) {
     long startNanos = context.node().loop().getMonotonicNanos();
-    StoredFile stateFile = store.writeStateFile(target);
-    schedule.recordCheckpoint(startNanos, target.getReceivedBytes());
+    boolean isComplete = current.writer.writeSlice();
+    snapshotNanos += context.node().loop().getMonotonicNanos() - startNanos;
+    if (isComplete) {
+      snapshot = null;
+      schedule.recordCheckpoint(snapshotNanos, target.getReceivedBytes());
+      finishSnapshot(current);
+    }
+  }
+
+  private void finishSnapshot(Snapshot written) {
+    StoredFile stateFile = written.writer.getFile();
     if (stateFile == null && !hasReportedFullDisk) {
       LOGGER.warn(
           "{}: a checkpoint needs more than the {} usable bytes of the disk",
@@ -170,12 +207,12 @@ public final class Checkpointer {
     }
     hasReportedFullDisk = stateFile == null;
     if (stateFile == null) {
+      pendingNames = List.of();
       return;
     }
     List<StoredFile> files = new ArrayList<>(List.of(stateFile));
-    checkpointedFrontier = target.getFrontier();
-    checkpointedOutputs = target.getOutputPositions();
-    BooleanSupplier commitBarrier = target.createCommitBarrier();
+    checkpointedFrontier = written.frontier;
+    checkpointedOutputs = written.outputs;
 
     // Spill files are immutable, so those of the current checkpoint are durable and described.
     Set<String> newSpillNames = new LinkedHashSet<>(target.getSpillFiles());
@@ -196,7 +233,8 @@ public final class Checkpointer {
               new Manifest(
                   store.getFingerprint(), checkpointedFrontier, checkpointedOutputs, files);
           store.syncFiles(
-              unsyncedNames, () -> durableCandidate = new Candidate(manifest, commitBarrier));
+              unsyncedNames,
+              () -> durableCandidate = new Candidate(manifest, written.commitBarrier));
         });
   }
 }

@@ -1,0 +1,100 @@
+package io.sealflow.worker.checkpoint;
+
+import io.sealflow.protocol.engine.CorruptFileException;
+import io.sealflow.protocol.engine.SlicedIo;
+import io.sealflow.protocol.env.Disk;
+import io.sealflow.protocol.env.DiskFile;
+import io.sealflow.worker.checkpoint.Manifest.StoredFile;
+import java.io.DataInput;
+import java.io.DataInputStream;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/**
+ * Reads a state file in two passes. The first verifies the manifest's checksum. The second compares
+ * each block with the first pass, so that no decoder sees bytes that were damaged in between.
+ */
+final class StateFileReader extends InputStream {
+  private static final int BLOCK_BYTES = 1 << 18;
+
+  private final Disk directory;
+  private final StoredFile stateFile;
+  private final ByteBuffer block;
+  private final CRC32C checksum = new CRC32C();
+
+  /** The checksum of the file up to the end of each block. */
+  private final List<Long> blockChecksums = new ArrayList<>();
+
+  private long position;
+
+  private StateFileReader(Disk directory, StoredFile stateFile) {
+    this.directory = directory;
+    this.stateFile = stateFile;
+    block = ByteBuffer.allocate((int) Math.min(BLOCK_BYTES, stateFile.sizeBytes()));
+  }
+
+  /** Returns the slices of both passes, which throw {@link CorruptFileException} on a mismatch. */
+  static SlicedIo readFile(
+      Disk directory, StoredFile stateFile, SlicedIo.ItemPart<DataInput> decoder) {
+    StateFileReader reader = new StateFileReader(directory, stateFile);
+    SlicedIo verification = reader::verifyBlock;
+    return verification.andThen(() -> decoder.start(new DataInputStream(reader)));
+  }
+
+  private boolean verifyBlock() {
+    loadBlock();
+    blockChecksums.add(checksum.getValue());
+    if (position < stateFile.sizeBytes()) {
+      return false;
+    }
+    if ((int) checksum.getValue() != stateFile.checksum()) {
+      throw new CorruptFileException(stateFile.name(), 0);
+    }
+    position = 0;
+    checksum.reset();
+    return true;
+  }
+
+  private void loadBlock() {
+    block.clear().limit((int) Math.min(BLOCK_BYTES, stateFile.sizeBytes() - position));
+    try (DiskFile file = directory.openFile(stateFile.name())) {
+      file.read(position, block);
+    }
+    if (block.hasRemaining()) {
+      throw new CorruptFileException(stateFile.name(), position);
+    }
+    checksum.update(block.array(), 0, block.limit());
+    position += block.limit();
+  }
+
+  /** Returns false at the end of the file. */
+  private boolean fillBlock() {
+    if (!block.hasRemaining() && position < stateFile.sizeBytes()) {
+      long start = position;
+      loadBlock();
+      if (checksum.getValue() != blockChecksums.get((int) (start / BLOCK_BYTES))) {
+        throw new CorruptFileException(stateFile.name(), start);
+      }
+      block.flip();
+    }
+    return block.hasRemaining();
+  }
+
+  @Override
+  public int read() {
+    return fillBlock() ? block.get() & 0xFF : -1;
+  }
+
+  @Override
+  public int read(byte[] bytes, int offset, int length) {
+    if (length > 0 && !fillBlock()) {
+      return -1;
+    }
+    int count = Math.min(length, block.remaining());
+    block.get(bytes, offset, count);
+    return count;
+  }
+}

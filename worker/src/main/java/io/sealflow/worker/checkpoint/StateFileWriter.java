@@ -1,0 +1,87 @@
+package io.sealflow.worker.checkpoint;
+
+import io.sealflow.protocol.engine.SlicedIo;
+import io.sealflow.protocol.env.Disk;
+import io.sealflow.protocol.env.DiskFile;
+import io.sealflow.worker.checkpoint.Manifest.StoredFile;
+import java.io.BufferedOutputStream;
+import java.io.DataOutput;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.util.function.LongSupplier;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** Writes a state file in slices. It holds no file open, so it can be abandoned between them. */
+final class StateFileWriter {
+  private static final int BUFFER_BYTES = 1 << 18;
+
+  private static final class DiskFullException extends IOException {
+    private static final long serialVersionUID = 1;
+  }
+
+  private final Disk directory;
+  private final String name;
+  private final LongSupplier usableBytes;
+  private final CRC32C checksum = new CRC32C();
+  private final SlicedIo slices;
+  private long sizeBytes;
+  private boolean isDiskFull;
+
+  /** Creates a writer that starts {@code encoder} in its first slice. */
+  StateFileWriter(
+      Disk directory,
+      String name,
+      LongSupplier usableBytes,
+      SlicedIo.ItemPart<DataOutput> encoder) {
+    this.directory = directory;
+    this.name = name;
+    this.usableBytes = usableBytes;
+    var output = new DataOutputStream(new BufferedOutputStream(new FileAppender(), BUFFER_BYTES));
+    slices =
+        SlicedIo.repeat(1, () -> encoder.start(output)).andThen(() -> SlicedIo.of(output::flush));
+  }
+
+  String getName() {
+    return name;
+  }
+
+  /** Writes one slice; returns true when {@link #getFile} has the result. */
+  boolean writeSlice() {
+    try {
+      return slices.proceed();
+    } catch (DiskFullException e) {
+      isDiskFull = true;
+      directory.delete(name);
+      return true;
+    } catch (IOException e) {
+      throw new IllegalStateException("the state cannot be encoded: " + e.getMessage(), e);
+    }
+  }
+
+  /** Returns null if the state exceeded the usable bytes, in which case no file is left. */
+  @Nullable StoredFile getFile() {
+    return isDiskFull ? null : new StoredFile(name, sizeBytes, (int) checksum.getValue());
+  }
+
+  private final class FileAppender extends OutputStream {
+    @Override
+    public void write(int value) throws IOException {
+      write(new byte[] {(byte) value}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      if (length > usableBytes.getAsLong()) {
+        throw new DiskFullException();
+      }
+      try (DiskFile file = directory.openFile(name)) {
+        file.write(sizeBytes, ByteBuffer.wrap(bytes, offset, length));
+      }
+      checksum.update(bytes, offset, length);
+      sizeBytes += length;
+    }
+  }
+}
