@@ -12,8 +12,26 @@ Each case gave a wrong result or a leak under default settings, and had only a n
 | A hash of the first block | Two files with one prefix would lose lines |
 | The paths and contents of the last 256 inputs, in the metadata (kept) | Two Raft commits and one more read of the input |
 
-Resuming is safe only if nobody else has used the name since, or new lines would be dropped as retries. The record
-therefore holds the log's writer id. A stream cannot be compared beforehand, so after an interruption it is refused.
+Resuming is safe only if nobody else has sent anything under the name since, or new lines would be dropped as retries.
+The first rule compared the log's writer id with a stored one. Opening and storing are two commits, so a command that
+was killed between them looked like a foreign writer. Announcing the id before opening would have left the same race
+with a real foreign writer. The transaction that closes a log now records the last sequence number of the input's
+session, and the input can be resumed while that number stands. Any number of sessions that save nothing are harmless.
+A stream cannot be compared beforehand, so after an interruption it is refused.
+
+## Repeating a file with many late lines
+
+A log remembers 256 runs of refusals, so a repeated command could not tell a late line from one saved before the seal.
+
+| Option | Why not, or why |
+|---|---|
+| Remember every refusal | The state is copied at each roll, and would grow with the file |
+| Skip the lines that were sent before | Reports late lines as saved when the first command's rejection file is lost |
+| Store every mark of `--max-lateness` | Ten Raft commits a second, and a record that grows with the file |
+| Make the outcome a function of the file (kept) | Files are sealed at fixed line numbers instead of by a timer. Each attempt stores the marks that it started with and its lateness, from which a repetition computes every outcome |
+
+The stored marks of one name are limited to 65,536 key intervals, which `produce` alone reaches only after as many
+interruptions. Beyond that, the oldest inputs get `OUTCOME_UNKNOWN` again.
 
 ## Kafka dead letters
 
@@ -25,13 +43,24 @@ which costs something only while refusals are dense, and the import sends slices
 ## `consume`
 
 The empty output was a read before the pipeline had computed; pausing two workers makes it happen. A pipeline with
-live producers never drains, and a replica does not report which input its committed output covers. That case
-ends 2 s after every shard has read the earlier input, which is an estimate.
+live producers never drains, and the first fix ended 2 s after every shard had read the earlier input, which missed
+slow outputs and later stages. The exact rule needed three more facts in the status replies:
+
+| Fact | Without it |
+|---|---|
+| The stored end of each log on two replicas | An acknowledged entry is missed while its commit notice is in flight; a 500 ms wait had covered that, also in `run` |
+| The closable and the closed region | "A step is pending" may be true at every query while marks arrive |
+| The input whose output a replica has committed | Its committed output may trail its input by any time |
+
+A marker sent through the logs would also be exact, but a consumer may not write. Stages are not sorted: the client raises
+the required ends until every shard covers them, which also handles cycles.
 
 ## Sinks
 
-`retention` uses the wall clock. A clock that runs only under a leader would be immune to skew, but a stopped cluster
-would keep records beyond their time. A default retention for unread sinks was rejected, because it deletes
+`retention` first used the leader's wall clock, so that a stopped cluster would not keep records beyond their time. One
+leader with a clock in the future then deleted unread records. Keeping a record too long is the safe error, so records now
+age by a replicated clock that only monotonic time advances. Storing it only with the 256 samples would stop it under
+frequent leader changes; it is stored every second while a record is aging. A default retention for unread sinks was rejected, because it deletes
 output that nobody has seen.
 
 ## Producer names
@@ -54,3 +83,9 @@ One step closed the whole backlog, and emitted nothing until all its rows were f
 
 The stall counts from the window's last mark, which is up to 1 s after the kill. Splitting every large step was rejected: it
 would add up to 1 s to the windows of producers that seal once an hour.
+
+## Overflow in a derived window
+
+Overflow sends a record to `errors`, but every derived window of a sent field had been made a check at ingest. That now
+holds only for the timestamp of the seal. Acknowledging such an event would promise that it is reflected in its sealed
+window, and it has none; a refusal tells the producer at once. Windows of any other timestamp fail like other expressions.

@@ -76,7 +76,7 @@ final class ConsumeCommand implements Callable<Integer> {
         CompletableFuture<List<LogPosition>> ends =
             follows
                 ? new CompletableFuture<>()
-                : client.getAdminClient().waitUntilProcessed(STALL_TIMEOUT);
+                : client.getAdminClient().waitUntilProcessed(sink, STALL_TIMEOUT);
         spec.commandLine().getErr().println("cursor: " + printRecords(consumer, ends));
         if (ends.isCompletedExceptionally()) {
           throw new CommandException(

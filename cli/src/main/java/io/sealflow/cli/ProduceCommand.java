@@ -5,11 +5,17 @@ import io.sealflow.cli.run.InputFiles;
 import io.sealflow.cli.run.InputNumbering;
 import io.sealflow.cli.run.InputSender;
 import io.sealflow.cli.run.RejectionFile;
+import io.sealflow.cli.run.RepeatableSender;
 import io.sealflow.client.AdminClient;
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.SealflowClient;
+import io.sealflow.gateway.RecordSender;
 import io.sealflow.model.Values;
+import io.sealflow.protocol.control.ProducerRequests.InputHistory;
+import io.sealflow.protocol.metadata.ProducerInputs.Attempt;
+import io.sealflow.protocol.metadata.ProducerInputs.Input;
+import io.sealflow.protocol.topology.SealSpec;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -97,23 +103,18 @@ final class ProduceCommand implements Callable<Integer> {
     Long fingerprint = InputFiles.computeFingerprint(files);
     try (SealflowClient client = clusterOptions.connect()) {
       AdminClient admin = client.getAdminClient();
-      var history = admin.describeProducer(source, producerName).join().history();
-      boolean isRepeated =
-          fingerprint != null
-              && firstSequence == null
-              && history.inputs().stream()
-                  .anyMatch(input -> fingerprint.equals(input.fingerprint()));
-      try (Producer producer = client.openProducer(createOptions(isRepeated)).join();
+      try (Producer producer = client.openProducer(createOptions(admin, fingerprint)).join();
           RejectionFile rejections = new RejectionFile(rejectedPath)) {
-        long nextSequence = producer.getLastSavedSequence() + 1;
         InputNumbering numbering =
             new InputNumbering(
-                history,
-                nextSequence,
-                changed -> admin.storeInputs(source, producerName, changed).join());
-        long sequence = chooseFirstSequence(numbering, fingerprint, nextSequence);
-        numbering.beginInput(fingerprint, sequence);
-        InputSender sender = sendInputs(files, producer, sequence, rejections);
+                getHistory(admin),
+                producer.getLastSavedSequence() + 1,
+                changed ->
+                    admin
+                        .storeInputs(source, producerName, producer.getSessionId(), changed)
+                        .join());
+        Input input = beginInput(numbering, fingerprint, producer);
+        InputSender sender = sendInput(files, producer, input, rejections);
         if (sealsAll) {
           producer.sealAll().join();
         } else if (sealTime != null) {
@@ -124,7 +125,7 @@ final class ProduceCommand implements Callable<Integer> {
             .printf(
                 "%d saved, %d already saved, %d rejected%n",
                 sender.getSavedCount(), sender.getDuplicateCount(), rejections.getCount());
-        numbering.completeInput(sequence);
+        numbering.completeInput(input.firstSequence());
         if (rejections.getCount() > 0) {
           throw new CommandException(
               ExitStatus.INVALID_INPUT, rejections.describeRejections(rejectedPath));
@@ -134,15 +135,44 @@ final class ProduceCommand implements Callable<Integer> {
     return ExitStatus.SUCCESS;
   }
 
-  /** The lines of repeated files are those that had their numbers before, whatever the gaps. */
-  private ProducerOptions createOptions(boolean isRepeated) {
+  private InputHistory getHistory(AdminClient admin) {
+    return admin.describeProducer(source, producerName).join().history();
+  }
+
+  private ProducerOptions createOptions(AdminClient admin, @Nullable Long fingerprint) {
     ProducerOptions options =
         ProducerOptions.of(source, producerName)
             .withMaxBufferedEvents(InputSender.MAX_BUFFERED_EVENTS);
-    options = isRepeated ? options.withImmutableInput() : options;
-    return maxLateness == null
-        ? options
-        : options.withAutoSeal(ProducerOptions.AutoSeal.EVENT_TIME, maxLateness);
+    if (fingerprint == null) {
+      return maxLateness == null
+          ? options
+          : options.withAutoSeal(ProducerOptions.AutoSeal.EVENT_TIME, maxLateness);
+    }
+    // The lines of repeated files are those that had their numbers before, whatever the gaps.
+    boolean isRepeated =
+        getHistory(admin).inputs().stream()
+            .filter(input -> firstSequence == null || firstSequence == input.firstSequence())
+            .anyMatch(input -> fingerprint.equals(input.fingerprint()));
+    return isRepeated ? options.withImmutableInput() : options;
+  }
+
+  private Input beginInput(
+      InputNumbering numbering, @Nullable Long fingerprint, Producer producer) {
+    SealSpec seal = producer.getSource().seal();
+    if (maxLateness != null && (seal == null || !seal.isTimed())) {
+      throw new IllegalArgumentException(
+          "--max-lateness needs a seal with a time field, but source '" + source + "' has none");
+    }
+    long nextSequence = producer.getLastSavedSequence() + 1;
+    return numbering.beginInput(
+        fingerprint,
+        chooseFirstSequence(numbering, fingerprint, nextSequence),
+        System.currentTimeMillis(),
+        new Attempt(nextSequence, producer.getSealedRegion(), getMaxLatenessMillis()));
+  }
+
+  private @Nullable Long getMaxLatenessMillis() {
+    return maxLateness == null ? null : maxLateness.toMillis();
   }
 
   private long chooseFirstSequence(
@@ -161,18 +191,23 @@ final class ProduceCommand implements Callable<Integer> {
     return sequence;
   }
 
-  private InputSender sendInputs(
-      List<Path> files, Producer producer, long startSequence, RejectionFile rejections)
+  private InputSender sendInput(
+      List<Path> files, Producer producer, Input input, RejectionFile rejections)
       throws IOException {
     InputSender sender = new InputSender(rejections, spec.commandLine().getErr());
-    long sequence = startSequence;
+    RepeatableSender repeatable = new RepeatableSender(producer, input, getMaxLatenessMillis());
+    RecordSender.BatchSender target =
+        input.fingerprint() == null ? producer::sendBatch : repeatable;
+    long sequence = input.firstSequence();
     if (files.isEmpty()) {
-      sender.sendInput("standard input", System.in, producer, sequence);
+      sender.sendInput("standard input", System.in, producer, target, sequence);
     }
     for (Path file : files) {
       sequence =
-          sender.sendInput(file.toString(), new FileInputStream(file.toFile()), producer, sequence);
+          sender.sendInput(
+              file.toString(), new FileInputStream(file.toFile()), producer, target, sequence);
     }
+    repeatable.sealSentLines().join();
     return sender;
   }
 }

@@ -107,19 +107,21 @@ public final class AdminClient {
    * with CONFLICT if alarms have stopped a shard. Producers must have stopped sending.
    */
   public CompletableFuture<List<LogPosition>> waitUntilDrained(Duration timeout) {
-    return pollNodes(timeout, "the pipeline had not drained", new DrainCheck(loop)::examineRound);
+    return pollNodes(timeout, "the pipeline had not drained", new DrainCheck()::examineRound);
   }
 
   /**
-   * Like {@link #waitUntilDrained}, but producers may continue. If they do, it ends 2 s after every
-   * shard has read the input that was saved before this call. Fails with UNAVAILABLE once the
-   * pipeline has made no progress for {@code stallTimeout}.
+   * Returns ends of output logs below which {@code sink} holds the results of every event and seal
+   * that was saved before this call. Producers may continue, but a cycle that leads to the sink
+   * must become idle. Fails with UNAVAILABLE once the pipeline has made no progress for {@code
+   * stallTimeout}.
    */
-  public CompletableFuture<List<LogPosition>> waitUntilProcessed(Duration stallTimeout) {
+  public CompletableFuture<List<LogPosition>> waitUntilProcessed(
+      String sink, Duration stallTimeout) {
     return pollNodes(
         ControllerClient.NO_TIMEOUT,
         "the input was not processed",
-        new BacklogCheck(loop, stallTimeout)::examineRound);
+        new BacklogCheck(loop, sink, stallTimeout)::examineRound);
   }
 
   /**
@@ -146,10 +148,10 @@ public final class AdminClient {
     return sendCall(new ProducerRequests.DescribeProducer(source, producer));
   }
 
-  /** Replaces the input history of a producer whose session the caller has opened. */
+  /** Replaces the input history of a producer; fails with CONFLICT if the session is fenced. */
   public CompletableFuture<Done> storeInputs(
-      String source, String producer, ProducerRequests.InputHistory history) {
-    return sendCall(new ProducerRequests.StoreInputs(source, producer, history));
+      String source, String producer, long sessionId, ProducerRequests.InputHistory history) {
+    return sendCall(new ProducerRequests.StoreInputs(source, producer, sessionId, history));
   }
 
   /** Adds a member. Nothing more closes until it seals. */

@@ -8,69 +8,156 @@ import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.log.LogGroup;
 import io.sealflow.protocol.log.LogId;
 import io.sealflow.protocol.log.LogPosition;
+import io.sealflow.protocol.metadata.RecordKey;
+import io.sealflow.protocol.metadata.ShardPlacement;
+import io.sealflow.protocol.topology.Sink;
+import io.sealflow.protocol.topology.Stage;
+import io.sealflow.protocol.topology.Topology;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Collectors;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when a pipeline has processed the input that was saved before the first round. That is
- * certain once it has drained. While producers keep sending it never drains, so the check ends a
- * fixed time after every shard has read its part of that input.
+ * Finds ends of a sink's logs that include the results of every event and seal that was saved
+ * before the first round, while producers may keep sending.
+ *
+ * <p>A shard is complete when one replica has committed all output of the required entries of its
+ * inputs. That replica's output ends are then required of the shards that read them. The check ends
+ * when every shard that leads to the sink is complete; a cycle must be idle for that.
  */
 final class BacklogCheck {
-  private static final Duration LIVE_INPUT_DELAY = Duration.ofSeconds(2);
-
   private final EventLoop loop;
+  private final String sink;
   private final Duration stallTimeout;
-  private final DrainCheck drainCheck;
-  private @Nullable Map<LogId, Long> backlogEnds;
-  private @Nullable Long backlogReadNanos;
-  private long lastSourceOffsetSum;
+  private final Set<Integer> stages = new TreeSet<>();
+  private final Map<Integer, SavedInputCheck> sources = new TreeMap<>();
+  private final Map<LogId, Long> requiredEnds = new TreeMap<>();
+
+  /** By stage and shard, the input whose output lies below {@link #requiredEnds}. */
+  private final Map<RecordKey, ShardStatus.Progress> coveredInputs = new HashMap<>();
+
   private long lastProgress = -1;
   private long lastProgressNanos;
 
-  BacklogCheck(EventLoop loop, Duration stallTimeout) {
+  BacklogCheck(EventLoop loop, String sink, Duration stallTimeout) {
     this.loop = loop;
+    this.sink = sink;
     this.stallTimeout = stallTimeout;
-    drainCheck = new DrainCheck(loop);
   }
 
   PollResult<List<LogPosition>> examineRound(
       ClusterStatus cluster, Map<Integer, NodeStatus> nodes) {
-    PollResult<List<LogPosition>> result = drainCheck.examineRound(cluster, nodes);
-    if (result.value() != null) {
-      return result;
+    Topology topology = cluster.requireDeployment().topology();
+    if (stages.isEmpty()) {
+      findSink(topology).outputs().forEach(output -> addOutput(cluster, output));
     }
+    String reason =
+        cluster.placements().isEmpty() && !stages.isEmpty() ? "the shards are not placed" : null;
+    for (SavedInputCheck source : sources.values()) {
+      String sourceReason = source.examineRound(cluster, nodes);
+      reason = reason == null ? sourceReason : reason;
+      requiredEnds.putAll(source.getEnds());
+    }
+    List<ShardStatus> awaitedReplicas = List.of();
+    if (reason == null) {
+      List<ShardPlacement> incomplete = completeShards(topology, cluster.placements(), nodes);
+      if (incomplete.isEmpty()) {
+        return PollResult.ofValue(DrainCheck.getOutputEnds(requiredEnds));
+      }
+      reason = DrainCheck.describePendingShard(topology, incomplete.get(0));
+      awaitedReplicas =
+          incomplete.stream()
+              .flatMap(
+                  placement -> DrainCheck.getRunningReplicas(topology, placement, nodes).stream())
+              .toList();
+    }
+    checkProgress(awaitedReplicas, reason);
+    return PollResult.ofPending(reason);
+  }
+
+  private Sink findSink(Topology topology) {
+    return topology.sinks().stream()
+        .filter(candidate -> candidate.name().equals(sink))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new ControlException(
+                    ControlException.Code.NOT_FOUND, "the pipeline has no sink '" + sink + "'"));
+  }
+
+  /** Adds the stages and sources that lead to {@code output}. */
+  private void addOutput(ClusterStatus cluster, int output) {
+    Topology topology = cluster.requireDeployment().topology();
+    int stageIndex = topology.outputs().get(output).stage();
+    if (stages.add(stageIndex)) {
+      Stage stage = topology.stages().get(stageIndex);
+      List<Integer> sourceIndexes = new ArrayList<>(stage.stepSources());
+      for (int feed : stage.feeds()) {
+        LogGroup origin = topology.feeds().get(feed).origin();
+        if (origin.kind() == LogGroup.Kind.SOURCE) {
+          sourceIndexes.add(origin.index());
+        } else {
+          addOutput(cluster, origin.index());
+        }
+      }
+      sourceIndexes.forEach(
+          index -> sources.putIfAbsent(index, new SavedInputCheck(index, cluster)));
+    }
+  }
+
+  /** Raises the required ends as far as this round allows, and returns the incomplete shards. */
+  private List<ShardPlacement> completeShards(
+      Topology topology, List<ShardPlacement> placements, Map<Integer, NodeStatus> nodes) {
+    while (true) {
+      List<ShardPlacement> incomplete =
+          placements.stream()
+              .filter(placement -> stages.contains(placement.stage()))
+              .filter(
+                  placement ->
+                      !isSufficient(topology, placement, coveredInputs.get(placement.getKey())))
+              .toList();
+      boolean hasAdvanced = false;
+      for (ShardPlacement placement : incomplete) {
+        for (ShardStatus replica : DrainCheck.getReplicas(placement, nodes)) {
+          if (isSufficient(topology, placement, replica.committedInput())) {
+            coveredInputs.put(placement.getKey(), replica.committedInput());
+            replica
+                .outputs()
+                .forEach(end -> requiredEnds.merge(end.log(), end.offset(), Math::max));
+            hasAdvanced = true;
+            break;
+          }
+        }
+      }
+      if (!hasAdvanced) {
+        return incomplete;
+      }
+    }
+  }
+
+  /** In mode SEAL only steps cause output, and a step waits for its rows by itself. */
+  private boolean isSufficient(
+      Topology topology, ShardPlacement placement, ShardStatus.@Nullable Progress input) {
+    Stage stage = topology.stages().get(placement.stage());
+    return input != null
+        && stage.stepSources().stream()
+            .allMatch(
+                source ->
+                    input.appliedStep() >= Objects.requireNonNull(sources.get(source)).getStep())
+        && (stage.mode() == Stage.Mode.SEAL
+            || DrainCheck.hasReadInputs(topology, placement, input.inputs(), requiredEnds));
+  }
+
+  private void checkProgress(List<ShardStatus> replicas, String reason) {
+    long progress = replicas.stream().mapToLong(BacklogCheck::measureProgress).sum();
     long nowNanos = loop.getMonotonicNanos();
-    Map<LogId, Long> ends = DrainCheck.collectEnds(cluster, nodes);
-    backlogEnds = backlogEnds == null ? ends : backlogEnds;
-    List<ShardStatus> replicas =
-        nodes.values().stream().flatMap(node -> node.shards().stream()).toList();
-    if (backlogReadNanos == null && isRead(cluster, replicas, backlogEnds)) {
-      backlogReadNanos = nowNanos;
-    }
-    long sourceOffsetSum =
-        ends.entrySet().stream()
-            .filter(end -> end.getKey().group().kind() == LogGroup.Kind.SOURCE)
-            .mapToLong(Map.Entry::getValue)
-            .sum();
-    if (sourceOffsetSum > lastSourceOffsetSum
-        && backlogReadNanos != null
-        && nowNanos - backlogReadNanos >= LIVE_INPUT_DELAY.toNanos()) {
-      return PollResult.ofValue(DrainCheck.getOutputEnds(ends));
-    }
-    lastSourceOffsetSum = Math.max(lastSourceOffsetSum, sourceOffsetSum);
-    long progress =
-        replicas.stream()
-            .filter(
-                replica ->
-                    backlogReadNanos != null
-                        || !hasRead(cluster, replica, Objects.requireNonNull(backlogEnds)))
-            .mapToLong(BacklogCheck::measureProgress)
-            .sum();
     if (progress != lastProgress) {
       lastProgress = progress;
       lastProgressNanos = nowNanos;
@@ -78,28 +165,8 @@ final class BacklogCheck {
       throw new ControlException(
           ControlException.Code.UNAVAILABLE,
           "the pipeline has made no progress for %d ms: %s"
-              .formatted(stallTimeout.toMillis(), result.pendingReason()));
+              .formatted(stallTimeout.toMillis(), reason));
     }
-    return result;
-  }
-
-  private static boolean isRead(
-      ClusterStatus cluster, List<ShardStatus> replicas, Map<LogId, Long> ends) {
-    return replicas.stream()
-            .filter(replica -> hasRead(cluster, replica, ends))
-            .collect(
-                Collectors.groupingBy(
-                    replica -> List.of(replica.stage(), replica.shard()), Collectors.counting()))
-            .values()
-            .stream()
-            .filter(count -> count >= 2)
-            .count()
-        == cluster.placements().size();
-  }
-
-  private static boolean hasRead(
-      ClusterStatus cluster, ShardStatus replica, Map<LogId, Long> ends) {
-    return DrainCheck.hasReadInputs(cluster.requireDeployment().topology(), replica, ends);
   }
 
   private static long measureProgress(ShardStatus replica) {

@@ -36,6 +36,16 @@ final class BufferedProducer implements Producer {
   }
 
   @Override
+  public Source getSource() {
+    return source;
+  }
+
+  @Override
+  public long getSessionId() {
+    return session.getId();
+  }
+
+  @Override
   public long getLastSavedSequence() {
     return session.getCommittedState().lastSequence();
   }

@@ -1,20 +1,16 @@
 package io.sealflow.client;
 
 import io.sealflow.protocol.control.AdminRequests.NodeStatus;
-import io.sealflow.protocol.control.AdminRequests.SourceLogStatus;
 import io.sealflow.protocol.control.ClusterStatus;
 import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.control.ShardStatus;
-import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.log.LogGroup;
 import io.sealflow.protocol.log.LogId;
 import io.sealflow.protocol.log.LogPosition;
 import io.sealflow.protocol.metadata.Deployment;
-import io.sealflow.protocol.metadata.NodeRecord;
 import io.sealflow.protocol.metadata.ShardPlacement;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,18 +28,10 @@ import org.jspecify.annotations.Nullable;
  * simultaneous, so a later round must find the same log ends; this also covers cycles.
  */
 final class DrainCheck {
-  // An open writer may take a heartbeat period to tell the replicas its committed offset.
-  private static final Duration OPEN_LOG_DELAY = Duration.ofMillis(500);
 
   private record Ends(Map<LogId, Long> offsets, long lastStep) {}
 
-  private final EventLoop loop;
   private @Nullable Ends drainedEnds;
-  private long drainedSinceNanos;
-
-  DrainCheck(EventLoop loop) {
-    this.loop = loop;
-  }
 
   static Set<Integer> getQueriedNodes(ClusterStatus cluster) {
     return cluster.nodes().stream()
@@ -63,13 +52,10 @@ final class DrainCheck {
     }
     if (!ends.equals(drainedEnds)) {
       drainedEnds = ends;
-      drainedSinceNanos = loop.getMonotonicNanos();
+
       return PollResult.ofPending("logs are still growing");
     }
-    if (cluster.sources().stream().anyMatch(ClusterStatus.SourceStatus::hasOpenLog)
-        && loop.getMonotonicNanos() - drainedSinceNanos < OPEN_LOG_DELAY.toNanos()) {
-      return PollResult.ofPending("producers are still connected");
-    }
+
     return PollResult.ofValue(getOutputEnds(ends.offsets()));
   }
 
@@ -80,7 +66,8 @@ final class DrainCheck {
         .toList();
   }
 
-  static Map<LogId, Long> collectEnds(ClusterStatus cluster, Map<Integer, NodeStatus> nodes) {
+  private static Map<LogId, Long> collectEnds(
+      ClusterStatus cluster, Map<Integer, NodeStatus> nodes) {
     Map<LogId, Long> ends = new TreeMap<>();
     Stream.concat(
             cluster.sources().stream().flatMap(source -> source.logs().stream()),
@@ -95,25 +82,11 @@ final class DrainCheck {
 
   private static @Nullable String findPendingSource(
       ClusterStatus cluster, Map<Integer, NodeStatus> nodes) {
-    if (cluster.sources().stream().anyMatch(ClusterStatus.SourceStatus::hasPendingStep)) {
-      return "a seal step is pending";
-    }
-    for (ClusterStatus.Node node : cluster.nodes()) {
-      NodeRecord record = node.record();
-      if (record.live() && node.segmentCount() > 0 && !nodes.containsKey(record.spec().id())) {
-        return "node " + record.spec().name() + " does not answer";
-      }
-    }
-    for (NodeStatus node : nodes.values()) {
-      for (SourceLogStatus log : node.sourceLogs()) {
-        List<SourceLogStatus> known = cluster.sources().get(log.log().group().index()).logs();
-        if (log.log().index() >= known.size()
-            || known.get(log.log().index()).marksOffset() < log.marksOffset()) {
-          return "the marks of log " + log.log() + " have not reached the controllers";
-        }
-      }
-    }
-    return null;
+    return IntStream.range(0, cluster.sources().size())
+        .mapToObj(source -> new SavedInputCheck(source, cluster).examineRound(cluster, nodes))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
   }
 
   private static @Nullable String findPendingShard(
@@ -127,39 +100,52 @@ final class DrainCheck {
             : null;
     for (ShardPlacement placement : cluster.placements()) {
       Stage stage = topology.stages().get(placement.stage());
-      List<ShardStatus> replicas = getReplicas(placement, nodes);
-      List<String> alarms =
-          replicas.stream().map(ShardStatus::alarm).filter(Objects::nonNull).toList();
-      String name = "shard %d of stage '%s'".formatted(placement.shard(), stage.name());
-      if (alarms.size() >= 2) {
-        throw new ControlException(
-            ControlException.Code.CONFLICT, name + " has stopped: " + alarms.get(0));
-      }
       long lastStep =
           stage.stepSources().stream()
               .mapToLong(source -> cluster.sources().get(source).lastStep())
               .max()
               .orElse(0);
       long drainedCount =
-          replicas.stream()
-              .filter(
-                  status -> status.appliedStep() >= lastStep && isDrained(topology, status, ends))
+          getRunningReplicas(topology, placement, nodes).stream()
+              .filter(status -> status.appliedStep() >= lastStep && !status.hasPendingWork())
+              .filter(status -> hasReadInputs(topology, placement, status.inputs(), ends))
               .count();
       if (drainedCount < 2 && reason == null) {
-        reason = name + " has unprocessed input or uncommitted output";
+        reason = describePendingShard(topology, placement);
       }
     }
     return reason;
   }
 
-  private static boolean isDrained(Topology topology, ShardStatus status, Map<LogId, Long> ends) {
-    return status.alarm() == null
-        && !status.hasPendingWork()
-        && hasReadInputs(topology, status, ends);
+  static String describePendingShard(Topology topology, ShardPlacement placement) {
+    return describeShard(topology, placement) + " has unprocessed input or uncommitted output";
   }
 
-  static boolean hasReadInputs(Topology topology, ShardStatus status, Map<LogId, Long> ends) {
-    Stage stage = topology.stages().get(status.stage());
+  private static String describeShard(Topology topology, ShardPlacement placement) {
+    return "shard %d of stage '%s'"
+        .formatted(placement.shard(), topology.stages().get(placement.stage()).name());
+  }
+
+  /** Returns the replicas without an alarm; throws CONFLICT if alarms have stopped the shard. */
+  static List<ShardStatus> getRunningReplicas(
+      Topology topology, ShardPlacement placement, Map<Integer, NodeStatus> nodes) {
+    List<ShardStatus> replicas = getReplicas(placement, nodes);
+    List<String> alarms =
+        replicas.stream().map(ShardStatus::alarm).filter(Objects::nonNull).toList();
+    if (alarms.size() >= 2) {
+      throw new ControlException(
+          ControlException.Code.CONFLICT,
+          describeShard(topology, placement) + " has stopped: " + alarms.get(0));
+    }
+    return replicas.stream().filter(status -> status.alarm() == null).toList();
+  }
+
+  static boolean hasReadInputs(
+      Topology topology,
+      ShardPlacement placement,
+      List<ShardStatus.GroupOffsets> inputs,
+      Map<LogId, Long> ends) {
+    Stage stage = topology.stages().get(placement.stage());
     Set<LogGroup> origins =
         stage.feeds().stream()
             .map(feed -> topology.feeds().get(feed).origin())
@@ -167,8 +153,9 @@ final class DrainCheck {
     boolean readsOneLog = stage.mode() == Stage.Mode.INHERITED_ORDER;
     return ends.entrySet().stream()
         .filter(end -> origins.contains(end.getKey().group()))
-        .filter(end -> !readsOneLog || end.getKey().index() == status.shard())
-        .allMatch(end -> status.getInputOffset(end.getKey()) >= end.getValue());
+        .filter(end -> !readsOneLog || end.getKey().index() == placement.shard())
+        .allMatch(
+            end -> ShardStatus.GroupOffsets.getMinOffset(inputs, end.getKey()) >= end.getValue());
   }
 
   static List<ShardStatus> getReplicas(ShardPlacement placement, Map<Integer, NodeStatus> nodes) {

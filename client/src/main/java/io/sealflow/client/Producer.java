@@ -4,6 +4,7 @@ import io.sealflow.api.Schema;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.seal.KeyRange;
 import io.sealflow.protocol.seal.SealMap;
+import io.sealflow.protocol.topology.Source;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +26,12 @@ import org.jspecify.annotations.Nullable;
 public interface Producer extends AutoCloseable {
   /** Returns the fields of the source, in the order in which values and columns are passed. */
   Schema getSchema();
+
+  /** Returns the source's name, fields and seal. */
+  Source getSource();
+
+  /** Returns the random id under which the controllers know this session. */
+  long getSessionId();
 
   /** Returns the highest sequence number whose outcome is durable, or -1 if there is none. */
   long getLastSavedSequence();

@@ -2,7 +2,6 @@ package io.sealflow.client;
 
 import io.sealflow.client.ProducerException.Code;
 import io.sealflow.protocol.batch.Batch;
-import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.log.ProducerState;
 import io.sealflow.protocol.log.QuorumWriter;
@@ -51,6 +50,10 @@ final class ProducerSession {
             options,
             state.lastSequence() + 1,
             () -> onRequestsAvailable.accept(this));
+  }
+
+  long getId() {
+    return writer.getWriterId();
   }
 
   RequestBuffer getBuffer() {
@@ -219,23 +222,13 @@ final class ProducerSession {
           case WALL_CLOCK -> loop.getWallClockMillis();
           case EVENT_TIME -> maxEventTime;
         };
-    long latenessMillis = options.allowedLateness().toMillis();
-    return time < SealMap.OPEN + latenessMillis ? SealMap.OPEN : time - latenessMillis;
+    return SealMap.subtractLateness(time, options.allowedLateness().toMillis());
   }
 
-  /** Ignores times in the future, so that one wrong timestamp closes no window. */
   private void observeEventTimes(Batch batch) {
     SealSpec seal = source.seal();
-    if (options.autoSeal() != ProducerOptions.AutoSeal.EVENT_TIME || seal == null) {
-      return;
-    }
-    long nowMillis = loop.getWallClockMillis();
-    Column times = batch.getColumn(seal.timeField());
-    for (int row = 0; row < batch.rowCount(); row++) {
-      long time = times.values()[row];
-      if (time > maxEventTime && time <= nowMillis && !times.isNull(row)) {
-        maxEventTime = time;
-      }
+    if (options.autoSeal() == ProducerOptions.AutoSeal.EVENT_TIME && seal != null) {
+      maxEventTime = seal.findMaxTime(batch, maxEventTime, loop.getWallClockMillis());
     }
   }
 

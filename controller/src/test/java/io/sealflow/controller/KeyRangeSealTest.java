@@ -95,7 +95,13 @@ class KeyRangeSealTest {
     SealMap marks = previous == null ? region : previous.marks().union(region);
     progress[producer] =
         new ProducerProgress(
-            SOURCE_GROUP.getLog(producer), marks, offset, offset, 1, ProducerProgress.NEVER_HEARD);
+            SOURCE_GROUP.getLog(producer),
+            marks,
+            offset,
+            offset,
+            offset,
+            1,
+            ProducerProgress.NEVER_HEARD);
   }
 
   private boolean countReport(int senderAddress, int receiverAddress, Message message) {

@@ -158,7 +158,7 @@ class RelayTreeTest {
       long nowNanos = cluster.simulation.getNode(nodeId).getLoop().getMonotonicNanos();
       logs.add(
           new ProducerProgress(
-              SOURCE_GROUP.getLog(index), marks, markCount, markCount, 1, nowNanos));
+              SOURCE_GROUP.getLog(index), marks, markCount, markCount, markCount, 1, nowNanos));
     }
     return logs;
   }

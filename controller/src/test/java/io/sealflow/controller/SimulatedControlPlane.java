@@ -147,6 +147,7 @@ final class SimulatedControlPlane {
         List.of(),
         0,
         outputs,
+        null,
         false,
         checkpoint,
         rebuildProgress,

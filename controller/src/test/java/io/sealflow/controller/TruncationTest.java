@@ -19,12 +19,14 @@ import io.sealflow.protocol.log.LogPosition;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.RecordKey;
+import io.sealflow.protocol.metadata.RetentionClock;
 import io.sealflow.protocol.metadata.RetentionSample;
 import io.sealflow.protocol.metadata.SinkSubscription;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.Sink;
 import io.sealflow.protocol.topology.Source;
 import io.sealflow.simulator.SimulatedNode;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -260,6 +262,31 @@ class TruncationTest {
                 .getMetadata()
                 .getRecords(RecordKey.Kind.RETENTION_SAMPLE, RetentionSample.class))
         .hasSizeLessThan(65);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void noWallClockExpiresARecordEarlyOrKeepsIt(long seed) {
+    start(seed, 100_000);
+    RandomGenerator random = cluster.simulation.getRandom();
+    for (int round = 1; round <= 40; round++) {
+      // The sink is idle in some rounds, and from round 21 on.
+      outputOffset = round <= 20 && round % 4 == 0 ? round : outputOffset;
+      cluster
+          .simulation
+          .getNodes()
+          .forEach(node -> node.setClockSkew(Duration.ofDays(random.nextInt(-400, 400))));
+      if (random.nextInt(3) == 0) {
+        cluster.simulation.getNode(cluster.waitFor(cluster.admin.getStatus()).leaderId()).restart();
+      }
+      cluster.runForSeconds(10);
+      assertThat(cluster.getMetadata().getTruncationOffset(OUTPUT_GROUP.getLog(0)))
+          .isLessThanOrEqualTo(Math.max(0, round - 10));
+    }
+    assertOutputTruncation(20);
+    long version = cluster.getMetadata().getRecordVersion(RetentionClock.KEY);
+    cluster.runForSeconds(10);
+    assertThat(cluster.getMetadata().getRecordVersion(RetentionClock.KEY)).isEqualTo(version);
   }
 
   private void start(long seed, long retentionMillis) {

@@ -4,6 +4,7 @@ import io.sealflow.client.Producer;
 import io.sealflow.client.SendResult;
 import io.sealflow.gateway.format.ParsedRows;
 import io.sealflow.gateway.format.ParsedRows.Rejection;
+import io.sealflow.protocol.batch.Batch;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
@@ -23,9 +24,14 @@ public final class RecordSender implements Consumer<ParsedRows> {
     void onRejected(Rejection rejection, @Nullable List<@Nullable Object> values);
   }
 
+  /** Sends rows with one ascending sequence number each, as {@link Producer#sendBatch} does. */
+  public interface BatchSender {
+    CompletableFuture<SendResult> sendBatch(long[] sequences, Batch batch);
+  }
+
   private record PendingBatch(ParsedRows rows, CompletableFuture<SendResult> result) {}
 
-  private final Producer producer;
+  private final BatchSender sender;
   private final long firstSequence;
   private final long previousLastSequence;
   private final RejectionListener listener;
@@ -35,7 +41,13 @@ public final class RecordSender implements Consumer<ParsedRows> {
   private long duplicateCount;
 
   public RecordSender(Producer producer, long firstSequence, RejectionListener listener) {
-    this.producer = producer;
+    this(producer, producer::sendBatch, firstSequence, listener);
+  }
+
+  /** Sends through {@code sender}, which passes the rows on to {@code producer}. */
+  public RecordSender(
+      Producer producer, BatchSender sender, long firstSequence, RejectionListener listener) {
+    this.sender = sender;
     this.firstSequence = firstSequence;
     this.listener = listener;
     previousLastSequence = producer.getLastSavedSequence();
@@ -47,7 +59,7 @@ public final class RecordSender implements Consumer<ParsedRows> {
     if (rows.batch().rowCount() > 0) {
       long[] sequences = Arrays.stream(rows.lines()).map(this::getSequence).toArray();
       lastLine = Math.max(lastLine, rows.lines()[sequences.length - 1]);
-      pendingBatches.add(new PendingBatch(rows, producer.sendBatch(sequences, rows.batch())));
+      pendingBatches.add(new PendingBatch(rows, sender.sendBatch(sequences, rows.batch())));
     }
     while (!pendingBatches.isEmpty() && pendingBatches.element().result.isDone()) {
       completeBatch(pendingBatches.remove());

@@ -45,14 +45,17 @@ public record Source(
     return origin;
   }
 
-  /** Returns whether {@code field} is a sent field, a copy of one or a window of one. */
-  public boolean isWindowOfSentField(String field) {
-    return sentSchema.indexOf(traceField(field, derived).field()) >= 0;
+  /** Returns whether {@code field} is the timestamp of the seal, a copy of it or a window of it. */
+  public boolean isSealedTime(String field) {
+    return seal != null
+        && seal.time() != null
+        && seal.time().timestampField().equals(traceField(field, derived).field());
   }
 
   /**
-   * Returns the schema that ingest enforces. A timestamp gets the minimum below which one of its
-   * derived windows overflows, because such an event lies in no partition.
+   * Returns the schema that ingest enforces. The timestamp of the seal gets the minimum below which
+   * one of its derived windows overflows, because an acknowledged event must lie in a window that
+   * seals close.
    */
   public Schema getIngestSchema() {
     return new Schema(sentSchema.fields().stream().map(this::addWindowBound).toList());
@@ -62,7 +65,7 @@ public record Source(
     long minTime = Long.MIN_VALUE;
     for (NamedExpression named : derived) {
       Lineage origin = traceField(named.name(), derived);
-      if (origin.field().equals(field.name())) {
+      if (origin.field().equals(field.name()) && isSealedTime(named.name())) {
         minTime = Math.max(minTime, origin.mapping().getMinInput());
       }
     }

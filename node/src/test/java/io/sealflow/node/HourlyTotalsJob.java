@@ -151,7 +151,7 @@ final class HourlyTotalsJob {
     return results;
   }
 
-  private static SinkBatch pollBatch(SinkConsumer consumer) {
+  static SinkBatch pollBatch(SinkConsumer consumer) {
     try {
       return consumer.poll(Duration.ZERO);
     } catch (InterruptedException exception) {

@@ -61,7 +61,7 @@ public final class Operators {
         expressions,
         index ->
             ExpressionProperties.canFail(expressions.get(index))
-                && !source.isWindowOfSentField(source.schema().getField(index).name()));
+                && !source.isSealedTime(source.schema().getField(index).name()));
   }
 
   /**

@@ -99,6 +99,12 @@ class ClusterCommandsTest {
 
       Path third = Files.writeString(directory.resolve("third.csv"), "id\n5\n\"6\n");
       execute("produce", "events", third);
+      // Sessions that save nothing, like a command that is killed after opening, change nothing.
+      for (int count = 0; count < 2; count++) {
+        pipeline.openProducers("events", 1).getFirst().abort();
+        assertThat(execute("produce", "events", third).error())
+            .contains("sent before", "not closed");
+      }
       try (Producer other = pipeline.openProducers("events", 1).getFirst()) {
         other.send(List.of(6L)).join();
       }

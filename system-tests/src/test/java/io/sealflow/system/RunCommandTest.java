@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RunCommandTest {
   private static final String RATIOS =
@@ -117,8 +119,13 @@ class RunCommandTest {
         .toList();
   }
 
-  @Test
-  void reportsAWindowThatStartsBelowTheLeastTimestamp() throws IOException {
+  /**
+   * Only an event that could lie in no sealed window is refused; every other overflow is an error.
+   */
+  @ParameterizedTest
+  @CsvSource({"'seal: [hour]', 1", "'seal: [time]', 1", "'seal: []', 0", "'', 0"})
+  void reportsAWindowThatStartsBelowTheLeastTimestamp(String seal, int rejectedCount)
+      throws IOException {
     String pipeline =
         """
      pipeline: windows
@@ -126,6 +133,7 @@ class RunCommandTest {
        events:
          fields: {time: timestamp}
          derived: {hour: "window(time, '1h')"}
+         %s
      components:
        days: {type: map, input: events, select: {day: "CAST(window(time, '1d') AS int64)"}}
      sinks: [days]
@@ -137,14 +145,15 @@ class RunCommandTest {
             directory.resolve("events.csv"),
             "time\n%d\n%d\n%d\n%d\n".formatted(leastHour - 1, leastHour, leastDay - 1, leastDay));
 
-    CommandResult result = run(pipeline, "events=" + input);
+    CommandResult result = run(pipeline.formatted(seal), "events=" + input);
 
     assertThat(result.status()).as(result.error()).isEqualTo(1);
     assertThat(readSorted("rejected"))
-        .singleElement()
-        .asString()
-        .contains("\"line\":2", "OVERFLOW");
-    assertThat(readSorted("errors")).hasSize(2).allMatch(line -> line.contains("OVERFLOW"));
+        .hasSize(rejectedCount)
+        .allMatch(line -> line.contains("\"line\":2") && line.contains("OVERFLOW"));
+    assertThat(readSorted("errors"))
+        .hasSize(3 - rejectedCount)
+        .allMatch(line -> line.contains("OVERFLOW"));
     assertThat(readSorted("days")).containsExactly("{\"day\":" + leastDay + "}");
   }
 }

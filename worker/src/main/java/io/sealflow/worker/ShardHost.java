@@ -216,11 +216,10 @@ final class ShardHost implements ShardContext.Listener, CheckpointDownload.Liste
 
   ShardStatus getStatus() {
     Frontier frontier = getFrontier();
-    List<GroupOffsets> inputs = new ArrayList<>();
-    frontier.feeds().forEach(feed -> inputs.add(new GroupOffsets(feed.group(), feed.offsets())));
-    if (context.getStage().mode() == Stage.Mode.ORDER) {
-      inputs.add(new GroupOffsets(context.getCutGroup(), new long[] {frontier.cutOffset()}));
-    }
+    Frontier committed =
+        replica == null || restoration != null || alarm != null
+            ? null
+            : replica.pollCommittedInput();
     long[] offsets = replica == null ? committedOffsets : replica.getCommittedOffsets();
     List<LogPosition> outputs = new ArrayList<>();
     for (LogId log : context.getOutputLogs()) {
@@ -229,9 +228,12 @@ final class ShardHost implements ShardContext.Listener, CheckpointDownload.Liste
     return new ShardStatus(
         context.id().stage(),
         context.id().shard(),
-        inputs,
+        getInputOffsets(frontier),
         getReportedStep(frontier),
         outputs,
+        committed == null
+            ? null
+            : new ShardStatus.Progress(getInputOffsets(committed), committed.step()),
         replica == null || restoration != null || alarm != null || replica.hasPendingWork(),
         getReportedCheckpoint(),
         getRebuildProgress(),
@@ -254,6 +256,15 @@ final class ShardHost implements ShardContext.Listener, CheckpointDownload.Liste
         Map.of("stage", context.getStage().name(), "shard", String.valueOf(context.id().shard()));
     values.forEach(
         (name, value) -> samples.add("sealflow_shard_" + name, labels, value.doubleValue()));
+  }
+
+  private List<GroupOffsets> getInputOffsets(Frontier frontier) {
+    List<GroupOffsets> inputs = new ArrayList<>();
+    frontier.feeds().forEach(feed -> inputs.add(new GroupOffsets(feed.group(), feed.offsets())));
+    if (context.getStage().mode() == Stage.Mode.ORDER) {
+      inputs.add(new GroupOffsets(context.getCutGroup(), new long[] {frontier.cutOffset()}));
+    }
+    return inputs;
   }
 
   private long getRebuildProgress() {

@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a shard replica, from a checkpoint on: its input driver, engine and output logs. */
@@ -40,6 +41,8 @@ final class ShardReplica implements Checkpointer.Target {
   private final StepRunner steps;
   private final InputDriver driver;
   private final List<OutputLog> outputs = new ArrayList<>();
+  private final CommittedInput committedInput =
+      new CommittedInput(this::getFrontier, () -> joinBarriers(OutputLog::createCommitBarrier));
   private long emittedRowCount;
   private boolean isStopped;
   private boolean isOutOfSpillSpace;
@@ -87,6 +90,9 @@ final class ShardReplica implements Checkpointer.Target {
   /** Does a bounded amount of work; returns false if there was none that it could do. */
   boolean processInput() {
     boolean isAtBoundary = isAtBoundary();
+    if (isAtBoundary) {
+      committedInput.onBoundary();
+    }
     boolean hasCredit = true;
     for (OutputLog output : outputs) {
       hasCredit &= isAtBoundary ? output.hasCredit() : output.hasReserve();
@@ -131,7 +137,12 @@ final class ShardReplica implements Checkpointer.Target {
     return steps.isRunning()
         || driver.hasPendingInput()
         || !isOutputComplete()
-        || !createCommitBarrier().getAsBoolean();
+        || !joinBarriers(OutputLog::createCommitBarrier).getAsBoolean();
+  }
+
+  /** Returns input whose whole output is committed, or null. The engine must not have failed. */
+  @Nullable Frontier pollCommittedInput() {
+    return committedInput.pollFrontier(isAtBoundary());
   }
 
   boolean isOutputComplete() {
@@ -175,7 +186,11 @@ final class ShardReplica implements Checkpointer.Target {
 
   @Override
   public BooleanSupplier createCommitBarrier() {
-    List<BooleanSupplier> barriers = outputs.stream().map(OutputLog::createCommitBarrier).toList();
+    return joinBarriers(OutputLog::createCheckpointBarrier);
+  }
+
+  private BooleanSupplier joinBarriers(Function<OutputLog, BooleanSupplier> createBarrier) {
+    List<BooleanSupplier> barriers = outputs.stream().map(createBarrier).toList();
     return () -> barriers.stream().allMatch(BooleanSupplier::getAsBoolean);
   }
 

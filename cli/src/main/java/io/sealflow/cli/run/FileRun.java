@@ -126,7 +126,11 @@ public final class FileRun implements AutoCloseable {
       for (Path file : files) {
         nextSequence =
             sender.sendInput(
-                file.toString(), new FileInputStream(file.toFile()), producer, nextSequence);
+                file.toString(),
+                new FileInputStream(file.toFile()),
+                producer,
+                producer::sendBatch,
+                nextSequence);
       }
       if (source.seal() != null) {
         producer.sealAll().join();

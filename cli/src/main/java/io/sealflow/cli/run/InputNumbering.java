@@ -2,10 +2,12 @@ package io.sealflow.cli.run;
 
 import io.sealflow.protocol.control.ProducerRequests.InputHistory;
 import io.sealflow.protocol.metadata.ProducerInputs;
+import io.sealflow.protocol.metadata.ProducerInputs.Attempt;
 import io.sealflow.protocol.metadata.ProducerInputs.Input;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,12 +15,15 @@ import org.jspecify.annotations.Nullable;
  * store each choice before a record is sent.
  */
 public final class InputNumbering {
+  /** Bounds the history of a name that has sealed scattered keys through another interface. */
+  private static final int MAX_INTERVAL_COUNT = 1 << 16;
+
   private final List<Input> inputs;
   private final Consumer<InputHistory> store;
   private long revision;
   private boolean isResumable;
 
-  /** Continues {@code history}, which was read before the present session was opened. */
+  /** Continues {@code history}, which was read after the present session was opened. */
   public InputNumbering(InputHistory history, long nextSequence, Consumer<InputHistory> store) {
     this.store = store;
     inputs = new ArrayList<>(history.inputs());
@@ -47,8 +52,7 @@ public final class InputNumbering {
     if (interrupted == null || interrupted.isComplete()) {
       return nextSequence;
     }
-    // Tells the controllers that the present session has sent nothing.
-    storeHistory();
+
     throw new IllegalArgumentException(
         canResume(interrupted)
             ? "the producer's previous input was interrupted after %d lines. If this input starts with the same lines, pass --first-sequence %d; otherwise pass --new-input"
@@ -57,28 +61,66 @@ public final class InputNumbering {
                 .formatted(interrupted.firstSequence()));
   }
 
-  /** Stores that an input is about to be sent, unless it has been sent completely before. */
-  public void beginInput(@Nullable Long fingerprint, long firstSequence) {
+  /**
+   * Stores that {@code attempt} is about to send an input, unless that has been sent completely
+   * before. Returns the input with all its attempts.
+   */
+  public Input beginInput(
+      @Nullable Long fingerprint, long firstSequence, long nowMillis, Attempt attempt) {
     int index = findIndex(firstSequence);
+    Input input = new Input(fingerprint, firstSequence, false, nowMillis, List.of(attempt));
     if (index < 0) {
-      inputs.removeIf(input -> input.fingerprint() == null && input.isComplete());
+      inputs.removeIf(other -> other.fingerprint() == null && other.isComplete());
       if (inputs.size() == ProducerInputs.MAX_INPUT_COUNT) {
         inputs.removeFirst();
       }
-      inputs.add(new Input(fingerprint, firstSequence, false));
+      inputs.add(input);
       isResumable = true;
     } else if (fingerprint == null || !fingerprint.equals(inputs.get(index).fingerprint())) {
-      inputs.set(index, new Input(fingerprint, firstSequence, false));
+      inputs.set(index, input);
       isResumable = index == inputs.size() - 1;
+    } else {
+      input = addAttempt(inputs.get(index), attempt);
+      inputs.set(index, input);
     }
+    forgetOldAttempts();
     storeHistory();
+    return input;
   }
 
   /** Stores that every line of the input has its outcome. */
   public void completeInput(long firstSequence) {
     int index = findIndex(firstSequence);
-    inputs.set(index, new Input(inputs.get(index).fingerprint(), firstSequence, true));
+    inputs.set(index, changeInput(inputs.get(index), true, inputs.get(index).attempts()));
     storeHistory();
+  }
+
+  private static Input addAttempt(Input input, Attempt attempt) {
+    if (input.isComplete()) {
+      return input;
+    }
+    Stream<Attempt> earlier =
+        input.attempts().stream().filter(other -> other.firstSequence() < attempt.firstSequence());
+    return changeInput(input, false, Stream.concat(earlier, Stream.of(attempt)).toList());
+  }
+
+  private void forgetOldAttempts() {
+    long intervalCount = 0;
+    for (int index = inputs.size() - 1; index >= 0; index--) {
+      Input input = inputs.get(index);
+      intervalCount +=
+          input.attempts().stream()
+              .mapToLong(attempt -> attempt.sealedRegion().getIntervalCount())
+              .sum();
+      if (intervalCount > MAX_INTERVAL_COUNT) {
+        inputs.set(index, changeInput(input, input.isComplete(), List.of()));
+      }
+    }
+  }
+
+  private static Input changeInput(Input input, boolean isComplete, List<Attempt> attempts) {
+    return new Input(
+        input.fingerprint(), input.firstSequence(), isComplete, input.startMillis(), attempts);
   }
 
   private boolean canResume(Input input) {

@@ -30,11 +30,19 @@ public final class InputSender {
   }
 
   /** Sends all records, waits for their outcomes, and returns the next sequence number. */
-  public long sendInput(String name, InputStream input, Producer producer, long firstSequence)
+  public long sendInput(
+      String name,
+      InputStream input,
+      Producer producer,
+      RecordSender.BatchSender batchSender,
+      long firstSequence)
       throws IOException {
     RecordSender sender =
         new RecordSender(
-            producer, firstSequence, (rejection, _) -> rejections.addRejection(name, rejection));
+            producer,
+            batchSender,
+            firstSequence,
+            (rejection, _) -> rejections.addRejection(name, rejection));
     try {
       RecordInput.readRecords(
           input,

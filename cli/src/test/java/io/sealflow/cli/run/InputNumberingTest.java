@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealflow.protocol.control.ProducerRequests.InputHistory;
+import io.sealflow.protocol.metadata.ProducerInputs;
+import io.sealflow.protocol.seal.SealMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -44,10 +47,27 @@ class InputNumberingTest {
   void interruptedInputIsNotResumedOverTheNumbersOfALaterOne() {
     sendInput(1L, 4);
     InputNumbering numbering = createNumbering();
-    numbering.beginInput(2L, 4);
+    beginInput(numbering, 2L, 4);
     savedLines.add("2:0");
     numbering.completeInput(4);
     assertThatThrownBy(() -> sendInput(1L, LINE_COUNT)).hasMessageContaining("cannot be resumed");
+  }
+
+  @Test
+  void eachAttemptThatSendsNewLinesIsStored() {
+    IntStream.of(3, 3, 7, LINE_COUNT, LINE_COUNT).forEach(lineCount -> sendInput(1L, lineCount));
+
+    assertThat(history.inputs().getFirst().attempts())
+        .map(ProducerInputs.Attempt::firstSequence)
+        .containsExactly(0L, 3L, 7L);
+  }
+
+  private void beginInput(InputNumbering numbering, Long fingerprint, long firstSequence) {
+    numbering.beginInput(
+        fingerprint,
+        firstSequence,
+        0,
+        new ProducerInputs.Attempt(savedLines.size(), SealMap.EMPTY, null));
   }
 
   private InputNumbering createNumbering() {
@@ -57,7 +77,7 @@ class InputNumberingTest {
   private void sendInput(Long fingerprint, int lineCount) {
     InputNumbering numbering = createNumbering();
     long firstSequence = numbering.findFirstSequence(fingerprint, savedLines.size());
-    numbering.beginInput(fingerprint, firstSequence);
+    beginInput(numbering, fingerprint, firstSequence);
     for (long line = savedLines.size() - firstSequence; line < lineCount; line++) {
       savedLines.add(fingerprint + ":" + line);
     }

@@ -42,7 +42,10 @@ final class ProgressReporter {
         .map(
             progress ->
                 new AdminRequests.SourceLogStatus(
-                    progress.log(), progress.committedOffset(), progress.marksOffset()))
+                    progress.log(),
+                    progress.committedOffset(),
+                    progress.storedOffset(),
+                    progress.marksOffset()))
         .toList();
   }
 

@@ -62,6 +62,7 @@ final class ShardReporter {
         List.of(),
         0,
         outputs,
+        null,
         false,
         status.checkpoint(),
         status.rebuildProgress(),

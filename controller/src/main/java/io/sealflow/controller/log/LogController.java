@@ -18,6 +18,7 @@ import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.log.WrittenLog.Segment;
 import io.sealflow.protocol.log.WrittenLog.Status;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.ProducerInputs;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.metadata.WrittenLogRecord;
 import io.sealflow.protocol.seal.SealMap;
@@ -171,6 +172,9 @@ final class LogController {
     ProducerRecord producer = context.getMetadata().getProducer(id);
     if (producer != null) {
       transaction.require(producer.getKey());
+      if (next.status() == Status.CLOSED) {
+        recordSessionEnd(producer, next, transaction);
+      }
     }
     context
         .getStore()
@@ -184,6 +188,18 @@ final class LogController {
               }
               advance();
             });
+  }
+
+  /**
+   * Lets {@code sealflow produce} tell whether anything has been sent after its interrupted input.
+   */
+  private void recordSessionEnd(ProducerRecord producer, WrittenLog log, Transaction transaction) {
+    ProducerInputs inputs =
+        ProducerInputs.getRecord(context.getMetadata(), producer.source(), producer.name());
+    transaction.require(inputs.getKey());
+    if (inputs.writerId() == log.writerId()) {
+      transaction.put(inputs.withLastSequence(log.baseState().lastSequence()));
+    }
   }
 
   private void closeLog() {

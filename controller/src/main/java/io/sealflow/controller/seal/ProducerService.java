@@ -16,7 +16,6 @@ import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.ProducerInputs;
 import io.sealflow.protocol.metadata.RecordKey;
-import java.util.List;
 
 /** Answers {@link DescribeProducer} and {@link StoreInputs}. */
 public final class ProducerService {
@@ -52,7 +51,8 @@ public final class ProducerService {
         log == null
             ? LogAllocation.getRetiredState(metadata, source.getIndex(), request.producer())
             : log.baseState();
-    ProducerInputs stored = getInputs(source, request.producer());
+    ProducerInputs stored =
+        ProducerInputs.getRecord(metadata, source.getIndex(), request.producer());
     transaction.require(stored.getKey()).require(RecordKey.ofProducerSet(source.getIndex()));
     return new ProducerDescription(
         entry != null && entry.record.isMember(),
@@ -61,7 +61,7 @@ public final class ProducerService {
         new InputHistory(
             stored.revision(),
             stored.inputs(),
-            log != null && log.writerId() == stored.writerId()));
+            stored.writerId() != 0 && stored.lastSequence() == state.lastSequence()));
   }
 
   private Done storeInputs(StoreInputs request, Transaction transaction) {
@@ -73,31 +73,25 @@ public final class ProducerService {
           Code.INVALID_REQUEST,
           "history has more than " + ProducerInputs.MAX_INPUT_COUNT + " inputs");
     }
-    ProducerInputs stored = getInputs(source, request.producer());
-    if (history.revision() > stored.revision()) {
-      long writerId =
-          history.isResumable() ? metadata.getWrittenLog(entry.record.getLog()).writerId() : 0;
-      transaction.put(
-          new ProducerInputs(
-              source.getIndex(),
-              request.producer(),
-              history.revision(),
-              writerId,
-              history.inputs()));
-    } else if (history.revision() < stored.revision()
+    ProducerInputs stored =
+        ProducerInputs.getRecord(metadata, source.getIndex(), request.producer());
+    WrittenLog log = metadata.getWrittenLog(entry.record.getLog());
+    if (history.revision() > stored.revision() && log.writerId() == request.sessionId()) {
+      transaction
+          .require(RecordKey.ofWrittenLog(log.id()))
+          .put(
+              new ProducerInputs(
+                  source.getIndex(),
+                  request.producer(),
+                  history.revision(),
+                  history.isResumable() ? log.writerId() : 0,
+                  log.baseState().lastSequence(),
+                  history.inputs()));
+    } else if (history.revision() != stored.revision()
         || !history.inputs().equals(stored.inputs())) {
       throw new ControlException(
           Code.CONFLICT, "another command is sending as producer '" + request.producer() + "'");
     }
     return new Done();
-  }
-
-  private ProducerInputs getInputs(SourceProgress source, String producer) {
-    ProducerInputs stored =
-        metadata.getRecord(
-            ProducerInputs.getKey(source.getIndex(), producer), ProducerInputs.class);
-    return stored == null
-        ? new ProducerInputs(source.getIndex(), producer, 0, 0, List.of())
-        : stored;
   }
 }

@@ -14,6 +14,7 @@ import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.MetadataChange;
 import io.sealflow.protocol.metadata.ProducerRecord;
+import io.sealflow.protocol.metadata.SourceClosure;
 import io.sealflow.protocol.metadata.WrittenLogRecord;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.SealSpec;
@@ -151,12 +152,21 @@ public final class SealProgress {
             .map(
                 entry ->
                     new SourceLogStatus(
-                        entry.record.getLog(), entry.committedOffset, entry.marksOffset))
+                        entry.record.getLog(),
+                        entry.committedOffset,
+                        metadata.getWrittenLog(entry.record.getLog()).baseOffset(),
+                        entry.marksOffset))
             .toList();
+    SourceClosure closure = metadata.getClosure(source.getIndex());
     return new ClusterStatus.SourceStatus(
-        metadata.getClosure(source.getIndex()).lastStep(),
-        source.createAdvance(closable, metadata) != null,
-        logs.stream().anyMatch(log -> metadata.getWrittenLog(log.log()).getOpenSegment() != null),
+        closure.lastStep(),
+        closable.getAdvanceOver(closure.region()).isEmpty()
+            ? null
+            : new ClusterStatus.PendingStep(closable, closure.region()),
+        logs.stream()
+            .map(SourceLogStatus::log)
+            .filter(log -> metadata.getWrittenLog(log).getOpenSegment() != null)
+            .toList(),
         logs);
   }
 

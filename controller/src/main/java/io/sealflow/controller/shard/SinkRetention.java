@@ -1,10 +1,12 @@
 package io.sealflow.controller.shard;
 
 import io.sealflow.controller.store.Transaction;
+import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.log.LogId;
 import io.sealflow.protocol.log.LogPosition;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.RecordKey;
+import io.sealflow.protocol.metadata.RetentionClock;
 import io.sealflow.protocol.metadata.RetentionSample;
 import io.sealflow.protocol.metadata.SinkSubscription;
 import io.sealflow.protocol.topology.Sink;
@@ -12,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -20,9 +23,34 @@ final class SinkRetention {
   private static final int SAMPLES_PER_RETENTION = 256;
 
   private final ClusterMetadata metadata;
+  private final EventLoop loop;
+  private final long startMillis;
+  private final long startNanos;
 
-  SinkRetention(ClusterMetadata metadata) {
+  /** Whether a sink has had unexpired entries since the last {@link #storeClock}. */
+  private boolean isAging;
+
+  SinkRetention(ClusterMetadata metadata, EventLoop loop) {
     this.metadata = metadata;
+    this.loop = loop;
+    RetentionClock stored = metadata.getRecord(RetentionClock.KEY, RetentionClock.class);
+    startMillis = stored == null ? 0 : stored.elapsedMillis();
+    startNanos = loop.getMonotonicNanos();
+  }
+
+  /**
+   * Adds the clock to {@code transaction} while a record is aging, so that a successor continues
+   * it.
+   */
+  void storeClock(Transaction transaction) {
+    if (isAging) {
+      transaction.put(new RetentionClock(getClockMillis()));
+    }
+    isAging = false;
+  }
+
+  private long getClockMillis() {
+    return startMillis + TimeUnit.NANOSECONDS.toMillis(loop.getMonotonicNanos() - startNanos);
   }
 
   /**
@@ -31,8 +59,7 @@ final class SinkRetention {
    *
    * @param ends the committed end of each log of the sink
    */
-  long[] computeLimits(
-      int sink, List<LogPosition> ends, long wallClockMillis, Transaction transaction) {
+  long[] computeLimits(int sink, List<LogPosition> ends, Transaction transaction) {
     long retentionMillis =
         Objects.requireNonNull(metadata.getTopology()).sinks().get(sink).retentionMillis();
     List<SinkSubscription> subscriptions =
@@ -44,14 +71,14 @@ final class SinkRetention {
           metadata.getRecords(RecordKey.Kind.RETENTION_SAMPLE, sink, RetentionSample.class);
       RetentionSample last =
           samples.isEmpty() ? new RetentionSample(sink, 0, 0, limits) : samples.getLast();
-      // The leader's clock may be behind that of its predecessor.
+      long clockMillis = getClockMillis();
       if (samples.isEmpty()
-          || Math.abs(wallClockMillis - last.wallClockMillis())
-              >= retentionMillis / SAMPLES_PER_RETENTION) {
-        addSample(last, endOffsets, wallClockMillis, transaction);
+          || clockMillis - last.clockMillis() >= retentionMillis / SAMPLES_PER_RETENTION) {
+        isAging |= addSample(last, endOffsets, clockMillis, transaction);
       }
       RetentionSample expired =
-          findNewestExpired(samples, wallClockMillis - retentionMillis, transaction);
+          findNewestExpired(samples, clockMillis - retentionMillis, transaction);
+      isAging |= !samples.isEmpty() && (expired == null || expired.number() < last.number());
       limits = expired == null ? limits : expired.offsets().clone();
     } else if (!subscriptions.isEmpty()) {
       limits = endOffsets;
@@ -67,21 +94,23 @@ final class SinkRetention {
     return limits;
   }
 
-  private static void addSample(
-      RetentionSample last, long[] endOffsets, long wallClockMillis, Transaction transaction) {
+  /** Returns false, and adds nothing, if no log has grown since {@code last}. */
+  private static boolean addSample(
+      RetentionSample last, long[] endOffsets, long clockMillis, Transaction transaction) {
     long[] offsets = new long[endOffsets.length];
     Arrays.setAll(offsets, index -> Math.max(endOffsets[index], last.offsets()[index]));
-    if (!Arrays.equals(offsets, last.offsets())) {
-      transaction.put(
-          new RetentionSample(last.sink(), last.number() + 1, wallClockMillis, offsets));
+    if (Arrays.equals(offsets, last.offsets())) {
+      return false;
     }
+    transaction.put(new RetentionSample(last.sink(), last.number() + 1, clockMillis, offsets));
+    return true;
   }
 
   /** Also deletes the samples before the result. */
   private static @Nullable RetentionSample findNewestExpired(
       List<RetentionSample> samples, long expiryMillis, Transaction transaction) {
     for (int index = samples.size() - 1; index >= 0; index--) {
-      if (samples.get(index).wallClockMillis() <= expiryMillis) {
+      if (samples.get(index).clockMillis() <= expiryMillis) {
         samples.subList(0, index).forEach(sample -> transaction.delete(sample.getKey()));
         return samples.get(index);
       }

@@ -46,7 +46,7 @@ public final class Truncator {
     this.reports = reports;
     this.progress = progress;
     metadata = context.getMetadata();
-    retention = new SinkRetention(metadata);
+    retention = new SinkRetention(metadata, context.getLoop());
     locator = metadata.createLogLocator(null);
     context
         .getLoop()
@@ -160,17 +160,18 @@ public final class Truncator {
       Map<LogId, Long> committedEnds,
       Map<LogId, Long> limits,
       Transaction transaction) {
-    long wallClockMillis = context.getLoop().getWallClockMillis();
+
     for (int sink = 0; sink < topology.sinks().size(); sink++) {
       List<LogPosition> ends =
           SubscriptionService.getSinkLogs(metadata, sink).stream()
               .map(log -> new LogPosition(log, committedEnds.getOrDefault(log, 0L)))
               .toList();
-      long[] sinkLimits = retention.computeLimits(sink, ends, wallClockMillis, transaction);
+      long[] sinkLimits = retention.computeLimits(sink, ends, transaction);
       for (int index = 0; index < sinkLimits.length; index++) {
         limits.merge(ends.get(index).log(), sinkLimits[index], Math::min);
       }
     }
+    retention.storeClock(transaction);
   }
 
   private static List<LogGroup> getGroups(Topology topology) {

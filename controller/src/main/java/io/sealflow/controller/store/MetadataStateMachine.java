@@ -11,7 +11,7 @@ import io.sealflow.protocol.wire.WireWriter;
 /** Applies committed commands to a controller's copy of the metadata. */
 public final class MetadataStateMachine {
   /** The first byte of every command and snapshot. */
-  public static final int FORMAT_VERSION = 2;
+  public static final int FORMAT_VERSION = 3;
 
   /** The result of the command {@code commandId}. */
   public record Outcome(long commandId, boolean applied) {}

@@ -118,6 +118,14 @@ public final class AdminRequests implements MessageCatalog {
   public record NodeStatus(long queryId, List<ShardStatus> shards, List<SourceLogStatus> sourceLogs)
       implements Message {}
 
-  /** The committed end of a producer's log, and the offset up to which its marks are known. */
-  public record SourceLogStatus(LogId log, long committedOffset, long marksOffset) {}
+  /**
+   * What a node or the leader knows of a producer's log.
+   *
+   * @param storedOffset the end of the entries that it holds, or whose state it holds. A replica
+   *     stores an entry before it learns that it is committed.
+   * @param marksOffset the offset below which it knows all marks; no mark that is both stored and
+   *     committed follows
+   */
+  public record SourceLogStatus(
+      LogId log, long committedOffset, long storedOffset, long marksOffset) {}
 }

@@ -1,8 +1,10 @@
 package io.sealflow.protocol.control;
 
+import io.sealflow.protocol.log.LogId;
 import io.sealflow.protocol.metadata.Deployment;
 import io.sealflow.protocol.metadata.NodeRecord;
 import io.sealflow.protocol.metadata.ShardPlacement;
+import io.sealflow.protocol.seal.SealMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -36,14 +38,18 @@ public record ClusterStatus(
    * The progress of a source.
    *
    * @param lastStep the last step that advanced the source
-   * @param hasPendingStep whether the known marks close more than the committed steps
+   * @param pendingStep null unless the known marks close more than the committed steps
+   * @param openLogs the logs that have a writer or are being recovered
    * @param logs by producer index
    */
   public record SourceStatus(
       long lastStep,
-      boolean hasPendingStep,
-      boolean hasOpenLog,
+      @Nullable PendingStep pendingStep,
+      List<LogId> openLogs,
       List<AdminRequests.SourceLogStatus> logs) {}
+
+  /** The region that the known marks allow to close, and the one that steps have closed. */
+  public record PendingStep(SealMap closable, SealMap closed) {}
 
   /** Why a shard replica has stopped. */
   public record Alarm(int stage, int shard, int nodeId, String message) {}

@@ -31,13 +31,16 @@ public final class ProducerRequests implements MessageCatalog {
   /**
    * The inputs of a name, oldest first.
    *
-   * @param isResumable whether the name has sent nothing but the last input since that began
+   * @param isResumable whether the name has sent nothing but the last input since that began; known
+   *     once a later session has opened
    */
   public record InputHistory(long revision, List<Input> inputs, boolean isResumable) {}
 
-  /** Replaces the history of a name with an open session. Fails with CONFLICT if it is outdated. */
+  /**
+   * Replaces the history of a name with an open session. Fails with CONFLICT if either is outdated.
+   */
   @MessageType(id = 261, senders = Principal.Role.PRODUCER)
-  public record StoreInputs(String source, String producer, InputHistory history)
+  public record StoreInputs(String source, String producer, long sessionId, InputHistory history)
       implements ControlRequest<Done> {
     @Override
     public Class<Done> getReplyType() {

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param inputs the entries that the replica has processed, for each group that it reads
  * @param appliedStep the last step that it has finished or skipped
  * @param outputs the committed end of each of the shard's output logs, as far as it knows
+ * @param committedInput input whose whole output lies below {@code outputs}, or null. It trails the
+ *     processed input by about one status query.
  * @param hasPendingWork whether it is restoring, has input that it can process without a further
  *     step, or has output that is not yet committed
  * @param checkpoint its newest checkpoint that is durable and whose output is committed. The worker
@@ -26,14 +28,14 @@ public record ShardStatus(
     List<GroupOffsets> inputs,
     long appliedStep,
     List<LogPosition> outputs,
+    @Nullable Progress committedInput,
     boolean hasPendingWork,
     @Nullable Checkpoint checkpoint,
     long rebuildProgress,
     @Nullable String alarm) {
-  /** Returns the offset up to which every feed has processed {@code log}. */
-  public long getInputOffset(LogId log) {
-    return GroupOffsets.getMinOffset(inputs, log);
-  }
+
+  /** Entries and steps that a replica has processed. */
+  public record Progress(List<GroupOffsets> inputs, long appliedStep) {}
 
   /**
    * Where a replica resumes reading after it restores a checkpoint.

@@ -9,6 +9,7 @@ import java.util.List;
  * @param marks the union of all marks and join floors below {@code marksOffset}. The same object is
  *     returned until it grows; {@link SealMap#getAdvanceOver} gives a delta.
  * @param marksOffset a committed offset; no entry at or after it has an event in {@code marks}
+ * @param storedOffset the end of the contiguous entries on this node, committed or not
  * @param epoch the epoch of the latest writer that this node knows
  * @param lastHeardNanos the monotonic time of the last message of that writer, or {@link
  *     #NEVER_HEARD}. A live writer sends one at least every 250 ms, also under backpressure.
@@ -18,6 +19,7 @@ public record ProducerProgress(
     SealMap marks,
     long marksOffset,
     long committedOffset,
+    long storedOffset,
     long epoch,
     long lastHeardNanos) {
   public static final long NEVER_HEARD = Long.MIN_VALUE;

@@ -85,6 +85,10 @@ public final class QuorumWriter implements LogWriter {
     return requireNonNull(requireNonNull(description).source());
   }
 
+  public long getWriterId() {
+    return writerId;
+  }
+
   public ProducerState getCommittedState() {
     return window.getCommittedState();
   }

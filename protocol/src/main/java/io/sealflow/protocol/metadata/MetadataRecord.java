@@ -18,6 +18,7 @@ public sealed interface MetadataRecord
         ClusterIdentity,
         ProducerInputs,
         RetentionSample,
-        RetiredProducer {
+        RetiredProducer,
+        RetentionClock {
   RecordKey getKey();
 }

@@ -19,6 +19,7 @@ public enum MetadataScope {
           SUBSCRIPTION,
           PRODUCER_INPUTS,
           RETENTION_SAMPLE,
+          RETENTION_CLOCK,
           RETIRED_PRODUCER ->
           this == NODE;
     };

@@ -1,5 +1,7 @@
 package io.sealflow.protocol.metadata;
 
+import io.sealflow.protocol.log.ProducerState;
+import io.sealflow.protocol.seal.SealMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -7,22 +9,56 @@ import org.jspecify.annotations.Nullable;
  * The latest inputs that {@code sealflow produce} has sent under one producer name.
  *
  * @param revision rises with each change; a change that does not raise it has no effect
- * @param writerId the log's writer when the last input could be resumed, or 0. After any other
- *     writer, the sequence numbers that follow may belong to other events.
+ * @param writerId the latest session that has sent the last input, or 0 if that cannot be resumed
+ * @param lastSequence the last sequence number at the end of that session. The input can be resumed
+ *     while no session has used a higher one.
  * @param inputs oldest first
  */
 public record ProducerInputs(
-    int source, String producer, long revision, long writerId, List<Input> inputs)
+    int source,
+    String producer,
+    long revision,
+    long writerId,
+    long lastSequence,
+    List<Input> inputs)
     implements MetadataRecord {
   public static final int MAX_INPUT_COUNT = 256;
 
   /**
-   * One run of the command.
+   * The lines of one command, and of its repetitions.
    *
    * @param fingerprint identifies the files and their contents; null for a stream, which cannot be
    *     read twice
+   * @param startMillis the wall clock time of the first attempt; later event times advance no seal
+   * @param attempts in sequence order; each lasts until the next one
    */
-  public record Input(@Nullable Long fingerprint, long firstSequence, boolean isComplete) {}
+  public record Input(
+      @Nullable Long fingerprint,
+      long firstSequence,
+      boolean isComplete,
+      long startMillis,
+      List<Attempt> attempts) {}
+
+  /**
+   * One session that has sent new lines of an input. With the lines, it determines which were late.
+   *
+   * @param sealedRegion the producer's marks at {@code firstSequence}
+   * @param maxLatenessMillis null if the session sealed nothing while it sent
+   */
+  public record Attempt(
+      long firstSequence, SealMap sealedRegion, @Nullable Long maxLatenessMillis) {}
+
+  /** Returns the record of {@code producer}, which is empty if none is stored. */
+  public static ProducerInputs getRecord(ClusterMetadata metadata, int source, String producer) {
+    ProducerInputs stored = metadata.getRecord(getKey(source, producer), ProducerInputs.class);
+    return stored == null
+        ? new ProducerInputs(source, producer, 0, 0, ProducerState.NO_SEQUENCE, List.of())
+        : stored;
+  }
+
+  public ProducerInputs withLastSequence(long sequence) {
+    return new ProducerInputs(source, producer, revision, writerId, sequence, inputs);
+  }
 
   public static RecordKey getKey(int source, String producer) {
     return new RecordKey(RecordKey.Kind.PRODUCER_INPUTS, source, 0, producer);

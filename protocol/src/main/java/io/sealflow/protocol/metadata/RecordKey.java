@@ -22,7 +22,8 @@ public record RecordKey(Kind kind, int first, int second, String name)
     CLUSTER_IDENTITY,
     PRODUCER_INPUTS,
     RETENTION_SAMPLE,
-    RETIRED_PRODUCER
+    RETIRED_PRODUCER,
+    RETENTION_CLOCK
   }
 
   private static final Comparator<RecordKey> ORDER =

@@ -81,6 +81,11 @@ public final class SealMap {
     return eventTime < sealedTime || sealedTime == CLOSED;
   }
 
+  /** Returns {@code time - latenessMillis}, or {@link #OPEN} if that would underflow. */
+  public static long subtractLateness(long time, long latenessMillis) {
+    return time < OPEN + latenessMillis ? OPEN : time - latenessMillis;
+  }
+
   /** Returns the time before which every key is sealed. */
   public long getMinTime() {
     return minTime;

@@ -1,5 +1,7 @@
 package io.sealflow.protocol.topology;
 
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.Column;
 import java.util.List;
 
 /**
@@ -13,5 +15,21 @@ public record SealSpec(List<Integer> keyFields, int timeField, long granularityM
 
   public boolean isTimed() {
     return timeField != UNTIMED;
+  }
+
+  /**
+   * Returns the highest of {@code maxTime} and the event times in {@code batch}. Ignores times
+   * after {@code nowMillis}, so that one wrong timestamp closes no window.
+   */
+  public long findMaxTime(Batch batch, long maxTime, long nowMillis) {
+    Column times = batch.getColumn(timeField);
+    long result = maxTime;
+    for (int row = 0; row < batch.rowCount(); row++) {
+      long time = times.values()[row];
+      if (time > result && time <= nowMillis && !times.isNull(row)) {
+        result = time;
+      }
+    }
+    return result;
   }
 }

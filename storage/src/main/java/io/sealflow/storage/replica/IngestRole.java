@@ -117,6 +117,7 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
               (tail == null ? record.baseState() : tail.getCheckpoint().state()).marks(),
               tail == null ? record.baseOffset() : tail.getMarksOffset(),
               replica.getCommittedOffset(),
+              tail == null ? record.baseOffset() : tail.getOffset(),
               record.segments().getLast().epoch(),
               appendHandler.getLastHeardNanos(replica.log)));
     }

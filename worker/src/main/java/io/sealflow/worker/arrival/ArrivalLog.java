@@ -116,18 +116,24 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
     return requiredFrontier;
   }
 
+  @Override
+  public BooleanSupplier createCommitBarrier() {
+    long producedCount = difference.getProducedCount();
+    return () -> difference.getSettledCount() >= producedCount;
+  }
+
   /**
    * A checkpoint holds the uncommitted rows, and waits for them only so that a row that no peer
    * produces is not copied to one. The wait must end: under backpressure the log gets credit only
    * after truncation, which needs the checkpoint.
    */
   @Override
-  public BooleanSupplier createCommitBarrier() {
-    long producedCount = difference.getProducedCount();
+  public BooleanSupplier createCheckpointBarrier() {
+    BooleanSupplier isCommitted = createCommitBarrier();
     EventLoop loop = context.node().loop();
     long deadlineNanos = loop.getMonotonicNanos() + COMMIT_BARRIER_TIMEOUT.toNanos();
     return () ->
-        difference.getSettledCount() >= producedCount
+        isCommitted.getAsBoolean()
             || (loop.getMonotonicNanos() > deadlineNanos && !hasUnresolvedMismatch());
   }
 

@@ -31,6 +31,11 @@ public interface OutputLog {
   /** Returns a test of whether everything that has been appended up to now is committed. */
   BooleanSupplier createCommitBarrier();
 
+  /** Returns a test of whether a checkpoint that is taken now may take effect. */
+  default BooleanSupplier createCheckpointBarrier() {
+    return createCommitBarrier();
+  }
+
   long getCommittedOffset();
 
   /** Returns the position at which a checkpoint taken now would resume. */

@@ -1,0 +1,152 @@
+package io.sealflow.cli.run;
+
+import io.sealflow.client.Producer;
+import io.sealflow.client.ProducerException.Code;
+import io.sealflow.client.SendResult;
+import io.sealflow.client.SendResult.Refusal;
+import io.sealflow.gateway.RecordSender;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.log.EventRules;
+import io.sealflow.protocol.metadata.ProducerInputs.Attempt;
+import io.sealflow.protocol.metadata.ProducerInputs.Input;
+import io.sealflow.protocol.seal.SealMap;
+import io.sealflow.protocol.topology.SealSpec;
+import io.sealflow.protocol.topology.Source;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the lines of files so that their outcomes depend only on the files and on the stored {@link
+ * Input}: it seals by event time at fixed line numbers, never by a timer. When the files are sent
+ * again, it computes the outcomes that the producer's log has forgotten.
+ */
+public final class RepeatableSender implements RecordSender.BatchSender {
+  /** The lines between two seals. Stored attempts depend on it. */
+  static final int BLOCK_LINE_COUNT = 1 << 16;
+
+  private final Producer producer;
+  private final Input input;
+  private final @Nullable Long maxLatenessMillis;
+  private long block;
+  private long maxTime = SealMap.OPEN;
+
+  /** The highest event time before the present block, apart from those in the future. */
+  private long maxTimeBeforeBlock = SealMap.OPEN;
+
+  /** With {@code maxLatenessMillis}, the source must have a timed seal. */
+  public RepeatableSender(Producer producer, Input input, @Nullable Long maxLatenessMillis) {
+    this.producer = producer;
+    this.input = input;
+    this.maxLatenessMillis = maxLatenessMillis;
+  }
+
+  @Override
+  public CompletableFuture<SendResult> sendBatch(long[] sequences, Batch batch) {
+    int rowCount = batch.rowCount();
+    if (getBlock(sequences[0]) > block) {
+      block = getBlock(sequences[0]);
+      // A failure also fails the events that follow.
+      var _ = sealSentLines();
+    }
+    if (getBlock(sequences[rowCount - 1]) > block) {
+      int nextBlockRow =
+          IntStream.range(0, rowCount)
+              .filter(row -> getBlock(sequences[row]) > block)
+              .findFirst()
+              .orElseThrow();
+      CompletableFuture<SendResult> head =
+          sendBatch(Arrays.copyOf(sequences, nextBlockRow), batch.slice(0, nextBlockRow));
+      return head.thenCombine(
+          sendBatch(
+              Arrays.copyOfRange(sequences, nextBlockRow, rowCount),
+              batch.slice(nextBlockRow, rowCount)),
+          (first, second) -> joinResults(first, second, nextBlockRow));
+    }
+    observeTimes(batch);
+    long baseTime = maxTimeBeforeBlock;
+    return producer
+        .sendBatch(sequences, batch)
+        .thenApply(result -> resolveOutcomes(result, batch, baseTime));
+  }
+
+  /** Seals the allowed lateness behind all lines so far; for the end of the input. */
+  public CompletableFuture<Void> sealSentLines() {
+    maxTimeBeforeBlock = maxTime;
+    return maxLatenessMillis == null
+        ? producer.flush()
+        : producer.seal(SealMap.subtractLateness(maxTime, maxLatenessMillis));
+  }
+
+  private long getBlock(long sequence) {
+    return (sequence - input.firstSequence()) / BLOCK_LINE_COUNT;
+  }
+
+  private void observeTimes(Batch batch) {
+    SealSpec seal = producer.getSource().seal();
+    if (seal != null && seal.isTimed()) {
+      maxTime = seal.findMaxTime(batch, maxTime, input.startMillis());
+    }
+  }
+
+  private SendResult resolveOutcomes(SendResult result, Batch batch, long baseTime) {
+    List<Refusal> refusals = new ArrayList<>();
+    for (Refusal refusal : result.refusals()) {
+      Refusal resolved =
+          refusal.code() == Code.OUTCOME_UNKNOWN
+              ? resolveOutcome(refusal, batch, baseTime)
+              : refusal;
+      if (resolved != null) {
+        refusals.add(resolved);
+      }
+    }
+    return new SendResult(result.firstSequence(), result.lastSequence(), refusals);
+  }
+
+  /** Returns null if the line was saved, and {@code unknown} if no attempt covers it. */
+  private @Nullable Refusal resolveOutcome(Refusal unknown, Batch batch, long baseTime) {
+    Source source = producer.getSource();
+    SealSpec seal = source.seal();
+    Attempt attempt =
+        input.attempts().reversed().stream()
+            .filter(candidate -> candidate.firstSequence() <= unknown.sequence())
+            .findFirst()
+            .orElse(null);
+    if (seal == null || attempt == null) {
+      return unknown;
+    }
+    SealMap marks = attempt.sealedRegion();
+    if (attempt.maxLatenessMillis() != null) {
+      long time = SealMap.subtractLateness(baseTime, attempt.maxLatenessMillis());
+      marks = marks.union(SealMap.ofAllKeys(time).roundDown(seal.granularityMillis()));
+    }
+    int row = unknown.row();
+    return EventRules.findSealedRow(seal, marks, batch::getColumn, row, row + 1) > row
+        ? null
+        : new Refusal(
+            row,
+            unknown.sequence(),
+            Code.WINDOW_SEALED,
+            EventRules.describeSealedRow(source, marks, batch::getColumn, row));
+  }
+
+  private static SendResult joinResults(SendResult first, SendResult second, int secondRow) {
+    Stream<Refusal> shifted =
+        second.refusals().stream()
+            .map(
+                refusal ->
+                    new Refusal(
+                        refusal.row() + secondRow,
+                        refusal.sequence(),
+                        refusal.code(),
+                        refusal.message()));
+    return new SendResult(
+        first.firstSequence(),
+        second.lastSequence(),
+        Stream.concat(first.refusals().stream(), shifted).toList());
+  }
+}

@@ -1,0 +1,128 @@
+package io.sealflow.client;
+
+import io.sealflow.protocol.control.AdminRequests.NodeStatus;
+import io.sealflow.protocol.control.AdminRequests.SourceLogStatus;
+import io.sealflow.protocol.control.ClusterStatus;
+import io.sealflow.protocol.log.LogId;
+import io.sealflow.protocol.metadata.NodeSpec;
+import io.sealflow.protocol.seal.SealMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds, from rounds of status queries, committed offsets and a step that cover every event and
+ * seal of one source that was acknowledged before the first round. Producers may keep sending.
+ */
+final class SavedInputCheck {
+  private static final int QUORUM = 2;
+
+  private final int source;
+  private final int logCount;
+
+  /** Upper bounds of the entries that were acknowledged before the first round. */
+  private final Map<LogId, Long> ends = new TreeMap<>();
+
+  /** For each log that is committed up to its bound, an offset that covers its marks. */
+  private final Map<LogId, Long> marksOffsets = new HashMap<>();
+
+  private SealMap closable = SealMap.FULL;
+  private @Nullable Long step;
+
+  SavedInputCheck(int source, ClusterStatus cluster) {
+    this.source = source;
+    logCount = cluster.sources().get(source).logs().size();
+  }
+
+  /** Returns what is awaited, or null once {@link #getEnds} and {@link #getStep} are final. */
+  @Nullable String examineRound(ClusterStatus cluster, Map<Integer, NodeStatus> nodes) {
+    if (step != null) {
+      return null;
+    }
+    ClusterStatus.SourceStatus status = cluster.sources().get(source);
+    String reason = findPendingLog(status, findSilentNode(cluster, nodes), nodes);
+    if (reason != null) {
+      return reason;
+    }
+    ClusterStatus.PendingStep pending = status.pendingStep();
+    if (pending != null) {
+      // Later marks must not extend the wait, and a join may shorten it.
+      closable = closable.intersect(pending.closable());
+      if (!closable.getAdvanceOver(pending.closed()).isEmpty()) {
+        return "a seal step is pending";
+      }
+    }
+    step = status.lastStep();
+    return null;
+  }
+
+  Map<LogId, Long> getEnds() {
+    return ends;
+  }
+
+  long getStep() {
+    return Objects.requireNonNull(step);
+  }
+
+  private @Nullable String findPendingLog(
+      ClusterStatus.SourceStatus status,
+      @Nullable String silentNode,
+      Map<Integer, NodeStatus> nodes) {
+    if (silentNode != null && marksOffsets.size() < logCount) {
+      return "node " + silentNode + " does not answer";
+    }
+    Map<LogId, List<SourceLogStatus>> replicas =
+        nodes.values().stream()
+            .flatMap(node -> node.sourceLogs().stream())
+            .collect(Collectors.groupingBy(SourceLogStatus::log));
+    Set<LogId> openLogs = new HashSet<>(status.openLogs());
+    String reason = null;
+    for (SourceLogStatus leader : status.logs().subList(0, logCount)) {
+      LogId log = leader.log();
+      List<SourceLogStatus> reports = new ArrayList<>(replicas.getOrDefault(log, List.of()));
+      // Any two replicas include one that has stored each acknowledged entry.
+      if (!marksOffsets.containsKey(log) && (reports.size() >= QUORUM || !openLogs.contains(log))) {
+        reports.add(leader);
+        examineLog(log, reports);
+      }
+      Long marksOffset = marksOffsets.get(log);
+      if (marksOffset == null) {
+        reason = "the replicas of log " + log + " do not know its committed end";
+      } else if (leader.marksOffset() < marksOffset) {
+        reason = "the marks of log " + log + " have not reached the controllers";
+      }
+    }
+    return reason;
+  }
+
+  /** A recovery may discard stored entries, which lowers the bound of a later round. */
+  private void examineLog(LogId log, List<SourceLogStatus> reports) {
+    long bound =
+        reports.stream()
+            .mapToLong(report -> Math.max(report.storedOffset(), report.committedOffset()))
+            .max()
+            .orElseThrow();
+    long end = ends.merge(log, bound, Math::min);
+    reports.stream()
+        .filter(report -> Math.min(report.storedOffset(), report.committedOffset()) >= end)
+        .forEach(report -> marksOffsets.merge(log, report.marksOffset(), Math::max));
+  }
+
+  private static @Nullable String findSilentNode(
+      ClusterStatus cluster, Map<Integer, NodeStatus> nodes) {
+    return cluster.nodes().stream()
+        .filter(node -> node.record().live() && node.segmentCount() > 0)
+        .map(node -> node.record().spec())
+        .filter(spec -> !nodes.containsKey(spec.id()))
+        .map(NodeSpec::name)
+        .findFirst()
+        .orElse(null);
+  }
+}

@@ -1,0 +1,201 @@
+package io.sealflow.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sealflow.api.FieldType;
+import io.sealflow.cli.run.RepeatableSender;
+import io.sealflow.client.Producer;
+import io.sealflow.client.ProducerException;
+import io.sealflow.client.ProducerOptions;
+import io.sealflow.client.SendResult.Refusal;
+import io.sealflow.node.ClusterLayout;
+import io.sealflow.node.LocalCluster;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.control.ProducerRequests.InputHistory;
+import io.sealflow.protocol.metadata.ProducerInputs.Attempt;
+import io.sealflow.protocol.metadata.ProducerInputs.Input;
+import io.sealflow.protocol.seal.KeyRange;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Files that are sent again, with far more late lines than a producer's log remembers. */
+class RepeatedInputTest {
+  private static final int LINE_COUNT = 150_000;
+  private static final String PIPELINE =
+      """
+      pipeline: ids
+      sources:
+        events:
+          fields: {id: int64, time: timestamp}
+          derived: {tick: "window(time, '100ms')"}
+          seal: [id, tick]
+          producers: 2 # The second is silent, so nothing closes.
+          session_timeout: never
+      sinks: [events]
+      """;
+
+  @TempDir static Path directory;
+  private static DeployedPipeline pipeline;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    pipeline =
+        new DeployedPipeline(
+            LocalCluster.start(
+                directory.resolve("cluster"), new ClusterLayout(1, 3, 3).withSharedNodes()),
+            PIPELINE,
+            1);
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    pipeline.close();
+  }
+
+  @Test
+  void repeatedCommandRejectsTheSameLines() throws Exception {
+    long[] times = drawTimes(new Random(1));
+    Path file =
+        Files.write(
+            directory.resolve("late.csv"),
+            Stream.concat(Stream.of("id,time"), Arrays.stream(times).mapToObj(time -> "-1," + time))
+                .toList());
+    List<List<String>> rejections = new ArrayList<>();
+    for (String sealOption :
+        List.of("--max-lateness=1s", "--max-lateness=1s", "--seal-all", "--max-lateness=1ms")) {
+      Path rejected = directory.resolve("rejected-" + rejections.size());
+      CommandResult result =
+          CommandResult.execute(
+              "produce",
+              "events",
+              file,
+              sealOption,
+              "--rejected",
+              rejected,
+              "--cluster",
+              directory.resolve("cluster"));
+      assertThat(result.status()).as(result.error()).isEqualTo(1);
+      rejections.add(
+          Files.readAllLines(rejected).stream()
+              .map(line -> line.substring(0, line.indexOf("reason")))
+              .toList());
+    }
+
+    assertThat(rejections.getFirst())
+        .hasSizeGreaterThan(10_000)
+        .allMatch(line -> line.contains("WINDOW_SEALED"));
+    assertThat(Set.copyOf(rejections).size()).isOne();
+    assertThat(
+            pipeline.readDrained("events").stream()
+                .filter(row -> row.getFirst().equals(-1L))
+                .count())
+        .isEqualTo(LINE_COUNT - rejections.getFirst().size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void everyAttemptReportsTheOriginalOutcomes(long seed) {
+    Random random = new Random(seed);
+    long[] times = drawTimes(random);
+    List<Attempt> attempts = new ArrayList<>();
+    List<Long> refused = List.of();
+    int sentCount = 0;
+    for (int index = 0; index < 6; index++) {
+      try (Producer producer = openProducer("attempts-" + seed)) {
+        // As when windows have closed while the producer was away.
+        producer.seal(List.of(KeyRange.of(index, index + 1)), random.nextInt(LINE_COUNT)).join();
+        Long latenessMillis = random.nextInt(4) == 0 ? null : random.nextLong(5000);
+        attempts.add(new Attempt(sentCount, producer.getSealedRegion(), latenessMillis));
+        Input input = new Input(1L, 0, false, LINE_COUNT, List.copyOf(attempts));
+        int previousCount = sentCount;
+        sentCount = Math.min(LINE_COUNT, sentCount + random.nextInt(20_000, 60_000));
+
+        List<Refusal> refusals =
+            sendLines(
+                new RepeatableSender(producer, input, latenessMillis), times, sentCount, random);
+
+        assertThat(refusals)
+            .allMatch(refusal -> refusal.code() == ProducerException.Code.WINDOW_SEALED);
+        List<Long> sequences = refusals.stream().map(Refusal::sequence).toList();
+        assertThat(
+                sequences.stream()
+                    .filter(sequence -> sequence < previousCount)
+                    .toList()
+                    .equals(refused))
+            .isTrue();
+        refused = sequences;
+      }
+    }
+    assertThat(refused.size()).isBetween(10_000, sentCount - 10_000);
+  }
+
+  @Test
+  void fencedSessionCannotClaimTheEventsOfItsSuccessor() {
+    try (Producer fenced = openProducer("shared");
+        Producer _ = openProducer("shared")) {
+      InputHistory history =
+          new InputHistory(1, List.of(new Input(1L, 0, false, 0, List.of())), true);
+
+      assertThatThrownBy(
+              () ->
+                  pipeline
+                      .client
+                      .getAdminClient()
+                      .storeInputs("events", "shared", fenced.getSessionId(), history)
+                      .join())
+          .hasMessageContaining("another command");
+    }
+  }
+
+  private static Producer openProducer(String name) {
+    return pipeline
+        .client
+        .openProducer(ProducerOptions.of("events", name).withImmutableInput())
+        .join();
+  }
+
+  /** Returns rising times, of which a third is much earlier, and a few are far in the future. */
+  private static long[] drawTimes(Random random) {
+    return LongStream.range(0, LINE_COUNT)
+        .map(line -> random.nextInt(3) == 0 ? random.nextLong(line + 1) : line)
+        .map(time -> random.nextInt(1000) == 0 ? Long.MAX_VALUE / 2 : time)
+        .toArray();
+  }
+
+  private static List<Refusal> sendLines(
+      RepeatableSender sender, long[] times, int lineCount, Random random) {
+    List<Refusal> refusals = new ArrayList<>();
+    for (int from = 0; from < lineCount; ) {
+      int to = Math.min(lineCount, from + random.nextInt(1, 30_000));
+      long[] sequences = LongStream.range(from, to).toArray();
+      Batch batch =
+          Batch.of(
+              to - from,
+              Column.of(
+                  FieldType.INT64,
+                  Arrays.stream(sequences).map(sequence -> sequence % 16).toArray()),
+              Column.of(FieldType.TIMESTAMP, Arrays.copyOfRange(times, from, to)));
+      List<Refusal> added = sender.sendBatch(sequences, batch).join().refusals();
+      assertThat(added).allMatch(refusal -> sequences[refusal.row()] == refusal.sequence());
+      refusals.addAll(added);
+      from = to;
+    }
+    return refusals;
+  }
+}
