@@ -5,6 +5,7 @@ import io.sealflow.protocol.control.MetadataFollower;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Network;
 import io.sealflow.protocol.feed.FeedClient;
+import io.sealflow.protocol.log.FailoverWarmUp;
 import io.sealflow.protocol.log.LogWriters;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.MetadataScope;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -33,6 +35,7 @@ import java.util.function.Supplier;
  */
 public final class SealflowClient implements AutoCloseable {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(30);
+  private static final AtomicBoolean IS_WARM_UP_STARTED = new AtomicBoolean();
 
   private final EventLoop loop;
   private final Network network;
@@ -173,6 +176,9 @@ public final class SealflowClient implements AutoCloseable {
   }
 
   private Producers createProducers() {
+    if (!IS_WARM_UP_STARTED.getAndSet(true)) {
+      var unused = CompletableFuture.runAsync(FailoverWarmUp::linkMessageCode);
+    }
     Producers producers =
         new Producers(
             loop, new LogWriters(loop, network, getControllerClient()), getControllerClient());

@@ -9,6 +9,7 @@ import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Metrics;
 import io.sealflow.protocol.env.NodeContext;
+import io.sealflow.protocol.log.FailoverWarmUp;
 import io.sealflow.protocol.metadata.MetadataChange;
 import io.sealflow.protocol.metadata.NodeRecord;
 import io.sealflow.protocol.metadata.NodeRole;
@@ -87,6 +88,9 @@ public final class NodeServer {
     ExecutorService backgroundThreads =
         Executors.newCachedThreadPool(
             Thread.ofPlatform().name("background-", 0).daemon().factory());
+    if (node.roles().contains(NodeRole.INGEST)) {
+      backgroundThreads.execute(FailoverWarmUp::linkMessageCode);
+    }
     Disk disk = new FileDisk(directory.getPath(), loop, backgroundThreads, NodeServer::haltProcess);
     long incarnation = new SecureRandom().nextLong(1, Long.MAX_VALUE);
     NodeContext context = new NodeContext(node, incarnation, loop, network, disk, metrics);

@@ -213,7 +213,8 @@ final class LogController {
     }
     WrittenLog log = getRecord();
     waitingCalls.removeIf(
-        waiting -> waiting.answerIfDecided(log, context.getMetadata(), getAwaitedOffset()));
+        waiting ->
+            waiting.answerIfDecided(log, context.getMetadata(), monitor, getAwaitedOffset()));
     if (log.status() != Status.RECOVERING) {
       recovery = null;
     }
@@ -260,8 +261,7 @@ final class LogController {
               log,
               roll.endOffset(),
               endState,
-              selector.selectReplicas(
-                  open.getNodeIds(), monitor.getAvoidedNodes(open, roll.suspectedNodes()))));
+              monitor.selectNextReplicas(open, roll.suspectedNodes())));
     }
   }
 

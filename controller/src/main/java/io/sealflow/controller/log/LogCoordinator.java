@@ -124,14 +124,14 @@ public final class LogCoordinator implements LogCloser {
     long nowNanos = context.getLoop().getMonotonicNanos();
     boolean isOptional = request.suspectedNodes().size() == 1;
     boolean isDeferred = isOptional && nowNanos < nextOptionalRollNanos;
-    boolean isAdvised =
+    LogRequests.RollAdvice advice =
         getWritableLog(request.session().log(), call)
             .getMonitor()
-            .isRollAdvised(request.session(), isDeferred ? List.of() : request.suspectedNodes());
-    if (isAdvised && isOptional && !isDeferred) {
+            .getRollAdvice(request.session(), isDeferred ? List.of() : request.suspectedNodes());
+    if (advice.advised() && isOptional && !isDeferred) {
       nextOptionalRollNanos = nowNanos + OPTIONAL_ROLL_INTERVAL.toNanos();
     }
-    call.reply(new LogRequests.RollAdvice(isAdvised));
+    call.reply(advice);
   }
 
   private void handleJoin(LogRequests.JoinSource request, IncomingCall<LogDescription> call) {

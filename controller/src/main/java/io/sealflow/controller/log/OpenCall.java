@@ -25,7 +25,8 @@ record OpenCall(
    *
    * @param awaitedOffset the lowest end offset that seal steps and truncation allow
    */
-  boolean answerIfDecided(WrittenLog log, ClusterMetadata metadata, long awaitedOffset) {
+  boolean answerIfDecided(
+      WrittenLog log, ClusterMetadata metadata, OpenSegmentMonitor monitor, long awaitedOffset) {
     ControlException refusal = findRefusal(log, metadata.getProducer(log.id()));
     if (refusal != null) {
       call.fail(refusal.getCode(), String.valueOf(refusal.getMessage()));
@@ -35,7 +36,9 @@ record OpenCall(
       return false;
     }
     Segment open = requireNonNull(log.getOpenSegment());
-    if (roll == null || open.number() != session.segmentNumber()) {
+    if (roll == null
+        || open.number() != session.segmentNumber()
+        || isDeclined(roll, open, monitor, awaitedOffset)) {
       call.reply(new OpenedSegment(open, log.baseState()));
       return true;
     }
@@ -48,6 +51,18 @@ record OpenCall(
       return true;
     }
     return false;
+  }
+
+  /**
+   * A writer that names kept nodes has committed on them beyond the end offset. They must hold the
+   * next segment too, whose start state must not include a seal step that covers those entries.
+   */
+  private static boolean isDeclined(
+      RollLog roll, Segment open, OpenSegmentMonitor monitor, long awaitedOffset) {
+    return !roll.keptNodes().isEmpty()
+        && (roll.endOffset() < awaitedOffset
+            || !open.getSharedNodeIds(monitor.selectNextReplicas(open, roll.suspectedNodes()))
+                .containsAll(roll.keptNodes()));
   }
 
   private @Nullable ControlException findRefusal(

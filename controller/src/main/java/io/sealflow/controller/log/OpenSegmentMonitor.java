@@ -2,9 +2,11 @@ package io.sealflow.controller.log;
 
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.protocol.log.LogId;
+import io.sealflow.protocol.log.LogRequests.RollAdvice;
 import io.sealflow.protocol.log.LogRequests.RollLog;
 import io.sealflow.protocol.log.LogRequests.Session;
 import io.sealflow.protocol.log.WrittenLog;
+import io.sealflow.protocol.log.WrittenLog.Replica;
 import io.sealflow.protocol.log.WrittenLog.Segment;
 import io.sealflow.protocol.log.WrittenLog.Status;
 import java.time.Duration;
@@ -43,13 +45,20 @@ final class OpenSegmentMonitor {
   }
 
   /** Returns whether the session should send {@link RollLog}, which also tells if it is fenced. */
-  boolean isRollAdvised(Session session, List<Integer> suspectedNodes) {
+  RollAdvice getRollAdvice(Session session, List<Integer> suspectedNodes) {
     WrittenLog log = context.getMetadata().getWrittenLog(id);
     Segment open = log.getOpenSegment();
     if (log.status() != Status.OPEN || open == null || open.number() != session.segmentNumber()) {
-      return log.version() > session.segmentNumber();
+      return new RollAdvice(log.version() > session.segmentNumber(), List.of());
     }
-    return selector.hasBetterReplicas(open, getAvoidedNodes(open, suspectedNodes));
+    return selector.hasBetterReplicas(open, getAvoidedNodes(open, suspectedNodes))
+        ? new RollAdvice(true, open.getSharedNodeIds(selectNextReplicas(open, suspectedNodes)))
+        : RollAdvice.NONE;
+  }
+
+  /** Returns the replicas of the segment that would follow {@code open}. */
+  List<Replica> selectNextReplicas(Segment open, List<Integer> suspectedNodes) {
+    return selector.selectReplicas(open.getNodeIds(), getAvoidedNodes(open, suspectedNodes));
   }
 
   /** Records a replica's report, and returns whether two say that the writer is silent. */
@@ -94,7 +103,7 @@ final class OpenSegmentMonitor {
         : RollStatus.OVERDUE;
   }
 
-  List<Integer> getAvoidedNodes(Segment open, List<Integer> suspectedNodes) {
+  private List<Integer> getAvoidedNodes(Segment open, List<Integer> suspectedNodes) {
     return suspectedNodes.isEmpty() && open.number() == observedSegmentNumber
         ? overloadedNodes
         : suspectedNodes;

@@ -142,13 +142,14 @@ class LogRecoveryTest {
     assertThat(cluster.getServedEntries(CUT_LOG)).isEmpty();
   }
 
-  @Test
-  void acknowledgesNothingWhileItsRollIsUnanswered() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void keepsEveryEntryWhileItsRollIsUnanswered(int restartCount) {
     commitEntries(1);
     List<Integer> controllerIds = LogCluster.CONTROLLER_IDS;
     int address = writer.process.getAddress();
     controllerIds.forEach(id -> network.setDelay(address, id, Duration.ofMillis(500)));
-    getNode(2).restart();
+    cluster.ingestNodes.reversed().subList(0, restartCount).forEach(SimulatedNode::restart);
     for (int step = 0; step < 500; step++) {
       writer.appendEntry();
       cluster.runFor(10);

@@ -70,17 +70,32 @@ public final class LogRequests implements MessageCatalog {
     }
   }
 
-  /** Whether the writer should send {@link RollLog}. */
-  public record RollAdvice(boolean advised) {}
+  /**
+   * Whether the writer should send {@link RollLog}.
+   *
+   * @param keptNodes the nodes of the open segment that the next one would list with the same
+   *     incarnation
+   */
+  public record RollAdvice(boolean advised, List<Integer> keptNodes) {
+    public static final RollAdvice NONE = new RollAdvice(false, List.of());
+  }
 
   /**
    * Ends the session's segment at {@code endOffset} unless it has ended or is being recovered, then
-   * acts like {@link OpenLog}. From the first copy on, the writer acknowledges nothing more in that
-   * segment.
+   * acts like {@link OpenLog}. From the first copy on, the writer commits in that segment only what
+   * both {@code keptNodes} have synced.
+   *
+   * @param keptNodes none, if the writer has stopped committing, or two. With two, the segment
+   *     stays open unless the next one lists both with the same incarnation, and no seal step or
+   *     truncation has passed {@code endOffset}.
    */
   @MessageType(id = 124, senders = Principal.Role.PRODUCER)
   public record RollLog(
-      Session session, long endOffset, ProducerState endState, List<Integer> suspectedNodes)
+      Session session,
+      long endOffset,
+      ProducerState endState,
+      List<Integer> suspectedNodes,
+      List<Integer> keptNodes)
       implements ControlRequest<OpenedSegment> {
     @Override
     public Class<OpenedSegment> getReplyType() {

@@ -35,9 +35,11 @@ public final class QuorumWriter implements LogWriter {
 
   private enum Phase {
     OPENING,
-    /** The only phase in which acknowledgements commit entries. */
+    /** Any two replicas commit an entry. */
     WRITING,
-    /** A roll has been requested, or a replica has reported a recovery. */
+    /** A roll that keeps two replicas has been requested; only those two commit an entry. */
+    ROLLING,
+    /** Any other roll has been requested, or a replica has reported a recovery; nothing commits. */
     CHANGING_SEGMENT,
     CLOSED
   }
@@ -51,6 +53,7 @@ public final class QuorumWriter implements LogWriter {
   private @Nullable LogDescription description;
   private WriteWindow window = new WriteWindow(0, ProducerState.INITIAL);
   private long segmentNumber;
+  private long epoch;
   private List<ReplicaChannel> channels = List.of();
 
   /** The outstanding call to the controllers, or the delay before its retry. */
@@ -58,8 +61,8 @@ public final class QuorumWriter implements LogWriter {
 
   private boolean rollAdvised;
 
-  /** A roll stops commits, so it waits until all entries are committed, or for the next tick. */
-  private boolean isRollDue;
+  /** The roll that has begun the phase {@link Phase#ROLLING} in this segment, if any. */
+  private LogRequests.@Nullable RollLog keepingRoll;
 
   private boolean sendScheduled;
   private boolean creditReported = true;
@@ -135,12 +138,17 @@ public final class QuorumWriter implements LogWriter {
   }
 
   void handleAcknowledgement(int nodeId, Acknowledgement acknowledgement) {
-    if (phase != Phase.WRITING || acknowledgement.segmentNumber() != segmentNumber) {
+    if (!isCommitting() || acknowledgement.segmentNumber() != segmentNumber) {
       return;
     }
     switch (acknowledgement.status()) {
       case INVALID -> fail("node " + nodeId + " rejected an append: " + acknowledgement.reason());
-      case FENCED -> changeSegment(new LogRequests.OpenLog(getSession(), writerId));
+      case FENCED -> {
+        // During a roll, its reply names the next segment.
+        if (phase == Phase.WRITING) {
+          changeSegment(new LogRequests.OpenLog(getSession(), writerId));
+        }
+      }
       case ACCEPTED, RESTARTED -> {
         long nowNanos = loop.getMonotonicNanos();
         for (ReplicaChannel channel : channels) {
@@ -151,9 +159,6 @@ public final class QuorumWriter implements LogWriter {
         }
         rollAdvised |= acknowledgement.rollAdvised();
         commitEntries(getQuorumOffset());
-        if (isRollDue && phase == Phase.WRITING && getCommittedOffset() == getNextOffset()) {
-          rollSegment();
-        }
       }
     }
   }
@@ -162,10 +167,6 @@ public final class QuorumWriter implements LogWriter {
     long nowNanos = loop.getMonotonicNanos();
     channels.forEach(channel -> channel.handleTick(nowNanos));
     if (phase != Phase.WRITING || call != null) {
-      return;
-    }
-    if (isRollDue) {
-      rollSegment();
       return;
     }
     List<Integer> suspectedNodes = getSuspectedNodes();
@@ -219,16 +220,40 @@ public final class QuorumWriter implements LogWriter {
   private void handleAdvice(LogRequests.RollAdvice advice) {
     lastRollCheckNanos = loop.getMonotonicNanos();
     rollDelayNanos = ROLL_SPREAD_NANOS;
-    isRollDue = advice.advised();
-  }
-
-  private void rollSegment() {
+    if (!advice.advised()) {
+      return;
+    }
     if (!getSuspectedNodes().isEmpty()) {
       backoff.recordRoll(loop.getMonotonicNanos());
     }
-    changeSegment(
-        new LogRequests.RollLog(
-            getSession(), getCommittedOffset(), getCommittedState(), getSuspectedNodes()));
+    if (advice.keptNodes().size() == QUORUM) {
+      rollWhileCommitting(createRoll(advice.keptNodes()));
+    } else {
+      changeSegment(createRoll(List.of()));
+    }
+  }
+
+  /**
+   * An entry that both kept replicas hold is on a quorum of the present segment and of the next, so
+   * it survives whether or not the roll happens. A declined roll is repeated without commits.
+   */
+  private void rollWhileCommitting(LogRequests.RollLog roll) {
+    phase = Phase.ROLLING;
+    keepingRoll = roll;
+    callController(
+        roll,
+        opened -> {
+          if (opened.segment().number() > segmentNumber) {
+            continueInSegment(opened);
+          } else {
+            changeSegment(createRoll(List.of()));
+          }
+        });
+  }
+
+  private LogRequests.RollLog createRoll(List<Integer> keptNodes) {
+    return new LogRequests.RollLog(
+        getSession(), getCommittedOffset(), getCommittedState(), getSuspectedNodes(), keptNodes);
   }
 
   /** Stops committing until the controllers name a later segment. */
@@ -247,7 +272,11 @@ public final class QuorumWriter implements LogWriter {
 
   private void continueInSegment(OpenedSegment opened) {
     long startOffset = opened.segment().startOffset();
-    if (startOffset < getCommittedOffset() || startOffset > getNextOffset()) {
+    long minStartOffset =
+        keepingRoll != null && opened.segment().epoch() == epoch
+            ? keepingRoll.endOffset()
+            : getCommittedOffset();
+    if (startOffset < minStartOffset || startOffset > getNextOffset()) {
       fail(
           "data loss: log %s continues at offset %d, but offsets %d to %d were outstanding"
               .formatted(getLog(), startOffset, getCommittedOffset(), getNextOffset()));
@@ -267,13 +296,14 @@ public final class QuorumWriter implements LogWriter {
     LOGGER.debug("Writing log {} in {}", getLog(), segment);
     phase = Phase.WRITING;
     segmentNumber = segment.number();
+    epoch = segment.epoch();
     channels.forEach(ReplicaChannel::close);
     channels =
         segment.getNodeIds().stream()
             .map(nodeId -> new ReplicaChannel(writers, nodeId, getLog(), segmentNumber, window))
             .toList();
     rollAdvised = false;
-    isRollDue = false;
+    keepingRoll = null;
     rollDelayNanos = loop.getRandom().nextLong(ROLL_SPREAD_NANOS);
     lastRollCheckNanos = loop.getMonotonicNanos();
     sendEntries();
@@ -287,8 +317,21 @@ public final class QuorumWriter implements LogWriter {
     }
   }
 
-  /** Returns the median of the three durable offsets. */
+  private boolean isCommitting() {
+    return phase == Phase.WRITING || phase == Phase.ROLLING;
+  }
+
+  /** Returns the median of the three durable offsets, or the lower one of the kept replicas. */
   private long getQuorumOffset() {
+    if (keepingRoll != null) {
+      long minOffset = getNextOffset();
+      for (ReplicaChannel channel : channels) {
+        if (keepingRoll.keptNodes().contains(channel.nodeId)) {
+          minOffset = Math.min(minOffset, channel.getDurableOffset());
+        }
+      }
+      return minOffset;
+    }
     long first = channels.get(0).getDurableOffset();
     long second = channels.get(1).getDurableOffset();
     long third = channels.get(2).getDurableOffset();

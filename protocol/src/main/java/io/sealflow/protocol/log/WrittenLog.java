@@ -60,6 +60,11 @@ public record WrittenLog(
       return replicas.stream().map(Replica::nodeId).toList();
     }
 
+    /** Returns the nodes that {@code otherReplicas} lists too, with the same incarnation. */
+    public List<Integer> getSharedNodeIds(List<Replica> otherReplicas) {
+      return replicas.stream().filter(otherReplicas::contains).map(Replica::nodeId).toList();
+    }
+
     /** Returns the index in {@link #replicas} of {@code nodeId}, or -1. */
     public int indexOfNode(int nodeId) {
       for (int index = 0; index < replicas.size(); index++) {

@@ -9,20 +9,29 @@ import io.sealflow.protocol.log.LogMessages.FetchedEntries;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
+import java.util.function.BooleanSupplier;
 
 /**
  * Answers the fetches of peers, one in each iteration of the event loop. While a peer catches up,
  * every acknowledgement needs this node, so appends must not wait behind a burst of fetches.
  */
 final class FetchServer {
-  private record WaitingFetch(Peer peer, FetchEntries request) {}
+  /** Ends a reply early when its entries are small, or must be read from the disk. */
+  private static final long MAX_READ_NANOS = Duration.ofMillis(1).toNanos();
 
   private final EventLoop loop;
   private final LogMap<LogReplica> replicas;
 
   /** A set, because a peer repeats a fetch that has timed out. */
-  private final SequencedSet<WaitingFetch> waitingFetches = new LinkedHashSet<>();
+  private final SequencedSet<Map.Entry<Peer, FetchEntries>> waitingFetches = new LinkedHashSet<>();
+
+  // These are linked at start, and not by the first fetch; see FailoverWarmUp.
+  private final Runnable serveTask = this::serveNextFetch;
+  private final BooleanSupplier hasReadTime = this::hasReadTime;
+
+  private long readStartNanos;
 
   FetchServer(NodeContext context, LogMap<LogReplica> replicas) {
     loop = context.loop();
@@ -32,22 +41,27 @@ final class FetchServer {
 
   private void handleFetch(Peer peer, FetchEntries request) {
     if (waitingFetches.isEmpty()) {
-      loop.schedule(Duration.ZERO, this::serveNextFetch);
+      loop.schedule(Duration.ZERO, serveTask);
     }
-    waitingFetches.add(new WaitingFetch(peer, request));
+    waitingFetches.add(Map.entry(peer, request));
   }
 
   private void serveNextFetch() {
-    WaitingFetch fetch = waitingFetches.removeFirst();
+    Map.Entry<Peer, FetchEntries> fetch = waitingFetches.removeFirst();
     if (!waitingFetches.isEmpty()) {
-      loop.schedule(Duration.ZERO, this::serveNextFetch);
+      loop.schedule(Duration.ZERO, serveTask);
     }
-    LogReplica replica = replicas.get(fetch.request().log());
-    fetch
-        .peer()
-        .send(
-            replica == null || !fetch.peer().isWritable()
-                ? new FetchedEntries(fetch.request(), List.of(), null)
-                : replica.serveFetch(fetch.request()));
+    Peer peer = fetch.getKey();
+    FetchEntries request = fetch.getValue();
+    LogReplica replica = replicas.get(request.log());
+    readStartNanos = loop.getMonotonicNanos();
+    peer.send(
+        replica == null || !peer.isWritable()
+            ? new FetchedEntries(request, List.of(), null)
+            : replica.serveFetch(request, hasReadTime));
+  }
+
+  private boolean hasReadTime() {
+    return loop.getMonotonicNanos() - readStartNanos < MAX_READ_NANOS;
   }
 }

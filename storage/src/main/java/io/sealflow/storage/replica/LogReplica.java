@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,7 +62,7 @@ final class LogReplica {
   private int checkpointIntervalEntries = MIN_CHECKPOINT_INTERVAL_ENTRIES;
   private long recoveryTarget;
 
-  /** The open segment's tail before it lost an entry, or 0. */
+  /** The longest tail of this epoch before a roll or the loss of an entry, or 0. */
   private long longestTailOffset;
 
   LogReplica(LogId log, int nodeId, Journal journal, @Nullable Source source) {
@@ -114,8 +115,12 @@ final class LogReplica {
     if (open == null || open.indexOfNode(nodeId) < 0) {
       tail = null;
     } else if (tail == null || tail.segment.number() != open.number()) {
+      // A roll can end a segment below entries that this node has acknowledged.
+      longestTailOffset =
+          tail != null && tail.epoch == open.epoch()
+              ? Math.max(longestTailOffset, tail.getOffset())
+              : 0;
       tail = loadTail(open);
-      longestTailOffset = 0;
     }
     commitEntries(record.baseOffset());
   }
@@ -232,11 +237,14 @@ final class LogReplica {
     return tail != null && tail.getOffset() < longestTailOffset;
   }
 
-  FetchedEntries serveFetch(FetchEntries request) {
+  /** Reads the first requested entry, and further ones while {@code hasReadTime} is true. */
+  FetchedEntries serveFetch(FetchEntries request, BooleanSupplier hasReadTime) {
     List<LogEntry> entries = new ArrayList<>();
     long byteCount = 0;
     for (long offset = request.fromOffset();
-        offset < request.toOffset() && byteCount < MAX_FETCH_BYTES;
+        offset < request.toOffset()
+            && byteCount < MAX_FETCH_BYTES
+            && (entries.isEmpty() || hasReadTime.getAsBoolean());
         offset++) {
       LogEntry entry = readEntry(request.epoch(), offset);
       if (entry == null) {

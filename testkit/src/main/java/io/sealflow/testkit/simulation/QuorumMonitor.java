@@ -1,5 +1,6 @@
 package io.sealflow.testkit.simulation;
 
+import io.sealflow.protocol.log.LogId;
 import io.sealflow.protocol.log.LogMessages;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.MetadataChange;
@@ -11,7 +12,8 @@ import java.util.Map;
 
 /**
  * Checks on the wire that a writer commits an entry only after two of its segment's replicas have
- * acknowledged it. The sinks would show a violation only if the single copy were then destroyed.
+ * acknowledged it. What it commits during a roll needs two replicas of the new segment as well. The
+ * sinks would show a violation only if the single copy were then destroyed.
  */
 final class QuorumMonitor {
   private static final int QUORUM = 2;
@@ -20,6 +22,9 @@ final class QuorumMonitor {
   private final Map<LogMessages.SegmentId, WrittenLog.Segment> segments = new HashMap<>();
   private final Map<LogMessages.SegmentId, Map<WrittenLog.Replica, Long>> durableOffsets =
       new HashMap<>();
+
+  /** By segment, the committed offset in the first append to it. */
+  private final Map<LogMessages.SegmentId, Long> inheritedOffsets = new HashMap<>();
 
   QuorumMonitor(Simulation simulation) {
     this.simulation = simulation;
@@ -63,13 +68,17 @@ final class QuorumMonitor {
   private void checkAppend(LogMessages.Append append) {
     LogMessages.SegmentId id = new LogMessages.SegmentId(append.log(), append.segmentNumber());
     WrittenLog.Segment segment = segments.get(id);
+    long inheritedOffset = inheritedOffsets.computeIfAbsent(id, _ -> append.committedOffset());
     // A recovery commits up to the recorded end without acknowledgements to the writer.
     if (segment == null
         || append.committedOffset() <= segment.startOffset()
         || append.committedOffset() == segment.endOffset()) {
       return;
     }
-    Map<WrittenLog.Replica, Long> offsets = durableOffsets.getOrDefault(id, Map.of());
+    Map<WrittenLog.Replica, Long> offsets =
+        append.committedOffset() == inheritedOffset
+            ? collectEpochOffsets(id.log(), segment.epoch())
+            : durableOffsets.getOrDefault(id, Map.of());
     int copyCount = 0;
     for (WrittenLog.Replica replica : segment.replicas()) {
       copyCount += offsets.getOrDefault(replica, 0L) >= append.committedOffset() ? 1 : 0;
@@ -79,5 +88,19 @@ final class QuorumMonitor {
         () ->
             "%s is committed to offset %d without two of %s; acknowledged are %s"
                 .formatted(id, append.committedOffset(), segment.replicas(), offsets));
+  }
+
+  /** Returns the highest offset that each replica has acknowledged to the writer of an epoch. */
+  private Map<WrittenLog.Replica, Long> collectEpochOffsets(LogId log, long epoch) {
+    Map<WrittenLog.Replica, Long> offsets = new HashMap<>();
+    segments.forEach(
+        (id, segment) -> {
+          if (id.log().equals(log) && segment.epoch() == epoch) {
+            durableOffsets
+                .getOrDefault(id, Map.of())
+                .forEach((replica, offset) -> offsets.merge(replica, offset, Math::max));
+          }
+        });
+    return offsets;
   }
 }
