@@ -8,6 +8,7 @@ import io.sealflow.testkit.workload.SourceLoad;
 import io.sealflow.testkit.workload.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -91,13 +92,35 @@ final class LoadGenerator implements AutoCloseable {
 
   /** Runs at each multiple of the batch interval, so that marks leave at their scheduled times. */
   private void sendScheduled(EventLoop loop, List<ProducerDriver> ownDrivers, RunContext context) {
+    long nextNanos =
+        (Math.floorDiv(context.clock().getNanos(), batchInterval.toNanos()) + 1)
+            * batchInterval.toNanos();
+    sendInSlices(
+        loop,
+        ownDrivers.iterator(),
+        context,
+        () -> {
+          if (!ownDrivers.stream().allMatch(driver -> driver.getCompletion().isDone())) {
+            Duration delay = Duration.ofNanos(Math.max(0, nextNanos - context.clock().getNanos()));
+            loop.schedule(delay, () -> sendScheduled(loop, ownDrivers, context));
+          }
+        });
+  }
+
+  /**
+   * Yields after each batch interval. Generating a backlog for all producers takes hundreds of
+   * milliseconds, in which the client would neither send entries nor read acknowledgements.
+   */
+  private void sendInSlices(
+      EventLoop loop, Iterator<ProducerDriver> remaining, RunContext context, Runnable onSent) {
     long nanos = context.clock().getNanos();
-    ownDrivers.forEach(driver -> driver.sendScheduled(nanos, context));
-    if (!ownDrivers.stream().allMatch(driver -> driver.getCompletion().isDone())) {
-      long nextNanos =
-          (Math.floorDiv(nanos, batchInterval.toNanos()) + 1) * batchInterval.toNanos();
-      Duration delay = Duration.ofNanos(Math.max(0, nextNanos - context.clock().getNanos()));
-      loop.schedule(delay, () -> sendScheduled(loop, ownDrivers, context));
+    while (remaining.hasNext()) {
+      if (context.clock().getNanos() - nanos > batchInterval.toNanos()) {
+        loop.schedule(Duration.ZERO, () -> sendInSlices(loop, remaining, context, onSent));
+        return;
+      }
+      remaining.next().sendScheduled(nanos, context);
     }
+    onSent.run();
   }
 }
