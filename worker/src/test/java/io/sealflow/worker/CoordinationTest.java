@@ -80,6 +80,29 @@ class CoordinationTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void sealedReplicaDoesNotReadAheadOfAStepThatWaitsForASlowServer(int slowLogIndex) {
+    int slowNode = WorkerCluster.INGEST_NODES.getLast();
+    cluster.placeLog(FakePipeline.SOURCE.getLog(slowLogIndex), List.of(slowNode));
+    simulation.getNode(slowNode).pause();
+    simulation.runFor(Duration.ofSeconds(3));
+    for (int step = 0; step < 20; step++) {
+      IntStream.range(0, WorkerCluster.PRODUCER_COUNT).forEach(log -> cluster.addEvents(log, 5));
+      cluster.sealTime(1);
+      simulation.runFor(Duration.ofMillis(200));
+    }
+
+    int fastLogIndex = 1;
+    assertThat(cluster.getStatuses())
+        .filteredOn(status -> status.stage() == FakePipeline.SEALED)
+        .hasSize(6)
+        .allMatch(status -> status.inputs().getFirst().getOffset(fastLogIndex) <= 2);
+    assertThat(cluster.getRows(FakePipeline.RELAY)).hasSize(20 * 3 * 5);
+    simulation.getNode(slowNode).resume();
+    OutputChecker.drainAndCheck(cluster);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {FakePipeline.SEALED, FakePipeline.RELAY, FakePipeline.ORDERED})
   void singleReplicaCommitsNoRow(int stage) {
     List<Integer> pausedNodes = cluster.getShardNodes(stage).subList(1, 3);

@@ -275,22 +275,22 @@ final class WorkerCluster {
         Collections.rotate(nodes, 1);
       }
     }
-    List<WrittenLog.Segment> segments =
-        List.of(
-            new WrittenLog.Segment(
-                0,
-                1,
-                0,
-                WrittenLog.Segment.NO_END,
-                INGEST_NODES.stream().map(id -> new WrittenLog.Replica(id, 1)).toList()));
     getGroups().stream()
         .flatMap(group -> IntStream.range(0, getLogCount(group)).mapToObj(group::getLog))
         .filter(log -> !isComputed(log))
-        .map(
-            log ->
-                new WrittenLog(
-                    log, 1, 1, WrittenLog.Status.OPEN, 1, segments, 0, ProducerState.INITIAL))
-        .forEach(log -> control.putRecord(new WrittenLogRecord(log)));
+        .forEach(log -> placeLog(log, INGEST_NODES));
+  }
+
+  /** Makes readers look for the written {@code log} only on {@code nodeIds}. */
+  void placeLog(LogId log, List<Integer> nodeIds) {
+    List<WrittenLog.Replica> replicas =
+        nodeIds.stream().map(id -> new WrittenLog.Replica(id, 1)).toList();
+    List<WrittenLog.Segment> segments =
+        List.of(new WrittenLog.Segment(0, 1, 0, WrittenLog.Segment.NO_END, replicas));
+    control.putRecord(
+        new WrittenLogRecord(
+            new WrittenLog(
+                log, 1, 1, WrittenLog.Status.OPEN, 1, segments, 0, ProducerState.INITIAL)));
   }
 
   private void addNode(int id, NodeRole role, Consumer<NodeContext> boot) {

@@ -4,7 +4,6 @@ import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.FeedEvaluator;
 import io.sealflow.protocol.env.Metrics;
 import io.sealflow.protocol.feed.FeedChunk;
-import io.sealflow.protocol.feed.FeedMessages.Positions;
 import io.sealflow.protocol.feed.FeedView;
 import io.sealflow.protocol.log.CommittedLogs;
 import io.sealflow.protocol.log.LogGroup;
@@ -18,6 +17,53 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds the next chunk of each stream in a cohort. */
 final class ChunkSender {
+  /** The delivery of one span to a cohort. It can be interrupted after each chunk. */
+  final class Turn {
+    private final Topology topology;
+    private final Cohort cohort;
+    private final EntrySpan span;
+    private final List<FeedChunk.Range> logRanges;
+    private final FeedEvaluator.@Nullable Evaluation evaluation;
+    private int sentCount;
+
+    private Turn(CompiledPipeline pipeline, Cohort cohort) {
+      this.cohort = cohort;
+      topology = pipeline.getTopology();
+      span = readSpan(cohort);
+      readCount += span.isEmpty() ? 0 : 1;
+      logRanges = span.getLogRanges();
+      evaluation =
+          cohort.cursors().getFirst().getStream().getView() instanceof FeedView.Rows
+              ? evaluateSpan(pipeline, span, cohort.start().group())
+              : null;
+    }
+
+    Cohort getCohort() {
+      return cohort;
+    }
+
+    /** Returns the entries of the turn; none if this node lacks them. */
+    EntrySpan getSpan() {
+      return span;
+    }
+
+    boolean isComplete() {
+      return span.isEmpty() || sentCount == cohort.cursors().size();
+    }
+
+    void sendNextChunk() {
+      ServedStream stream = cohort.cursors().get(sentCount++).getStream();
+      FeedChunk chunk =
+          switch (stream.getView()) {
+            case FeedView.Rows view -> createRowChunk(topology, view, span, logRanges, evaluation);
+            case FeedView.Entries _ -> new FeedChunk(logRanges, NO_BATCH, span.getEntries());
+            case FeedView.Offsets _ -> new FeedChunk(logRanges, NO_BATCH, List.of());
+          };
+      sentBytes += chunk.getSizeBytes();
+      stream.sendChunk(chunk, span.getEnd());
+    }
+  }
+
   private static final byte[] NO_BATCH = {};
   private static final int[] NO_ROWS = {};
 
@@ -31,31 +77,9 @@ final class ChunkSender {
     this.logs = logs;
   }
 
-  /** Returns the entries that were sent; none if this node lacks them. */
-  EntrySpan sendChunk(CompiledPipeline pipeline, Cohort cohort) {
-    ServedStream first = cohort.cursors().getFirst().getStream();
-    EntrySpan span = readSpan(cohort);
-    if (span.isEmpty()) {
-      return span;
-    }
-    readCount++;
-    Positions end = span.getEnd();
-    List<FeedChunk.Range> logRanges = span.getLogRanges();
-    FeedEvaluator.Evaluation evaluation =
-        first.getView() instanceof FeedView.Rows ? evaluateSpan(pipeline, span, end.group()) : null;
-    for (StreamCursor cursor : cohort.cursors()) {
-      ServedStream stream = cursor.getStream();
-      FeedChunk chunk =
-          switch (stream.getView()) {
-            case FeedView.Rows view ->
-                createRowChunk(pipeline.getTopology(), view, span, logRanges, evaluation);
-            case FeedView.Entries _ -> new FeedChunk(logRanges, NO_BATCH, span.getEntries());
-            case FeedView.Offsets _ -> new FeedChunk(logRanges, NO_BATCH, List.of());
-          };
-      sentBytes += chunk.getSizeBytes();
-      stream.sendChunk(chunk, end);
-    }
-    return span;
+  /** Reads the next span of {@code cohort}. The previous turn must be complete. */
+  Turn beginTurn(CompiledPipeline pipeline, Cohort cohort) {
+    return new Turn(pipeline, cohort);
   }
 
   void collectMetrics(Metrics.Samples samples) {

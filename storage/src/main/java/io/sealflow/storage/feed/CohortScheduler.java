@@ -56,10 +56,10 @@ final class CohortScheduler {
   }
 
   /** Starts a pass, which lasts until no stream is ready. */
-  void beginPass() {
+  void beginPass(long nowMillis) {
     readyGroups.clear();
     for (StreamGroup group : groups) {
-      group.beginPass(logs);
+      group.beginPass(logs, nowMillis);
       addIfReady(group);
     }
   }

@@ -33,7 +33,12 @@ public final class FeedServer {
 
   private static final int MAX_FRAMES_PER_SLICE = 20;
 
-  private static final long MIN_SLICE_NANOS = Duration.ofMillis(1).toNanos();
+  /** Encrypting and sending this much takes about as long as the shortest slice. */
+  private static final int MAX_FLUSHED_BYTES_PER_SLICE = 64 << 10;
+
+  /** An acknowledgement waits for up to three slices: before the read, the write and the reply. */
+  private static final long MIN_SLICE_NANOS = Duration.ofNanos(300_000).toNanos();
+
   private static final long MAX_SLICE_NANOS = Duration.ofMillis(10).toNanos();
 
   /** Bounds a slice under a simulated clock, which stands still during a task. */
@@ -53,7 +58,9 @@ public final class FeedServer {
   private long passTick;
   private long yieldNanos;
   private int periodMillis = TICK_MILLIS;
+  private ChunkSender.@Nullable Turn turn;
   private boolean hasStreamChanges;
+  private boolean isPassDue;
   private boolean isPassRunning;
   private boolean isSliceScheduled;
 
@@ -115,13 +122,10 @@ public final class FeedServer {
     passTick = tick;
     long nowNanos = loop.getMonotonicNanos();
     hasStreamChanges |= sessions.values().removeIf(session -> session.isExpired(nowNanos));
-    if (hasStreamChanges) {
-      updateStreams();
-    }
     if (isPassRunning) {
       requestFlush();
     }
-    scheduler.beginPass();
+    isPassDue = true;
     isPassRunning = true;
     if (!isSliceScheduled) {
       yieldNanos = nowNanos;
@@ -154,10 +158,20 @@ public final class FeedServer {
 
   /** Sends a bounded number of frames; returns whether all requested sessions are flushed. */
   private boolean flushSessions() {
-    for (int frameCount = 0; frameCount < MAX_FRAMES_PER_SLICE && !unflushedSessions.isEmpty(); ) {
-      frameCount += unflushedSessions.remove().flush(tick, periodMillis) ? 1 : 0;
+    int frameCount = 0;
+    long byteCount = 0;
+    while (!unflushedSessions.isEmpty()) {
+      if (frameCount == MAX_FRAMES_PER_SLICE || byteCount >= MAX_FLUSHED_BYTES_PER_SLICE) {
+        return false;
+      }
+      ReaderSession session = unflushedSessions.remove();
+      long queuedBytes = session.getQueuedBytes();
+      if (session.flush(tick, periodMillis)) {
+        frameCount++;
+        byteCount += queuedBytes;
+      }
     }
-    return unflushedSessions.isEmpty();
+    return true;
   }
 
   /**
@@ -166,22 +180,41 @@ public final class FeedServer {
    * never serves.
    */
   private boolean continuePass() {
-    CompiledPipeline pipeline = pipelineSupplier.get();
     long startNanos = loop.getMonotonicNanos();
     long sliceNanos = Math.clamp(startNanos - yieldNanos, MIN_SLICE_NANOS, MAX_SLICE_NANOS);
-    for (int turnCount = 1; isPassRunning; turnCount++) {
-      Cohort cohort = scheduler.selectCohort();
-      if (pipeline == null || cohort == null) {
-        isPassRunning = false;
-        requestFlush();
+    for (int turnCount = 0; isPassRunning; ) {
+      if (turnCount == MAX_TURNS_PER_SLICE || loop.getMonotonicNanos() - startNanos > sliceNanos) {
+        return false;
+      }
+      if (turn == null) {
+        beginTurn();
+      } else if (turn.isComplete()) {
+        scheduler.completeTurn(turn.getCohort(), turn.getSpan());
+        turn = null;
+        turnCount++;
       } else {
-        scheduler.completeTurn(cohort, sender.sendChunk(pipeline, cohort));
-        if (turnCount == MAX_TURNS_PER_SLICE
-            || loop.getMonotonicNanos() - startNanos > sliceNanos) {
-          return false;
-        }
+        turn.sendNextChunk();
       }
     }
     return true;
+  }
+
+  /** Begins the next turn or ends the pass. The scheduler's streams change only between turns. */
+  private void beginTurn() {
+    if (isPassDue) {
+      isPassDue = false;
+      if (hasStreamChanges) {
+        updateStreams();
+      }
+      scheduler.beginPass(tick * TICK_MILLIS);
+    }
+    CompiledPipeline pipeline = pipelineSupplier.get();
+    Cohort cohort = scheduler.selectCohort();
+    if (pipeline == null || cohort == null) {
+      isPassRunning = false;
+      requestFlush();
+    } else {
+      turn = sender.beginTurn(pipeline, cohort);
+    }
   }
 }

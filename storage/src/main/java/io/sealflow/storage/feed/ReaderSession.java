@@ -56,6 +56,10 @@ final class ReaderSession {
     return nowNanos - lastPollNanos > TIMEOUT_NANOS;
   }
 
+  long getQueuedBytes() {
+    return queuedBytes;
+  }
+
   boolean isWritable() {
     return reader.isWritable();
   }

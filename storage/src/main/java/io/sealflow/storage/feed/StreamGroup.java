@@ -16,10 +16,17 @@ import java.util.List;
  * stream, so streams that are served from the rear merge with those that they reach.
  */
 final class StreamGroup {
+  /** A chunk has a fixed cost at both ends, and each span yields one for every stream. */
+  private static final int MAX_CHUNKS_PER_SECOND = 1_500;
+
+  /** About the time in which a mark becomes a step, so the rows of a step do not delay it. */
+  private static final long MAX_INTERVAL_MILLIS = 80;
+
   private final LogGroup logGroup;
   private final int[] logIndexes;
   private final List<LogId> logIds;
   private final List<StreamCursor> cursors;
+  private long nextGoalMillis;
 
   StreamGroup(LogGroup logGroup, List<ServedStream> streams) {
     this.logGroup = logGroup;
@@ -37,11 +44,22 @@ final class StreamGroup {
     return cursors;
   }
 
-  /** Makes the present committed offsets the goal of every stream. */
-  void beginPass(CommittedLogs logs) {
+  /**
+   * Makes the present committed offsets the goal of every stream. A group with many streams keeps
+   * its previous goal for several passes, so that it gets fewer and larger chunks.
+   */
+  void beginPass(CommittedLogs logs, long nowMillis) {
+    if (nowMillis < nextGoalMillis) {
+      return;
+    }
     long[] committedOffsets = new long[logIndexes.length];
     Arrays.setAll(committedOffsets, slot -> logs.getCommittedOffset(logIds.get(slot)));
     cursors.forEach(cursor -> cursor.beginPass(committedOffsets));
+    if (cursors.stream().anyMatch(StreamCursor::isReady)) {
+      nextGoalMillis =
+          nowMillis
+              + Math.min(MAX_INTERVAL_MILLIS, 1_000L * cursors.size() / MAX_CHUNKS_PER_SECOND);
+    }
   }
 
   /**

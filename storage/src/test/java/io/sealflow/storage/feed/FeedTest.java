@@ -11,6 +11,7 @@ import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.FeedEvaluator;
 import io.sealflow.protocol.engine.StageEngine;
+import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.env.Principal;
 import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.feed.FeedClient;
@@ -38,6 +39,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Entry {@code offset} of each log holds the values {@code offset * ROW_COUNT} and following. */
@@ -55,6 +57,12 @@ class FeedTest {
   private int shardCount = 2;
   private long evaluatedRowCount;
   private Simulation simulation;
+
+  /** The time that the servers' tasks have taken, which the simulated clock does not count. */
+  private long busyNanos;
+
+  private long nanosPerChunk;
+  private long chunkCount;
 
   @Test
   void deliversEachRowOnceInOrderUnderFaults() {
@@ -198,6 +206,47 @@ class FeedTest {
     assertThat(evaluatedRowCount).isEqualTo((long) entryCount * ROW_COUNT);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {30, 60, 120})
+  void boundsTheChunksOfAGroupWithManyStreams(int streamCount) {
+    shardCount = streamCount;
+    long[] endOffsets = subscribeToAllShards(startCluster(1, Principal.Role.NODE));
+    for (int offset = 1; offset <= 400; offset++) {
+      Arrays.fill(committedOffsets, offset);
+      simulation.runFor(Duration.ofMillis(5));
+      assertThat(Arrays.stream(endOffsets).min().orElseThrow()).isGreaterThan(offset - 20);
+    }
+    assertThat(chunkCount).isLessThanOrEqualTo(2 * 1_500 + streamCount);
+  }
+
+  /** The competing task stands for the appends that a node handles between two slices. */
+  @ParameterizedTest
+  @CsvSource({"0, 4", "1000, 11", "5000, 51", "40000, 101"})
+  void sliceLastsAsLongAsThePauseBeforeIt(long pauseMicros, long expectedChunkCount) {
+    shardCount = 40;
+    long[] endOffsets = subscribeToAllShards(startCluster(1, Principal.Role.NODE));
+    nanosPerChunk = Duration.ofMillis(1).toNanos() / 10;
+    List<Long> sliceChunkCounts = new ArrayList<>();
+    simulation
+        .addClient()
+        .getLoop()
+        .scheduleRepeating(
+            Duration.ofNanos(10_000),
+            () -> {
+              if (chunkCount > 0) {
+                sliceChunkCounts.add(chunkCount);
+                chunkCount = 0;
+                busyNanos += pauseMicros * 1_000;
+              }
+            });
+    Arrays.fill(committedOffsets, 60_000);
+    simulation.runUntil(() -> Arrays.stream(endOffsets).allMatch(end -> end == 60_000), TIMEOUT);
+
+    sliceChunkCounts.sort(null);
+    assertThat(sliceChunkCounts.get(sliceChunkCounts.size() / 2)).isEqualTo(expectedChunkCount);
+    assertThat(evaluatedRowCount).isEqualTo(60_000 * ROW_COUNT);
+  }
+
   @Test
   void servesCurrentReadersBeforeThoseThatCatchUp() {
     shardCount = 20;
@@ -331,7 +380,19 @@ class FeedTest {
     for (int nodeId = 0; nodeId < 3; nodeId++) {
       CommittedLogs logs = new GeneratedLogs(nodeId);
       simulation.addNode(
-          nodeId, NodeRole.INGEST, context -> new FeedServer(context, logs, () -> pipeline));
+          nodeId,
+          NodeRole.INGEST,
+          node ->
+              new FeedServer(
+                  new NodeContext(
+                      node.node(),
+                      node.incarnation(),
+                      new OffsetClockLoop(node.loop(), () -> busyNanos),
+                      node.network(),
+                      node.disk(),
+                      node.metrics()),
+                  logs,
+                  () -> pipeline));
     }
     return addReader(readerRole);
   }
@@ -360,6 +421,14 @@ class FeedTest {
         };
     feeds.subscribe(SINK_LOGS, Feeds.ALL_LOGS, new FeedView.Rows(0, shard), new long[0], listener);
     return valuesByLog;
+  }
+
+  /** Reads log 0 once for each shard, and returns the offsets that the shards have reached. */
+  private long[] subscribeToAllShards(Feeds feeds) {
+    long[] endOffsets = new long[shardCount];
+    IntStream.range(0, shardCount).forEach(shard -> trackEndOffset(feeds, 0, shard, endOffsets));
+    simulation.runFor(Duration.ofSeconds(1));
+    return endOffsets;
   }
 
   /** Reads one log from {@code endOffsets[shard]} on, and keeps that element up to date. */
@@ -473,6 +542,8 @@ class FeedTest {
       long[] values = input.getColumn(0).values();
       evaluatedSpans.add(values[0]);
       return (_, shard) -> {
+        chunkCount++;
+        busyNanos += nanosPerChunk;
         int[] rows =
             IntStream.range(0, input.rowCount())
                 .filter(row -> values[row] % shardCount == shard)

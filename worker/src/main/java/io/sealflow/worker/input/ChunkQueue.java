@@ -17,6 +17,7 @@ final class ChunkQueue {
   private final Feeds.Subscription subscription;
   private long queuedBytes;
   private long receivedBytes;
+  private int admittedLogIndex = Feeds.ALL_LOGS;
 
   ChunkQueue(ShardContext context, LogGroup group, int logIndex, FeedView view, long[] offsets) {
     this.context = context;
@@ -27,10 +28,21 @@ final class ChunkQueue {
     return chunks.isEmpty();
   }
 
+  /**
+   * Admits only the chunks that lead to the next entries of one log, one at a time. Other chunks
+   * stay in the subscription and hold their servers' credit.
+   *
+   * @param logIndex may also be {@link Feeds#ALL_LOGS} or {@link Feeds#NO_LOG}
+   */
+  void setAdmittedLog(int logIndex) {
+    admittedLogIndex = logIndex;
+    updateAdmission();
+  }
+
   FeedChunk removeChunk() {
     FeedChunk chunk = chunks.remove();
     queuedBytes -= chunk.getSizeBytes();
-    subscription.setPaused(queuedBytes > MAX_BYTES);
+    updateAdmission();
     return chunk;
   }
 
@@ -46,7 +58,13 @@ final class ChunkQueue {
     chunks.add(chunk);
     queuedBytes += chunk.getSizeBytes();
     receivedBytes += chunk.getSizeBytes();
-    subscription.setPaused(queuedBytes > MAX_BYTES);
+    updateAdmission();
     context.listener().onReady();
+  }
+
+  private void updateAdmission() {
+    boolean isRestricted = admittedLogIndex != Feeds.ALL_LOGS;
+    subscription.setPaused(isRestricted || queuedBytes > MAX_BYTES);
+    subscription.setRequiredLog(isRestricted && isEmpty() ? admittedLogIndex : Feeds.NO_LOG);
   }
 }

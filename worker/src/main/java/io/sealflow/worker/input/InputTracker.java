@@ -1,6 +1,7 @@
 package io.sealflow.worker.input;
 
 import io.sealflow.protocol.feed.FeedChunk;
+import io.sealflow.protocol.feed.Feeds;
 import io.sealflow.protocol.log.GroupPosition;
 import io.sealflow.protocol.log.LogGroup;
 import io.sealflow.protocol.log.LogPosition;
@@ -31,6 +32,10 @@ public final class InputTracker {
     return false;
   }
 
+  boolean isSource() {
+    return group.kind() == LogGroup.Kind.SOURCE;
+  }
+
   public long getOffset(int logIndex) {
     return logIndex < offsets.length ? offsets[logIndex] : 0;
   }
@@ -57,22 +62,23 @@ public final class InputTracker {
    * same holds for all earlier steps.
    */
   public boolean coversStep(SealStep step, Topology topology) {
-    return group.kind() == LogGroup.Kind.SOURCE
-        ? coversPositions(step)
+    return isSource()
+        ? findUncoveredLog(step) == Feeds.NO_LOG
         : coversMarkers(step, topology.stages().get(topology.outputs().get(group.index()).stage()));
   }
 
-  private boolean coversPositions(SealStep step) {
+  /** Returns a log of this source in which {@code step} lies ahead, or {@link Feeds#NO_LOG}. */
+  int findUncoveredLog(SealStep step) {
     for (SealStep.SourceAdvance advance : step.advances()) {
       if (advance.source() == group.index()) {
         for (LogPosition position : advance.positions()) {
           if (getOffset(position.log().index()) < position.offset()) {
-            return false;
+            return position.log().index();
           }
         }
       }
     }
-    return true;
+    return Feeds.NO_LOG;
   }
 
   private boolean coversMarkers(SealStep step, Stage upstream) {

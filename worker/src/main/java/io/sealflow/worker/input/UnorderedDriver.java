@@ -76,6 +76,7 @@ public final class UnorderedDriver implements InputDriver {
       int index = nextInputIndex;
       nextInputIndex = (index + 1) % inputs.size();
       Input input = inputs.get(index);
+      input.chunks.setAdmittedLog(chooseAdmittedLog(input, step));
       if (!input.chunks.isEmpty()
           && !isDeferred(input, step)
           && (limit == null || !input.tracker.getPosition().hasReached(limit.feeds().get(index)))) {
@@ -134,6 +135,17 @@ public final class UnorderedDriver implements InputDriver {
     return step == null
         ? !hasSpillSpace.getAsBoolean()
         : input.isAwaited && input.tracker.coversStep(step, context.topology());
+  }
+
+  /**
+   * A replica that catches up reads only what its next step lacks. The logs of faster servers would
+   * otherwise fill its buffers with the whole backlog, which every step then inspects. An upstream
+   * stage's logs are all read, because the missing marker may wait for the space that this frees.
+   */
+  private int chooseAdmittedLog(Input input, @Nullable SealStep step) {
+    return isArrival || step == null || !input.isAwaited || !input.tracker.isSource()
+        ? Feeds.ALL_LOGS
+        : input.tracker.findUncoveredLog(step);
   }
 
   private void processChunk(Input input) {
