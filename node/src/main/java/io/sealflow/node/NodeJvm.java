@@ -113,7 +113,8 @@ public final class NodeJvm {
         // Class loading would otherwise cause full collections, each of which pauses the node.
         "-XX:MetaspaceSize=128m",
         "-Xmx" + heapBytes,
-        "-Xms" + 2 * youngBytes,
+        // HeapPrefaulter maps only committed pages. Those that are never used take no memory.
+        "-Xms" + (node.roles().contains(NodeRole.WORKER) ? heapBytes : 2 * youngBytes),
         "-Xmn" + youngBytes);
     options.addAll(OUT_OF_MEMORY_OPTIONS);
     if (System.getProperty("os.name").equals("Linux")) {

@@ -113,6 +113,9 @@ public final class NodeServer {
           "/",
           new GatewayHandler(() -> SealflowClient.connect(cluster, credential), Bundles::analyze));
     }
+    if (node.roles().contains(NodeRole.WORKER)) {
+      HeapPrefaulter.startThread();
+    }
     loop.execute(
         () -> {
           assembly = new NodeAssembly(context, configuration);

@@ -47,6 +47,7 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
   private final List<SpilledRun> spilledRuns = new ArrayList<>();
   private List<Chunk> chunks = new ArrayList<>();
   private ClosedRegion region;
+  private int groupColumn = -1;
   private long chunkBytes;
   private long reportedBytes;
   private long nextFileNumber;
@@ -65,6 +66,11 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
     this.directory = directory;
     this.budget = budget;
     budget.register(this);
+  }
+
+  /** Declares that the first sort key is the lane, and the second the awaited time. */
+  public void expectLanes() {
+    groupColumn = order.keys().getFirst().column();
   }
 
   /** Returns the region of the last release. */
@@ -257,7 +263,7 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
     }
     chunks.subList(0, oldest.size()).clear();
     SortedRows sorted = new SortedRows(order, runOrder, oldest, () -> {});
-    spilledRuns.add(SpilledRun.write(directory, chooseFileName(), sorted, region));
+    spilledRuns.add(SpilledRun.write(directory, chooseFileName(), sorted, region, groupColumn));
   }
 
   /** Skips the files of other buffers, and those of a checkpoint that this engine did not load. */

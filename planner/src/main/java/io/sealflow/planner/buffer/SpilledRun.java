@@ -24,6 +24,9 @@ public record SpilledRun(String fileName, List<Block> blocks) {
   /** A merge holds one block of each run in memory. */
   private static final int BLOCK_ROW_COUNT = 2048;
 
+  /** A step may release only a few rows of each group, and decodes a whole block for them. */
+  private static final int GROUPED_BLOCK_ROW_COUNT = 512;
+
   /**
    * An encoded batch in the file.
    *
@@ -31,15 +34,22 @@ public record SpilledRun(String fileName, List<Block> blocks) {
    */
   public record Block(long position, int byteCount, int checksum, long[] minimums) {}
 
-  static SpilledRun write(Disk directory, String fileName, SortedRows rows, ClosedRegion region) {
+  /**
+   * Writes {@code rows}.
+   *
+   * @param groupColumn a leading sort key within which the awaited time ascends, or -1. No block
+   *     has two of its values, because it would span all times, and every release would decode it
+   */
+  static SpilledRun write(
+      Disk directory, String fileName, SortedRows rows, ClosedRegion region, int groupColumn) {
     List<Block> blocks = new ArrayList<>();
     try (DiskFile file = directory.openFile(fileName)) {
       long position = 0;
       for (SortedRows.Slice slice = rows.nextSlice(); slice != null; slice = rows.nextSlice()) {
         int[] order = slice.rows();
-        for (int from = 0; from < order.length; from += BLOCK_ROW_COUNT) {
-          Batch batch =
-              slice.batch().gather(order, from, Math.min(order.length, from + BLOCK_ROW_COUNT));
+        for (int from = 0, to; from < order.length; from = to) {
+          to = findBlockEnd(slice, from, groupColumn);
+          Batch batch = slice.batch().gather(order, from, to);
           byte[] bytes = BatchCodec.encode(batch);
           file.write(position, ByteBuffer.wrap(bytes));
           blocks.add(
@@ -53,6 +63,20 @@ public record SpilledRun(String fileName, List<Block> blocks) {
       }
     }
     return new SpilledRun(fileName, blocks);
+  }
+
+  private static int findBlockEnd(SortedRows.Slice slice, int from, int groupColumn) {
+    int[] order = slice.rows();
+    if (groupColumn < 0) {
+      return Math.min(order.length, from + BLOCK_ROW_COUNT);
+    }
+    long[] groups = slice.batch().getColumn(groupColumn).values();
+    int limit = Math.min(order.length, from + GROUPED_BLOCK_ROW_COUNT);
+    int to = from + 1;
+    while (to < limit && groups[order[to]] == groups[order[from]]) {
+      to++;
+    }
+    return to;
   }
 
   /**

@@ -59,6 +59,7 @@ final class SortedLanes implements SortFront {
     this.budget = budget;
     this.reader = reader;
     movedRows = new Rebatcher(buffer::add);
+    buffer.expectLanes();
   }
 
   @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealflow.analyzer.SealTerm;
+import io.sealflow.api.FieldType;
 import io.sealflow.model.TimeMapping;
 import io.sealflow.operators.expression.RowOrder;
 import io.sealflow.planner.TestDisks;
@@ -11,9 +12,11 @@ import io.sealflow.planner.progress.ClosedRegion;
 import io.sealflow.planner.progress.Wait;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
+import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.engine.CorruptFileException;
 import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.engine.SlicedIo;
+import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.simulator.SimulatedNode;
 import java.io.ByteArrayInputStream;
@@ -21,11 +24,13 @@ import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -82,6 +87,54 @@ class RowBufferTest {
         .extracting(slice -> slice.getRow(0).getFirst())
         .containsExactly(0L, 1L, 2L, 3L);
     assertThat(slices.stream().mapToInt(Batch::rowCount).sum()).isEqualTo(100_000);
+  }
+
+  @Test
+  void releaseReadsNoSpilledBlockOfLaterTimesInAnyLane() {
+    RowOrder byLaneAndTime =
+        new RowOrder(List.of(new RowOrder.Key(1, false), new RowOrder.Key(0, false)));
+    Disk disk = node.getContext().disk();
+    int[] readCount = {0};
+    Disk countingDisk =
+        (Disk)
+            Proxy.newProxyInstance(
+                Disk.class.getClassLoader(),
+                new Class<?>[] {Disk.class},
+                (_, method, arguments) -> {
+                  readCount[0] += method.getName().equals("openFile") ? 1 : 0;
+                  return method.invoke(disk, arguments);
+                });
+    RowBuffer buffer =
+        new RowBuffer(
+            byLaneAndTime,
+            byLaneAndTime,
+            closeBefore(SealMap.OPEN),
+            countingDisk,
+            new MemoryBudget(Long.MAX_VALUE));
+    buffer.expectLanes();
+    int laneCount = 16;
+    int rowCount = laneCount * 3000;
+    buffer.add(
+        Batch.of(
+            rowCount,
+            Column.of(
+                FieldType.TIMESTAMP,
+                LongStream.range(0, rowCount).map(row -> row / laneCount).toArray()),
+            Column.of(
+                FieldType.INT64,
+                LongStream.range(0, rowCount).map(row -> row % laneCount).toArray())));
+    buffer.spill();
+    readCount[0] = 0;
+    for (int time = 100; time <= 3000; time += 100) {
+      assertThat(
+              readSlices(buffer.release(closeBefore(time))).stream()
+                  .mapToInt(Batch::rowCount)
+                  .sum())
+          .isEqualTo(100 * laneCount);
+    }
+    // Each release reads one block of each lane, and a second one at the end of a block.
+    assertThat(readCount[0]).isLessThan(laneCount * (30 + 8));
+    assertThat(buffer.getSpillFiles()).isEmpty();
   }
 
   @Test
