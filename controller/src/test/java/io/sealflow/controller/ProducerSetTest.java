@@ -58,6 +58,27 @@ class ProducerSetTest {
   }
 
   @Test
+  void onlyAStepThatReleasesOutputIsUrgent() {
+    SealSpec seal = new SealSpec(List.of(0), 1, 1, 1000);
+    cluster.deploy(SimulatedControlPlane.createTopology(seal, 1, Source.NO_TIMEOUT, 1, 0));
+    openProducers(1);
+    for (int time = 1; time < 1000; time++) {
+      producers.getFirst().seal(time);
+      cluster.simulation.runFor(Duration.ofMillis(5));
+    }
+    assertThat(cluster.getMetadata().getLastStep()).isBetween(11L, 14L);
+    assertThat(cluster.waitUntil(() -> cluster.getClosedRegion().getMinTime() == 999))
+        .isLessThan(Duration.ofMillis(700));
+
+    producers.getFirst().seal(List.of(KeyRange.of(10, 19)), 1000);
+    assertThat(cluster.waitUntil(() -> cluster.getClosedRegion().getMaxTime() == 1000))
+        .isLessThan(Duration.ofMillis(150));
+    producers.getFirst().seal(1000);
+    assertThat(cluster.waitUntil(() -> cluster.getClosedRegion().getMinTime() == 1000))
+        .isLessThan(Duration.ofMillis(150));
+  }
+
+  @Test
   void aDeadProducerIsRemovedAtTheEndOfItsSavedEvents() {
     start(3, SESSION_TIMEOUT_MILLIS);
     cluster.waitFor(producers.get(2).send(List.of(1L, 50L)));
@@ -130,7 +151,7 @@ class ProducerSetTest {
 
   @Test
   void producersOfAnUntimedSealNeverExpire() {
-    SealSpec seal = new SealSpec(List.of(0), SealSpec.UNTIMED, 1);
+    SealSpec seal = new SealSpec(List.of(0), SealSpec.UNTIMED, 1, 1);
     cluster.deploy(
         SimulatedControlPlane.createTopology(
             seal, 3, SESSION_TIMEOUT_MILLIS, 1, Sink.UNTIL_CONSUMED));
@@ -239,6 +260,10 @@ class ProducerSetTest {
 
   private void start(int producerCount, long sessionTimeoutMillis) {
     cluster.deploy(producerCount, sessionTimeoutMillis);
+    openProducers(producerCount);
+  }
+
+  private void openProducers(int producerCount) {
     for (int index = 0; index < producerCount; index++) {
       processes.add(cluster.simulation.addClient());
       producers.add(cluster.openProducer(processes.getLast(), Integer.toString(index)));

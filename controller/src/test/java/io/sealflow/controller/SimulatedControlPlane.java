@@ -62,7 +62,7 @@ final class SimulatedControlPlane {
   static final String SINK = "totals";
   static final LogGroup SOURCE_GROUP = new LogGroup(LogGroup.Kind.SOURCE, 0);
   static final LogGroup OUTPUT_GROUP = new LogGroup(LogGroup.Kind.OUTPUT, 0);
-  static final SealSpec TIMED_SEAL = new SealSpec(List.of(0), 1, 1);
+  static final SealSpec TIMED_SEAL = new SealSpec(List.of(0), 1, 1, 1);
   static final Schema SCHEMA =
       Schema.of(Field.of("key", FieldType.INT64), Field.of("time", FieldType.TIMESTAMP));
   static final Bundle BUNDLE = new Bundle("pipeline: test", Map.of(), List.of(), Map.of());

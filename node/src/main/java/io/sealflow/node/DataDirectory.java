@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's directory, which one process locks and which records its owner and format. */
 final class DataDirectory {
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
 
   private static final String IDENTITY_FILE = "identity";
   private static final String LOCK_FILE = "lock";

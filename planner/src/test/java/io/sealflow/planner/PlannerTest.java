@@ -98,6 +98,17 @@ class PlannerTest {
   }
 
   @Test
+  void releasePeriodDividesEveryWindowThatReleasesOutput() throws Exception {
+    var compiled =
+        new PipelineCompiler().compile(Bundles.load(getPath("merchant-risk"), List.of(), Map.of()));
+
+    assertThat(compiled.getTopology().sources().getFirst().seal().releasePeriodMillis())
+        .isEqualTo(3_600_000);
+    // Fast holds are released by prefix, whenever the sealed time advances.
+    assertThat(planPivara("planned").sources().getFirst().seal().releasePeriodMillis()).isOne();
+  }
+
+  @Test
   void reportWarnsOnlyAboutLongBuffering() {
     String text =
         """

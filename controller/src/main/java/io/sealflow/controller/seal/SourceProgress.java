@@ -125,6 +125,13 @@ final class SourceProgress {
     return region;
   }
 
+  /** Returns whether closing {@code region} after {@code closed} can release output. */
+  boolean mayReleaseOutput(SealMap region, SealMap closed) {
+    SealSpec seal = source.seal();
+    long periodMillis = seal == null ? 1 : seal.releasePeriodMillis();
+    return !region.roundDown(periodMillis).getAdvanceOver(closed.roundDown(periodMillis)).isEmpty();
+  }
+
   /** Notes that all reachable members have sealed {@code time}. */
   void addBacklogTime(long time) {
     if (backlogTimes.size() < BACKLOG_STEP_COUNT

@@ -19,11 +19,13 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Commits a seal step for all sources whenever more is closable, at most about 10 times a second.
+ * Commits a seal step for all sources whenever more is closable, at most about 10 times a second. A
+ * step that releases no output only lets workers free their rows, so it can wait longer.
  */
 public final class StepCommitter {
   // Slightly less than two periods of the ingest nodes' reports, so that a report seldom waits.
   private static final Duration STEP_INTERVAL = Duration.ofMillis(95);
+  private static final Duration PROGRESS_STEP_INTERVAL = Duration.ofMillis(390);
   private static final Duration CLOCK_PERIOD = Duration.ofMillis(250);
   private static final long BYTES_PER_DOUBLING = 16 << 20;
   private static final int MAX_DOUBLING_COUNT = 10;
@@ -70,8 +72,12 @@ public final class StepCommitter {
     if (isCommitting || membership.isCommitting() || isSlowedDown()) {
       return;
     }
-    hasUnexaminedChange = false;
     long wallClockMillis = context.getLoop().getWallClockMillis();
+    if (!isStepDue(wallClockMillis)) {
+      throttle.shortenInterval();
+      return;
+    }
+    hasUnexaminedChange = false;
     List<SealStep.SourceAdvance> advances = new ArrayList<>();
     for (SourceProgress source : progress.getSources()) {
       SealMap closable = source.getClosableRegion(wallClockMillis);
@@ -92,6 +98,16 @@ public final class StepCommitter {
     lastStepNanos = context.getLoop().getMonotonicNanos();
     Transaction transaction = addStep(context.getStore().beginTransaction(), advances);
     context.getStore().commit(transaction, this::handleOutcome);
+  }
+
+  private boolean isStepDue(long wallClockMillis) {
+    return context.getLoop().getMonotonicNanos() - lastStepNanos >= PROGRESS_STEP_INTERVAL.toNanos()
+        || progress.getSources().stream()
+            .anyMatch(
+                source ->
+                    source.mayReleaseOutput(
+                        source.getClosableRegion(wallClockMillis),
+                        context.getMetadata().getClosure(source.getIndex()).region()));
   }
 
   /**

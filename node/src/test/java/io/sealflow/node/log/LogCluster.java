@@ -92,7 +92,7 @@ final class LogCluster {
     CONTROLLER_IDS.forEach(id -> simulation.addNode(id, NodeRole.CONTROLLER, this::bootController));
     IntStream.range(0, ingestCount).forEach(_ -> addIngestNode());
     runUntil(() -> leader != null && getMetadata().getNodes().size() == ingestCount + 3);
-    SealSpec seal = new SealSpec(List.of(2), 1, WINDOW_MILLIS);
+    SealSpec seal = new SealSpec(List.of(2), 1, WINDOW_MILLIS, 1);
     Source source = new Source(SOURCE, SCHEMA, seal, List.of(), sessionTimeout);
     // A stage that no worker runs keeps the controllers from truncating by themselves.
     Stage stage =

@@ -77,7 +77,7 @@ public final class Planner {
       addSink(sink.stream(), graph.getSchema(sink.stream()), retention);
     }
     addSink(Sink.ERRORS, ErrorSink.SCHEMA, Sink.UNTIL_CONSUMED);
-    List<Source> sources = pipeline.sources().stream().map(Planner::createSource).toList();
+    List<Source> sources = pipeline.sources().stream().map(this::createSource).toList();
     for (int source = 0; source < sources.size(); source++) {
       logGroups.put(sources.get(source).name(), new LogGroup(LogGroup.Kind.SOURCE, source));
     }
@@ -94,7 +94,7 @@ public final class Planner {
         graph, catalog, topology, stagePlans, feeds.stream().map(PendingFeed::plan).toList());
   }
 
-  private static Source createSource(io.sealflow.model.Source source) {
+  private Source createSource(io.sealflow.model.Source source) {
     Schema schema = source.getIngestSchema();
     SealSpec seal = source.seal() == null ? null : createSealSpec(source, source.seal());
     long timeout =
@@ -103,14 +103,14 @@ public final class Planner {
   }
 
   /** Producers and ingest nodes evaluate no expression, so a mark refers only to sent fields. */
-  private static SealSpec createSealSpec(
+  private SealSpec createSealSpec(
       io.sealflow.model.Source source, io.sealflow.model.Source.Seal seal) {
     Schema schema = source.sentSchema();
     List<Integer> indexes = seal.keyFields().stream().map(schema::indexOf).toList();
     List<Integer> keyFields = indexes.contains(-1) ? List.of() : indexes;
     io.sealflow.model.Source.SealTime time = seal.time();
     if (time == null) {
-      return new SealSpec(keyFields, SealSpec.UNTIMED, 1);
+      return new SealSpec(keyFields, SealSpec.UNTIMED, 1, 1);
     }
     int timeField = schema.indexOf(time.timestampField());
     if (timeField < 0) {
@@ -119,7 +119,11 @@ public final class Planner {
                   + " producers send, or on a window of one")
               .formatted(source.name(), time.timestampField()));
     }
-    return new SealSpec(keyFields, timeField, time.getGranularityMillis());
+    return new SealSpec(
+        keyFields,
+        timeField,
+        time.getGranularityMillis(),
+        ReleasePeriods.findPeriodMillis(tasks, source.name()));
   }
 
   private void addStage(StageGrouper.Group group) {

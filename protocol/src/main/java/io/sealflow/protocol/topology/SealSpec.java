@@ -9,8 +9,11 @@ import java.util.List;
  *
  * @param timeField the timestamp under the seal's time field, or {@link #UNTIMED}
  * @param granularityMillis the time of a mark is rounded down to a multiple of this
+ * @param releasePeriodMillis only a seal that passes a multiple of this releases output, so the
+ *     step of any other may be delayed
  */
-public record SealSpec(List<Integer> keyFields, int timeField, long granularityMillis) {
+public record SealSpec(
+    List<Integer> keyFields, int timeField, long granularityMillis, long releasePeriodMillis) {
   public static final int UNTIMED = -1;
 
   public boolean isTimed() {

@@ -26,10 +26,10 @@ import org.jspecify.annotations.Nullable;
  * entries and then sends each reader one frame, however many chunks the pass has produced.
  */
 public final class FeedServer {
-  private static final int TICK_MILLIS = 20;
+  private static final int TICK_MILLIS = 40;
 
   /** With more readers, a period has more ticks, which bounds the message rate. */
-  private static final int READERS_PER_TICK = 10;
+  private static final int READERS_PER_TICK = 20;
 
   private static final int MAX_FRAMES_PER_SLICE = 20;
 

@@ -1,0 +1,41 @@
+package io.sealflow.planner.plan;
+
+import io.sealflow.analyzer.SealTerm;
+import io.sealflow.model.TimeMapping;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Finds the sealed times of a source at which a task can emit output. */
+final class ReleasePeriods {
+  private ReleasePeriods() {}
+
+  /** Returns a period such that only a seal that passes one of its multiples releases output. */
+  static long findPeriodMillis(List<Task> tasks, String source) {
+    return tasks.stream()
+        .flatMap(task -> getReleasingTerms(task).stream())
+        .filter(term -> term.source().equals(source))
+        .flatMap(term -> term.timeFields().stream())
+        .map(field -> BigInteger.valueOf(getPeriodMillis(field.closing())))
+        .reduce(BigInteger::gcd)
+        .orElse(BigInteger.ONE)
+        .longValueExact();
+  }
+
+  private static List<SealTerm> getReleasingTerms(Task task) {
+    List<SealTerm> terms = new ArrayList<>(task.finishTerms());
+    terms.addAll(task.holdTerms());
+    for (Task.Input input : task.inputs()) {
+      if (input.handling() != Task.Handling.SORT || task.holdTerms().isEmpty()) {
+        terms.addAll(input.waitTerms());
+      }
+    }
+    return terms;
+  }
+
+  /** The value of a mapping changes only where its first rounding does. */
+  private static long getPeriodMillis(TimeMapping closing) {
+    List<TimeMapping.Rounding> roundings = closing.roundings();
+    return roundings.isEmpty() || roundings.getFirst().up() ? 1 : roundings.getFirst().sizeMillis();
+  }
+}
