@@ -48,6 +48,24 @@ class ProducerSetTest {
   }
 
   @Test
+  void aStepNamesTheFirstCoveringMarkOfAProducerThatIsAhead() {
+    start(2, Source.NO_TIMEOUT);
+    int markCount = 20;
+    for (long mark = 1; mark <= markCount; mark++) {
+      cluster.waitFor(producers.get(0).send(List.of(1L, 100 * mark - 1)));
+      cluster.waitFor(producers.get(0).seal(100 * mark));
+      cluster.simulation.runFor(Duration.ofMillis(200));
+    }
+    for (long time = 50; time <= 100 * markCount; time += 150) {
+      long closedTime = time;
+      producers.get(1).seal(time);
+      cluster.waitUntil(() -> cluster.getClosedRegion().getMinTime() == closedTime);
+      assertThat(cluster.getMetadata().getClosure(0).getOffset(0))
+          .isEqualTo(2 * Math.ceilDiv(time, 100));
+    }
+  }
+
+  @Test
   void stepsAreLimitedToAboutTenASecond() {
     start(1, Source.NO_TIMEOUT);
     for (int time = 1; time <= 1000; time++) {

@@ -2,10 +2,18 @@ package io.sealflow.controller.seal;
 
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.seal.SealMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /** What the leader knows of one producer. Times are monotonic nanoseconds. */
 final class ProducerEntry {
   static final long NEVER = Long.MIN_VALUE;
+
+  private static final int MAX_MARK_OFFSET_COUNT = 1024;
+
+  /** By the time that they had sealed for all keys, earlier values of {@link #marksOffset}. */
+  private final NavigableMap<Long, Long> markOffsets = new TreeMap<>();
 
   ProducerRecord record;
 
@@ -26,6 +34,30 @@ final class ProducerEntry {
     this.record = record;
     lastMarkNanos = nowNanos;
     sessionStartNanos = nowNanos;
+  }
+
+  /** Adds {@code newMarks}, which with the known ones make up all marks below {@code offset}. */
+  void addMarks(SealMap newMarks, long offset) {
+    marks = marks.union(newMarks);
+    marksOffset = offset;
+    if (markOffsets.size() < MAX_MARK_OFFSET_COUNT) {
+      markOffsets.putIfAbsent(marks.getMinTime(), offset);
+    }
+  }
+
+  /**
+   * Returns the first known offset whose marks cover {@code region}, which all marks together do.
+   * The offset of the last mark would make workers buffer all that this producer is ahead of the
+   * slowest one (journal/catching-up.md).
+   */
+  long findCoveringOffset(SealMap region) {
+    Map.Entry<Long, Long> covering = markOffsets.ceilingEntry(region.getMaxTime());
+    return covering == null ? marksOffset : covering.getValue();
+  }
+
+  /** Forgets the offsets that no later step can name. */
+  void dropMarkOffsets(SealMap closedRegion) {
+    markOffsets.headMap(closedRegion.getMinTime(), true).clear();
   }
 
   /** Returns whether the producer has sealed everything, so that nothing ever waits for it. */

@@ -97,8 +97,7 @@ final class SourceProgress {
   /** Adds {@code marks}, which with the known ones make up all marks below {@code offset}. */
   void addMarks(ProducerEntry producer, SealMap marks, long offset, long nowNanos) {
     SealMap previous = producer.marks;
-    producer.marks = previous.union(marks);
-    producer.marksOffset = offset;
+    producer.addMarks(marks, offset);
     if (!producer.marks.equals(previous)) {
       producer.lastMarkNanos = nowNanos;
       updateMemberMarks(producer);
@@ -164,7 +163,8 @@ final class SourceProgress {
     }
     List<LogPosition> positions = new ArrayList<>();
     for (ProducerEntry producer : producers) {
-      long offset = Math.max(producer.marksOffset, producer.record.endOffset());
+      producer.dropMarkOffsets(closure.region());
+      long offset = Math.max(producer.findCoveringOffset(newRegion), producer.record.endOffset());
       if (offset > closure.getOffset(producer.record.index())) {
         positions.add(new LogPosition(producer.record.getLog(), offset));
       }
