@@ -2,6 +2,7 @@ package io.sealflow.model;
 
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.NamedExpression;
+import io.sealflow.model.expression.ThresholdBounds;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -87,7 +88,12 @@ public sealed interface Component {
    */
   record Threshold(
       Signature signature, List<String> by, Expression when, List<NamedExpression> select)
-      implements Component {}
+      implements Component {
+    /** Returns the form of {@code when} to evaluate; see {@link ThresholdBounds}. */
+    public Expression getStrictCondition() {
+      return ThresholdBounds.createStrictCondition(when, by);
+    }
+  }
 
   /** Emits the first {@code limit} records of each group, with their rank as the last field. */
   record Top(Signature signature, List<String> by, long limit) implements Component {}

@@ -15,6 +15,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BuiltInTest {
   private static final long MAX = Long.MAX_VALUE;
@@ -71,6 +72,40 @@ class BuiltInTest {
     sendAmounts(harness, 1, 2, 3);
     sendAmounts(harness, 2, 7, 3);
     assertThat(getValues(harness.getOutput("output"))).containsExactly(createRow(1, 2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "count(*) >= 3 OR max(amount) > 6 / key",
+        "count(*) >= 2 AND max(amount) > 6 / key",
+        "max(amount) >= 4 OR 6 / key <= count(*)",
+        "min(amount) < 2 AND (count(*) >= 2 OR max(amount) > 6.0 + 6 / key)",
+        "max(amount) FILTER (WHERE amount > 3) > 6 / key"
+      })
+  void failingBoundOfAMonotoneThresholdFailsItsWholeGroupInEveryOrder(String when) {
+    for (long[] amounts : new long[][] {{1, 2, 4}, {4, 2, 1}, {2, 4, 1}}) {
+      ComponentHarness harness =
+          createHarness("{type: threshold, input: events, by: [key], when: %s}".formatted(when));
+      sendAmounts(harness, 0, amounts);
+      sendAmounts(harness, 6, amounts);
+      assertThat(getValues(harness.getOutput("output"))).containsExactly(createRow(6));
+      assertThat(harness.getErrors())
+          .map(row -> row.get("input"))
+          .containsExactlyInAnyOrder(
+              "{\"key\":0,\"amount\":1}", "{\"key\":0,\"amount\":2}", "{\"key\":0,\"amount\":4}");
+    }
+  }
+
+  @Test
+  void conditionOnAKeyFieldGuardsABound() {
+    ComponentHarness harness =
+        createHarness(
+            "{type: threshold, input: events, by: [key], when: key <> 0 AND count(*) > 6 / key}");
+    sendAmounts(harness, 0, 1, 2);
+    sendAmounts(harness, 6, 1, 2);
+    assertThat(getValues(harness.getOutput("output"))).containsExactly(createRow(6));
+    assertThat(harness.getErrors()).isEmpty();
   }
 
   @Test

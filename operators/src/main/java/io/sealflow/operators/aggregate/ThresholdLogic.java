@@ -65,7 +65,7 @@ final class ThresholdLogic implements OperatorLogic {
       table.attachOwner(context.createTable(table.getLayout(), null), (_, _) -> {});
     }
     ExpressionCompiler compiler = new ExpressionCompiler(list.declared());
-    when = compiler.compileCondition(component.when());
+    when = compiler.compileCondition(component.getStrictCondition());
     projection =
         new GroupProjection(
             context.getInputSchema(0), component.by(), component.select(), compiler);
