@@ -77,7 +77,7 @@ public final class Analyzer {
     return new ComponentAnalysis(
         component,
         labelling.paths(),
-        labelling.thresholdObstacle(),
+        labelling.thresholdViolation(),
         placement.coordination(),
         placement.release(),
         signature.getEffectiveGate(),

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The coordination that the runtime must give a component.
  *
  * @param paths the component's paths, with a monotone threshold's relabelled CW
- * @param thresholdObstacle for a threshold that is not monotone, the cause
+ * @param thresholdViolation for a threshold that is not monotone, the cause
  * @param release null unless {@code coordination} is SEAL
  * @param gate the effective gate, in declaration order
  * @param writers the names of the inputs that are writers; the others are readers
@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 public record ComponentAnalysis(
     Component component,
     List<ComponentPath> paths,
-    @Nullable String thresholdObstacle,
+    @Nullable String thresholdViolation,
     Coordination coordination,
     @Nullable Release release,
     List<String> gate,

@@ -14,9 +14,9 @@ final class ConfluenceRule {
   /**
    * The labelled paths of a component.
    *
-   * @param thresholdObstacle for a threshold that is not monotone, the cause
+   * @param thresholdViolation for a threshold that is not monotone, the cause
    */
-  record Labelling(List<ComponentPath> paths, @Nullable String thresholdObstacle) {}
+  record Labelling(List<ComponentPath> paths, @Nullable String thresholdViolation) {}
 
   private final Map<String, Labelling> labellings = new HashMap<>();
   private final Pipeline pipeline;
@@ -49,8 +49,8 @@ final class ConfluenceRule {
     return new MonotoneThresholdRule(
             threshold,
             () -> getNonNegativeFields().getFields(threshold.getInputs().getFirst().stream()))
-        .findObstacle()
-        .map(obstacle -> new Labelling(paths, obstacle))
+        .findViolation()
+        .map(violation -> new Labelling(paths, violation))
         .orElseGet(() -> new Labelling(List.of(paths.getFirst().withLabel(PathLabel.CW)), null));
   }
 

@@ -32,7 +32,7 @@ record DiagnosticRules(ComponentAnalysis component, Map<String, StreamAnalysis> 
       return createError(
           "NEVER_FINAL",
           "emits when a partition closes, but none ever closes, because "
-              + SealObstacles.findPartitionObstacle(component, streams).orElseThrow()
+              + SealPreconditions.findPartitionViolation(component, streams).orElseThrow()
               + "; partition it by a sealed field"
               + alternative);
     }
@@ -43,8 +43,8 @@ record DiagnosticRules(ComponentAnalysis component, Map<String, StreamAnalysis> 
       return createError(
           "NEVER_FINAL",
           "can never know that no match exists, because "
-              + SealObstacles.findPartitionObstacle(component, streams)
-                  .or(() -> SealObstacles.findPrefixObstacle(component, streams))
+              + SealPreconditions.findPartitionViolation(component, streams)
+                  .or(() -> SealPreconditions.findPrefixViolation(component, streams))
                   .orElseThrow()
               + "; join on a sealed field, or set `force_order: true` to accept \"no match has arrived yet\"");
     }
@@ -66,7 +66,7 @@ record DiagnosticRules(ComponentAnalysis component, Map<String, StreamAnalysis> 
     String cause =
         signature.forceOrder()
             ? "`force_order` is set"
-            : SealObstacles.findPrefixObstacle(component, streams).orElseThrow();
+            : SealPreconditions.findPrefixViolation(component, streams).orElseThrow();
     return createError(
         "ORDER_UNAVAILABLE",
         "has "

@@ -7,7 +7,7 @@ import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expression.Aggregate;
 import io.sealflow.model.expression.Expression.Comparison;
 import io.sealflow.model.expression.Expression.ComparisonOperator;
-import io.sealflow.model.expression.Expressions;
+import io.sealflow.model.expression.ThresholdBounds;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -29,38 +29,38 @@ final class MonotoneThresholdRule {
   }
 
   /** Returns why the threshold depends on order, or nothing if it is monotone. */
-  Optional<String> findObstacle() {
+  Optional<String> findViolation() {
     return threshold.select().stream()
         .filter(named -> !isConstantInGroup(named.expression()))
         .findFirst()
         .map(
             named ->
                 "the selected `" + named.name() + "` depends on which record crosses the threshold")
-        .or(() -> findObstacle(threshold.when()));
+        .or(() -> findViolation(threshold.when()));
   }
 
-  private Optional<String> findObstacle(Expression condition) {
+  private Optional<String> findViolation(Expression condition) {
     if (condition instanceof Expression.And || condition instanceof Expression.Or) {
       return condition.getOperands().stream()
-          .flatMap(operand -> findObstacle(operand).stream())
+          .flatMap(operand -> findViolation(operand).stream())
           .findFirst();
     }
     if (condition
         instanceof Comparison(ComparisonOperator operator, Expression left, Expression right)) {
       if (NonNegativeFields.removeWidening(left) instanceof Aggregate aggregate
           && isConstantInGroup(right)) {
-        return findObstacle(aggregate, operator);
+        return findViolation(aggregate, operator);
       }
       if (NonNegativeFields.removeWidening(right) instanceof Aggregate aggregate
           && isConstantInGroup(left)) {
-        return findObstacle(aggregate, operator.swapOperands());
+        return findViolation(aggregate, operator.swapOperands());
       }
     }
     return Optional.of(
         "`when` does not compare an aggregate with a fixed bound, so it may turn false again");
   }
 
-  private Optional<String> findObstacle(Aggregate aggregate, ComparisonOperator operator) {
+  private Optional<String> findViolation(Aggregate aggregate, ComparisonOperator operator) {
     boolean above =
         operator == ComparisonOperator.GREATER || operator == ComparisonOperator.GREATER_OR_EQUAL;
     boolean below =
@@ -75,11 +75,11 @@ final class MonotoneThresholdRule {
       return Optional.of("a later record can make `when` false again");
     }
     return aggregate.function() == AggregateFunction.SUM
-        ? findSumObstacle(aggregate)
+        ? findSumViolation(aggregate)
         : Optional.empty();
   }
 
-  private Optional<String> findSumObstacle(Aggregate sum) {
+  private Optional<String> findSumViolation(Aggregate sum) {
     if (sum.type() != FieldType.INT64) {
       return Optional.of("the rounding of a float64 sum depends on the order of its values");
     }
@@ -97,7 +97,6 @@ final class MonotoneThresholdRule {
   }
 
   private boolean isConstantInGroup(Expression expression) {
-    return Expressions.getAggregates(expression).isEmpty()
-        && threshold.by().containsAll(Expressions.getFieldNames(expression));
+    return ThresholdBounds.isConstantInGroup(expression, threshold.by());
   }
 }

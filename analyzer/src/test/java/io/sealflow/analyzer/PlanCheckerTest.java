@@ -55,7 +55,7 @@ class PlanCheckerTest {
         new ComponentAnalysis(
             old.component(),
             old.paths(),
-            old.thresholdObstacle(),
+            old.thresholdViolation(),
             coordination,
             release,
             old.gate(),

@@ -6,7 +6,7 @@ import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import io.sealflow.api.Schema;
 import io.sealflow.gateway.format.JsonLinesWriter;
-import io.sealflow.model.Values;
+import io.sealflow.model.ValueText;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.testkit.workload.SourceLoad;
 import io.sealflow.testkit.workload.Workload;
@@ -133,7 +133,7 @@ final class GenerateCommand implements Callable<Integer> {
 
   private static List<String> formatRow(Batch batch, int row) {
     return batch.columns().stream()
-        .map(column -> Values.formatValue(column.type(), requireNonNull(column.getObject(row))))
+        .map(column -> ValueText.formatValue(column.type(), requireNonNull(column.getObject(row))))
         .toList();
   }
 }

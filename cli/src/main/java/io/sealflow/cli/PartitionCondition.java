@@ -3,7 +3,7 @@ package io.sealflow.cli;
 import io.sealflow.analyzer.SealTerm;
 import io.sealflow.analyzer.SealTerm.TimeField;
 import io.sealflow.api.Schema;
-import io.sealflow.model.Values;
+import io.sealflow.model.ValueText;
 import io.sealflow.protocol.seal.SealKey;
 import io.sealflow.protocol.seal.SealMap;
 import java.util.ArrayList;
@@ -39,7 +39,8 @@ final class PartitionCondition {
                           new IllegalArgumentException(
                               "'%s' is not a field of the partition; its fields are %s"
                                   .formatted(name, allowedFields)));
-          values.put(name, Values.parseValue(schema.getField(schema.indexOf(name)).type(), text));
+          values.put(
+              name, ValueText.parseValue(schema.getField(schema.indexOf(name)).type(), text));
         });
     return values;
   }

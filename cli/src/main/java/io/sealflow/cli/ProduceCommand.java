@@ -11,7 +11,7 @@ import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.gateway.RecordSender;
-import io.sealflow.model.Values;
+import io.sealflow.model.ValueText;
 import io.sealflow.protocol.control.ProducerRequests.InputHistory;
 import io.sealflow.protocol.metadata.ProducerInputs.Attempt;
 import io.sealflow.protocol.metadata.ProducerInputs.Input;
@@ -99,7 +99,7 @@ final class ProduceCommand implements Callable<Integer> {
       files.addAll(InputFiles.listFiles(path));
     }
     Long sealTime =
-        sealBefore == null ? null : (Long) Values.parseValue(FieldType.TIMESTAMP, sealBefore);
+        sealBefore == null ? null : (Long) ValueText.parseValue(FieldType.TIMESTAMP, sealBefore);
     Long fingerprint = InputFiles.computeFingerprint(files);
     try (SealflowClient client = clusterOptions.connect()) {
       AdminClient admin = client.getAdminClient();

@@ -4,7 +4,7 @@ import io.sealflow.api.FieldType;
 import io.sealflow.client.AdminClient;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.gateway.format.SealKeys;
-import io.sealflow.model.Values;
+import io.sealflow.model.ValueText;
 import io.sealflow.protocol.seal.KeyRange;
 import io.sealflow.protocol.seal.SealKey;
 import io.sealflow.protocol.seal.SealMap;
@@ -58,7 +58,8 @@ final class SealCommand implements Callable<Integer> {
     long time =
         extent.isEnd
             ? SealMap.CLOSED
-            : (Long) Values.parseValue(FieldType.TIMESTAMP, Objects.requireNonNull(extent.before));
+            : (Long)
+                ValueText.parseValue(FieldType.TIMESTAMP, Objects.requireNonNull(extent.before));
     try (SealflowClient client = options.connect()) {
       AdminClient admin = client.getAdminClient();
       Source source =

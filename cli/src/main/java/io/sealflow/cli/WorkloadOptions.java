@@ -1,7 +1,7 @@
 package io.sealflow.cli;
 
 import io.sealflow.api.FieldType;
-import io.sealflow.model.Values;
+import io.sealflow.model.ValueText;
 import io.sealflow.testkit.workload.Workload;
 import io.sealflow.testkit.workload.WorkloadKind;
 import io.sealflow.testkit.workload.WorkloadSettings;
@@ -115,7 +115,7 @@ final class WorkloadOptions {
   static final class InstantConverter implements ITypeConverter<Instant> {
     @Override
     public Instant convert(String text) {
-      return Instant.ofEpochMilli((Long) Values.parseValue(FieldType.TIMESTAMP, text));
+      return Instant.ofEpochMilli((Long) ValueText.parseValue(FieldType.TIMESTAMP, text));
     }
   }
 

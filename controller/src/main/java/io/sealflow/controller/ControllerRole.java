@@ -40,7 +40,7 @@ import org.slf4j.LoggerFactory;
 
 /** A controller: it applies the replicated log, and runs the leader's services while it leads. */
 public final class ControllerRole implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(ControllerRole.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(ControllerRole.class);
 
   private final NodeContext context;
   private final NodeAgent agent;
@@ -156,7 +156,7 @@ public final class ControllerRole implements AutoCloseable {
 
     @Override
     public void onLeadershipGained(long termNumber) {
-      LOG.info("Leading the controllers in term {}", termNumber);
+      LOGGER.info("Leading the controllers in term {}", termNumber);
       LeaderTerm newTerm =
           new LeaderTerm(context.loop(), leaderNetwork, consensus, stateMachine.getMetadata());
       term = newTerm;
@@ -168,7 +168,7 @@ public final class ControllerRole implements AutoCloseable {
     @Override
     public void onLeadershipLost() {
       if (term != null) {
-        LOG.info("No longer leading the controllers");
+        LOGGER.info("No longer leading the controllers");
         term.endTerm();
         term = null;
         agent.stopLeading();

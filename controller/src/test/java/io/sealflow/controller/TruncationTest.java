@@ -62,10 +62,10 @@ class TruncationTest {
           LongStream.of(checkpoints.get(nodeId))
               .map(offset -> offset + random.nextInt(10))
               .toArray());
-      SimulatedNode victim = cluster.simulation.getNode(WORKER_IDS.get(random.nextInt(3)));
-      victim.pause();
+      SimulatedNode failedNode = cluster.simulation.getNode(WORKER_IDS.get(random.nextInt(3)));
+      failedNode.pause();
       cluster.runForSeconds(random.nextInt(1, 6));
-      victim.resume();
+      failedNode.resume();
       assertThat(checkpoints.values().stream().filter(this::isUsable).count())
           .isGreaterThanOrEqualTo(2);
     }

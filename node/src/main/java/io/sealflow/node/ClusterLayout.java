@@ -77,16 +77,7 @@ public record ClusterLayout(
       if (sharesNodes && index < nodes.size()) {
         NodeSpec node = nodes.get(index);
         roles.addAll(node.roles());
-        nodes.set(
-            index,
-            new NodeSpec(
-                node.id(),
-                node.name(),
-                node.zone(),
-                node.host(),
-                node.port(),
-                node.httpPort(),
-                roles));
+        nodes.set(index, node.withRoles(roles));
         continue;
       }
       String name =

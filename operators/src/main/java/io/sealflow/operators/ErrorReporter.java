@@ -5,7 +5,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
-import io.sealflow.model.Values;
+import io.sealflow.model.ValueText;
 import io.sealflow.operators.expression.Failures;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
@@ -49,7 +49,7 @@ public record ErrorReporter(String componentName) {
           json.writeFieldName(field.name());
           json.writeObject(
               value != null && field.type() == FieldType.TIMESTAMP
-                  ? Values.formatValue(field.type(), value)
+                  ? ValueText.formatValue(field.type(), value)
                   : value);
         }
       }

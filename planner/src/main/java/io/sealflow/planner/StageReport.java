@@ -62,7 +62,7 @@ public final class StageReport {
     for (Task task : stagePlan.tasks()) {
       addLine("  runs %s: %s", task.getName(), describeTask(task));
       for (Task.Input input : task.inputs()) {
-        if (isBuffered(input) && getWaitMillis(input) > WARNING_WAIT_MILLIS) {
+        if (input.handling().isBuffered() && getWaitMillis(input) > WARNING_WAIT_MILLIS) {
           addLine(
               "    warning: buffers %s until %s closes; beyond the memory budget it spills to disk",
               input.stream(), describeWait(input));
@@ -104,10 +104,6 @@ public final class StageReport {
       parts.add(task.freeTerms().isEmpty() ? "keeps state" : "frees state at the close");
     }
     return String.join("; ", parts);
-  }
-
-  private static boolean isBuffered(Task.Input input) {
-    return input.handling() != Task.Handling.IMMEDIATE && input.handling() != Task.Handling.FOLD;
   }
 
   private static String describeWait(Task.Input input) {

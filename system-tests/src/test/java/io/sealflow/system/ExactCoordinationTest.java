@@ -118,7 +118,6 @@ class ExactCoordinationTest {
     if (roles.remove(NodeRole.GATEWAY)) {
       roles.add(NodeRole.SEQUENCER);
     }
-    return new NodeSpec(
-        node.id(), node.name(), node.zone(), node.host(), node.port(), node.httpPort(), roles);
+    return node.withRoles(roles);
   }
 }

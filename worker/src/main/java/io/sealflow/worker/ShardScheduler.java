@@ -26,7 +26,7 @@ final class ShardScheduler {
     private long virtualNanos;
     private long sequence;
     private boolean isQueued;
-    private boolean isWoken;
+    private boolean isRunRequested;
 
     private Task(BooleanSupplier turn) {
       this.turn = turn;
@@ -34,7 +34,7 @@ final class ShardScheduler {
 
     /** Runs turns until one returns false. Time spent idle earns no credit. */
     void schedule() {
-      isWoken = true;
+      isRunRequested = true;
       if (!isQueued) {
         isQueued = true;
         virtualNanos = Math.max(virtualNanos, currentVirtualNanos);
@@ -76,13 +76,13 @@ final class ShardScheduler {
       }
       Task task = readyTasks.remove();
       currentVirtualNanos = task.virtualNanos;
-      task.isWoken = false;
+      task.isRunRequested = false;
       boolean hasMoreWork = task.turn.getAsBoolean();
       long endNanos = loop.getMonotonicNanos();
       task.virtualNanos += endNanos - nowNanos;
       nowNanos = endNanos;
       task.isQueued = false;
-      if (hasMoreWork || task.isWoken) {
+      if (hasMoreWork || task.isRunRequested) {
         task.schedule();
       }
     }

@@ -33,7 +33,7 @@ class MismatchTest {
   void minorityReplicaStopsWithAnAlarmThatNamesItsComponents(int stage, int replica) {
     cluster.runLoad(SECOND);
     int nodeId = cluster.getShardNodes(stage).get(replica);
-    distortOutput(nodeId, stage, 1);
+    corruptOutput(nodeId, stage, 1);
     cluster.runLoad(Duration.ofSeconds(3));
 
     OutputChecker.drainAndCheck(cluster, 1);
@@ -50,7 +50,7 @@ class MismatchTest {
   @ParameterizedTest
   @ValueSource(ints = {FakePipeline.RESEALED, FakePipeline.ARRIVAL_CYCLE})
   void shardStopsIfNoTwoReplicasAgree(int stage) {
-    cluster.getShardNodes(stage).forEach(nodeId -> distortOutput(nodeId, stage, nodeId));
+    cluster.getShardNodes(stage).forEach(nodeId -> corruptOutput(nodeId, stage, nodeId));
     cluster.runLoad(Duration.ofSeconds(5));
 
     assertThat(cluster.getAlarms()).hasSize(3).allMatch(text -> text.contains("stage_" + stage));
@@ -89,7 +89,7 @@ class MismatchTest {
         .forEach(path -> disk.corrupt(path, 0));
 
     for (int nodeId : nodes.subList(1, 3)) {
-      distortOutput(nodeId, stage, 1);
+      corruptOutput(nodeId, stage, 1);
       simulation.getNode(nodeId).restart();
     }
     simulation.runFor(Duration.ofSeconds(5));
@@ -108,7 +108,7 @@ class MismatchTest {
         .setFilter(
             (sender, receiver, message) ->
                 receiver != nodeId || !(message instanceof ComputedLogMessages.Votes));
-    distortOutput(nodeId, FakePipeline.SEALED, 1);
+    corruptOutput(nodeId, FakePipeline.SEALED, 1);
     cluster.setTruncating(false);
     cluster.runLoad(Duration.ofSeconds(2));
     node.crash();
@@ -143,12 +143,12 @@ class MismatchTest {
     OutputChecker.drainAndCheck(cluster);
   }
 
-  private void distortOutput(int nodeId, int distortedStage, long variant) {
+  private void corruptOutput(int nodeId, int corruptStage, long variant) {
     cluster.setOutputFilter(
         nodeId,
         (stage, row) ->
             List.of(
-                stage == distortedStage
+                stage == corruptStage
                     ? new FakeRow(row.key(), -variant, row.time(), row.value())
                     : row));
   }

@@ -167,7 +167,7 @@ final class ComponentChanges {
 
   private Optional<Change> makeMonotone() {
     if (!(target.component() instanceof Component.Threshold threshold)
-        || target.thresholdObstacle() == null) {
+        || target.thresholdViolation() == null) {
       return Optional.empty();
     }
     List<String> varying =

@@ -4,7 +4,7 @@ import io.sealflow.analyzer.Analysis;
 import io.sealflow.analyzer.ComponentAnalysis;
 import io.sealflow.analyzer.Coordination;
 import io.sealflow.analyzer.Phrases;
-import io.sealflow.analyzer.SealObstacles;
+import io.sealflow.analyzer.SealPreconditions;
 import io.sealflow.analyzer.StreamAnalysis;
 import io.sealflow.model.ComponentPath;
 import io.sealflow.model.Release;
@@ -84,11 +84,12 @@ record Derivation(Analysis analysis, ComponentAnalysis component) {
         signature.release() == Release.PREFIX
             ? "Release by prefix is requested. "
             : "No partition closes, because "
-                + SealObstacles.findPartitionObstacle(component, analysis.streams()).orElseThrow()
+                + SealPreconditions.findPartitionViolation(component, analysis.streams())
+                    .orElseThrow()
                 + ". ";
     return partition
-        + SealObstacles.findPrefixObstacle(component, analysis.streams())
-            .map(obstacle -> "Release by prefix is impossible, because " + obstacle + ".")
+        + SealPreconditions.findPrefixViolation(component, analysis.streams())
+            .map(violation -> "Release by prefix is impossible, because " + violation + ".")
             .orElse("`order_by` starts with a sealed time of every input.");
   }
 

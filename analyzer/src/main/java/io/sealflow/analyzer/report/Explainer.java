@@ -3,7 +3,7 @@ package io.sealflow.analyzer.report;
 import io.sealflow.analyzer.Analysis;
 import io.sealflow.analyzer.ComponentAnalysis;
 import io.sealflow.analyzer.Phrases;
-import io.sealflow.analyzer.SealObstacles;
+import io.sealflow.analyzer.SealPreconditions;
 import io.sealflow.analyzer.SealTerm;
 import io.sealflow.analyzer.StreamAnalysis;
 import io.sealflow.analyzer.report.Explanation.AwaitedSource;
@@ -97,7 +97,7 @@ final class Explainer {
   /** Returns a clause that says what depends on order or on completeness. */
   private String describeSensitivity() {
     return switch (component.component()) {
-      case Component.Threshold _ -> String.valueOf(component.thresholdObstacle());
+      case Component.Threshold _ -> String.valueOf(component.thresholdViolation());
       case Component.Aggregate aggregate ->
           aggregate.running()
               ? "each running result depends on the records before it"
@@ -145,26 +145,26 @@ final class Explainer {
         component.reusedOrder() == null
             ? ""
             : "; it reuses the order of `" + component.reusedOrder() + "`";
-    Optional<String> partitionObstacle =
-        SealObstacles.findPartitionObstacle(component, analysis.streams());
+    Optional<String> partitionViolation =
+        SealPreconditions.findPartitionViolation(component, analysis.streams());
     if (signature.forceOrder()) {
       return "`force_order` is set"
-          + partitionObstacle
+          + partitionViolation
               .filter(_ -> !component.isStateless())
-              .map(obstacle -> ", and " + obstacle)
+              .map(violation -> ", and " + violation)
               .orElse("")
           + reuse
           + ".";
     }
-    Optional<String> prefixObstacle =
-        SealObstacles.findPrefixObstacle(component, analysis.streams());
-    String obstacle =
+    Optional<String> prefixViolation =
+        SealPreconditions.findPrefixViolation(component, analysis.streams());
+    String violation =
         signature.release() == Release.PREFIX
-            ? prefixObstacle.orElseThrow()
-            : partitionObstacle.orElseThrow();
+            ? prefixViolation.orElseThrow()
+            : partitionViolation.orElseThrow();
     return capitalize(describeSensitivity())
         + ", and no seal helps because "
-        + obstacle
+        + violation
         + reuse
         + ".";
   }

@@ -79,9 +79,9 @@ final class ProgressReporter {
           base.offset() == current.offset() ? SealMap.EMPTY : marks.getAdvanceOver(base.marks());
     }
     long idleMillis =
-        progress.lastHeardNanos() == ProducerProgress.NEVER_HEARD
+        progress.lastContactNanos() == ProducerProgress.NEVER_HEARD
             ? LogReport.NO_CONTACT
-            : TimeUnit.NANOSECONDS.toMillis(loop.getMonotonicNanos() - progress.lastHeardNanos());
+            : TimeUnit.NANOSECONDS.toMillis(loop.getMonotonicNanos() - progress.lastContactNanos());
     return new LogReport(
         progress.log().group().index(),
         progress.log().index(),

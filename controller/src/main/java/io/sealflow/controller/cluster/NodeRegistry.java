@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * a pause of the leader is not mistaken for the failure of all other nodes.
  */
 public final class NodeRegistry {
-  private static final Logger LOG = LoggerFactory.getLogger(NodeRegistry.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeRegistry.class);
   private static final int TIMEOUT_TICK_COUNT = 8;
   // Covers the time that a relayed node needs to find another path.
   private static final int RELAYED_TIMEOUT_TICK_COUNT = 20;
@@ -121,7 +121,7 @@ public final class NodeRegistry {
       boolean isLive =
           reportTick == null ? node.live() && tick <= 2L * timeout : tick - reportTick <= timeout;
       if (isLive != node.live()) {
-        LOG.info("Node {} is {}", node.spec().name(), isLive ? "live again" : "unreachable");
+        LOGGER.info("Node {} is {}", node.spec().name(), isLive ? "live again" : "unreachable");
         transaction.put(new NodeRecord(node.spec(), node.incarnation(), isLive, node.draining()));
       }
     }

@@ -159,8 +159,8 @@ public final class InMemoryConsensusGroup {
         return;
       }
       applyCommands(target);
-      boolean isVacant = leader == null || !isReachable(leader);
-      if (ledTerm == 0 && isVacant && loop.getRandom().nextInt(4) == 0) {
+      boolean isLeaderless = leader == null || !isReachable(leader);
+      if (ledTerm == 0 && isLeaderless && loop.getRandom().nextInt(4) == 0) {
         leader = this;
         ledTerm = ++term;
         target.onLeadershipGained(term);

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 
 /** The {@link LeaderContext} of one term. */
 public final class LeaderTerm implements LeaderContext, MetadataStore {
-  private static final Logger LOG = LoggerFactory.getLogger(LeaderTerm.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(LeaderTerm.class);
   // Callers retry at once after a failure.
   private static final Duration REFUSAL_DELAY = Duration.ofSeconds(1);
 
@@ -108,7 +108,7 @@ public final class LeaderTerm implements LeaderContext, MetadataStore {
     long commandId = loop.getRandom().nextLong();
     byte[] command = MetadataStateMachine.encodeCommand(transaction, commandId);
     if (command.length > Consensus.MAX_COMMAND_BYTES) {
-      LOG.error(
+      LOGGER.error(
           "Refusing a metadata change of {} bytes; the limit is {}",
           command.length,
           Consensus.MAX_COMMAND_BYTES);

@@ -43,7 +43,7 @@ import org.slf4j.LoggerFactory;
  * <p>A running session ends, and the next one waits, when too few voters are left for an election.
  */
 public final class RatisConsensus implements Consensus {
-  private static final Logger LOG = LoggerFactory.getLogger(RatisConsensus.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(RatisConsensus.class);
   private static final Duration CHECK_PERIOD = Duration.ofMillis(250);
   private static final Duration POLL_PERIOD = Duration.ofMillis(50);
   private static final int WARNING_POLL_COUNT = 200;
@@ -184,7 +184,7 @@ public final class RatisConsensus implements Consensus {
     if (pollCount++ == 0) {
       poll.reset();
     } else if (pollCount % WARNING_POLL_COUNT == 0) {
-      LOG.warn(
+      LOGGER.warn(
           "This controller has no leader. Without a running majority all controllers must be"
               + " present; absent node ids: {}",
           poll.getAbsentControllers());
@@ -286,7 +286,7 @@ public final class RatisConsensus implements Consensus {
   }
 
   private void startServer(Generation generation, @Nullable History foundingHistory) {
-    LOG.info(
+    LOGGER.info(
         "{} controller generation {}",
         foundingHistory == null ? "Joining" : "Founding",
         generation.number());
@@ -315,7 +315,7 @@ public final class RatisConsensus implements Consensus {
   }
 
   private void restartSession(String reason) {
-    LOG.info("Stopping the controller's Ratis server: {}", reason);
+    LOGGER.info("Stopping the controller's Ratis server: {}", reason);
     endLeadership();
     server = null;
     isAdmitting = false;

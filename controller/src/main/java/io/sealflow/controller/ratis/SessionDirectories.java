@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * directories of earlier sessions are only read, and deleted once a later session has caught up.
  */
 final class SessionDirectories {
-  private static final Logger LOG = LoggerFactory.getLogger(SessionDirectories.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(SessionDirectories.class);
 
   /** The most advanced log of all sessions, as the start of a new generation. */
   record Contents(DiskSummary summary, History history) {}
@@ -67,7 +67,8 @@ final class SessionDirectories {
         History history = readSession(directory, generation);
         best = history.origin().compareTo(best.origin()) > 0 ? history : best;
       } catch (IOException failure) {
-        LOG.warn("Ignoring the damaged controller data in {}: {}", directory, failure.toString());
+        LOGGER.warn(
+            "Ignoring the damaged controller data in {}: {}", directory, failure.toString());
         isDamaged = true;
       }
     }

@@ -110,7 +110,7 @@ final class LogAllocation {
   }
 
   /** Deletes the longest retired names beyond {@link #MAX_RETIRED_COUNT}. */
-  void forgetOldestNames() {
+  void evictOldestNames() {
     if (retiredCount == 0) {
       return;
     }

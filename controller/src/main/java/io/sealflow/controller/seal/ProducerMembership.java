@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
  * closed region as its floor, and is removed only at the recorded end of its closed log.
  */
 public final class ProducerMembership implements ProducerAdmission {
-  private static final Logger LOG = LoggerFactory.getLogger(ProducerMembership.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(ProducerMembership.class);
   private static final int MAX_MEMBER_COUNT = 65_536;
   private static final int MAX_HISTORY_LENGTH = 4096;
 
@@ -230,7 +230,7 @@ public final class ProducerMembership implements ProducerAdmission {
         }
         transaction.require(RecordKey.ofWrittenLog(log.id()));
       }
-      LOG.info(
+      LOGGER.info(
           "Producer {} of {} becomes {}",
           changed.name(),
           source.getSource().name(),
@@ -239,7 +239,7 @@ public final class ProducerMembership implements ProducerAdmission {
       addHistory(transaction, changed, previous.isMember(), ++version);
     }
     if (version != set.membershipVersion()) {
-      allocation.forgetOldestNames();
+      allocation.evictOldestNames();
       transaction.put(new ProducerSet(source.getIndex(), version, allocation.getLogCount()));
     }
   }

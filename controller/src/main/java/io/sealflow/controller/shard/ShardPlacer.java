@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * moves only while its peers hold the state from which the new one starts.
  */
 public final class ShardPlacer {
-  private static final Logger LOG = LoggerFactory.getLogger(ShardPlacer.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(ShardPlacer.class);
   private static final Duration CHECK_PERIOD = Duration.ofSeconds(1);
   private static final Duration REGISTRATION_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration REPLACEMENT_DELAY = Duration.ofSeconds(5);
@@ -184,8 +184,8 @@ public final class ShardPlacer {
           continue;
         }
         int zoneGain = getZoneGain(loads, placement, peers, target);
-        boolean isLighter = loads.getTotalCount(target.id()) + 2 <= loads.getTotalCount(nodeId);
-        if ((zoneGain > 0 || (zoneGain == 0 && isLighter))
+        boolean hasLowerLoad = loads.getTotalCount(target.id()) + 2 <= loads.getTotalCount(nodeId);
+        if ((zoneGain > 0 || (zoneGain == 0 && hasLowerLoad))
             && getHealthyNodes(topology, placement).size() == ShardPlacement.REPLICA_COUNT) {
           moveReplica(placement, nodeId, target, loads, transaction);
           candidates.removeIf(node -> node.spec().id() == target.id());
@@ -228,7 +228,7 @@ public final class ShardPlacer {
       NodeSpec target,
       WorkerLoads loads,
       Transaction transaction) {
-    LOG.info(
+    LOGGER.info(
         "Moving a replica of stage {} shard {} from node {} to node {}",
         placement.stage(),
         placement.shard(),

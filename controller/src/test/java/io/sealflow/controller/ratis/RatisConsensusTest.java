@@ -218,12 +218,12 @@ class RatisConsensusTest {
       // Later restarts hit the group while it is still founding or admitting.
       for (int restart = 0; restart < 3; restart++) {
         group.values().forEach(node -> node.proposeValue(nextValue++));
-        List<Integer> victims = nodeIds.stream().filter(_ -> random.nextBoolean()).toList();
-        victims.forEach(this::stopNode);
-        if (restart == 0 && !victims.isEmpty() && random.nextBoolean()) {
-          FileUtils.deleteFully(getDirectory(victims.getFirst()));
+        List<Integer> failedNodeIds = nodeIds.stream().filter(_ -> random.nextBoolean()).toList();
+        failedNodeIds.forEach(this::stopNode);
+        if (restart == 0 && !failedNodeIds.isEmpty() && random.nextBoolean()) {
+          FileUtils.deleteFully(getDirectory(failedNodeIds.getFirst()));
         }
-        victims.forEach(this::startNode);
+        failedNodeIds.forEach(this::startNode);
         Thread.sleep(random.nextInt(500));
       }
       verifyAllNodes();

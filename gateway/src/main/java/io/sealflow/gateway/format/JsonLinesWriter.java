@@ -6,7 +6,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.SerializedString;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
-import io.sealflow.model.Values;
+import io.sealflow.model.ValueText;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import java.io.Closeable;
@@ -93,7 +93,7 @@ public final class JsonLinesWriter implements Closeable {
   private String formatTimestamp(int field, long millis) {
     if (lastTimestampTexts[field] == null || lastTimestamps[field] != millis) {
       lastTimestamps[field] = millis;
-      lastTimestampTexts[field] = Values.formatValue(FieldType.TIMESTAMP, millis);
+      lastTimestampTexts[field] = ValueText.formatValue(FieldType.TIMESTAMP, millis);
     }
     return lastTimestampTexts[field];
   }

@@ -1,7 +1,7 @@
 package io.sealflow.gateway.format;
 
 import io.sealflow.api.Field;
-import io.sealflow.model.Values;
+import io.sealflow.model.ValueText;
 import io.sealflow.protocol.seal.SealKey;
 import io.sealflow.protocol.topology.SealSpec;
 import io.sealflow.protocol.topology.Source;
@@ -30,7 +30,7 @@ public final class SealKeys {
     }
     return SealKey.ofValues(
         IntStream.range(0, texts.size())
-            .mapToObj(index -> Values.parseValue(fields.get(index).type(), texts.get(index)))
+            .mapToObj(index -> ValueText.parseValue(fields.get(index).type(), texts.get(index)))
             .toList());
   }
 }

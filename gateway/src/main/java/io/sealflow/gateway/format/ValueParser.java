@@ -1,7 +1,7 @@
 package io.sealflow.gateway.format;
 
 import io.sealflow.api.FieldType;
-import io.sealflow.model.Values;
+import io.sealflow.model.ValueText;
 import java.util.Arrays;
 import java.util.regex.Pattern;
 
@@ -56,7 +56,7 @@ final class ValueParser {
 
   private long parseGeneral(String text) {
     try {
-      return switch (Values.parseValue(type, normalizeText(text.strip()))) {
+      return switch (ValueText.parseValue(type, normalizeText(text.strip()))) {
         case Double number -> Double.doubleToLongBits(number);
         case Boolean flag -> flag ? 1 : 0;
         case Object number -> (Long) number;

@@ -10,7 +10,7 @@ import io.sealflow.gateway.format.ParsedRows;
 import io.sealflow.gateway.format.ParsedRows.Rejection;
 import io.sealflow.gateway.format.RecordInput;
 import io.sealflow.gateway.http.ProducerSessions.Mode;
-import io.sealflow.model.Values;
+import io.sealflow.model.ValueText;
 import io.sealflow.protocol.metadata.Deployment;
 import io.sealflow.protocol.seal.KeyRange;
 import io.sealflow.protocol.seal.SealKey;
@@ -209,7 +209,9 @@ final class ProducerEndpoints {
         Object value = Objects.requireNonNull(values.get(index));
         partition.put(
             field.name(),
-            field.type() == FieldType.TIMESTAMP ? Values.formatValue(field.type(), value) : value);
+            field.type() == FieldType.TIMESTAMP
+                ? ValueText.formatValue(field.type(), value)
+                : value);
       }
       body.put("partition", partition);
       body.put("sealed_before", formatSealedTime(producer.getSealedRegion().getTime(key)));
@@ -221,6 +223,6 @@ final class ProducerEndpoints {
     if (time == SealMap.OPEN || time == SealMap.CLOSED) {
       return time == SealMap.OPEN ? "start" : "end";
     }
-    return Values.formatValue(FieldType.TIMESTAMP, time);
+    return ValueText.formatValue(FieldType.TIMESTAMP, time);
   }
 }

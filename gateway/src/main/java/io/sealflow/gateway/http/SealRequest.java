@@ -3,7 +3,7 @@ package io.sealflow.gateway.http;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sealflow.api.FieldType;
 import io.sealflow.gateway.format.SealKeys;
-import io.sealflow.model.Values;
+import io.sealflow.model.ValueText;
 import io.sealflow.protocol.seal.KeyRange;
 import io.sealflow.protocol.seal.SealKey;
 import io.sealflow.protocol.seal.SealMap;
@@ -27,7 +27,7 @@ record SealRequest(@Nullable String before, @Nullable JsonNode keys, @Nullable J
     }
     return before.equals("end")
         ? SealMap.CLOSED
-        : (Long) Values.parseValue(FieldType.TIMESTAMP, before);
+        : (Long) ValueText.parseValue(FieldType.TIMESTAMP, before);
   }
 
   /** Returns null for all keys. */

@@ -9,7 +9,7 @@ import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.gateway.format.ParsedRows.Rejection;
-import io.sealflow.model.Values;
+import io.sealflow.model.ValueText;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -114,7 +114,7 @@ class RecordInputTest {
       text[random.nextInt(text.length)] = "0123456789:-.TZ".charAt(random.nextInt(15));
       Object expected;
       try {
-        expected = Values.parseValue(FieldType.TIMESTAMP, new String(text));
+        expected = ValueText.parseValue(FieldType.TIMESTAMP, new String(text));
       } catch (IllegalArgumentException invalid) {
         assertThatThrownBy(() -> parser.parse(text, 0, text.length))
             .isInstanceOf(IllegalArgumentException.class);

@@ -200,8 +200,8 @@ public sealed interface Expression {
    *   <li>int64 to float64 (nearest), and back (truncated; fails if out of range or NaN);
    *   <li>int64 to timestamp and back (epoch milliseconds);
    *   <li>bool to int64 (0 or 1), and back (true unless 0);
-   *   <li>any type to string, and back, as {@link io.sealflow.model.Values} formats and parses it
-   *       (fails if the string is malformed).
+   *   <li>any type to string, and back, as {@link io.sealflow.model.ValueText} formats and parses
+   *       it (fails if the string is malformed).
    * </ul>
    */
   record Cast(Expression operand, FieldType type) implements Expression {

@@ -6,7 +6,7 @@ import de.siegmar.fastcsv.reader.CsvRecord;
 import io.sealflow.api.Field;
 import io.sealflow.api.Schema;
 import io.sealflow.model.LookupTable;
-import io.sealflow.model.Values;
+import io.sealflow.model.ValueText;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -106,7 +106,7 @@ final class TableReader {
       return null;
     }
     try {
-      Object value = Values.parseValue(field.type(), text);
+      Object value = ValueText.parseValue(field.type(), text);
       Number min = field.min();
       Number max = field.max();
       if ((min != null && ValueReader.compareNumbers((Number) value, min) < 0)

@@ -2,7 +2,7 @@ package io.sealflow.model.load;
 
 import io.sealflow.api.FieldType;
 import io.sealflow.model.Position;
-import io.sealflow.model.Values;
+import io.sealflow.model.ValueText;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expression.ArithmeticOperator;
 import io.sealflow.model.expression.Expression.Literal;
@@ -83,7 +83,7 @@ final class TypeRules {
 
   static Literal parseLiteral(FieldType type, String text, Position position) {
     try {
-      Object value = Values.parseValue(type, text);
+      Object value = ValueText.parseValue(type, text);
       if (value instanceof Double number && number.isInfinite()) {
         throw ErrorCode.INVALID_VALUE.createException(
             position, "'" + text + "' is out of the range of float64");

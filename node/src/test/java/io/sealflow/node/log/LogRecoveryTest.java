@@ -276,7 +276,7 @@ class LogRecoveryTest {
   }
 
   @Test
-  void scrubbingRepairsEntriesThatNobodyReads() {
+  void scrubbingRepairsUnreadEntries() {
     commitEntries(300);
     for (int nodeId = 0; nodeId < 3; nodeId++) {
       cluster.runFor(1000);

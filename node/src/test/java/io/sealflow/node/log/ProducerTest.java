@@ -158,7 +158,7 @@ class ProducerTest {
   }
 
   @Test
-  void saysSoWhenARetrysOutcomeIsNoLongerKnown() {
+  void reportsAnUnknownOutcomeForARetryBeyondTheRetainedRefusals() {
     Producer producer = openProducer(OPTIONS.withImmutableInput());
     producer.seal(100);
     for (int sequence = 0; sequence < 2 * ProducerState.RECENT_SEQUENCE_COUNT; sequence++) {

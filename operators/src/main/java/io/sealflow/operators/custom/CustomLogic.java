@@ -90,7 +90,7 @@ final class CustomLogic implements OperatorLogic {
       }
       invocation.key.bindRows(ComponentBinding.KEY_INPUT, Rows.of(entry.key()));
       invocation.row = 0;
-      time.forgetQueuedTime(state);
+      time.clearQueuedTime(state);
       boolean isDue = time.getTimer(state) == entry.timeMillis();
       if (isDue) {
         fireTimer();
@@ -130,7 +130,7 @@ final class CustomLogic implements OperatorLogic {
     state.bindSlots(slots);
     for (int row = 0; row < slots.getCount(); row++) {
       state.bindRow(row, true);
-      time.forgetQueuedTime(state);
+      time.clearQueuedTime(state);
       time.enqueueTimer(state, keyRows, row);
     }
   }

@@ -124,7 +124,7 @@ final class TimeState {
     }
   }
 
-  void forgetQueuedTime(StateView state) {
+  void clearQueuedTime(StateView state) {
     if (queuedWord >= 0) {
       state.putWord(queuedWord, NO_TIME);
     }

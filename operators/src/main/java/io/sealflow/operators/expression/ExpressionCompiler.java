@@ -1,7 +1,7 @@
 package io.sealflow.operators.expression;
 
 import io.sealflow.api.FieldType;
-import io.sealflow.model.Values;
+import io.sealflow.model.ValueText;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expression.Aggregate;
 import io.sealflow.model.expression.Expression.ArithmeticOperator;
@@ -140,8 +140,8 @@ public final class ExpressionCompiler {
     }
     return new StringFunctionEvaluator(
         from == FieldType.STRING
-            ? values -> Values.parseValue(to, (String) values[0])
-            : values -> Values.formatValue(from, values[0]),
+            ? values -> ValueText.parseValue(to, (String) values[0])
+            : values -> ValueText.formatValue(from, values[0]),
         List.of(compileValue(operand)),
         to,
         ErrorCode.INVALID_CAST);

@@ -117,8 +117,7 @@ final class SlotHashing {
     if (laneUsedCounts.length == 0 || newCapacity < MIN_CAPACITY_FOR_RANGES) {
       return newCapacity;
     }
-    double fullestLaneShare =
-        (double) Arrays.stream(laneUsedCounts).max().orElseThrow() / usedCount;
-    return Math.max(newCapacity, (long) (2.3 * Lanes.COUNT * fullestLaneShare * liveCount));
+    double maxLaneShare = (double) Arrays.stream(laneUsedCounts).max().orElseThrow() / usedCount;
+    return Math.max(newCapacity, (long) (2.3 * Lanes.COUNT * maxLaneShare * liveCount));
   }
 }

@@ -169,6 +169,44 @@ public class CustomHostTest {
     }
   }
 
+  /** Emits whether its partition's key is even. */
+  public static class KeyParity implements Component {
+    private InputField key;
+    private LongSlot count;
+    private Output out;
+
+    @Override
+    public void configure(Configuration configuration) {
+      key = configuration.getKeyField("key");
+      count = configuration.declareLong();
+      out = configuration.getOutput("out");
+    }
+
+    @Override
+    public void onRecord(Row row, State state) {
+      state.setLong(count, state.getLong(count) + 1);
+    }
+
+    @Override
+    public void onClose(State state) {
+      out.setBoolean(out.getField("is_even"), state.getKey().getLong(key) % 2 == 0).emit();
+    }
+  }
+
+  @Test
+  void finalResultReadsItsKey() {
+    ComponentHarness harness =
+        Fixtures.createHarness(
+            """
+            {type: custom, class: %s, inputs: {events: events}, outputs: {out: {is_even: bool}},
+            paths: [{from: events, to: out, label: OW, gate: [hour, key], final: true}]}"""
+                .formatted(KeyParity.class.getName()));
+    harness.sendRecord("events", Map.of("key", 7)).sendRecord("events", Map.of("key", 8));
+    assertThat(harness.closePartitions().getOutput("out"))
+        .map(row -> row.get("is_even"))
+        .containsExactly(false, true);
+  }
+
   @Test
   void storedStringsAreExactBeyondTheLimitsOfThePool() {
     ComponentHarness harness = createHarness(PreviousName.class, PREFIX_PATH);

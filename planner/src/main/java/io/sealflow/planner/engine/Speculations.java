@@ -49,7 +49,7 @@ record Speculations(Set<Integer> tasks, Map<Integer, Integer> tableOwners) {
                 other -> {
                   Task otherTask = plan.tasks().get(other.task());
                   Task.Input otherInput = otherTask.inputs().get(other.input());
-                  return StageInputs.isBuffered(otherInput)
+                  return otherInput.handling().isBuffered()
                       && otherTask.getSortIdentity(otherInput).equals(task.getSortIdentity(input));
                 });
   }

@@ -42,10 +42,6 @@ final class StageInputs {
     }
   }
 
-  static boolean isBuffered(Task.Input input) {
-    return input.handling() != Task.Handling.IMMEDIATE && input.handling() != Task.Handling.FOLD;
-  }
-
   private Consumer<Batch> createRoute(Shuffle.Partials partials) {
     Consumer<Batch> records = createRoute(partials.records());
     Consumer<Batch> merge = runners.get(partials.getTask())::mergePartials;
@@ -64,13 +60,13 @@ final class StageInputs {
       Task.Input input = task.inputs().get(port.input());
       Member member = new Member(runner, input);
       List<Field> laneFields = LaneKey.findFields(List.of(member));
-      if (!isBuffered(input) && runner.isTableShared()) {
+      if (!input.handling().isBuffered() && runner.isTableShared()) {
         // The owner of a shared table gets its rows through the task that shares it.
         continue;
       }
       if (input.handling() == Task.Handling.FOLD && !laneFields.isEmpty()) {
         folds.computeIfAbsent(laneFields, _ -> new ArrayList<>()).add(member);
-      } else if (!isBuffered(input)) {
+      } else if (!input.handling().isBuffered()) {
         targets.add(new InputPort(runner, input, layout)::deliver);
       } else {
         sharing.computeIfAbsent(task.getSortIdentity(input), _ -> new ArrayList<>()).add(member);

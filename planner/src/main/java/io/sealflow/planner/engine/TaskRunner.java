@@ -162,16 +162,14 @@ final class TaskRunner {
   }
 
   void process(Task.Input input, Rows rows) {
-    Task.Handling handling = input.handling();
-    if (deleter != null
-        && (handling == Task.Handling.IMMEDIATE || handling == Task.Handling.FOLD)) {
+    if (deleter != null && !input.handling().isBuffered()) {
       deleter.requireOpen(rows.project(gateColumns.get(input.index())).toBatch());
     }
     if (orderOutput != null) {
       outputs.writeOutput(
           orderOutput, RecordedOrder.createRows(component, input.index(), rows.toBatch()));
     }
-    isApplyingWrites = handling == Task.Handling.SORT;
+    isApplyingWrites = input.handling() == Task.Handling.SORT;
     operator.process(input.index(), rows);
     isApplyingWrites = false;
   }

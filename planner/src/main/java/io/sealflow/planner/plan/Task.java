@@ -36,7 +36,12 @@ public record Task(
     /** When the wait is over, after the writes of the partition. */
     READ,
     /** As READ, but rows may also arrive after their wait is over. */
-    UNSEALED_READ
+    UNSEALED_READ;
+
+    /** Returns whether rows wait in a buffer before they reach the operator. */
+    public boolean isBuffered() {
+      return this != IMMEDIATE && this != FOLD;
+    }
   }
 
   /**

@@ -88,7 +88,7 @@ final class TaskPlanner {
     Set<String> fields = getOperatorFields(index);
     fields.addAll(analysis.gate());
     fields.addAll(Wait.getFields(waitTerms));
-    if (handling != Handling.IMMEDIATE && handling != Handling.FOLD) {
+    if (handling.isBuffered()) {
       analysis.orderBy().forEach(key -> fields.add(key.field()));
     }
     boolean isRecorded = options.recordsOrder() && analysis.coordination() == Coordination.ORDER;

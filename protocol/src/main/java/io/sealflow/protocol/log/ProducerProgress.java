@@ -11,7 +11,7 @@ import java.util.List;
  * @param marksOffset a committed offset; no entry at or after it has an event in {@code marks}
  * @param storedOffset the end of the contiguous entries on this node, committed or not
  * @param epoch the epoch of the latest writer that this node knows
- * @param lastHeardNanos the monotonic time of the last message of that writer, or {@link
+ * @param lastContactNanos the monotonic time of the last message of that writer, or {@link
  *     #NEVER_HEARD}. A live writer sends one at least every 250 ms, also under backpressure.
  */
 public record ProducerProgress(
@@ -21,7 +21,7 @@ public record ProducerProgress(
     long committedOffset,
     long storedOffset,
     long epoch,
-    long lastHeardNanos) {
+    long lastContactNanos) {
   public static final long NEVER_HEARD = Long.MIN_VALUE;
 
   /** The progress of the producer logs that one ingest node stores. */

@@ -8,4 +8,8 @@ import java.util.Set;
  * @param httpPort metrics, health and, on a gateway, the HTTP API
  */
 public record NodeSpec(
-    int id, String name, String zone, String host, int port, int httpPort, Set<NodeRole> roles) {}
+    int id, String name, String zone, String host, int port, int httpPort, Set<NodeRole> roles) {
+  public NodeSpec withRoles(Set<NodeRole> newRoles) {
+    return new NodeSpec(id, name, zone, host, port, httpPort, newRoles);
+  }
+}

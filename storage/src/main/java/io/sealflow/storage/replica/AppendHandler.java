@@ -46,7 +46,7 @@ final class AppendHandler {
     final LogReplica replica;
     @Nullable Peer peer;
     long peerSegmentNumber;
-    long lastHeardNanos = ProducerProgress.NEVER_HEARD;
+    long lastContactNanos = ProducerProgress.NEVER_HEARD;
     long segmentNumber;
     long silentSinceNanos;
     long advisedSegmentNumber;
@@ -112,8 +112,8 @@ final class AppendHandler {
     return tail != null && hasRestarted(tail) && session.peer == null;
   }
 
-  long getLastHeardNanos(LogId log) {
-    return requireNonNull(sessions.get(log)).lastHeardNanos;
+  long getLastContactNanos(LogId log) {
+    return requireNonNull(sessions.get(log)).lastContactNanos;
   }
 
   void collectMetrics(Metrics.Samples samples) {
@@ -184,7 +184,7 @@ final class AppendHandler {
     }
     session.peer = peer;
     session.peerSegmentNumber = append.segmentNumber();
-    session.lastHeardNanos = nowNanos;
+    session.lastContactNanos = nowNanos;
     session.silentSinceNanos = nowNanos;
     session.replica.commitEntries(append.committedOffset());
     if (hasRestarted(tail)) {

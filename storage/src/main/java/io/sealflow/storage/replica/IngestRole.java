@@ -119,7 +119,7 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
               replica.getCommittedOffset(),
               tail == null ? record.baseOffset() : tail.getOffset(),
               record.segments().getLast().epoch(),
-              appendHandler.getLastHeardNanos(replica.log)));
+              appendHandler.getLastContactNanos(replica.log)));
     }
     return progress;
   }

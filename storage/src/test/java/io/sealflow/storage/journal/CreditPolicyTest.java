@@ -35,7 +35,7 @@ class CreditPolicyTest {
 
   @Test
   void keepsOutputsWritingWhenEventsHaveUsedTheBudgetAndTheirReserve() {
-    overfillJournal(SOURCE.getLog(0));
+    exceedBudget(SOURCE.getLog(0));
 
     assertThat(appendWhileCredited(OUTPUT.getLog(0)))
         .isBetween(RESERVE_BYTES / 4, RESERVE_BYTES / 2);
@@ -46,7 +46,7 @@ class CreditPolicyTest {
   @ParameterizedTest
   @EnumSource(names = {"SOURCE", "OUTPUT"})
   void keepsEveryOtherLogWritingWhenOneHasUsedAllSpace(LogGroup.Kind kind) {
-    overfillJournal(new LogGroup(kind, 1).getLog(0));
+    exceedBudget(new LogGroup(kind, 1).getLog(0));
 
     for (int index = 0; index < 10; index++) {
       assertThat(appendWhileCredited(SOURCE.getLog(index))).isBetween(1L, RESERVE_BYTES / 8);
@@ -57,7 +57,7 @@ class CreditPolicyTest {
   @ParameterizedTest
   @EnumSource(names = {"SOURCE", "OUTPUT"})
   void countsNeitherEntriesBeyondAGapNorTheAttachmentTowardAShare(LogGroup.Kind kind) {
-    overfillJournal(new LogGroup(kind, 1).getLog(0));
+    exceedBudget(new LogGroup(kind, 1).getLog(0));
     LogId log = new LogGroup(kind, 0).getLog(0);
     journal.append(log, 1, 0, new LogEntry.Rows(new byte[(int) RESERVE_BYTES]));
     journal.setAttachment(log, new byte[(int) RESERVE_BYTES]);
@@ -81,7 +81,7 @@ class CreditPolicyTest {
     assertThat(node.isRunning()).isTrue();
   }
 
-  private void overfillJournal(LogId log) {
+  private void exceedBudget(LogId log) {
     long entryCount = (BUDGET_BYTES + 2 * RESERVE_BYTES) / ENTRY_BYTES;
     for (long offset = 0; offset < entryCount; offset++) {
       journal.append(log, offset, 0, new LogEntry.Rows(new byte[ENTRY_BYTES]));

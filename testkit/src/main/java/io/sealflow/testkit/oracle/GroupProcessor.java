@@ -83,7 +83,12 @@ final class GroupProcessor implements Processor {
 
   static Processor createThreshold(Component.Threshold threshold, Emitter emitter) {
     return new GroupProcessor(
-        threshold, threshold.by(), Trigger.CROSSING, threshold.select(), threshold.getStrictCondition(), emitter);
+        threshold,
+        threshold.by(),
+        Trigger.CROSSING,
+        threshold.select(),
+        threshold.getStrictCondition(),
+        emitter);
   }
 
   @Override

@@ -1,7 +1,7 @@
 package io.sealflow.testkit.oracle;
 
 import io.sealflow.api.FieldType;
-import io.sealflow.model.Values;
+import io.sealflow.model.ValueText;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expression.Aggregate;
 import io.sealflow.model.expression.NamedExpression;
@@ -151,10 +151,10 @@ record Interpreter(Tuple row, Function<Aggregate, @Nullable Object> aggregates) 
       return null;
     }
     if (value instanceof String text) {
-      return Values.parseValue(cast.type(), text);
+      return ValueText.parseValue(cast.type(), text);
     }
     return switch (cast.type()) {
-      case STRING -> Values.formatValue(cast.operand().type(), value);
+      case STRING -> ValueText.formatValue(cast.operand().type(), value);
       case FLOAT64 -> (Object) ((Number) value).doubleValue();
       case BOOL -> (Object) ((Long) value != 0);
       case INT64, TIMESTAMP -> (Object) Numbers.convertToLong(value);

@@ -110,7 +110,7 @@ final class Workload {
       case PRODUCER_CRASH -> {
         LOGGER.debug("  Killing {}", input);
         producer.crash();
-        return isLostForGood(producer) ? () -> {} : producer::startIfStopped;
+        return isPermanentlyLost(producer) ? () -> {} : producer::startIfStopped;
       }
       case PRODUCER_DUPLICATE -> producer.startSuccessor();
       case PRODUCER_REMOVAL -> {
@@ -150,7 +150,7 @@ final class Workload {
   }
 
   /** Only one member is ever lost, because sessions do not expire while most are unreachable. */
-  private boolean isLostForGood(ProducerHost producer) {
+  private boolean isPermanentlyLost(ProducerHost producer) {
     return producer.equals(producers.getFirst()) && random.nextBoolean();
   }
 

@@ -47,29 +47,30 @@ class LanesTest {
             + RandomPipelines.SOURCE.formatted("a", "seal: [k, ts]")
             + COMPONENTS;
     CompiledPipeline compiled = new PipelineCompiler().compile(Bundles.create(text, Map.of()));
-    LocalPipeline roomy = start(compiled, new LocalPipeline.Settings(seed, 1, Long.MAX_VALUE, 0.2));
+    LocalPipeline unlimited =
+        start(compiled, new LocalPipeline.Settings(seed, 1, Long.MAX_VALUE, 0.2));
     LocalPipeline spilling = start(compiled, new LocalPipeline.Settings(seed + 1, 1, 1 << 21, 0));
     RandomWorkload workload =
         new RandomWorkload(
             compiled.getTopology().sources().getFirst(), new Random(seed), keyCount, stringCount);
     for (int round = 0; round < ROUND_COUNT; round++) {
-      workload.runRound(round, MAX_EVENTS_PER_BATCH, List.of(roomy, spilling));
-      roomy.drain();
+      workload.runRound(round, MAX_EVENTS_PER_BATCH, List.of(unlimited, spilling));
+      unlimited.drain();
     }
-    roomy.finish();
+    unlimited.finish();
     spilling.finish();
 
     Map<String, List<Tuple>> sinks = new HashMap<>();
     for (var sink : compiled.getTopology().sinks()) {
-      assertThat(roomy.getRows(sink.name())).isEqualTo(spilling.getRows(sink.name()));
-      sinks.put(sink.name(), roomy.getRows(sink.name()).stream().map(Tuple::copyOf).toList());
+      assertThat(unlimited.getRows(sink.name())).isEqualTo(spilling.getRows(sink.name()));
+      sinks.put(sink.name(), unlimited.getRows(sink.name()).stream().map(Tuple::copyOf).toList());
     }
     Analysis analysis = Analyzer.analyze(PipelineLoader.loadText(text));
     Oracle oracle = new Oracle(analysis, LanesTest.class.getClassLoader());
     oracle.addEvents("a", workload.getEvents());
     assertThat(oracle.evaluatePipeline().findViolations(analysis.pipeline(), sinks)).isEmpty();
     assertThat(sinks.get("running")).isNotEmpty();
-    assertThat(roomy.getMemoryBudget().getUsedBytes()).isZero();
+    assertThat(unlimited.getMemoryBudget().getUsedBytes()).isZero();
   }
 
   private static LocalPipeline start(CompiledPipeline compiled, LocalPipeline.Settings settings) {

@@ -201,7 +201,7 @@ final class ComputedLog implements OutputLog {
   }
 
   private boolean hasReachedStoredOffsets() {
-    boolean hasHeardPeer = false;
+    boolean hasPeerOffset = false;
     for (Map.Entry<Integer, PeerVotes> peer : votesByPeer.entrySet()) {
       OptionalLong storedOffset = peer.getValue().getFirstStoredOffset();
       if (storedOffset.isPresent()
@@ -209,9 +209,9 @@ final class ComputedLog implements OutputLog {
           : context.metadata().isLive(peer.getKey())) {
         return false;
       }
-      hasHeardPeer |= storedOffset.isPresent();
+      hasPeerOffset |= storedOffset.isPresent();
     }
-    return hasHeardPeer && committedOffset >= storedOffsetAtStart;
+    return hasPeerOffset && committedOffset >= storedOffsetAtStart;
   }
 
   private void appendEntry(LogEntry entry, long entryHash) {

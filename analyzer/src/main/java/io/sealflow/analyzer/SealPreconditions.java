@@ -6,12 +6,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 
-/** Explains why seals cannot protect a component. */
-public final class SealObstacles {
-  private SealObstacles() {}
+/** Names the violated precondition that keeps seals from protecting a component. */
+public final class SealPreconditions {
+  private SealPreconditions() {}
 
   /** Returns why the gate does not cover every writer, or nothing if it does. */
-  public static Optional<String> findPartitionObstacle(
+  public static Optional<String> findPartitionViolation(
       ComponentAnalysis component, Map<String, StreamAnalysis> streams) {
     for (Signature.Input writer : component.component().signature().getWriters()) {
       StreamAnalysis stream = Objects.requireNonNull(streams.get(writer.stream()));
@@ -40,7 +40,7 @@ public final class SealObstacles {
   }
 
   /** Returns why prefix release is impossible, or nothing if it is possible. */
-  public static Optional<String> findPrefixObstacle(
+  public static Optional<String> findPrefixViolation(
       ComponentAnalysis component, Map<String, StreamAnalysis> streams) {
     Signature signature = component.component().signature();
     if (signature.orderBy().isEmpty()) {

@@ -7,12 +7,12 @@ import java.time.format.DateTimeParseException;
 import java.util.regex.Pattern;
 
 /** The text form of field values: Long (int64, timestamp), Double, Boolean and String. */
-public final class Values {
+public final class ValueText {
   private static final Pattern INTEGER = Pattern.compile("[+-]?[0-9]+");
   private static final Pattern FLOAT =
       Pattern.compile("[+-]?(([0-9]+(\\.[0-9]*)?|\\.[0-9]+)([eE][+-]?[0-9]+)?|Infinity)|NaN");
 
-  private Values() {}
+  private ValueText() {}
 
   /**
    * Parses {@code text}. A timestamp is epoch milliseconds or ISO 8601 with an offset.
