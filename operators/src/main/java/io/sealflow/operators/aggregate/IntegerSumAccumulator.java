@@ -37,6 +37,12 @@ final class IntegerSumAccumulator implements Accumulator {
   public void addRows(Slots slots, Column argument, long[] mask, @Nullable VectorBuilder running) {
     long[] values = argument.values();
     int rowCount = slots.getCount();
+    if (running == null && hasValue == null && Bitmaps.countRows(mask, rowCount) == rowCount) {
+      for (int row = 0; row < rowCount; row++) {
+        addValue(slots, row, values[row]);
+      }
+      return;
+    }
     for (int row = 0; row < rowCount; row++) {
       long selector = -Bitmaps.getBit(mask, row);
       long[] words = slots.getWords(row);

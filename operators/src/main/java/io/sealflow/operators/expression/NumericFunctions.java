@@ -142,17 +142,29 @@ final class NumericFunctions {
       List<Column> columns = evaluateArguments(arguments, scope, result);
       long[] extremes = result.getValues();
       System.arraycopy(columns.getFirst().values(), 0, extremes, 0, result.getRowCount());
-      for (Column column : columns) {
-        long[] values = column.values();
-        for (int row = 0; row < result.getRowCount(); row++) {
-          if (sign * CanonicalOrder.compareValues(type, values[row], extremes[row]) > 0) {
-            extremes[row] = values[row];
-          }
-        }
+      for (Column column : columns.subList(1, columns.size())) {
+        mergeExtremes(type, sign, column.values(), extremes, result.getRowCount());
       }
       columns.forEach(result::addNulls);
       return result.build();
     };
+  }
+
+  private static void mergeExtremes(
+      FieldType type, int sign, long[] values, long[] extremes, int rowCount) {
+    if (type == FieldType.FLOAT64) {
+      for (int row = 0; row < rowCount; row++) {
+        if (sign * CanonicalOrder.compareValues(type, values[row], extremes[row]) > 0) {
+          extremes[row] = values[row];
+        }
+      }
+      return;
+    }
+    // Inverting all bits reverses the order, so one vector loop serves both signs.
+    long inversion = sign >> 1;
+    for (int row = 0; row < rowCount; row++) {
+      extremes[row] = Math.max(values[row] ^ inversion, extremes[row] ^ inversion) ^ inversion;
+    }
   }
 
   private static ValueEvaluator createMapping(

@@ -218,7 +218,9 @@ public final class PartitionTable {
     int rowCount = values.rowCount();
     int[] windowIndexes = result.windowIndexes;
     EncodedKeys encoded =
-        windowFields.isEmpty() ? null : EncodedKeys.encode(windowFields, values, hashes);
+        values.columns().stream().allMatch(Column::isConstant)
+            ? null
+            : EncodedKeys.encode(windowFields, values, hashes);
     if (encoded == null || encoded.isConstant(rowCount)) {
       Arrays.fill(windowIndexes, 0, rowCount, 0);
       return new WindowTable[] {getWindow(values, 0, isInserting)};

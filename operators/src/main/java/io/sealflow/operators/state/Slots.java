@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** The location of each row's partition state. Valid until the next call to the table. */
 public final class Slots {
   /** Rows per probe: their slots stay in the processor cache for the loops that follow. */
-  public static final int CHUNK_ROW_COUNT = 512;
+  public static final int CHUNK_ROW_COUNT = 1024;
 
   final int[] slots;
   final long[][] words;
