@@ -5,7 +5,6 @@ import io.sealflow.client.Cursor;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.client.SinkConsumer;
 import io.sealflow.gateway.SinkCopier;
-import io.sealflow.gateway.format.JsonLinesWriter;
 import io.sealflow.protocol.log.LogPosition;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -99,12 +98,13 @@ final class ConsumeCommand implements Callable<Integer> {
   private Cursor printRecords(SinkConsumer consumer, Future<List<LogPosition>> ends)
       throws IOException, InterruptedException {
     PrintWriter output = spec.commandLine().getOut();
-    JsonLinesWriter writer = new JsonLinesWriter(output, consumer.getSchema());
-    SinkCopier copier = new SinkCopier(consumer, writer, maxRecordCount, includesCursors);
+
+    SinkCopier copier =
+        new SinkCopier(consumer, Utf8Writer.getStream(output), maxRecordCount, includesCursors);
     Cursor committed = copier.getCursor();
     long commitNanos = System.nanoTime();
     while (!copier.isAtLimit() && !isFinished(consumer, ends)) {
-      copier.copyBatch();
+      copier.copyBatches();
       if (output.checkError()) {
         throw new IOException("cannot write to standard output");
       }

@@ -12,6 +12,7 @@ import io.sealflow.testkit.workload.SourceLoad;
 import io.sealflow.testkit.workload.Workload;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -21,6 +22,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -37,6 +40,7 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init")
 final class GenerateCommand implements Callable<Integer> {
   private static final int BATCH_SIZE = 4_096;
+  private static final long PARALLEL_BATCH_COUNT = Runtime.getRuntime().availableProcessors();
 
   private enum Format {
     CSV,
@@ -110,25 +114,55 @@ final class GenerateCommand implements Callable<Integer> {
       Workload workload, SourceLoad source, int producer, long endNanos, Writer writer)
       throws IOException {
     Schema schema = workload.getPipeline().getSource(source.name()).sentSchema();
-    CsvWriter csv = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(writer);
-    JsonLinesWriter json = new JsonLinesWriter(writer, schema);
     if (format == Format.CSV) {
-      csv.writeRecord(schema.getNames());
+      writer.write(formatCsv(Stream.of(schema.getNames())));
     }
     long end = source.countSequences(producer, endNanos);
     // A PrintWriter reports a closed pipe only through checkError.
     for (long from = 0;
         from < end && !(writer instanceof PrintWriter output && output.checkError());
-        from += BATCH_SIZE) {
-      Batch batch = source.generateEvents(producer, from, Math.min(end, from + BATCH_SIZE)).batch();
-      if (format == Format.CSV) {
-        IntStream.range(0, batch.rowCount()).forEach(row -> csv.writeRecord(formatRow(batch, row)));
-      } else {
-        json.writeBatch(batch);
+        from += BATCH_SIZE * PARALLEL_BATCH_COUNT) {
+      List<String> texts =
+          LongStream.iterate(from, start -> start < end, start -> start + BATCH_SIZE)
+              .limit(PARALLEL_BATCH_COUNT)
+              .boxed()
+              .toList()
+              .parallelStream()
+              .map(
+                  start ->
+                      source
+                          .generateEvents(producer, start, Math.min(end, start + BATCH_SIZE))
+                          .batch())
+              .map(batch -> formatBatch(batch, schema))
+              .toList();
+      for (String text : texts) {
+        writer.write(text);
       }
     }
-    csv.flush();
-    json.flush();
+    writer.flush();
+  }
+
+  private String formatBatch(Batch batch, Schema schema) {
+    if (format == Format.CSV) {
+      return formatCsv(IntStream.range(0, batch.rowCount()).mapToObj(row -> formatRow(batch, row)));
+    }
+    StringWriter text = new StringWriter();
+    try (JsonLinesWriter json = new JsonLinesWriter(text, schema)) {
+      json.writeBatch(batch);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    return text.toString();
+  }
+
+  private static String formatCsv(Stream<List<String>> rows) {
+    StringWriter text = new StringWriter();
+    try (CsvWriter csv = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(text)) {
+      rows.forEach(csv::writeRecord);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    return text.toString();
   }
 
   private static List<String> formatRow(Batch batch, int row) {

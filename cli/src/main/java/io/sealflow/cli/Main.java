@@ -1,7 +1,6 @@
 package io.sealflow.cli;
 
 import java.io.PrintWriter;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
 import picocli.CommandLine;
@@ -42,11 +41,7 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(
-        execute(
-            new PrintWriter(System.out, true, StandardCharsets.UTF_8),
-            new PrintWriter(System.err, true, StandardCharsets.UTF_8),
-            arguments));
+    System.exit(execute(new Utf8Writer(System.out), new Utf8Writer(System.err), arguments));
   }
 
   /** Runs a command line and returns its {@link ExitStatus}. */

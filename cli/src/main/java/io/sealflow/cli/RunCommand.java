@@ -80,11 +80,11 @@ final class RunCommand implements Callable<Integer> {
       try (rejections;
           var cluster =
               LocalCluster.start(clusterDirectory.getPath(), chooseLayout(inputs, shardCount));
-          var run = new FileRun(cluster, sender)) {
+          var run = new FileRun(cluster, sender, progress)) {
         recordCounts = run.execute(bundle, topology, inputs, staging.getPath());
       }
       moveFiles(staging.getPath());
-      progress.printf("%,d records saved%n", sender.getSavedCount());
+
       return reportOutcome(recordCounts, rejections);
     }
   }

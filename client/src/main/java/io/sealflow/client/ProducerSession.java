@@ -65,6 +65,11 @@ final class ProducerSession {
     return committedState;
   }
 
+  /** Returns whether every request that has been taken from the buffer has its outcome. */
+  boolean isAcknowledged() {
+    return appendedRequests.isEmpty() && waitingRequests.isEmpty();
+  }
+
   boolean isEnded() {
     return ended;
   }

@@ -23,11 +23,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The producers of one client. They append together, so that they share messages: at once after an
- * idle period, and otherwise once per linger interval.
+ * idle period, and otherwise as {@link Linger} decides.
  */
 public final class Producers {
-  private static final long MIN_LINGER_NANOS = Duration.ofMillis(8).toNanos();
-  private static final long MAX_LINGER_NANOS = Duration.ofMillis(100).toNanos();
+
   private static final Duration TICK_PERIOD = Duration.ofMillis(100);
   private static final Duration ALARM_POLL_PERIOD = Duration.ofSeconds(2);
 
@@ -38,13 +37,11 @@ public final class Producers {
   private final Queue<ProducerSession> readySessions = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean flushScheduled = new AtomicBoolean();
   private final Set<Opening> openings = new LinkedHashSet<>();
+  private final Linger linger = new Linger();
   private EventLoop.@Nullable Timer ticker;
-  private @Nullable Long lastFlushNanos;
+  private @Nullable ProducerSession lastFlushedSession;
   private long lastAlarmPollNanos;
   private List<String> storageAlarms = List.of();
-
-  /** A moving mean. Slow replicas get fewer and larger messages, which cost them less. */
-  private long meanCommitNanos;
 
   public Producers(EventLoop loop, LogWriters writers, ControllerClient controllers) {
     this.controllers = controllers;
@@ -77,9 +74,10 @@ public final class Producers {
   }
 
   private void scheduleFlush() {
-    long lingerNanos = Math.min(MAX_LINGER_NANOS, Math.max(MIN_LINGER_NANOS, meanCommitNanos / 2));
     long delayNanos =
-        lastFlushNanos == null ? 0 : lastFlushNanos + lingerNanos - loop.getMonotonicNanos();
+        linger.planFlush(
+            loop.getMonotonicNanos(),
+            lastFlushedSession == null || lastFlushedSession.isAcknowledged());
     if (delayNanos > 0) {
       loop.schedule(Duration.ofNanos(delayNanos), this::flushSessions);
     } else {
@@ -88,10 +86,17 @@ public final class Producers {
   }
 
   private void flushSessions() {
-    lastFlushNanos = loop.getMonotonicNanos();
     flushScheduled.set(false);
-    for (int remaining = readySessions.size(); remaining > 0; remaining--) {
-      readySessions.remove().appendRequests();
+    int sessionCount = readySessions.size();
+    // The last flush may have taken the session that scheduled this one.
+    if (sessionCount > 0) {
+      linger.recordFlush(
+          loop.getMonotonicNanos(),
+          sessionCount == 1 && readySessions.element().getBuffer().getCallCount() == 1);
+    }
+    for (int index = 0; index < sessionCount; index++) {
+      lastFlushedSession = readySessions.remove();
+      lastFlushedSession.appendRequests();
     }
   }
 
@@ -169,9 +174,7 @@ public final class Producers {
 
     @Override
     public void onCommitted(long endOffset) {
-      long commitNanos =
-          Math.min(2 * MAX_LINGER_NANOS, requireNonNull(session).getOldestAppendAgeNanos());
-      meanCommitNanos += (commitNanos - meanCommitNanos) / (8L * Math.max(1, sessions.size()));
+      linger.recordCommit(requireNonNull(session).getOldestAppendAgeNanos(), sessions.size());
       session.completeRequests();
     }
 

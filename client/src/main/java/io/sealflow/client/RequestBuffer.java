@@ -34,7 +34,7 @@ final class RequestBuffer {
   private int maxRowBytes;
   private long nextSequence;
   private long bufferedWeight;
-  private boolean signalled;
+  private int callCount;
   private @Nullable ProducerException failure;
 
   /** Must be called on the event loop, whose thread this buffer never blocks. */
@@ -122,14 +122,19 @@ final class RequestBuffer {
 
   /** Removes and returns the waiting requests, in call order. */
   synchronized List<ProducerRequest> takeRequests() {
-    if (!signalled) {
+    if (callCount == 0) {
       return List.of();
     }
     finishRows();
     List<ProducerRequest> taken = requests;
     requests = new ArrayList<>();
-    signalled = false;
+    callCount = 0;
     return taken;
+  }
+
+  /** Returns the number of calls since the last {@link #takeRequests}. */
+  synchronized int getCallCount() {
+    return callCount;
   }
 
   synchronized void releaseWeight(long weight) {
@@ -205,8 +210,7 @@ final class RequestBuffer {
 
   private void signal(int weight) {
     bufferedWeight += weight;
-    if (!signalled) {
-      signalled = true;
+    if (callCount++ == 0) {
       onRequestsAvailable.run();
     }
   }

@@ -1,9 +1,11 @@
 package io.sealflow.client;
 
+import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.control.ControllerClient;
 import io.sealflow.protocol.control.MetadataFollower;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Network;
+import io.sealflow.protocol.env.Principal;
 import io.sealflow.protocol.feed.FeedClient;
 import io.sealflow.protocol.log.FailoverWarmUp;
 import io.sealflow.protocol.log.LogWriters;
@@ -28,6 +30,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A connection to a cluster: one event loop thread and one socket for each node in use. Any number
@@ -41,17 +44,24 @@ public final class SealflowClient implements AutoCloseable {
   private final Network network;
   private final List<NodeSpec> nodes;
   private final String clusterId;
+  private final @Nullable Principal principal;
   private final AdminClient adminClient;
   private final Map<Class<?>, Object> services = new HashMap<>();
   private final List<Consumer<RuntimeException>> closeListeners = new ArrayList<>();
 
   /** Creates a client on an event loop and a network that the caller owns, as in a simulation. */
   public SealflowClient(EventLoop loop, Network network, List<NodeSpec> nodes) {
-    this(loop, network, nodes, "");
+    this(loop, network, nodes, "", null);
   }
 
-  private SealflowClient(EventLoop loop, Network network, List<NodeSpec> nodes, String clusterId) {
+  private SealflowClient(
+      EventLoop loop,
+      Network network,
+      List<NodeSpec> nodes,
+      String clusterId,
+      @Nullable Principal principal) {
     this.clusterId = clusterId;
+    this.principal = principal;
     this.loop = loop;
     this.network = network;
     this.nodes = List.copyOf(nodes);
@@ -75,7 +85,8 @@ public final class SealflowClient implements AutoCloseable {
     NettyEventLoop loop = new NettyEventLoop("sealflow-client", failure::complete);
     NettyNetwork network = NettyNetwork.createClient(loop, cluster, credential);
     SealflowClient client =
-        new SealflowClient(loop, network, cluster.nodes(), credential.getClusterId());
+        new SealflowClient(
+            loop, network, cluster.nodes(), credential.getClusterId(), credential.getPrincipal());
     client.addCloseListener(cause -> loop.close());
     var unused =
         failure.thenAccept(
@@ -100,6 +111,14 @@ public final class SealflowClient implements AutoCloseable {
 
   /** Opens a consumer, as {@link SinkConsumers#open} describes. */
   public CompletableFuture<SinkConsumer> openConsumer(ConsumerOptions options) {
+    // Nodes close the connection of such a reader without a reply, which looks like an outage.
+    if (principal != null && !principal.hasRole(Principal.Role.CONSUMER)) {
+      return CompletableFuture.failedFuture(
+          new ControlException(
+              ControlException.Code.PERMISSION_DENIED,
+              "the role %s may not read the sink '%s'"
+                  .formatted(principal.role(), options.sink())));
+    }
     return submit(() -> getService(SinkConsumers.class, this::createConsumers))
         .thenCompose(consumers -> consumers.open(options));
   }

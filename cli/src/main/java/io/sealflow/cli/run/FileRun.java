@@ -14,6 +14,7 @@ import io.sealflow.protocol.topology.Source;
 import io.sealflow.protocol.topology.Topology;
 import java.io.FileInputStream;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -39,13 +40,15 @@ public final class FileRun implements AutoCloseable {
 
   private final LocalCluster cluster;
   private final InputSender sender;
+  private final PrintWriter progress;
   private final List<SealflowClient> clients = new ArrayList<>();
   private final ExecutorService readerThreads = Executors.newFixedThreadPool(CORE_COUNT);
   private final ExecutorService writerThreads = Executors.newCachedThreadPool();
   private final CompletableFuture<Void> failure = new CompletableFuture<>();
   private int fileCount;
 
-  public FileRun(LocalCluster cluster, InputSender sender) {
+  public FileRun(LocalCluster cluster, InputSender sender, PrintWriter progress) {
+    this.progress = progress;
     this.cluster = cluster;
     this.sender = sender;
   }
@@ -64,6 +67,7 @@ public final class FileRun implements AutoCloseable {
     } while (clients.size() < Math.min(fileCount, CORE_COUNT / CORES_PER_CLIENT));
     SealflowClient client = clients.getFirst();
     Topology deployed = replaceProducers(topology, inputs);
+    progress.println("Deploying the pipeline");
     await(client.getAdminClient().deploy(bundle, deployed));
 
     CompletableFuture<List<LogPosition>> ends = new CompletableFuture<>();
@@ -72,6 +76,7 @@ public final class FileRun implements AutoCloseable {
       copies.put(
           sink.name(), startTask(writerThreads, () -> copySink(sink.name(), directory, ends)));
     }
+    progress.println("Reading the input");
     List<CompletableFuture<?>> sends = new ArrayList<>();
     for (Source source : deployed.sources()) {
       List<Path> files = inputs.getOrDefault(source.name(), List.of());
@@ -83,6 +88,7 @@ public final class FileRun implements AutoCloseable {
       }
     }
     await(CompletableFuture.allOf(sends.toArray(CompletableFuture[]::new)));
+    progress.printf("%,d records saved; computing the results%n", sender.getSavedCount());
     ends.complete(await(client.getAdminClient().waitUntilDrained(ControllerClient.NO_TIMEOUT)));
     Map<String, Long> recordCounts = new LinkedHashMap<>();
     for (var copy : copies.entrySet()) {
@@ -96,6 +102,8 @@ public final class FileRun implements AutoCloseable {
     readerThreads.shutdownNow();
     writerThreads.shutdownNow();
     clients.forEach(SealflowClient::close);
+    // The nodes' data is of no further use, and an orderly exit takes half a second.
+    cluster.getNodes().parallelStream().forEach(node -> cluster.kill(node.id()));
   }
 
   private static Topology replaceProducers(Topology topology, Map<String, List<Path>> inputs) {

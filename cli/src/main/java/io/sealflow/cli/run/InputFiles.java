@@ -1,23 +1,29 @@
 package io.sealflow.cli.run;
 
 import java.io.IOException;
-import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /** Expands the paths that users name as input. */
 public final class InputFiles {
+  /** Parts of this size are hashed in parallel. Stored fingerprints depend on it. */
+  private static final long HASHED_PART_BYTES = 8 << 20;
+
+  private static final int READ_BYTES = 16 << 10;
+
   private InputFiles() {}
 
   /** Returns {@code path} itself, or the sorted files below it that are not hidden. */
@@ -46,20 +52,46 @@ public final class InputFiles {
     if (files.isEmpty() || !files.stream().allMatch(Files::isRegularFile)) {
       return null;
     }
-    MessageDigest digest;
-    try {
-      digest = MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException exception) {
-      throw new IllegalStateException(exception);
-    }
-    try (OutputStream output = new DigestOutputStream(OutputStream.nullOutputStream(), digest)) {
-      for (Path file : files) {
-        output.write(
-            (file.toRealPath() + "\0" + Files.size(file) + "\0").getBytes(StandardCharsets.UTF_8));
-        Files.copy(file, output);
+    MessageDigest digest = createDigest();
+    for (Path file : files) {
+      long size = Files.size(file);
+      digest.update((file.toRealPath() + "\0" + size + "\0").getBytes(StandardCharsets.UTF_8));
+      try (FileChannel channel = FileChannel.open(file)) {
+        LongStream.range(0, Math.ceilDiv(size, HASHED_PART_BYTES))
+            .parallel()
+            .mapToObj(part -> hashPart(channel, part * HASHED_PART_BYTES))
+            .toList()
+            .forEach(digest::update);
       }
     }
     return ByteBuffer.wrap(digest.digest()).getLong();
+  }
+
+  private static byte[] hashPart(FileChannel channel, long start) {
+    MessageDigest digest = createDigest();
+    ByteBuffer buffer = ByteBuffer.allocate(READ_BYTES);
+    try {
+      for (long position = start; position < start + HASHED_PART_BYTES; ) {
+        buffer.clear().limit((int) Math.min(READ_BYTES, start + HASHED_PART_BYTES - position));
+        int count = channel.read(buffer, position);
+        if (count < 0) {
+          break;
+        }
+        digest.update(buffer.flip());
+        position += count;
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    return digest.digest();
+  }
+
+  private static MessageDigest createDigest() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException exception) {
+      throw new IllegalStateException(exception);
+    }
   }
 
   private static boolean isHidden(Path relativePath) {

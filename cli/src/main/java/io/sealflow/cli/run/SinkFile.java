@@ -1,8 +1,7 @@
 package io.sealflow.cli.run;
 
-import io.sealflow.client.SinkBatch;
 import io.sealflow.client.SinkConsumer;
-import io.sealflow.gateway.format.JsonLinesWriter;
+import io.sealflow.gateway.FormattedBatch;
 import io.sealflow.protocol.log.LogId;
 import io.sealflow.protocol.log.LogPosition;
 import java.io.IOException;
@@ -10,7 +9,6 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -18,9 +16,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** Copies a sink to a file, shard after shard, so that timing does not affect the file's order. */
 final class SinkFile {
-  private static final Duration POLL_TIMEOUT = Duration.ofMillis(20);
 
-  private record Part(Path path, JsonLinesWriter writer) {}
+  private record Part(Path path, OutputStream output) {}
 
   private final SinkConsumer consumer;
   private final Path file;
@@ -38,17 +35,16 @@ final class SinkFile {
     CompletableFuture<Void> lastCommit = CompletableFuture.completedFuture(null);
     try {
       while (!ends.isDone() || !consumer.hasReached(ends.join())) {
-        SinkBatch batch = consumer.poll(POLL_TIMEOUT);
-        if (batch != null) {
-          getPart(batch.getEntry().log()).writer.writeBatch(batch.getRows());
-          recordCount += batch.getRowCount();
+        for (FormattedBatch batch : FormattedBatch.pollBatches(consumer, Long.MAX_VALUE, false)) {
+          getPart(batch.batch().getEntry().log()).output.write(batch.text());
+          recordCount += batch.rowCount();
           // Commits only let the cluster free its disks.
           lastCommit = lastCommit.isDone() ? consumer.commit(batch.getCursor()) : lastCommit;
         }
       }
     } finally {
       for (Part part : parts.values()) {
-        part.writer.close();
+        part.output.close();
       }
     }
     joinParts();
@@ -59,7 +55,7 @@ final class SinkFile {
     Part part = parts.get(log);
     if (part == null) {
       Path path = file.resolveSibling(file.getFileName() + "." + log);
-      part = new Part(path, new JsonLinesWriter(Files.newOutputStream(path), consumer.getSchema()));
+      part = new Part(path, Files.newOutputStream(path));
       parts.put(log, part);
     }
     return part;

@@ -84,7 +84,7 @@ final class CsvParser extends CsvCallbackHandler<@Nullable Void> {
   }
 
   private void setCell(int index, char[] text, int offset, int length, boolean isExplicit) {
-    Field field = assembler.getSchema().getField(index);
+    Field field = assembler.getField(index);
     if (length == 0 && (field.type() != FieldType.STRING || (field.optional() && !isExplicit))) {
       assembler.setNull(index);
     } else {

@@ -4,13 +4,15 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import io.sealflow.api.Schema;
 import java.io.IOException;
 import java.util.function.Consumer;
 
 /** Reads records that are each one JSON object. Unknown keys are ignored. */
 public final class JsonRecordParser {
-  private static final JsonFactory JSON = new JsonFactory();
+  private static final JsonFactory JSON =
+      JsonFactory.builder().enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS).build();
 
   private interface ParserFactory {
     JsonParser createParser() throws IOException;

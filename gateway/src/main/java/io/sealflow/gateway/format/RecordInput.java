@@ -20,7 +20,9 @@ public final class RecordInput {
 
   private static final int BUFFER_LENGTH = 1 << 16;
   private static final char BYTE_ORDER_MARK = '\uFEFF';
-  private static final Pattern EMPTY_ROW = Pattern.compile("[\\s,;|]*");
+
+  /** An empty row, or the separator hint that spreadsheets write above the header. */
+  private static final Pattern PREAMBLE_ROW = Pattern.compile("[\\s,;|]*|sep=[,;\\t|]");
 
   /** JSON Lines, or CSV under a particular header. */
   interface Syntax {
@@ -81,7 +83,7 @@ public final class RecordInput {
     }
     long line = 1;
     String text = reader.readLine();
-    for (; text != null && EMPTY_ROW.matcher(text).matches(); text = reader.readLine()) {
+    for (; text != null && PREAMBLE_ROW.matcher(text).matches(); text = reader.readLine()) {
       line++;
     }
     if (text == null) {

@@ -27,6 +27,7 @@ final class RowAssembler {
 
   private final Schema schema;
   private final Consumer<ParsedRows> consumer;
+  private final Field[] fields;
   private final BatchBuilder builder;
   private final ValueParser[] parsers;
   private final long[] lines = new long[MAX_RECORD_COUNT];
@@ -43,6 +44,7 @@ final class RowAssembler {
   RowAssembler(Schema schema, Consumer<ParsedRows> consumer) {
     this.schema = schema;
     this.consumer = consumer;
+    fields = schema.fields().toArray(Field[]::new);
     builder = new BatchBuilder(schema);
     parsers =
         schema.fields().stream()
@@ -52,6 +54,10 @@ final class RowAssembler {
     strings = new String[schema.size()];
     states = new State[schema.size()];
     Arrays.fill(states, State.ABSENT);
+  }
+
+  Field getField(int index) {
+    return fields[index];
   }
 
   Schema getSchema() {
@@ -70,7 +76,7 @@ final class RowAssembler {
 
   void setText(int field, char[] text, int offset, int length) {
     setState(field, State.PRESENT);
-    if (builder.getColumn(field).getType() == FieldType.STRING) {
+    if (fields[field].type() == FieldType.STRING) {
       strings[field] = new String(text, offset, length);
       textLength += length;
       return;
@@ -99,7 +105,7 @@ final class RowAssembler {
 
   void endRecord(long line) {
     for (int field = 0; field < states.length; field++) {
-      if (states[field] != State.PRESENT && !schema.getField(field).optional()) {
+      if (states[field] != State.PRESENT && !fields[field].optional()) {
         failField(field, "a value is required");
       }
     }
@@ -142,7 +148,7 @@ final class RowAssembler {
 
   private void appendRow() {
     for (int index = 0; index < states.length; index++) {
-      Field field = schema.getField(index);
+      Field field = fields[index];
       ColumnBuilder column = builder.getColumn(index);
       if (states[index] != State.PRESENT) {
         column.addNull();

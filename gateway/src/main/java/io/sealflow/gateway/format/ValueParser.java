@@ -3,14 +3,16 @@ package io.sealflow.gateway.format;
 import io.sealflow.api.FieldType;
 import io.sealflow.model.ValueText;
 import java.util.Arrays;
+import java.util.Locale;
 import java.util.regex.Pattern;
 
 /**
  * Parses the values of one field that is not a string, as {@link Values#parseValue} does, but
- * without allocation for short integers and for UTC timestamps on a day that it has just seen.
+ * without allocation for short numbers and for UTC timestamps on a day that it has just seen.
  */
 final class ValueParser {
   private static final int MAX_SAFE_DIGITS = 18;
+  private static final int MAX_EXACT_DIGITS = 15;
   private static final int DATE_LENGTH = "2026-01-01T".length();
   private static final int SECONDS_LENGTH = "2026-01-01T00:00:00Z".length();
   private static final int MILLIS_LENGTH = "2026-01-01T00:00:00.000Z".length();
@@ -39,6 +41,11 @@ final class ValueParser {
       if (magnitude != NO_MATCH) {
         return signLength == 0 ? magnitude : -magnitude;
       }
+    }
+    double decimal =
+        type == FieldType.FLOAT64 ? parseShortDecimal(text, offset, length) : Double.NaN;
+    if (!Double.isNaN(decimal)) {
+      return Double.doubleToLongBits(decimal);
     }
     long timeOfDay =
         type == FieldType.TIMESTAMP ? parseUtcTimeOfDay(text, offset, length) : NO_MATCH;
@@ -71,6 +78,15 @@ final class ValueParser {
     if (type == FieldType.INT64) {
       return ZERO_FRACTION.matcher(text).replaceFirst("$1");
     }
+    if (type == FieldType.FLOAT64) {
+      // The spellings of C and Python.
+      return switch (text.toLowerCase(Locale.ROOT)) {
+        case "inf", "+inf" -> "Infinity";
+        case "-inf" -> "-Infinity";
+        case "nan" -> "NaN";
+        default -> text;
+      };
+    }
     if (type != FieldType.TIMESTAMP) {
       return text;
     }
@@ -89,6 +105,30 @@ final class ValueParser {
       case BOOL -> "true or false";
       case INT64, STRING -> "a 64-bit whole number without grouping, such as -1234";
     };
+  }
+
+  /**
+   * Returns NaN unless the text is up to 15 digits with an optional sign and point. Both operands
+   * of the division are then exact, so the result is correctly rounded.
+   */
+  private static double parseShortDecimal(char[] text, int offset, int length) {
+    boolean isNegative = length > 0 && text[offset] == '-';
+    int digitCount = 0;
+    double digits = 0;
+    double divisor = 1;
+    boolean hasPoint = false;
+    for (int index = offset + (isNegative ? 1 : 0); index < offset + length; index++) {
+      int digit = text[index] - '0';
+      if (digit >= 0 && digit <= 9 && ++digitCount <= MAX_EXACT_DIGITS) {
+        digits = digits * 10 + digit;
+        divisor *= hasPoint ? 10 : 1;
+      } else if (text[index] == '.' && !hasPoint) {
+        hasPoint = true;
+      } else {
+        return Double.NaN;
+      }
+    }
+    return digitCount == 0 ? Double.NaN : (isNegative ? -digits : digits) / divisor;
   }
 
   private static long parseUtcTimeOfDay(char[] text, int offset, int length) {

@@ -5,7 +5,6 @@ import io.sealflow.client.Cursor;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.client.SinkConsumer;
 import io.sealflow.gateway.SinkCopier;
-import io.sealflow.gateway.format.JsonLinesWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
@@ -31,11 +30,10 @@ final class SinkEndpoints {
     ByteArrayOutputStream body = new ByteArrayOutputStream();
     try (SinkConsumer consumer =
         openConsumer(request, sink, request.getParameter("subscription"))) {
-      SinkCopier copier =
-          new SinkCopier(consumer, new JsonLinesWriter(body, consumer.getSchema()), limit, false);
+      SinkCopier copier = new SinkCopier(consumer, body, limit, false);
       long startNanos = System.nanoTime();
       while (!copier.isAtLimit() && body.size() < Request.MAX_BODY_BYTES) {
-        copier.copyBatch();
+        copier.copyBatches();
         long elapsedNanos = System.nanoTime() - startNanos;
         boolean isOverdue = elapsedNanos > wait.plus(READ_TIMEOUT).toNanos();
         if (isOverdue && copier.getRecordCount() == 0 && !consumer.hasCaughtUp()) {

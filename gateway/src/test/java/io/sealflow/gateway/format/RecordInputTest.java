@@ -17,6 +17,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -45,6 +46,7 @@ class RecordInputTest {
         "note\textra\tevent_time\teventId\ncafé\tx\t1970-01-01 00:00:01Z\t1\n\ty\t5\t-2\n",
         "\"event_id\",\"event_time\",\"note\"\n\"1\",\"1000\",\"café\"\n\"\",\"\",\"\"\n\"-2\",\"5\",\"\"",
         "event_id,event_time,note\n1.0,1970-01-01T01:30:01+0130,café\n-2.0,1970-01-01 00:00:00.005+00,",
+        "sep=;\r\nevent_id;event_time;note\r\n1;1000;café\r\n-2;5;",
         "event_id, event_time, note\n1, 1000, \"café\"\n-2, 5, \n",
         "\"event_id\"|\"event_time\"|\"note\"|\r1|1000|café|\r-2|5||\r",
         "\uFEFF{\"Event_Id\":\"1\",\"x\":[{}],\"event_time\":1000,\"note\":\"caf\\u00e9\"}\r\n\r\n"
@@ -122,6 +124,50 @@ class RecordInputTest {
       }
       assertThat(parser.parse(text, 0, text.length)).isEqualTo(expected);
     }
+  }
+
+  @Test
+  void parsesDecimalsAsTheGeneralParserDoes() {
+    Random random = new Random(1);
+    ValueParser parser = new ValueParser(FieldType.FLOAT64);
+    for (int round = 0; round < 20_000; round++) {
+      char[] text = new char[random.nextInt(20)];
+      for (int index = 0; index < text.length; index++) {
+        text[index] = "01234567890123456789..-".charAt(random.nextInt(23));
+      }
+      double expected;
+      try {
+        expected = (Double) Values.parseValue(FieldType.FLOAT64, new String(text));
+      } catch (IllegalArgumentException invalid) {
+        assertThatThrownBy(() -> parser.parse(text, 0, text.length))
+            .isInstanceOf(IllegalArgumentException.class);
+        continue;
+      }
+      assertThat(parser.parse(text, 0, text.length)).isEqualTo(Double.doubleToLongBits(expected));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "x\ninf\n-Inf\nnan",
+        "x\nInfinity\n-Infinity\nNaN",
+        "{\"x\":Infinity}\n{\"x\":-Infinity}\n{\"x\":NaN}"
+      })
+  void readsNonFiniteNumbersAsCommonWritersSpellThem(String text) throws IOException {
+    List<ParsedRows> batches = new ArrayList<>();
+    RecordInput.readRecords(
+        new ByteArrayInputStream(text.getBytes(UTF_8)),
+        Schema.of(Field.of("x", FieldType.FLOAT64)),
+        batches::add);
+
+    assertThat(
+            batches.stream()
+                .flatMap(
+                    rows ->
+                        IntStream.range(0, rows.lines().length)
+                            .mapToObj(row -> rows.batch().getRow(row).getFirst())))
+        .containsExactly(Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY, Double.NaN);
   }
 
   private void assertFailure(String text, String expectedMessage) {

@@ -1,0 +1,30 @@
+package io.sealflow.cli.run;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class InputFilesTest {
+  @TempDir Path directory;
+
+  @Test
+  void fingerprintDependsOnEveryPartOfAFile() throws IOException {
+    byte[] bytes = new byte[(16 << 20) + 5];
+    List<Path> files = List.of(Files.write(directory.resolve("events.csv"), bytes));
+    Set<Long> fingerprints = new HashSet<>(Set.of(InputFiles.computeFingerprint(files)));
+    assertThat(fingerprints).contains(InputFiles.computeFingerprint(files));
+
+    for (int position : List.of(0, (8 << 20) - 1, 8 << 20, bytes.length - 1)) {
+      bytes[position]++;
+      Files.write(files.getFirst(), bytes);
+      assertThat(fingerprints.add(InputFiles.computeFingerprint(files))).isTrue();
+    }
+  }
+}

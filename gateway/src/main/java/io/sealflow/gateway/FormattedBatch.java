@@ -1,0 +1,78 @@
+package io.sealflow.gateway;
+
+import io.sealflow.client.ConsumerException;
+import io.sealflow.client.Cursor;
+import io.sealflow.client.SinkBatch;
+import io.sealflow.client.SinkConsumer;
+import io.sealflow.gateway.format.JsonLinesWriter;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The first {@code rowCount} records of {@code batch}, as JSON Lines in UTF-8. */
+public record FormattedBatch(SinkBatch batch, int rowCount, byte[] text) {
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(20);
+  private static final int MAX_BATCH_COUNT =
+      2 * Math.min(16, Runtime.getRuntime().availableProcessors());
+  private static final int ESTIMATED_BYTES_PER_FIELD = 32;
+
+  /**
+   * Waits briefly for a batch, and formats it and those that follow without a wait, in parallel.
+   *
+   * @param includesCursors whether each line holds a record and the cursor after it
+   */
+  public static List<FormattedBatch> pollBatches(
+      SinkConsumer consumer, long maxRowCount, boolean includesCursors)
+      throws InterruptedException {
+    List<Supplier<FormattedBatch>> tasks = new ArrayList<>();
+    for (long remaining = maxRowCount; remaining > 0 && tasks.size() < MAX_BATCH_COUNT; ) {
+      SinkBatch batch =
+          tasks.isEmpty() ? consumer.poll(POLL_TIMEOUT) : pollAvailableBatch(consumer);
+      if (batch == null) {
+        break;
+      }
+      int rowCount = (int) Math.min(batch.getRowCount(), remaining);
+      tasks.add(() -> formatBatch(batch, rowCount, includesCursors));
+      remaining -= rowCount;
+    }
+    return tasks.parallelStream().map(Supplier::get).toList();
+  }
+
+  /** Returns the cursor after the formatted records. */
+  public Cursor getCursor() {
+    return batch.getCursorAfter(rowCount - 1);
+  }
+
+  /** Leaves a failure to the next poll, which repeats it, so that earlier records are delivered. */
+  private static @Nullable SinkBatch pollAvailableBatch(SinkConsumer consumer)
+      throws InterruptedException {
+    try {
+      return consumer.poll(Duration.ZERO);
+    } catch (ConsumerException expired) {
+      return null;
+    }
+  }
+
+  private static FormattedBatch formatBatch(
+      SinkBatch batch, int rowCount, boolean includesCursors) {
+    ByteArrayOutputStream text =
+        new ByteArrayOutputStream(rowCount * batch.getSchema().size() * ESTIMATED_BYTES_PER_FIELD);
+    try (JsonLinesWriter writer = new JsonLinesWriter(text, batch.getSchema())) {
+      for (int row = 0; row < rowCount; row++) {
+        if (includesCursors) {
+          writer.writeRowWithCursor(batch.getRows(), row, batch.getCursorAfter(row).toString());
+        } else {
+          writer.writeRow(batch.getRows(), row);
+        }
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    return new FormattedBatch(batch, rowCount, text.toByteArray());
+  }
+}
