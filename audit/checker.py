@@ -47,7 +47,10 @@ def print_report(violations: list[Violation], counts: Counter[str]) -> None:
     for name, count in sorted(counts.items()):
         print(f"{count:>12,} {name}")
     for promise in PROMISES:
-        messages = [violation.message for violation in violations if violation.promise == promise]
-        print(f"{promise:<24}{f'VIOLATED ({len(messages)})' if messages else 'holds'}")
-        for message in messages[:MAX_PRINTED_VIOLATIONS]:
-            print(f"    {message[:1500]}")
+        print_verdict(promise, [violation.message for violation in violations if violation.promise == promise])
+
+
+def print_verdict(name: str, messages: list[str]) -> None:
+    print(f"{name:<24}{f'VIOLATED ({len(messages)})' if messages else 'holds'}", flush=True)
+    for message in messages[:MAX_PRINTED_VIOLATIONS]:
+        print(f"    {message[:1500]}", flush=True)

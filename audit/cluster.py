@@ -12,12 +12,11 @@ import subprocess
 import time
 import urllib.request
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from product import Product
 
-NODES_PER_ROLE = {"controller": 3, "ingest": 4, "worker": 4, "sequencer": 2, "gateway": 1}
 # Below the ephemeral range, so that no outgoing connection takes the port of a stopped node.
 PORT_RANGE = range(24_000, 32_000, 2)
 RECOVERY_TIMEOUT_SECONDS = 120
@@ -56,15 +55,31 @@ class Node:
     port: int
     process: "subprocess.Popen[bytes] | None" = None
 
+    def get_exit_status(self) -> int | None:
+        return self.process.poll() if self.process else None
+
+
+@dataclass(frozen=True)
+class Layout:
+    node_counts: dict[str, int]
+    settings: dict[str, str] = field(default_factory=dict)
+    worker_heap: str = "1g"
+
+
+DEFAULT_LAYOUT = Layout({"controller": 3, "ingest": 4, "worker": 4, "sequencer": 2, "gateway": 1})
+# Without spare nodes, each ingest node holds every log and each worker every shard.
+MINIMAL_NODE_COUNTS = {"controller": 3, "ingest": 3, "worker": 3}
+
 
 class Cluster:
-    def __init__(self, product: Product, directory: Path) -> None:
+    def __init__(self, product: Product, directory: Path, layout: Layout = DEFAULT_LAYOUT) -> None:
+        self._layout = layout
         self._product = product
         self._directory = directory
         self.file = directory / "cluster.yaml"
         self.nodes: list[Node] = []
         port = random.choice(PORT_RANGE[:-500])
-        for role, count in NODES_PER_ROLE.items():
+        for role, count in layout.node_counts.items():
             for index in range(count):
                 port = find_free_port(port + 2)
                 self.nodes.append(Node(f"{role}-{index + 1}", role, f"zone-{index % 3 + 1}", port))
@@ -73,7 +88,7 @@ class Cluster:
             for index, node in enumerate(self.nodes)
         ]
         (directory / "logs").mkdir(parents=True)
-        self.file.write_text(json.dumps({"nodes": entries}, indent=1))
+        self.file.write_text(json.dumps({"settings": layout.settings, "nodes": entries}, indent=1))
         product.run_command("credentials", "--cluster", self.file)
         self._tls_context = ssl.create_default_context(cafile=directory / "credentials" / "ca.pem")
         self._tls_context.load_cert_chain(directory / "credentials" / "admin.pem")
@@ -87,10 +102,14 @@ class Cluster:
     def get_data_directory(self, node: Node) -> Path:
         return self._directory / "data" / node.name
 
+    def get_log_file(self, node: Node) -> Path:
+        return self._directory / "logs" / f"{node.name}.log"
+
     def start_nodes(self, nodes: list[Node]) -> None:
-        environment = {**os.environ, "SEALFLOW_JAVA_OPTIONS": "-Xmx1g -XX:ActiveProcessorCount=2"}
         for node in nodes:
-            with (self._directory / "logs" / f"{node.name}.log").open("a") as log:
+            heap = self._layout.worker_heap if node.role == "worker" else "1g"
+            environment = {**os.environ, "SEALFLOW_JAVA_OPTIONS": f"-Xmx{heap} -XX:ActiveProcessorCount=2"}
+            with self.get_log_file(node).open("a") as log:
                 command = [str(self._product.launcher), "node", node.name, "--cluster", str(self.file)]
                 node.process = subprocess.Popen(command, stdout=log, stderr=log, env=environment)
 
@@ -106,6 +125,10 @@ class Cluster:
                 node.process.wait()
             node.process = None
 
+    def restart_nodes(self, nodes: list[Node]) -> None:
+        self.kill_nodes(nodes)
+        self.start_nodes(nodes)
+
     def drain_node(self, node: Node, *options: str) -> None:
         self._product.run_command("cluster", "drain", node.name, "--cluster", self.file, *options)
 
@@ -118,6 +141,10 @@ class Cluster:
         )
         with opener.open(self.get_url(node) + "/metrics", timeout=10) as response:
             return str(response.read().decode())
+
+    def sum_metric(self, nodes: list[Node], name: str) -> float:
+        pattern = re.compile(rf"^{name}(?:{{.*}})? (\S+)$", re.MULTILINE)
+        return sum(float(value) for node in nodes for value in pattern.findall(self.read_metrics(node)))
 
     def wait_until_recovered(self) -> None:
         """Waits until every node has joined and repaired its data, so that the next fault is within the model."""

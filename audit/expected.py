@@ -5,14 +5,24 @@ from collections.abc import Callable, Hashable, Iterable
 from itertools import accumulate
 from typing import TypeVar
 
+from expected_custom import (
+    FAILING_ID_DIVISOR,
+    compute_bursts,
+    compute_digests,
+    compute_expiring_digests,
+    compute_summary,
+)
 from model import SOURCES, Event, Row
 
 T = TypeVar("T")
 K = TypeVar("K", bound=Hashable)
 
-CONFLUENT_SINKS = (*SOURCES, "labels", "busy", "matches", "quotients", "keys", "errors")
-SEALED_SINKS = ("totals", "holds", "largest", "slot_totals", "net", "answers", "tallies", "balances")
-ORDERED_SINKS = ("numbered", "ordered_balances", "numbered_slots", "key_numbered")
+CONFLUENT_SINKS = (*SOURCES, "labels", "busy", "matches", "quotients", "keys", "counters.rows", "errors")
+SEALED_SINKS = (
+    *("totals", "holds", "largest", "slot_totals", "net", "answers", "tallies", "balances"),
+    *("summaries.rows", "bursts.rows", "expiring_digests.rows"),
+)
+ORDERED_SINKS = ("numbered", "ordered_balances", "numbered_slots", "key_numbered", "ordered_digests.rows")
 SINKS = CONFLUENT_SINKS + SEALED_SINKS + ORDERED_SINKS
 
 
@@ -31,9 +41,13 @@ def sum_amounts(events: Iterable[Event]) -> int:
     return sum(event.amount for event in events)
 
 
+def sort_events(events: Iterable[Event]) -> list[Event]:
+    return sorted(events, key=lambda event: (event.time, event.id))
+
+
 def accumulate_amounts(events: list[Event]) -> Iterable[tuple[Event, int]]:
     """Yields the events by (time, id), each with the running sum of amount."""
-    ordered = sorted(events, key=lambda event: (event.time, event.id))
+    ordered = sort_events(events)
     return zip(ordered, accumulate(event.amount for event in ordered), strict=True)
 
 
@@ -50,7 +64,9 @@ def compute_confluent_sinks(saved: dict[str, list[Event]]) -> dict[str, list[Row
             for refund in refunds.get((query.key, query.slot), [])
         ],
         "quotients": [(event_id, sign * (1000 // divisor)) for event_id, divisor, sign in remainders if divisor],
-        "errors": [(event_id,) for event_id, divisor, _ in remainders if not divisor],
+        "errors": [(event_id,) for event_id, divisor, _ in remainders if not divisor]
+        + [(event.id,) for event in saved["payments"] if event.id % FAILING_ID_DIVISOR == 0],
+        "counters.rows": [(*key, count + 1) for key, events in refunds.items() for count in range(len(events))],
         "keys": [(event.key,) for event in saved["refunds"]],
     }
 
@@ -65,7 +81,8 @@ def compute_sealed_sinks(saved: dict[str, list[Event]]) -> dict[str, list[Row]]:
         key: next(((event.id, total) for event, total in accumulate_amounts(events) if total >= 3000), None)
         for key, events in payments.items()
     }
-    sampled = [event for event in saved["payments"] + saved["refunds"] if event.id % 5 == 0]
+    sampled = sort_events(event for event in saved["payments"] + saved["refunds"] if event.id % 5 == 0)
+    sampled_by_key = group_by(sampled, lambda event: event.key)
     return {
         "totals": [(*key, *total) for key, total in totals.items()],
         "holds": [(*key, *crossing) for key, crossing in crossings.items() if crossing],
@@ -86,8 +103,15 @@ def compute_sealed_sinks(saved: dict[str, list[Event]]) -> dict[str, list[Row]]:
         ],
         "balances": [
             (key, event.id, event.time, balance)
-            for key, events in group_by(sampled, lambda event: event.key).items()
+            for key, events in sampled_by_key.items()
             for event, balance in accumulate_amounts(events)
+        ],
+        "summaries.rows": [
+            (*key, *summary) for key, events in payments.items() if (summary := compute_summary(sort_events(events)))
+        ],
+        "bursts.rows": [row for events in sampled_by_key.values() for row in compute_bursts(events)],
+        "expiring_digests.rows": [
+            row for events in sampled_by_key.values() for row in compute_expiring_digests(events)
         ],
     }
 
@@ -97,7 +121,9 @@ def compute_ordered_sinks(numbered: list[Row]) -> dict[str, list[Row]]:
     events = [(Event(*row[:-1]), row[-1]) for row in numbered]
     sampled = [(number, event.amount) for event, number in events if event.id % 5 == 0]
     balances = accumulate(amount for _, amount in sampled)
+    digests = compute_digests(event for event, _ in events if event.id % 5 == 0)
     return {
+        "ordered_digests.rows": [(number, digest) for (number, _), digest in zip(sampled, digests, strict=True)],
         "ordered_balances": [(number, balance) for (number, _), balance in zip(sampled, balances, strict=True)],
         "numbered_slots": [
             (slot, sum(number for _, number in group))

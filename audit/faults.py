@@ -173,8 +173,7 @@ class FaultSchedule:
 
     def _restart_node(self, node: Node) -> None:
         self._record_fault("kill", node.name)
-        self._cluster.kill_nodes([node])
-        self._cluster.start_nodes([node])
+        self._cluster.restart_nodes([node])
 
     def _pause_majorities(self) -> None:
         for role in self._random.sample(STORAGE_ROLES, 2):

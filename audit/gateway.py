@@ -24,10 +24,10 @@ def parse_time(text: str) -> int:
 class Gateway:
     """Repeats each request unchanged until it has a definite answer, as docs/gateway.md prescribes."""
 
-    def __init__(self, url: str, credential_directory: Path) -> None:
+    def __init__(self, url: str, credential_directory: Path, credential: str = "admin.pem") -> None:
         self._address = urlsplit(url).netloc
         self._context = ssl.create_default_context(cafile=credential_directory / "ca.pem")
-        self._context.load_cert_chain(credential_directory / "admin.pem")
+        self._context.load_cert_chain(credential_directory / credential)
         self._producer_paths: dict[int, str] = {}
 
     def start_call(self, request: Json) -> Future[Json]:

@@ -98,6 +98,7 @@ MUTATIONS: dict[str, tuple[str, Callable[[History], None]]] = {
     "one event is not delivered": ("confluent output", drop_event),
     "one hold is delivered twice": ("sealed output", duplicate_hold),
     "one total is off by one": ("sealed output", lambda history: increment_last_value(history, "totals")),
+    "one custom digest is off by one": ("sealed output", lambda history: increment_last_value(history, "bursts.rows")),
     "one sequence number is skipped": ("sequence numbers", lambda history: increment_last_value(history, "numbered")),
     "a replica has another row order": ("stable output", reorder_reread_rows),
     "confluent output waits for the end": ("no excess coordination", delay_confluent_output),

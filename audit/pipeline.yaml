@@ -64,5 +64,44 @@ components:
     compute: {sequence_number: sequence_number, balance: sum(amount)}
   numbered_slots: {type: aggregate, input: numbered, by: [slot], compute: {number_sum: sum(sequence_number)}}
   key_numbered: {type: sequence, input: refunds, by: [key]}
+  # Custom components of each placement; components/ holds their classes.
+  counters:
+    type: custom
+    class: audit.RecordCounter
+    inputs: {events: refunds}
+    outputs: {rows: {key: int64, slot: timestamp, event_count: int64}}
+    paths: [{from: events, to: rows, label: CW, gate: [key, slot], preserves: [key, slot]}]
+  summaries:
+    type: custom
+    class: audit.PartitionSummary
+    order_by: [time, id]
+    inputs: {events: payments}
+    outputs: {rows: {key: int64, slot: timestamp, digest: int64, average: float64, last_label: string}}
+    paths: [{from: events, to: rows, label: OW, gate: [key, slot], preserves: [key, slot], final: true}]
+  bursts:
+    type: custom
+    class: audit.RunningDigest
+    parameters: {gap_ms: 300}
+    order_by: [time, id]
+    release: prefix
+    inputs: {events: sampled}
+    outputs: &digest_outputs {rows: {key: int64, time: timestamp, digest: int64}}
+    paths: &digest_paths [{from: events, to: rows, label: OW, gate: [key], preserves: [key, time]}]
+  expiring_digests:
+    type: custom
+    class: audit.RunningDigest
+    parameters: {expiry_ms: 500}
+    order_by: [time, id]
+    release: prefix
+    inputs: {events: sampled}
+    outputs: *digest_outputs
+    paths: *digest_paths
+  ordered_digests:
+    type: custom
+    class: audit.RunningDigest
+    inputs: {events: numbered_sample}
+    outputs: {rows: {sequence_number: int64, digest: int64}}
+    paths: [{from: events, to: rows, label: OW, preserves: [sequence_number]}]
 sinks: [payments, refunds, votes, queries, labels, busy, matches, quotients, keys, totals, holds, largest,
-  slot_totals, net, answers, tallies, balances, numbered, ordered_balances, numbered_slots, key_numbered]
+  slot_totals, net, answers, tallies, balances, numbered, ordered_balances, numbered_slots, key_numbered,
+  counters.rows, summaries.rows, bursts.rows, expiring_digests.rows, ordered_digests.rows]

@@ -48,7 +48,7 @@ class Recording:
         self._adapter_command = [*options.product.compile_adapter(directory / "classes"), str(options.cluster_file)]
         options.product.run_command(
             "deploy", AUDIT_DIRECTORY / "pipeline.yaml", "--cluster", options.cluster_file,
-            "--shards", str(options.shard_count),
+            "--shards", str(options.shard_count), "--jar", options.product.compile_components(directory),
         )  # fmt: skip
         self.history = HistoryWriter(directory / "history.jsonl")
         self._adapters: list[Adapter] = []
