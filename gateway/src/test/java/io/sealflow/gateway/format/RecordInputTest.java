@@ -137,7 +137,7 @@ class RecordInputTest {
       }
       double expected;
       try {
-        expected = (Double) Values.parseValue(FieldType.FLOAT64, new String(text));
+        expected = (Double) ValueText.parseValue(FieldType.FLOAT64, new String(text));
       } catch (IllegalArgumentException invalid) {
         assertThatThrownBy(() -> parser.parse(text, 0, text.length))
             .isInstanceOf(IllegalArgumentException.class);
