@@ -5,11 +5,12 @@ import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
 import java.lang.management.MemoryUsage;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Warns when the data that survives full collections nearly fills the old generation. */
+/** Starts full collections, and warns when what survives them nearly fills the old generation. */
 final class HeapMonitor {
   /** The advice for a full heap. */
   static final String REMEDY =
@@ -27,6 +28,8 @@ final class HeapMonitor {
       ManagementFactory.getMemoryPoolMXBeans().stream()
           .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
           .toList();
+  private final CollectionSchedule schedule =
+      new CollectionSchedule(new SplittableRandom(), System.nanoTime());
   private boolean hasWarned;
 
   /** Returns the share of the old generation that was in use after its last collection. */
@@ -42,9 +45,13 @@ final class HeapMonitor {
   }
 
   void checkUsage() {
-    if (getLiveRatio() < WARNING_RATIO
-        && getUsedRatio(MemoryPoolMXBean::getUsage) >= COLLECTION_RATIO) {
+    long usedBytes = oldPools.stream().mapToLong(pool -> pool.getUsage().getUsed()).sum();
+    boolean isFillingUp =
+        getLiveRatio() < WARNING_RATIO
+            && getUsedRatio(MemoryPoolMXBean::getUsage) >= COLLECTION_RATIO;
+    if (isFillingUp || schedule.isCollectionDue(usedBytes, System.nanoTime())) {
       ManagementFactory.getMemoryMXBean().gc();
+      schedule.recordCollection(System.nanoTime());
     }
     double ratio = getLiveRatio();
     if (ratio >= WARNING_RATIO && !hasWarned) {
