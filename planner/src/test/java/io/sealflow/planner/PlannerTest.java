@@ -69,13 +69,10 @@ class PlannerTest {
     Topology topology = planPivara("planned");
 
     assertThat(findStage(topology, "hourly_totals").components())
-        .containsExactly(
-            "hourly_totals",
-            "fraud_holds",
-            "burst_holds",
-            "refund_holds",
-            "merchant_minutes",
-            "amount_profile");
+        .containsExactly("hourly_totals", "merchant_minutes", "amount_profile");
+    assertThat(findStage(topology, "burst_holds").components())
+        .as("prefix releases, and what shares their sort, do not wait for the close of the folds")
+        .containsExactly("fraud_holds", "burst_holds", "refund_holds");
     assertThat(findStage(topology, "hourly_totals").feeds()).hasSize(1);
     assertThat(findStage(topology, "card_velocity").components())
         .containsExactly("card_velocity", "impossible_travel", "tested_cards");

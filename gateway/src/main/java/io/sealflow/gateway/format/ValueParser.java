@@ -7,7 +7,7 @@ import java.util.Locale;
 import java.util.regex.Pattern;
 
 /**
- * Parses the values of one field that is not a string, as {@link Values#parseValue} does, but
+ * Parses the values of one field that is not a string, as {@link ValueText#parseValue} does, but
  * without allocation for short numbers and for UTC timestamps on a day that it has just seen.
  */
 final class ValueParser {

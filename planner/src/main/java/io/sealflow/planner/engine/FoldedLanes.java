@@ -14,7 +14,7 @@ import java.util.List;
 
 /**
  * Collects the rows of tasks that fold them in any order, and applies them a lane at a time. The
- * tasks emit nothing before a step, so the delay cannot be observed.
+ * tasks emit nothing before a partition closes, so the delay cannot be observed.
  */
 final class FoldedLanes implements AutoCloseable {
   /** More rows would gain little, and would lengthen the step that applies the rest. */
@@ -24,6 +24,7 @@ final class FoldedLanes implements AutoCloseable {
   private static final int MIN_LANE_ROW_COUNT = 256;
 
   private final SharedColumns columns;
+  private final List<TaskRunner> runners;
   private final List<InputPort> ports;
   private final LaneBuffer lanes;
   private final MemoryBudget budget;
@@ -32,6 +33,7 @@ final class FoldedLanes implements AutoCloseable {
   FoldedLanes(List<Member> members, Layout shuffleLayout, MemoryBudget budget) {
     this.budget = budget;
     columns = SharedColumns.of(members, shuffleLayout);
+    runners = members.stream().map(Member::runner).toList();
     ports =
         members.stream()
             .map(member -> new InputPort(member.runner(), member.input(), columns.layout()))
@@ -44,31 +46,47 @@ final class FoldedLanes implements AutoCloseable {
     Batch batch = columns.project(shuffled);
     int[] rows = columns.findRows(shuffled);
     if (!budget.allowsUnspillableRows()) {
-      applyLanesAbove(0);
-      finishLanes();
+      applyAllLanes();
       ports.forEach(port -> port.deliver(batch, rows));
       return;
     }
     lanes.addRows(batch, rows);
     if (lanes.hasLargeDictionary()) {
-      applyLanesAbove(0);
-      finishLanes();
+      applyAllLanes();
     } else {
-      applyLanesAbove(MAX_LANE_ROW_COUNT);
+      applyFullLanes(2 * rows.length);
     }
   }
 
-  private void applyLanesAbove(int rowCount) {
+  /** Uniform keys fill all lanes at once, so one call stops after {@code maxRowCount} rows. */
+  private void applyFullLanes(int maxRowCount) {
+    for (int rowCount = 0; rowCount < maxRowCount; ) {
+      int fullest = 0;
+      for (int lane = 1; lane < Lanes.COUNT; lane++) {
+        fullest = lanes.getRowCount(lane) > lanes.getRowCount(fullest) ? lane : fullest;
+      }
+      if (lanes.getRowCount(fullest) <= MAX_LANE_ROW_COUNT) {
+        return;
+      }
+      rowCount += lanes.getRowCount(fullest);
+      applyLane(fullest);
+    }
+  }
+
+  private void applyAllLanes() {
     for (int lane = 0; lane < Lanes.COUNT; lane++) {
-      if (lanes.getRowCount(lane) > rowCount) {
+      if (lanes.getRowCount(lane) > 0) {
         applyLane(lane);
       }
     }
+    finishLanes();
   }
 
-  /** Returns the work of applying all rows, which must precede the close of partitions. */
+  /** Returns the work of applying all rows if the step closes partitions, which it precedes. */
   Work applyRows() {
-    return Work.forEachLane(lanes, this::applyLane, this::finishLanes);
+    return runners.stream().anyMatch(TaskRunner::isCloseDue)
+        ? Work.forEachLane(lanes, this::applyLane, this::finishLanes)
+        : Work.DONE;
   }
 
   private void applyLane(int lane) {

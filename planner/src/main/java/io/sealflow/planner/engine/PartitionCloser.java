@@ -35,6 +35,11 @@ final class PartitionCloser implements PartitionSelector {
     closedForAnyKey = ignoreKeys(true);
   }
 
+  /** Returns what {@link #advance} would return. */
+  boolean canAdvance(Map<String, SealMap> sources) {
+    return !wait.resolve(sources).equals(region);
+  }
+
   /** Returns whether {@code sources} close more than before. */
   boolean advance(Map<String, SealMap> sources) {
     ClosedRegion previous = region;

@@ -189,6 +189,12 @@ final class TaskRunner {
     return heldOutputs.values();
   }
 
+  /** Returns false if the current step closes none of the task's partitions. */
+  boolean isCloseDue() {
+    return (finisher != null && finisher.canAdvance(sources))
+        || (deleter != null && deleter.canAdvance(sources));
+  }
+
   /** Emits the final output of the partitions that are closed for writers but not for readers. */
   Work finishPartitions() {
     return closePartitions(finisher, true);

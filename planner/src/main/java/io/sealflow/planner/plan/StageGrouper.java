@@ -3,6 +3,7 @@ package io.sealflow.planner.plan;
 import io.sealflow.analyzer.Coordination;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
+import io.sealflow.model.Release;
 import io.sealflow.planner.PlannerOptions;
 import io.sealflow.protocol.topology.Stage.Mode;
 import java.util.ArrayList;
@@ -16,13 +17,18 @@ import java.util.Set;
 /**
  * Fuses tasks into stages. Tasks fuse if they have one input, the same placement and shard key, and
  * inputs that are filters of the same stream. They then have the same origins and seal terms, so
- * none waits for anything that it would not wait for alone.
+ * none waits for anything that it would not wait for alone. A stage applies one step at a time, so
+ * tasks that are released by prefix stay apart from those that close whole windows, unless they
+ * share a sort.
  */
 final class StageGrouper {
   /** The tasks of one stage. */
   record Group(Mode mode, int shardCount, List<Task> tasks) {}
 
   private record FusionKey(Coordination coordination, String stream, Set<String> shardFields) {}
+
+  /** The key of a stage whose output must not wait for the close of a window. */
+  private record PrefixKey(FusionKey key) {}
 
   private final StreamGraph graph;
   private final PlannerOptions options;
@@ -59,7 +65,7 @@ final class StageGrouper {
     for (Task task : tasks) {
       groups
           .computeIfAbsent(
-              getFusionKey(task),
+              getStageKey(task, tasks),
               _ -> new Group(getMode(task), getShardCount(task), new ArrayList<>()))
           .tasks()
           .add(task);
@@ -88,6 +94,25 @@ final class StageGrouper {
   private Task getOrderOwner(Task task) {
     Task upstream = orderSources.get(task);
     return upstream == null ? task : getOrderOwner(upstream);
+  }
+
+  private Object getStageKey(Task task, List<Task> tasks) {
+    Object key = getFusionKey(task);
+    return key instanceof FusionKey fusionKey
+            && tasks.stream()
+                .anyMatch(
+                    other ->
+                        other.analysis().release() == Release.PREFIX
+                            && getFusionKey(other).equals(key)
+                            && sharesSort(task, other))
+        ? new PrefixKey(fusionKey)
+        : key;
+  }
+
+  private static boolean sharesSort(Task task, Task other) {
+    Task.Input input = task.inputs().getFirst();
+    return input.handling() == Task.Handling.SORT
+        && task.getSortIdentity(input).equals(other.getSortIdentity(other.inputs().getFirst()));
   }
 
   private Object getFusionKey(Task task) {
