@@ -4,10 +4,11 @@ import io.sealflow.cli.run.FileRun;
 import io.sealflow.cli.run.InputFiles;
 import io.sealflow.cli.run.InputSender;
 import io.sealflow.cli.run.RejectionFile;
-import io.sealflow.node.ClusterLayout;
+import io.sealflow.cli.run.RunLayout;
 import io.sealflow.node.LocalCluster;
 import io.sealflow.node.TemporaryDirectory;
 import io.sealflow.planner.PipelineCompiler;
+import io.sealflow.planner.PlannerOptions;
 import io.sealflow.protocol.env.DurableFiles;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.protocol.topology.Sink;
@@ -21,7 +22,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -37,9 +40,6 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init")
 final class RunCommand implements Callable<Integer> {
   private static final String REJECTED = "rejected";
-  private static final long INPUT_BYTES_PER_SHARD = 128_000_000;
-  private static final int CORES_PER_SHARD = 8;
-  private static final int MAX_CORES_OF_SHARED_NODES = 4;
 
   @Spec private CommandSpec spec;
   @Mixin private PipelineOptions pipelineOptions;
@@ -62,31 +62,56 @@ final class RunCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     Map<String, List<Path>> inputs = listInputs();
-    int shardCount = pipelineOptions.getShardCount(chooseShardCount(inputs));
-    Bundle bundle = pipelineOptions.loadBundle(shardCount);
-    Topology topology = new PipelineCompiler().compile(bundle).getTopology();
-    checkNames(topology, inputs);
+    try (var clusterDirectory = TemporaryDirectory.create()) {
+      CompletableFuture<Void> credentials =
+          CompletableFuture.runAsync(
+              () -> LocalCluster.createLoopbackCredentials(clusterDirectory.getPath()));
+      Bundle bundle;
+      try {
+        bundle = pipelineOptions.loadBundle(1);
+      } finally {
+        credentials.join();
+      }
+      return runBundle(bundle, inputs, clusterDirectory.getPath());
+    }
+  }
+
+  private int runBundle(Bundle loaded, Map<String, List<Path>> inputs, Path clusterDirectory)
+      throws IOException, InterruptedException, ExecutionException {
+    RunLayout layout = RunLayout.ofInputs(inputs);
+    Topology loadedTopology = new PipelineCompiler().compile(loaded).getTopology();
+    checkNames(loadedTopology, inputs);
+    int shardCount =
+        pipelineOptions.getShardCount(layout.chooseShardCount(loadedTopology.stages().size()));
+    Bundle bundle = setShardCount(loaded, shardCount);
+    Topology topology =
+        shardCount == 1 ? loadedTopology : new PipelineCompiler().compile(bundle).getTopology();
+
     PrintWriter progress = spec.commandLine().getErr();
     Files.createDirectories(outputDirectory);
     // The files are complete before they replace those of an earlier run.
-    try (var staging = TemporaryDirectory.createIn(outputDirectory);
-        var clusterDirectory = TemporaryDirectory.create()) {
-      Path rejectedPath =
-          Files.createFile(staging.getPath().resolve(REJECTED + FileRun.FILE_SUFFIX));
-      RejectionFile rejections = new RejectionFile(rejectedPath);
-      InputSender sender = new InputSender(rejections, progress);
+    try (var staging = TemporaryDirectory.createIn(outputDirectory)) {
+      RejectionFile rejections =
+          new RejectionFile(
+              Files.createFile(staging.getPath().resolve(REJECTED + FileRun.FILE_SUFFIX)));
       Map<String, Long> recordCounts;
-      progress.println("Starting a local cluster");
       try (rejections;
-          var cluster =
-              LocalCluster.start(clusterDirectory.getPath(), chooseLayout(inputs, shardCount));
-          var run = new FileRun(cluster, sender, progress)) {
+          var run =
+              new FileRun(
+                  () -> LocalCluster.start(clusterDirectory, layout.chooseNodes(shardCount)),
+                  new InputSender(rejections, progress),
+                  progress)) {
         recordCounts = run.execute(bundle, topology, inputs, staging.getPath());
       }
       moveFiles(staging.getPath());
-
       return reportOutcome(recordCounts, rejections);
     }
+  }
+
+  private static Bundle setShardCount(Bundle bundle, int shardCount) {
+    Map<String, String> options = new TreeMap<>(bundle.options());
+    options.put(PlannerOptions.SHARDS, Integer.toString(shardCount));
+    return new Bundle(bundle.pipelineText(), bundle.tables(), bundle.jars(), options);
   }
 
   /** A path without {@code SOURCE=} belongs to the source before it, as after a shell glob. */
@@ -104,34 +129,6 @@ final class RunCommand implements Callable<Integer> {
       files.addAll(InputFiles.listFiles(Path.of(parts[1])));
     }
     return inputs;
-  }
-
-  private static int chooseShardCount(Map<String, List<Path>> inputs) {
-    return Math.clamp(
-        Math.ceilDiv(sumFileSizes(inputs), INPUT_BYTES_PER_SHARD), 1, getMaxShardCount());
-  }
-
-  private static long sumFileSizes(Map<String, List<Path>> inputs) {
-    return inputs.values().stream()
-        .flatMap(List::stream)
-        .mapToLong(file -> file.toFile().length())
-        .sum();
-  }
-
-  /** One controller is enough, because the run ends if any node fails. */
-  private static ClusterLayout chooseLayout(Map<String, List<Path>> inputs, int shardCount) {
-    int workerCount = 3 * Math.min(shardCount, getMaxShardCount());
-    // A file is one log, which three nodes store.
-    int ingestCount = Math.min(workerCount, 3 * InputFiles.countFiles(inputs));
-    ClusterLayout layout = new ClusterLayout(1, ingestCount, workerCount);
-    boolean sharesNodes =
-        sumFileSizes(inputs) < INPUT_BYTES_PER_SHARD
-            || Runtime.getRuntime().availableProcessors() <= MAX_CORES_OF_SHARED_NODES;
-    return sharesNodes ? layout.withSharedNodes() : layout;
-  }
-
-  private static int getMaxShardCount() {
-    return Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_SHARD);
   }
 
   private void checkNames(Topology topology, Map<String, List<Path>> inputs) {

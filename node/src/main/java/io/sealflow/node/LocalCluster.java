@@ -63,6 +63,13 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
+  /** Creates the credentials of a cluster that is later generated in {@code directory}. */
+  public static void createLoopbackCredentials(Path directory) {
+    Path path = directory.toAbsolutePath().resolve(ClusterFile.DEFAULT_NAME);
+    CertificateAuthority.createClusterCredentials(
+        new ClusterFile(path, ClusterLayout.DEFAULT.createNodes(), Map.of()));
+  }
+
   /** Starts this host's nodes of a cluster file, and waits until each has joined. */
   public static LocalCluster start(Path clusterPath) {
     ClusterFile cluster = ClusterFile.read(clusterPath);

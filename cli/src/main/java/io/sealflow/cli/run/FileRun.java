@@ -12,7 +12,6 @@ import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.protocol.topology.Sink;
 import io.sealflow.protocol.topology.Source;
 import io.sealflow.protocol.topology.Topology;
-import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -27,9 +27,11 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Runs a pipeline over files on an empty local cluster. Each file is one producer. */
+/** Runs a pipeline over files on a local cluster of its own. Each file is one producer. */
 public final class FileRun implements AutoCloseable {
   /** The suffix of each sink's file. */
   public static final String FILE_SUFFIX = ".jsonl";
@@ -38,18 +40,20 @@ public final class FileRun implements AutoCloseable {
   private static final int CORES_PER_CLIENT = 8;
   private static final long HEALTH_CHECK_MILLIS = 200;
 
-  private final LocalCluster cluster;
+  private final Supplier<LocalCluster> clusterStarter;
   private final InputSender sender;
   private final PrintWriter progress;
   private final List<SealflowClient> clients = new ArrayList<>();
   private final ExecutorService readerThreads = Executors.newFixedThreadPool(CORE_COUNT);
   private final ExecutorService writerThreads = Executors.newCachedThreadPool();
   private final CompletableFuture<Void> failure = new CompletableFuture<>();
+  private final CompletableFuture<Void> deployment = new CompletableFuture<>();
+  private @Nullable LocalCluster cluster;
   private int fileCount;
 
-  public FileRun(LocalCluster cluster, InputSender sender, PrintWriter progress) {
+  public FileRun(Supplier<LocalCluster> clusterStarter, InputSender sender, PrintWriter progress) {
     this.progress = progress;
-    this.cluster = cluster;
+    this.clusterStarter = clusterStarter;
     this.sender = sender;
   }
 
@@ -62,13 +66,17 @@ public final class FileRun implements AutoCloseable {
       Bundle bundle, Topology topology, Map<String, List<Path>> inputs, Path directory)
       throws InterruptedException, ExecutionException {
     fileCount = InputFiles.countFiles(inputs);
+    Topology deployed = replaceProducers(topology, inputs);
+    CompletableFuture<Void> sends = startSending(deployed, inputs);
+    progress.println("Starting a local cluster");
+    cluster = clusterStarter.get();
     do {
       clients.add(cluster.connect());
     } while (clients.size() < Math.min(fileCount, CORE_COUNT / CORES_PER_CLIENT));
     SealflowClient client = clients.getFirst();
-    Topology deployed = replaceProducers(topology, inputs);
-    progress.println("Deploying the pipeline");
     await(client.getAdminClient().deploy(bundle, deployed));
+    deployment.complete(null);
+    progress.println("Reading the input");
 
     CompletableFuture<List<LogPosition>> ends = new CompletableFuture<>();
     Map<String, CompletableFuture<Long>> copies = new LinkedHashMap<>();
@@ -76,18 +84,7 @@ public final class FileRun implements AutoCloseable {
       copies.put(
           sink.name(), startTask(writerThreads, () -> copySink(sink.name(), directory, ends)));
     }
-    progress.println("Reading the input");
-    List<CompletableFuture<?>> sends = new ArrayList<>();
-    for (Source source : deployed.sources()) {
-      List<Path> files = inputs.getOrDefault(source.name(), List.of());
-      for (int index = 0; index < source.initialProducers().size(); index++) {
-        SealflowClient connection = clients.get(sends.size() % clients.size());
-        String name = source.initialProducers().get(index);
-        List<Path> ownFiles = files.isEmpty() ? files : List.of(files.get(index));
-        sends.add(startTask(readerThreads, () -> sendFiles(connection, source, name, ownFiles)));
-      }
-    }
-    await(CompletableFuture.allOf(sends.toArray(CompletableFuture[]::new)));
+    await(sends);
     progress.printf("%,d records saved; computing the results%n", sender.getSavedCount());
     ends.complete(await(client.getAdminClient().waitUntilDrained(ControllerClient.NO_TIMEOUT)));
     Map<String, Long> recordCounts = new LinkedHashMap<>();
@@ -99,11 +96,30 @@ public final class FileRun implements AutoCloseable {
 
   @Override
   public void close() {
+    deployment.cancel(false);
     readerThreads.shutdownNow();
     writerThreads.shutdownNow();
     clients.forEach(SealflowClient::close);
-    // The nodes' data is of no further use, and an orderly exit takes half a second.
-    cluster.getNodes().parallelStream().forEach(node -> cluster.kill(node.id()));
+    if (cluster != null) {
+      try (LocalCluster started = cluster) {
+        // The nodes' data is of no further use, and an orderly exit takes half a second.
+        started.getNodes().parallelStream().forEach(node -> started.kill(node.id()));
+      }
+    }
+  }
+
+  private CompletableFuture<Void> startSending(Topology topology, Map<String, List<Path>> inputs) {
+    List<CompletableFuture<?>> sends = new ArrayList<>();
+    for (Source source : topology.sources()) {
+      List<Path> files = inputs.getOrDefault(source.name(), List.of());
+      for (int index = 0; index < source.initialProducers().size(); index++) {
+        int clientIndex = sends.size();
+        String name = source.initialProducers().get(index);
+        Path file = files.isEmpty() ? null : files.get(index);
+        sends.add(startTask(readerThreads, () -> sendFile(clientIndex, source, name, file)));
+      }
+    }
+    return CompletableFuture.allOf(sends.toArray(CompletableFuture[]::new));
   }
 
   private static Topology replaceProducers(Topology topology, Map<String, List<Path>> inputs) {
@@ -122,29 +138,26 @@ public final class FileRun implements AutoCloseable {
         topology.name(), sources, topology.stages(), topology.feeds(), topology.outputs(), sinks);
   }
 
-  private long sendFiles(SealflowClient client, Source source, String name, List<Path> files)
+  /** Returns the last sequence number. {@code file} is null for an empty source. */
+  private long sendFile(int clientIndex, Source source, String name, @Nullable Path file)
       throws IOException {
-    ProducerOptions options =
+    ProducerOptions defaults =
         ProducerOptions.of(source.name(), name).withTimeout(ControllerClient.NO_TIMEOUT);
-    options =
-        options.withMaxBufferedEvents(
-            Math.max(options.maxBufferedEvents(), InputSender.MAX_BUFFERED_EVENTS / fileCount));
-    long nextSequence = 0;
-    try (Producer producer = client.openProducer(options).join()) {
-      for (Path file : files) {
-        nextSequence =
-            sender.sendInput(
-                file.toString(),
-                new FileInputStream(file.toFile()),
-                producer,
-                producer::sendBatch,
-                nextSequence);
-      }
+    int bufferShare = InputSender.MAX_BUFFERED_EVENTS / fileCount;
+    ProducerOptions options =
+        defaults.withMaxBufferedEvents(Math.max(defaults.maxBufferedEvents(), bufferShare));
+    CompletableFuture<Producer> opening =
+        deployment.thenCompose(
+            _ -> clients.get(clientIndex % clients.size()).openProducer(options));
+    if (file != null) {
+      sender.sendFile(file, source.schema(), opening, bufferShare);
+    }
+    try (Producer producer = opening.join()) {
       if (source.seal() != null) {
         producer.sealAll().join();
       }
+      return producer.getLastSavedSequence();
     }
-    return nextSequence;
   }
 
   private long copySink(String sink, Path directory, CompletableFuture<List<LogPosition>> ends)
@@ -177,7 +190,7 @@ public final class FileRun implements AutoCloseable {
         first.get(HEALTH_CHECK_MILLIS, TimeUnit.MILLISECONDS);
         return future.get();
       } catch (TimeoutException stillRunning) {
-        cluster.checkRunning();
+        Objects.requireNonNull(cluster).checkRunning();
       }
     }
   }

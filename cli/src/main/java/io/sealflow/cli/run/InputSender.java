@@ -1,13 +1,17 @@
 package io.sealflow.cli.run;
 
+import io.sealflow.api.Schema;
 import io.sealflow.client.Producer;
 import io.sealflow.gateway.RecordSender;
 import io.sealflow.gateway.format.InputFormatException;
 import io.sealflow.gateway.format.RecordInput;
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Sends CSV or JSON Lines inputs, records their rejections and prints progress. Thread-safe. */
@@ -37,25 +41,59 @@ public final class InputSender {
       RecordSender.BatchSender batchSender,
       long firstSequence)
       throws IOException {
-    RecordSender sender =
-        new RecordSender(
-            producer,
-            batchSender,
-            firstSequence,
-            (rejection, _) -> rejections.addRejection(name, rejection));
-    try {
-      RecordInput.readRecords(
-          input,
-          producer.getSchema(),
-          sender.andThen(rows -> addProgress(rows.batch().rowCount())));
-    } catch (InputFormatException exception) {
-      sender.awaitOutcomes();
-      throw new InputFormatException(name + ": " + exception.getMessage(), exception);
-    }
-    sender.awaitOutcomes();
-    savedCount.addAndGet(sender.getSavedCount());
-    duplicateCount.addAndGet(sender.getDuplicateCount());
+    RecordSender sender = createSender(name, producer, batchSender, firstSequence);
+    sendRecords(name, input, producer.getSchema(), CompletableFuture.completedFuture(sender), 0);
     return sender.getNextSequence();
+  }
+
+  /**
+   * Sends all records of a new producer, reading up to {@code readAheadCount} before it is open.
+   */
+  void sendFile(Path file, Schema schema, CompletableFuture<Producer> producer, int readAheadCount)
+      throws IOException {
+    String name = file.toString();
+    sendRecords(
+        name,
+        new FileInputStream(file.toFile()),
+        schema,
+        producer.thenApply(opened -> createSender(name, opened, opened::sendBatch, 0)),
+        readAheadCount);
+  }
+
+  private RecordSender createSender(
+      String name, Producer producer, RecordSender.BatchSender batchSender, long firstSequence) {
+    return new RecordSender(
+        producer,
+        batchSender,
+        firstSequence,
+        (rejection, _) -> rejections.addRejection(name, rejection));
+  }
+
+  private void sendRecords(
+      String name,
+      InputStream input,
+      Schema schema,
+      CompletableFuture<RecordSender> sender,
+      int readAheadCount)
+      throws IOException {
+    ReadAheadBuffer buffer =
+        new ReadAheadBuffer(
+            sender.thenApply(
+                target -> target.andThen(rows -> addProgress(rows.batch().rowCount()))),
+            readAheadCount);
+    InputFormatException failure = null;
+    try {
+      RecordInput.readRecords(input, schema, buffer);
+    } catch (InputFormatException exception) {
+      failure = new InputFormatException(name + ": " + exception.getMessage(), exception);
+    }
+    buffer.flush();
+    sender.join().awaitOutcomes();
+    if (failure != null) {
+      throw failure;
+    }
+    savedCount.addAndGet(sender.join().getSavedCount());
+    duplicateCount.addAndGet(sender.join().getDuplicateCount());
   }
 
   public long getSavedCount() {

@@ -2,11 +2,11 @@ package io.sealflow.gateway.format;
 
 import de.siegmar.fastcsv.reader.CsvCallbackHandler;
 import de.siegmar.fastcsv.reader.CsvParseException;
-import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import de.siegmar.fastcsv.reader.RecordType;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
+import io.sealflow.model.text.CsvHeader;
+import io.sealflow.model.text.FieldNames;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.UncheckedIOException;
@@ -31,14 +31,7 @@ final class CsvParser extends CsvCallbackHandler<@Nullable Void> {
   }
 
   void parse(Reader input) throws IOException {
-    try (var reader =
-        CsvReader.builder()
-            .fieldSeparator(header.separator())
-            .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
-            .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
-            .allowUnclosedQuote(false)
-            .trimWhitespacesAroundQuotes(header.isPadded())
-            .build(this, input)) {
+    try (var reader = header.configureReader().build(this, input)) {
       reader.forEach(_ -> {});
     } catch (UncheckedIOException exception) {
       throw exception.getCause();

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import io.sealflow.api.Schema;
+import io.sealflow.model.text.FieldNames;
 import java.io.IOException;
 import java.util.function.Consumer;
 

@@ -1,6 +1,7 @@
 package io.sealflow.gateway.format;
 
 import io.sealflow.api.Schema;
+import io.sealflow.model.text.CsvHeader;
 import java.io.BufferedReader;
 import java.io.FilterReader;
 import java.io.IOException;
@@ -10,7 +11,6 @@ import java.io.Reader;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads UTF-8 text as JSON Lines if its first record starts with a brace, and else as CSV. */
@@ -20,9 +20,6 @@ public final class RecordInput {
 
   private static final int BUFFER_LENGTH = 1 << 16;
   private static final char BYTE_ORDER_MARK = '\uFEFF';
-
-  /** An empty row, or the separator hint that spreadsheets write above the header. */
-  private static final Pattern PREAMBLE_ROW = Pattern.compile("[\\s,;|]*|sep=[,;\\t|]");
 
   /** JSON Lines, or CSV under a particular header. */
   interface Syntax {
@@ -83,7 +80,7 @@ public final class RecordInput {
     }
     long line = 1;
     String text = reader.readLine();
-    for (; text != null && PREAMBLE_ROW.matcher(text).matches(); text = reader.readLine()) {
+    for (; text != null && CsvHeader.isPreamble(text); text = reader.readLine()) {
       line++;
     }
     if (text == null) {
@@ -98,11 +95,19 @@ public final class RecordInput {
       new JsonRecordParser(assembler).parseRecord(text, line);
       syntax = RecordInput::parseJsonLines;
     } else {
-      CsvHeader header = CsvHeader.parse(text, line, assembler.getSchema());
+      CsvHeader header = parseHeader(text, line, assembler.getSchema());
       syntax = (lines, rows, lineCount) -> new CsvParser(header, lineCount, rows).parse(lines);
     }
     syntax.parseLines(reader, assembler, line);
     return syntax;
+  }
+
+  private static CsvHeader parseHeader(String text, long line, Schema schema) {
+    try {
+      return CsvHeader.parse(text, line, schema);
+    } catch (IllegalArgumentException exception) {
+      throw new InputFormatException(String.valueOf(exception.getMessage()), exception);
+    }
   }
 
   private static void parseJsonLines(BufferedReader reader, RowAssembler assembler, long lineCount)

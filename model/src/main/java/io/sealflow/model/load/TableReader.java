@@ -1,14 +1,17 @@
 package io.sealflow.model.load;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
-import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import io.sealflow.api.Field;
 import io.sealflow.api.Schema;
 import io.sealflow.model.LookupTable;
 import io.sealflow.model.ValueText;
-import java.io.ByteArrayInputStream;
+import io.sealflow.model.text.CsvHeader;
+import io.sealflow.model.text.FieldNames;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -38,11 +41,11 @@ final class TableReader {
     return tables.computeIfAbsent(
         new Request(file.text(), schema, keyFields),
         request -> {
-          try (CsvReader<CsvRecord> reader =
-              CsvReader.builder()
-                  .detectBomHeader(true)
-                  .ofCsvRecord(new ByteArrayInputStream(source.readBytes(request.file())))) {
-            return new LookupTable(request.file(), schema, readRows(reader.iterator(), request));
+          try {
+            return new LookupTable(
+                request.file(),
+                schema,
+                readRows(decodeText(source.readBytes(request.file())), request));
           } catch (IOException | IllegalArgumentException | CsvParseException exception) {
             Throwable cause =
                 exception instanceof CsvParseException && exception.getCause() != null
@@ -55,27 +58,38 @@ final class TableReader {
         });
   }
 
-  private static List<List<@Nullable Object>> readRows(
-      Iterator<CsvRecord> records, Request request) {
-    List<String> header = records.hasNext() ? records.next().getFields() : List.of();
-    List<Field> fields = request.schema().fields();
-    for (Field field : fields) {
-      if (Collections.frequency(header, field.name()) != 1) {
-        throw new IllegalArgumentException(
-            "the first row must name the column '" + field.name() + "' once, but is " + header);
-      }
+  private static String decodeText(byte[] bytes) {
+
+    try {
+      String text = StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+      return text.startsWith("\uFEFF") ? text.substring(1) : text;
+    } catch (CharacterCodingException exception) {
+      throw new IllegalArgumentException(
+          "the text is not UTF-8; save it in that encoding", exception);
     }
-    int[] columns = fields.stream().mapToInt(field -> header.indexOf(field.name())).toArray();
+  }
+
+  private static List<List<@Nullable Object>> readRows(String text, Request request) {
+    long headerLine = 1 + text.lines().takeWhile(CsvHeader::isPreamble).count();
+    Schema requiredSchema =
+        new Schema(
+            request.schema().fields().stream().map(field -> field.withOptional(false)).toList());
+    CsvHeader header =
+        CsvHeader.parse(
+            text.lines().skip(headerLine - 1).findFirst().orElse(""), headerLine, requiredSchema);
+    Iterator<CsvRecord> records =
+        header.configureReader().ofCsvRecord(text).stream()
+            .filter(record -> record.getStartingLineNumber() > headerLine)
+            .filter(record -> !record.getFields().stream().allMatch(String::isBlank))
+            .iterator();
     int[] keyIndexes = request.keyFields().stream().mapToInt(request.schema()::indexOf).toArray();
     List<List<@Nullable Object>> rows = new ArrayList<>();
     Map<List<Object>, Long> keyLines = new HashMap<>();
     while (records.hasNext()) {
       CsvRecord record = records.next();
       long line = record.getStartingLineNumber();
-      List<@Nullable Object> row = new ArrayList<>();
-      for (int index = 0; index < columns.length; index++) {
-        row.add(parseCell(record.getField(columns[index]), fields.get(index), line));
-      }
+      List<Field> fields = request.schema().fields();
+      List<@Nullable Object> row = parseRow(record, header, fields);
       List<Object> key = new ArrayList<>();
       for (int index : keyIndexes) {
         Object value = row.get(index);
@@ -99,6 +113,28 @@ final class TableReader {
       rows.add(Collections.unmodifiableList(row));
     }
     return Collections.unmodifiableList(rows);
+  }
+
+  private static List<@Nullable Object> parseRow(
+      CsvRecord record, CsvHeader header, List<Field> fields) {
+    long line = record.getStartingLineNumber();
+    List<String> cells = record.getFields();
+    if (cells.size() < header.namedCount()
+        || !cells.stream().skip(header.fields().length).allMatch(String::isBlank)) {
+      throw new IllegalArgumentException(
+          "line %d: the row has %d cells, but the header has %d"
+              .formatted(line, cells.size(), header.namedCount()));
+    }
+    List<@Nullable Object> row = new ArrayList<>();
+    fields.forEach(_ -> row.add(null));
+    for (int column = 0; column < header.namedCount(); column++) {
+      int field = header.fields()[column];
+      if (field != FieldNames.UNKNOWN) {
+        String cell = cells.get(column);
+        row.set(field, parseCell(header.isPadded() ? cell.strip() : cell, fields.get(field), line));
+      }
+    }
+    return row;
   }
 
   private static @Nullable Object parseCell(String text, Field field, long line) {

@@ -26,9 +26,12 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PipelineLoaderTest {
   private static final Path PIVARA = Path.of("../examples/pivara/pipeline.yaml");
+  private static final String NAME_LOOKUP =
+      "a: {type: lookup, input: events, table: t.csv, fields: {card: int64, name: string}, on: [card]}";
   private static final String HEADER =
       """
       pipeline: test
@@ -250,7 +253,7 @@ class PipelineLoaderTest {
         .containsExactly(Arrays.asList(7L, "a,b", null));
     Map.of(
             "card,name\n",
-            "column 'fee'",
+            "lacks the columns fee",
             "card,name,fee\n1,a,1\n1,b,2\n",
             "line 3: the key [1] is also on line 2",
             "card,name,fee\nx,a,1\n",
@@ -258,13 +261,43 @@ class PipelineLoaderTest {
             "card,name,fee\n1,a,-1\n",
             "outside",
             "card,name,fee\n1,a\n",
-            "fields")
+            "line 2: the row has 2 cells",
+            "card,name,fee\n1,a,1,2\n",
+            "line 2: the row has 4 cells")
         .forEach(
             (table, message) ->
                 assertThat(getErrors(() -> loadComponents(lookup, table)))
                     .singleElement()
                     .asString()
                     .contains("INVALID_TABLE", message));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\uFEFFcard,name\r\n7,café\r\n",
+        "sep=;\nCard;NAME\n;\n7;café\n  \n",
+        "\n,,\nname\tcard\t\ncafé\t7\t",
+        "card, name\n7, \"café\"\n"
+      })
+  void readsLookupTablesInTheDialectsOfInputFiles(String table) {
+    assertThat(
+            ((Component.Lookup) loadComponents(NAME_LOOKUP, table).getComponent("a"))
+                .table()
+                .rows())
+        .containsExactly(List.of(7L, "café"));
+  }
+
+  @Test
+  void refusesALookupTableThatIsNotUtf8() {
+    byte[] table = "card,name\n7,café\n".getBytes(StandardCharsets.ISO_8859_1);
+    PipelineFiles files =
+        new PipelineFiles("test.yaml", HEADER + NAME_LOOKUP.indent(2), Map.of("t.csv", table));
+
+    assertThat(getErrors(() -> PipelineLoader.load(files)))
+        .singleElement()
+        .asString()
+        .contains("not UTF-8");
   }
 
   @Test

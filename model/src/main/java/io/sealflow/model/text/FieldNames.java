@@ -1,4 +1,4 @@
-package io.sealflow.gateway.format;
+package io.sealflow.model.text;
 
 import io.sealflow.api.Schema;
 import java.util.HashMap;
@@ -6,13 +6,13 @@ import java.util.Locale;
 import java.util.Map;
 
 /** Maps column names and JSON keys to fields, ignoring case, spaces, hyphens and underscores. */
-final class FieldNames {
-  static final int UNKNOWN = -1;
+public final class FieldNames {
+  public static final int UNKNOWN = -1;
 
   private final Map<String, Integer> exactIndexes = new HashMap<>();
   private final Map<String, Integer> normalizedIndexes = new HashMap<>();
 
-  FieldNames(Schema schema) {
+  public FieldNames(Schema schema) {
     for (int field = 0; field < schema.size(); field++) {
       String name = schema.getField(field).name();
       exactIndexes.put(name, field);
@@ -21,7 +21,7 @@ final class FieldNames {
     }
   }
 
-  int findField(String name) {
+  public int findField(String name) {
     Integer field = exactIndexes.get(name);
     return field != null ? field : normalizedIndexes.getOrDefault(normalizeName(name), UNKNOWN);
   }

@@ -1,12 +1,14 @@
-package io.sealflow.gateway.format;
+package io.sealflow.model.text;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import io.sealflow.api.Schema;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -17,11 +19,24 @@ import java.util.stream.Stream;
  * @param isPadded whether spaces surround the names, and are therefore not part of any cell
  * @param isQuoted whether the writer quotes text without need, so that it may also quote a null
  */
-record CsvHeader(char separator, int[] fields, int namedCount, boolean isPadded, boolean isQuoted) {
+public record CsvHeader(
+    char separator, int[] fields, int namedCount, boolean isPadded, boolean isQuoted) {
   private static final int MAX_QUOTED_LENGTH = 200;
 
-  /** Parses {@code text} with the separator under which it names the most fields. */
-  static CsvHeader parse(String text, long line, Schema schema) {
+  /** An empty row, or the separator hint that spreadsheets write above the header. */
+  private static final Pattern PREAMBLE_ROW = Pattern.compile("[\\s,;|]*|sep=[,;\\t|]");
+
+  /** Returns whether {@code text} is a row that may precede the header. */
+  public static boolean isPreamble(String text) {
+    return PREAMBLE_ROW.matcher(text).matches();
+  }
+
+  /**
+   * Parses {@code text} with the separator under which it names the most fields.
+   *
+   * @throws IllegalArgumentException if a column is repeated, or that of a required field is absent
+   */
+  public static CsvHeader parse(String text, long line, Schema schema) {
     FieldNames names = new FieldNames(schema);
     CsvHeader header =
         Stream.of(',', ';', '\t', '|')
@@ -34,7 +49,7 @@ record CsvHeader(char separator, int[] fields, int namedCount, boolean isPadded,
       long count = Arrays.stream(header.fields).filter(column -> column == field).count();
       String name = schema.getField(field).name();
       if (count > 1) {
-        throw new InputFormatException(
+        throw new IllegalArgumentException(
             "line " + line + ": the header has " + count + " columns for the field '" + name + "'");
       }
       if (count == 0 && (!schema.getField(field).optional() || header.countKnownColumns() == 0)) {
@@ -42,7 +57,7 @@ record CsvHeader(char separator, int[] fields, int namedCount, boolean isPadded,
       }
     }
     if (!missingNames.isEmpty()) {
-      throw new InputFormatException(
+      throw new IllegalArgumentException(
           "line %d: the first row must be a header, but it lacks the columns %s; it is '%s'"
               .formatted(
                   line,
@@ -50,6 +65,16 @@ record CsvHeader(char separator, int[] fields, int namedCount, boolean isPadded,
                   text.substring(0, Math.min(text.length(), MAX_QUOTED_LENGTH))));
     }
     return header;
+  }
+
+  /** Returns the settings for the rows. The caller checks their cell counts. */
+  public CsvReader.CsvReaderBuilder configureReader() {
+    return CsvReader.builder()
+        .fieldSeparator(separator)
+        .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+        .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+        .allowUnclosedQuote(false)
+        .trimWhitespacesAroundQuotes(isPadded);
   }
 
   private static CsvHeader split(String text, char separator, FieldNames names) {
