@@ -34,7 +34,7 @@ import picocli.CommandLine.Spec;
 /** Reports the coordination that each component of a pipeline needs. */
 @Command(
     name = "analyze",
-    description = "Report which components need no coordination, seals or an order.")
+    description = "Reports which components need no coordination, seals or an order.")
 @SuppressWarnings("NullAway.Init") // picocli assigns the fields.
 final class AnalyzeCommand implements Callable<Integer> {
   enum Format {

@@ -61,7 +61,9 @@ final class ClusterStartCommand implements Callable<Integer> {
     try (LocalCluster cluster = startCluster(command)) {
       command
           .getOut()
-          .printf("Started %d nodes of %s%n", cluster.getNodes().size(), cluster.getClusterFile());
+          .printf(
+              "Started %s of %s%n",
+              Counts.formatCount(cluster.getNodes().size(), "node"), cluster.getClusterFile());
       ClusterUrlCommand.getGatewayUrls(cluster.getNodes())
           .forEach(url -> command.getErr().println("HTTP gateway: " + url));
       while (isForeground

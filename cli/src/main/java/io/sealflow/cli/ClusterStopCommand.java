@@ -24,7 +24,7 @@ final class ClusterStopCommand implements Callable<Integer> {
     Objects.requireNonNull(spec)
         .commandLine()
         .getOut()
-        .printf("Stopped %d nodes of %s%n", stoppedCount, cluster.path());
+        .printf("Stopped %s of %s%n", Counts.formatCount(stoppedCount, "node"), cluster.path());
     return ExitStatus.SUCCESS;
   }
 }

@@ -38,9 +38,9 @@ final class DeployCommand implements Callable<Integer> {
     spec.commandLine()
         .getOut()
         .printf(
-            "Deployed %s in %d stages. Sinks: %s%n",
+            "Deployed %s in %s. Sinks: %s%n",
             topology.name(),
-            topology.stages().size(),
+            Counts.formatCount(topology.stages().size(), "stage"),
             String.join(", ", topology.sinks().stream().map(Sink::name).toList()));
     return ExitStatus.SUCCESS;
   }

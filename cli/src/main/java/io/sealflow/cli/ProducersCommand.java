@@ -39,9 +39,10 @@ final class ProducersCommand {
         SealExplanation explanation = admin.explainSeal(name, null, SealMap.CLOSED).join();
         getOutput()
             .printf(
-                "Source %s: %d members in version %d, closed before %s.%n",
+                "Source %s: %s in version %d, closed before %s.%n",
                 name,
-                explanation.getProducers(ProducerRecord.State.MEMBER).size(),
+                Counts.formatCount(
+                    explanation.getProducers(ProducerRecord.State.MEMBER).size(), "member"),
                 explanation.membershipVersion(),
                 ProducerTable.formatSealedTime(explanation.closedBefore()));
         ProducerTable.printProducers(getOutput(), explanation.producers());

@@ -163,7 +163,9 @@ final class RunCommand implements Callable<Integer> {
   private int reportOutcome(Map<String, Long> recordCounts, RejectionFile rejections) {
     recordCounts.forEach(
         (sink, count) ->
-            spec.commandLine().getOut().printf("%s: %,d records%n", getOutputFile(sink), count));
+            spec.commandLine()
+                .getOut()
+                .printf("%s: %s%n", getOutputFile(sink), Counts.formatCount(count, "record")));
     PrintWriter error = spec.commandLine().getErr();
     long errorCount = recordCounts.getOrDefault(Sink.ERRORS, 0L);
     if (errorCount > 0) {

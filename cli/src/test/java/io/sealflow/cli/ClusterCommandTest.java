@@ -30,7 +30,7 @@ class ClusterCommandTest {
               result ->
                   result.output().lines().filter(line -> line.contains(" live ")).count() == 7);
       assertThat(runCommand("cluster", "stop", "--node=worker-2").output()).contains("Stopped 1");
-      assertThat(runCommand("cluster", "start").output()).contains("Started 1 nodes");
+      assertThat(runCommand("cluster", "start").output()).contains("Started 1 node of");
       assertThat(runCommand("cluster", "start", "--workers=4").exitStatus())
           .isEqualTo(ExitStatus.USAGE);
     } finally {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class ReplicationCheck {
   private static final long TOLERATED_LAG_NANOS = Duration.ofMillis(500).toNanos();
 
-  /** By shard, the sum of the input offsets of its furthest replica. */
+  /** By shard, the sum of the input offsets of its most advanced replica. */
   private record Round(long nanos, long[] offsetSums) {}
 
   private final EventLoop loop;

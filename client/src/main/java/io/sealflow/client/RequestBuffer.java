@@ -52,7 +52,7 @@ final class RequestBuffer {
     long sequence;
     int rowBytes;
     try {
-      waitForRoom(1);
+      waitForCapacity(1);
       sequence = assignSequences(requestedSequence, 1);
       rowBytes = EventShapes.checkValues(schema, values);
     } catch (ProducerException error) {
@@ -95,7 +95,7 @@ final class RequestBuffer {
     }
     CompletableFuture<SendResult> future = new CompletableFuture<>();
     try {
-      waitForRoom(rowCount);
+      waitForCapacity(rowCount);
       long firstSequence =
           assignSequences(
               requestedSequence,
@@ -112,7 +112,7 @@ final class RequestBuffer {
   synchronized CompletableFuture<Void> addSeal(SealMap region) {
     SealRequest request = new SealRequest(region);
     try {
-      waitForRoom(-Math.max(options.maxBufferedEvents(), MAX_COLLECTED_ROWS));
+      waitForCapacity(-Math.max(options.maxBufferedEvents(), MAX_COLLECTED_ROWS));
       addRequest(request);
     } catch (ProducerException error) {
       request.fail(error);
@@ -166,7 +166,7 @@ final class RequestBuffer {
   }
 
   /** A request that exceeds the whole buffer is admitted when the buffer is empty. */
-  private void waitForRoom(long weight) {
+  private void waitForCapacity(long weight) {
     long remainingNanos = isLoopThread() ? 0 : options.timeout().toNanos();
     while (failure == null
         && bufferedWeight > 0

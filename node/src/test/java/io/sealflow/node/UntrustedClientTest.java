@@ -41,7 +41,7 @@ class UntrustedClientTest {
   private MessageFuzzer fuzzer;
 
   static LongStream getSeeds() {
-    return LongStream.rangeClosed(1, Long.getLong("sealflow.fuzzSeeds", 3));
+    return LongStream.rangeClosed(1, Long.getLong("sealflow.seedCount", 3));
   }
 
   @Test

@@ -187,17 +187,17 @@ class GatewayTest {
 
   @Test
   void describesAnUnknownOrFormerProducerWithoutAddingIt() throws Exception {
-    String guest = "/v1/sources/names/producers/guest";
-    assertThat(admin.get(guest).body())
+    String nonMember = "/v1/sources/names/producers/guest";
+    assertThat(admin.get(nonMember).body())
         .isEqualTo("{\"next_sequence\":0,\"sealed_before\":\"start\",\"member\":false}\n");
     assertThat(pipeline.client.getAdminClient().explainSeal("names", null, 0).join().producers())
         .hasSize(1);
 
-    assertThat(admin.send("PUT", guest, "").status()).isEqualTo(200);
-    assertThat(admin.get(guest).body()).doesNotContain("member");
-    checkCounts(admin.post(guest + "/events?first_sequence=0", createEvents(0, 3)), 3, 0);
+    assertThat(admin.send("PUT", nonMember, "").status()).isEqualTo(200);
+    assertThat(admin.get(nonMember).body()).doesNotContain("member");
+    checkCounts(admin.post(nonMember + "/events?first_sequence=0", createEvents(0, 3)), 3, 0);
     pipeline.client.getAdminClient().removeProducer("names", "guest").join();
-    assertThat(admin.get(guest).body()).contains("\"next_sequence\":3,", "\"member\":false");
+    assertThat(admin.get(nonMember).body()).contains("\"next_sequence\":3,", "\"member\":false");
 
     admin.post(getPath("names", "/seal"), SEAL_ALL);
     assertThat(pipeline.readDrained("names_counts")).hasSize(3);

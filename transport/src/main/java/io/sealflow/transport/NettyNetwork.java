@@ -75,7 +75,7 @@ public final class NettyNetwork implements Network {
       NettyEventLoop loop, ClusterFile cluster, NodeSpec node, Credential credential) {
     if (credential.getPrincipal().role() != Principal.Role.NODE) {
       throw new IllegalArgumentException(
-          "a node needs a node credential, but has that of " + credential.getPrincipal());
+          "a node needs a node credential, but has " + credential.getPrincipal());
     }
     NettyNetwork network = new NettyNetwork(loop, cluster, node.id(), credential);
     String host = cluster.getListenHost(node);

@@ -127,26 +127,26 @@ public final class Truncator {
         return truncation;
       }
     }
-    return selectFurthestPair(checkpoints, limit, truncation);
+    return selectMostAdvancedPair(checkpoints, limit, truncation);
   }
 
   /**
-   * Returns the furthest vector up to {@code limit} that two checkpoints allow. Ranking them singly
+   * Returns the highest vector up to {@code limit} that two checkpoints allow. Ranking them singly
    * could pair a stalled replica, ahead in one log, with one that waits for truncation of another.
    */
-  private static long[] selectFurthestPair(
+  private static long[] selectMostAdvancedPair(
       List<long[]> checkpoints, long[] limit, long[] truncation) {
-    long[] furthest = truncation;
+    long[] highest = truncation;
     for (int first = 0; first < checkpoints.size(); first++) {
       for (int second = 0; second < first; second++) {
         long[] allowed =
             getMinimum(limit, getMinimum(checkpoints.get(first), checkpoints.get(second)));
-        if (Arrays.stream(allowed).sum() > Arrays.stream(furthest).sum()) {
-          furthest = allowed;
+        if (Arrays.stream(allowed).sum() > Arrays.stream(highest).sum()) {
+          highest = allowed;
         }
       }
     }
-    return furthest;
+    return highest;
   }
 
   private static long[] getMinimum(long[] left, long[] right) {

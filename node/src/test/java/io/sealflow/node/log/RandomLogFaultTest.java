@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /**
  * Runs producers and competing writers under seeded faults, then heals and checks that nothing
  * acknowledged or served is lost or changed, and that every entry has three copies again. {@code
- * -Dsealflow.seeds=N} and {@code -Dsealflow.firstSeed=N} select the seeds.
+ * -Dsealflow.seedCount=N} and {@code -Dsealflow.firstSeed=N} select the seeds.
  */
 class RandomLogFaultTest {
   private static final int PRODUCER_COUNT = 2;
@@ -41,7 +41,7 @@ class RandomLogFaultTest {
 
   static LongStream getSeeds() {
     long firstSeed = Long.getLong("sealflow.firstSeed", 0);
-    return LongStream.range(firstSeed, firstSeed + Long.getLong("sealflow.seeds", 50));
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("sealflow.seedCount", 50));
   }
 
   @ParameterizedTest(name = "seed {0}")

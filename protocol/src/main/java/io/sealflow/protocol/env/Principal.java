@@ -1,5 +1,7 @@
 package io.sealflow.protocol.env;
 
+import java.util.Locale;
+
 /**
  * An authenticated identity.
  *
@@ -12,6 +14,11 @@ public record Principal(Role role, String name) {
     ADMIN,
     PRODUCER,
     CONSUMER
+  }
+
+  @Override
+  public String toString() {
+    return "the " + role.name().toLowerCase(Locale.ROOT) + " credential '" + name + "'";
   }
 
   public boolean hasRole(Role requiredRole) {

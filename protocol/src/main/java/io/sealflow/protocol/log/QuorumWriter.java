@@ -98,7 +98,7 @@ public final class QuorumWriter implements LogWriter {
 
   @Override
   public boolean hasCredit() {
-    boolean hasCredit = window.hasRoom() && hasReplicaCredit();
+    boolean hasCredit = window.hasCapacity() && hasReplicaCredit();
     creditReported &= hasCredit;
     return hasCredit;
   }

@@ -43,7 +43,7 @@ final class WriteWindow {
     return entries.get((int) (offset - committedOffset));
   }
 
-  boolean hasRoom() {
+  boolean hasCapacity() {
     return entries.size() < MAX_ENTRY_COUNT && byteCount < MAX_BYTES;
   }
 

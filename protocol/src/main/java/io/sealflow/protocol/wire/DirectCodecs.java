@@ -90,10 +90,7 @@ final class DirectCodecs {
     writer.writeSigned(append.segmentNumber());
     writer.writeSigned(append.committedOffset());
     writer.writeSigned(append.firstOffset());
-    writer.writeUnsigned(append.entries().size());
-    for (LogEntry entry : append.entries()) {
-      entryCodec.write(entry, writer);
-    }
+    writeEntries(append.entries(), entryCodec, writer);
     ScalarCodecs.writeBoolean(append.acknowledgementRequested(), writer);
   }
 
@@ -102,10 +99,7 @@ final class DirectCodecs {
     long segmentNumber = reader.readSigned();
     long committedOffset = reader.readSigned();
     long firstOffset = reader.readSigned();
-    List<LogEntry> entries = new ArrayList<>(2);
-    for (int remaining = reader.readCount(); remaining > 0; remaining--) {
-      entries.add((LogEntry) requireNonNull(entryCodec.read(reader)));
-    }
+    List<LogEntry> entries = readEntries(entryCodec, reader);
     return new Append(
         log,
         segmentNumber,
@@ -113,6 +107,21 @@ final class DirectCodecs {
         firstOffset,
         entries,
         ScalarCodecs.readBoolean(reader));
+  }
+
+  static void writeEntries(List<LogEntry> entries, Codec entryCodec, WireWriter writer) {
+    writer.writeUnsigned(entries.size());
+    for (LogEntry entry : entries) {
+      entryCodec.write(entry, writer);
+    }
+  }
+
+  static List<LogEntry> readEntries(Codec entryCodec, WireReader reader) {
+    List<LogEntry> entries = new ArrayList<>(2);
+    for (int remaining = reader.readCount(); remaining > 0; remaining--) {
+      entries.add((LogEntry) requireNonNull(entryCodec.read(reader)));
+    }
+    return entries;
   }
 
   private static void writeAcknowledgement(Acknowledgement acknowledgement, WireWriter writer) {

@@ -1,7 +1,5 @@
 package io.sealflow.protocol.wire;
 
-import static java.util.Objects.requireNonNull;
-
 import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.feed.FeedChunk.Range;
 import io.sealflow.protocol.log.LogEntry;
@@ -33,10 +31,7 @@ final class FeedChunkCodec {
       writer.writeSigned(range.rowCount());
     }
     writer.writeBytes(chunk.batch());
-    writer.writeUnsigned(chunk.entries().size());
-    for (LogEntry entry : chunk.entries()) {
-      entryCodec.write(entry, writer);
-    }
+    DirectCodecs.writeEntries(chunk.entries(), entryCodec, writer);
   }
 
   private static FeedChunk readChunk(Codec entryCodec, WireReader reader) {
@@ -51,10 +46,6 @@ final class FeedChunkCodec {
               ScalarCodecs.readInt(reader)));
     }
     byte[] batch = reader.readBytes();
-    List<LogEntry> entries = new ArrayList<>();
-    for (int remaining = reader.readCount(); remaining > 0; remaining--) {
-      entries.add((LogEntry) requireNonNull(entryCodec.read(reader)));
-    }
-    return new FeedChunk(ranges, batch, entries);
+    return new FeedChunk(ranges, batch, DirectCodecs.readEntries(entryCodec, reader));
   }
 }

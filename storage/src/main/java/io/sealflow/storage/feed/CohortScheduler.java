@@ -27,7 +27,7 @@ final class CohortScheduler {
 
   /** A group with a ready stream, and the candidates among its streams. */
   private record ReadyGroup(
-      StreamGroup group, double minLag, StreamCursor rearmost, StreamCursor oldest) {
+      StreamGroup group, double minLag, StreamCursor mostLagging, StreamCursor oldest) {
     long getOldestTurn() {
       return oldest.getStream().getLastTurn();
     }
@@ -79,7 +79,7 @@ final class CohortScheduler {
         }
       }
       ReadyGroup selected = readyGroups.remove(bestIndex);
-      StreamCursor target = isFairTurn ? selected.oldest : selected.rearmost;
+      StreamCursor target = isFairTurn ? selected.oldest : selected.mostLagging;
       if (target.isReady()) {
         return selected.group.createCohort(target);
       }
@@ -106,19 +106,19 @@ final class CohortScheduler {
         minLag = Math.min(minLag, cursor.getLag());
       }
     }
-    StreamCursor rearmost = null;
+    StreamCursor mostLagging = null;
     StreamCursor oldest = null;
     for (StreamCursor cursor : readyCursors) {
       if (cursor.getLag() <= 2 * minLag + MERGE_LAG
-          && (rearmost == null || cursor.getLag() > rearmost.getLag())) {
-        rearmost = cursor;
+          && (mostLagging == null || cursor.getLag() > mostLagging.getLag())) {
+        mostLagging = cursor;
       }
       if (oldest == null || cursor.getStream().getLastTurn() < oldest.getStream().getLastTurn()) {
         oldest = cursor;
       }
     }
-    if (rearmost != null && oldest != null) {
-      readyGroups.add(new ReadyGroup(group, minLag, rearmost, oldest));
+    if (mostLagging != null && oldest != null) {
+      readyGroups.add(new ReadyGroup(group, minLag, mostLagging, oldest));
     }
   }
 }

@@ -139,7 +139,7 @@ final class GroupCommitter {
         break;
       }
       encodePayload(queue.get(recordCount));
-    } while (files.hasRoom(file, queue.get(recordCount).getSize()));
+    } while (files.hasCapacity(file, queue.get(recordCount).getSize()));
     buffer.flushBytes(file);
     return recordCount;
   }

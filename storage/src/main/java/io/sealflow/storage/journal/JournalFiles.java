@@ -125,7 +125,7 @@ final class JournalFiles {
   /** Returns the file for a group commit that starts with a record of {@code recordBytes}. */
   JournalFile getFileFor(int recordBytes) {
     JournalFile file = activeFile;
-    if (file == null || !hasRoom(file, recordBytes)) {
+    if (file == null || !hasCapacity(file, recordBytes)) {
       file = freeFiles.isEmpty() ? createFile() : freeFiles.removeFirst();
       file.reset(++lastGeneration, loop.getRandom().nextLong());
       addUsedFile(file);
@@ -135,7 +135,7 @@ final class JournalFiles {
   }
 
   /** A record that is larger than a file gets a file of its own. */
-  boolean hasRoom(JournalFile file, int recordBytes) {
+  boolean hasCapacity(JournalFile file, int recordBytes) {
     return file.getRecordCount() == 0 || (long) file.writePosition + recordBytes <= fileBytes;
   }
 
