@@ -41,6 +41,16 @@ class LingerTest {
         .isLessThan(3 * 150);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {10, 13, 16, 20, 24})
+  void steadyAppendsCarryTheCommittedOffsetAndTheLastOneIsNotified(int periodMillis) {
+    long appendCount = Math.ceilDiv(1000, periodMillis);
+
+    assertThat(countMessagesOfSteadyLoad(periodMillis)).isLessThanOrEqualTo(3 * (appendCount + 3));
+    cluster.runFor(30);
+    assertThat(cluster.getServedIds(LogCluster.FIRST_LOG)).hasSize((int) appendCount);
+  }
+
   private long measureAwaitedSends(int count) {
     long startNanos = cluster.simulation.getElapsedNanos();
     for (int index = 0; index < count; index++) {

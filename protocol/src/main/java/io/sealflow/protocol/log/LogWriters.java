@@ -20,7 +20,7 @@ public final class LogWriters implements LogWriter.Factory {
   private static final Duration TICK_PERIOD = Duration.ofMillis(50);
 
   /** Longer than a producer's linger, so that under load the next append carries the offset. */
-  private static final Duration COMMIT_NOTIFICATION_DELAY = Duration.ofMillis(12);
+  static final Duration COMMIT_NOTIFICATION_DELAY = Duration.ofMillis(12);
 
   final EventLoop loop;
   private final Network network;
@@ -88,8 +88,8 @@ public final class LogWriters implements LogWriter.Factory {
 
   private void notifyCommits() {
     notificationScheduled = false;
-    long idleSinceNanos = loop.getMonotonicNanos() - COMMIT_NOTIFICATION_DELAY.toNanos();
-    writers.forEach(writer -> writer.notifyCommit(idleSinceNanos));
+    long nowNanos = loop.getMonotonicNanos();
+    writers.forEach(writer -> writer.notifyCommit(nowNanos));
   }
 
   private void handleAcknowledgements(Peer peer, LogMessages.Acknowledgements message) {

@@ -128,7 +128,7 @@ public final class QuorumWriter implements LogWriter {
   @Override
   public void close() {
     if (!channels.isEmpty()) {
-      notifyCommit(loop.getMonotonicNanos());
+      channels.forEach(ReplicaChannel::sendCommittedOffset);
       writers.removeWriter(getLog(), this);
     }
     channels.forEach(ReplicaChannel::close);
@@ -180,9 +180,9 @@ public final class QuorumWriter implements LogWriter {
     }
   }
 
-  void notifyCommit(long idleSinceNanos) {
+  void notifyCommit(long nowNanos) {
     for (ReplicaChannel channel : channels) {
-      channel.notifyCommit(idleSinceNanos);
+      channel.notifyCommit(nowNanos);
     }
   }
 

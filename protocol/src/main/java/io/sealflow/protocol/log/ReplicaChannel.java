@@ -17,6 +17,11 @@ final class ReplicaChannel {
   private static final long SUSPICION_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long MAX_APPEND_BYTES = 512 << 10;
 
+  /** A writer that appends at least this often is expected to continue. */
+  private static final long MAX_STEADY_INTERVAL_NANOS = Duration.ofMillis(25).toNanos();
+
+  private static final long MIN_ENTRY_INTERVAL_NANOS = Duration.ofMillis(1).toNanos();
+
   final int nodeId;
   private final LogWriters writers;
   private final SendQueue queue;
@@ -27,6 +32,8 @@ final class ReplicaChannel {
   private long sentCommittedOffset;
   private long durableOffset;
   private long lastSendNanos;
+  private long lastEntryNanos;
+  private long entryIntervalNanos;
   private long lastAnswerNanos;
   private long lastProgressNanos;
   private long retransmissionNanos = MIN_RETRANSMISSION_NANOS;
@@ -46,6 +53,7 @@ final class ReplicaChannel {
     lastAnswerNanos = writers.loop.getMonotonicNanos();
     lastProgressNanos = lastAnswerNanos;
     lastSendNanos = lastAnswerNanos - HEARTBEAT_NANOS;
+    lastEntryNanos = lastSendNanos;
   }
 
   /** Sends the entries that have not been sent, as far as the connection accepts them. */
@@ -70,6 +78,11 @@ final class ReplicaChannel {
       byteCount += EntrySizes.estimateBytes(entry);
     }
     sendAppend(entries, byteCount, true, nowNanos);
+    // The entries of one flush, such as events and a mark, count as one append.
+    if (nowNanos - lastEntryNanos >= MIN_ENTRY_INTERVAL_NANOS) {
+      entryIntervalNanos = nowNanos - lastEntryNanos;
+      lastEntryNanos = nowNanos;
+    }
     return sentOffset < window.getNextOffset();
   }
 
@@ -93,14 +106,22 @@ final class ReplicaChannel {
   }
 
   /** Sends the committed offset if it is news, unless an append is likely to carry it soon. */
-  void notifyCommit(long idleSinceNanos) {
-    if (sentCommittedOffset >= window.getCommittedOffset()) {
-      return;
-    }
-    if (lastSendNanos - idleSinceNanos <= 0) {
-      sendAppend(List.of(), 0, false, lastSendNanos);
-    } else {
+  void notifyCommit(long nowNanos) {
+    long idleNanos = nowNanos - lastSendNanos;
+    boolean isAppendExpected =
+        idleNanos < LogWriters.COMMIT_NOTIFICATION_DELAY.toNanos()
+            || (entryIntervalNanos <= MAX_STEADY_INTERVAL_NANOS
+                && idleNanos < entryIntervalNanos * 3 / 2);
+    if (!isAppendExpected) {
+      sendCommittedOffset();
+    } else if (sentCommittedOffset < window.getCommittedOffset()) {
       writers.scheduleCommitNotification();
+    }
+  }
+
+  void sendCommittedOffset() {
+    if (sentCommittedOffset < window.getCommittedOffset()) {
+      sendAppend(List.of(), 0, false, lastSendNanos);
     }
   }
 
