@@ -45,7 +45,7 @@ under a backlog each span of 8,192 rows went out as 272 frames of 30 rows.
 | Retain the encoded chunks of recent spans, or queue them for readers without credit | Not built. The credit window already is that buffer: 4 MiB of one shard's rows are 48 s of an ingest node's input at 60 shards and 500,000 rows/s. Readers do not fall apart for lack of credit, but because they open streams at different offsets |
 | Spans at fixed offsets of single logs, with a cache | Not built. It shares work only among readers within the cache's reach, and needs a second path for current readers |
 | Serve from the rear, among streams with equal sets of logs (`b2fa924`) | Pivara at 600,000 events/s on 60 machines: outputs were 6.8 s late after a zone healed, against 30 s. After a power loss of all machines they were **212 s** late, and each ingest node evaluated 160 to 940 million rows for a backlog of a few million |
-| The same, decided for each log (kept) | 40 readers with random logs and offsets cost under three evaluations in the simulator. At 2M events/s, with a faster engine, the first outputs after such a power loss were up to 97 s late and the last windows 232 s. Ingest nodes evaluated 99 to 335 million rows and were nearly idle while the workers caught up. That is still many times the backlog, and the cause was not found |
+| The same, decided for each log (kept) | 40 readers with random logs and offsets cost under three evaluations in the simulator. At 2M events/s, with a faster engine, the first outputs after such a power loss were up to 97 s late and the last windows 232 s. Ingest nodes evaluated 99 to 335 million rows and were nearly idle while the workers caught up. That is still many times the backlog; see [catching up](catching-up.md) |
 
 **Wrong guess: readers of one zone have the same logs on a server.** They do at the head. A reader that
 replays a backlog passes each log's segment boundaries at its own time, so no two had the same set.

@@ -1,0 +1,43 @@
+# Pivara's latency on one-core machines
+
+## Problem
+
+At 2M events/s on 60 machines, acknowledgement p99 was 112 ms against 25, and fast hold p99 4.3 s against 2.
+
+## Where the time goes
+
+Measured on a slice with a tenth of the load: three ingest nodes, three workers and twelve producers. With ten shards, an ingest node has as
+many streams there as in the full cluster, but fewer readers.
+
+- **Packets.** An ingest machine with 3,000 packets and 7 MB a second spent 35 to 40% of its core outside the node, mostly in the tunnel.
+  The node took 27%, of which feed evaluation was under a third and the JIT compiler a sixth.
+- **The host.** Above about 70% busy, a machine loses 8 to 30% of its time to its host, in stalls. A timer of the highest priority was 14 to
+  20 ms late at p99 on three of the six busiest machines, and 1.2 ms on an idle one. No scheduling inside the machine avoids that; only less work does.
+- **Chunks.** `card_events` has 14 feeds, so an ingest node built 7,000 chunks a second, most with a few rows, and without yielding between the 140 of one span.
+- **Commit notifications.** A producer that appended every 20 ms sent one between any two appends, which added half to an ingest node's packets.
+  The old run had chosen 20 ms to save messages.
+
+## Changes
+
+One run each. "Slice" has `--shards 10` and `--batch-interval 10ms`.
+
+| Change | Result |
+|---|---|
+| A group with many streams is read every 80 ms; a turn yields after each chunk; slices of 0.3 instead of 1 ms; a flush yields after 64 KiB | Slice: acknowledgement p99 89 to 61 ms, p99.9 134 to 82 ms, workers 1.70 to 1.46 cores, ingest 1.02 to 0.97. The four were not measured separately |
+| Steady appends carry the committed offset | Simulator, one append every 16 ms: 378 messages a second before, at most 198 after |
+| Producers with `-XX:TieredStopAtLevel=1` | Slice with one shard: p99 80 to 55 ms. Four JVMs on a core were still compiling after a minute. Their CPU rose from 1.15 to 1.40 cores |
+| The first and the third, `--batch-interval 12ms`, three producers on a core instead of about four, sequencers on the controllers' machines, and 30 ingest nodes with 27 workers instead of 24 with 30 | 60 machines at `513b691`, which also has a feed period of 40 ms and pre-mapped heap pages: acknowledgement p99 41 ms, hold p99 2.04 s, seal to delivery p99 3.1 s |
+
+## What limits it
+
+An event waits up to one batch interval, and each halving of that interval doubles the packets. At 12 ms, 70% of an ingest node's packets are appends and their
+acknowledgements, 1,900 a second.
+
+Logs are placed by count, but the 30 ingest machines were 49 to 89% busy with about equal entry counts. About a tenth of the producers stalled
+for 35 ms in most seconds, against 15 to 20 ms for most others, probably because two of their replicas were on slow machines.
+
+| Not built | Estimate |
+|---|---|
+| Place logs by the nodes' measured acknowledgement time | All machines near the mean of 68%, below the host's stalls. The first thing to try |
+| Fewer polls and probes | 10% of an ingest node's packets |
+| Send to the third replica only every 50 ms | 25% of the packets, but a stall of either other replica then delays the acknowledgement |
