@@ -20,6 +20,8 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RecordInputTest {
@@ -168,6 +170,17 @@ class RecordInputTest {
                         IntStream.range(0, rows.lines().length)
                             .mapToObj(row -> rows.batch().getRow(row).getFirst())))
         .containsExactly(Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY, Double.NaN);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"amount_cent, true", "Amuont Cents, true", "amount_cents_, false", "amount_cents2, false", "amount_usd, false"})
+  void refusesAColumnThatMisspellsAnAbsentOptionalField(String column, boolean isRefused) {
+    Schema schema = Schema.of(Field.of("id", FieldType.INT64), Field.of("amount_cents", FieldType.INT64).withOptional(true));
+    byte[] text = ("id," + column + "\n1,2").getBytes(UTF_8);
+
+    Throwable failure = catchThrowable(() -> RecordInput.readRecords(new ByteArrayInputStream(text), schema, _ -> {}));
+
+    assertThat(String.valueOf(failure)).contains(isRefused ? "'" + column + "' is no field" : "null");
   }
 
   private void assertFailure(String text, String expectedMessage) {
