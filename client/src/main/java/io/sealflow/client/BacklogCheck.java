@@ -156,7 +156,7 @@ final class BacklogCheck {
   }
 
   private void checkProgress(List<ShardStatus> replicas, String reason) {
-    long progress = replicas.stream().mapToLong(BacklogCheck::measureProgress).sum();
+    long progress = replicas.stream().mapToLong(this::measureProgress).sum();
     long nowNanos = loop.getMonotonicNanos();
     if (progress != lastProgress) {
       lastProgress = progress;
@@ -169,10 +169,21 @@ final class BacklogCheck {
     }
   }
 
-  private static long measureProgress(ShardStatus replica) {
-    return replica.appliedStep()
+  /** Ignores later input, which a replica that can commit nothing may go on reading. */
+  private long measureProgress(ShardStatus replica) {
+    long requiredStep =
+        sources.values().stream().mapToLong(SavedInputCheck::getStep).max().orElse(0);
+    long inputProgress =
+        requiredEnds.entrySet().stream()
+            .mapToLong(
+                end ->
+                    Math.min(
+                        end.getValue(),
+                        ShardStatus.GroupOffsets.getMinOffset(replica.inputs(), end.getKey())))
+            .sum();
+    return Math.min(replica.appliedStep(), requiredStep)
+        + inputProgress
         + replica.rebuildProgress()
-        + ReplicationCheck.sumInputOffsets(replica)
         + replica.outputs().stream().mapToLong(LogPosition::offset).sum();
   }
 }

@@ -74,7 +74,7 @@ final class ReplicationCheck {
     return PollResult.ofValue(cluster);
   }
 
-  static long sumInputOffsets(ShardStatus replica) {
+  private static long sumInputOffsets(ShardStatus replica) {
     return replica.inputs().stream().flatMapToLong(input -> Arrays.stream(input.offsets())).sum();
   }
 }

@@ -1,6 +1,7 @@
 package io.sealflow.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.Producer;
@@ -62,31 +63,13 @@ class ProcessedInputTest {
           .formatted(String.join(", ", SINKS));
 
   private Simulation simulation;
+  private AssembledCluster cluster;
   private SealflowClient client;
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
   void endsCoverEveryEventAndSealThatWasAcknowledged(long seed) {
-    simulation = new Simulation(seed);
-    AssembledCluster cluster =
-        new AssembledCluster(
-            simulation,
-            IntStream.range(0, 9)
-                .mapToObj(
-                    id ->
-                        id < 3
-                            ? Simulation.createNodeSpec(id, NodeRole.CONTROLLER, NodeRole.SEQUENCER)
-                            : Simulation.createNodeSpec(
-                                id, id < 6 ? NodeRole.INGEST : NodeRole.WORKER))
-                .toList());
-    client = cluster.connect(simulation.addClient());
-    Bundle bundle = Bundles.create(PIPELINE, Map.of(PlannerOptions.SHARDS, "2"));
-    waitFor(client.getAdminClient().waitUntilReady(TIMEOUT));
-    waitFor(
-        client
-            .getAdminClient()
-            .deploy(bundle, new PipelineCompiler().compile(bundle).getTopology()));
-    keepSending(waitFor(client.openProducer(ProducerOptions.of("events", "1"))), 1_000_000);
+    startPipeline(seed);
     RandomGenerator random = simulation.getRandom();
     for (long id = 1; id <= SINKS.size(); id++) {
       SimulatedClient process = simulation.addClient();
@@ -110,6 +93,46 @@ class ProcessedInputTest {
       assertThat(readIds(sink, ends)).as(sink).contains(id);
       process.crash();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"seen", "counts", "numbered"})
+  void failsWhenALoneReplicaReadsOnButCommitsNothing(String sink) {
+    startPipeline(1);
+    simulation.runFor(Duration.ofSeconds(2));
+    List.of(6, 7).forEach(nodeId -> simulation.getNode(nodeId).crash());
+    Producer producer = waitFor(client.openProducer(ProducerOptions.of("events", "0")));
+    producer.send(List.of(1L, 1L));
+    waitFor(producer.sealAll());
+
+    CompletableFuture<?> ends =
+        client.getAdminClient().waitUntilProcessed(sink, Duration.ofSeconds(3));
+    simulation.runUntil(ends::isDone, Duration.ofSeconds(10));
+
+    assertThatThrownBy(ends::join).hasMessageContaining("no progress");
+  }
+
+  private void startPipeline(long seed) {
+    simulation = new Simulation(seed);
+    cluster =
+        new AssembledCluster(
+            simulation,
+            IntStream.range(0, 9)
+                .mapToObj(
+                    id ->
+                        id < 3
+                            ? Simulation.createNodeSpec(id, NodeRole.CONTROLLER, NodeRole.SEQUENCER)
+                            : Simulation.createNodeSpec(
+                                id, id < 6 ? NodeRole.INGEST : NodeRole.WORKER))
+                .toList());
+    client = cluster.connect(simulation.addClient());
+    Bundle bundle = Bundles.create(PIPELINE, Map.of(PlannerOptions.SHARDS, "2"));
+    waitFor(client.getAdminClient().waitUntilReady(TIMEOUT));
+    waitFor(
+        client
+            .getAdminClient()
+            .deploy(bundle, new PipelineCompiler().compile(bundle).getTopology()));
+    keepSending(waitFor(client.openProducer(ProducerOptions.of("events", "1"))), 1_000_000);
   }
 
   /** Sends events with the id 0, and seals, at later times than the checked ones. */

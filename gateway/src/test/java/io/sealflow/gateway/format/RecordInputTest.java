@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
@@ -20,7 +21,6 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -173,14 +173,26 @@ class RecordInputTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"amount_cent, true", "Amuont Cents, true", "amount_cents_, false", "amount_cents2, false", "amount_usd, false"})
+  @CsvSource({
+    "amount_cent, true",
+    "Amuont Cents, true",
+    "amount_cents_, false",
+    "amount_cents2, false",
+    "amount_usd, false"
+  })
   void refusesAColumnThatMisspellsAnAbsentOptionalField(String column, boolean isRefused) {
-    Schema schema = Schema.of(Field.of("id", FieldType.INT64), Field.of("amount_cents", FieldType.INT64).withOptional(true));
+    Schema schema =
+        Schema.of(
+            Field.of("id", FieldType.INT64),
+            Field.of("amount_cents", FieldType.INT64).withOptional(true));
     byte[] text = ("id," + column + "\n1,2").getBytes(UTF_8);
 
-    Throwable failure = catchThrowable(() -> RecordInput.readRecords(new ByteArrayInputStream(text), schema, _ -> {}));
+    Throwable failure =
+        catchThrowable(
+            () -> RecordInput.readRecords(new ByteArrayInputStream(text), schema, _ -> {}));
 
-    assertThat(String.valueOf(failure)).contains(isRefused ? "'" + column + "' is no field" : "null");
+    assertThat(String.valueOf(failure))
+        .contains(isRefused ? "'" + column + "' is no field" : "null");
   }
 
   private void assertFailure(String text, String expectedMessage) {

@@ -21,7 +21,12 @@ import java.util.stream.Stream;
  * @param isQuoted whether the writer quotes text without need, so that it may also quote a null
  */
 public record CsvHeader(
-    char separator, List<String> names, int[] fields, int namedCount, boolean isPadded, boolean isQuoted) {
+    char separator,
+    List<String> names,
+    int[] fields,
+    int namedCount,
+    boolean isPadded,
+    boolean isQuoted) {
   private static final int MAX_QUOTED_LENGTH = 200;
 
   /** An empty row, or the separator hint that spreadsheets write above the header. */
@@ -54,7 +59,10 @@ public record CsvHeader(
             "line " + line + ": the header has " + count + " columns for the field '" + name + "'");
       }
       if (count == 0 && (!schema.getField(field).optional() || header.countKnownColumns() == 0)) {
-        missingNames.add(name); } else if (count == 0) { header.checkSpelling(name, line); }
+        missingNames.add(name);
+      } else if (count == 0) {
+        header.checkSpelling(name, line);
+      }
     }
     if (!missingNames.isEmpty()) {
       throw new IllegalArgumentException(
@@ -94,7 +102,9 @@ public record CsvHeader(
       namedCount--;
     }
     return new CsvHeader(
-        separator, cells, cells.stream().mapToInt(names::findField).toArray(),
+        separator,
+        cells,
+        cells.stream().mapToInt(names::findField).toArray(),
         namedCount,
         text.contains(separator + " ") || text.contains(" " + separator),
         text.strip().startsWith("\"") && text.strip().endsWith("\""));
@@ -103,7 +113,8 @@ public record CsvHeader(
   /** An ignored column that was meant for an optional field would make all its values null. */
   private void checkSpelling(String absentField, long line) {
     for (int column = 0; column < fields.length; column++) {
-      if (fields[column] == FieldNames.UNKNOWN && FieldNames.isMisspelling(names.get(column), absentField)) {
+      if (fields[column] == FieldNames.UNKNOWN
+          && FieldNames.isMisspelling(names.get(column), absentField)) {
         throw new IllegalArgumentException(
             "line %d: the column '%s' is no field, and the optional field '%s' has no column. Correct the name, or add an empty column '%3$s'"
                 .formatted(line, names.get(column), absentField));

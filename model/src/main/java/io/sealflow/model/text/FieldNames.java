@@ -10,8 +10,8 @@ import org.apache.commons.text.similarity.LevenshteinDistance;
 public final class FieldNames {
   public static final int UNKNOWN = -1;
 
- private static final int MAX_CACHED_NAME_COUNT = 1024;
- private static final int MAX_CACHED_NAME_LENGTH = 256;
+  private static final int MAX_CACHED_NAME_COUNT = 1024;
+  private static final int MAX_CACHED_NAME_LENGTH = 256;
 
   private final Map<String, Integer> exactIndexes = new HashMap<>();
   private final Map<String, Integer> normalizedIndexes = new HashMap<>();
