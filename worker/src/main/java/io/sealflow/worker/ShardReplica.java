@@ -1,6 +1,7 @@
 package io.sealflow.worker;
 
 import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.BatchSizes;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.engine.SlicedIo;
@@ -238,9 +239,10 @@ final class ShardReplica implements Checkpointer.Target {
 
   private void emitRows(int output, Batch batch) {
     OutputLog log = outputs.get(context.getStage().outputs().indexOf(output));
-    for (int from = 0; from < batch.rowCount(); from += OutputLog.MAX_ENTRY_ROW_COUNT) {
-      log.appendRows(
-          batch.slice(from, Math.min(batch.rowCount(), from + OutputLog.MAX_ENTRY_ROW_COUNT)));
+    for (int from = 0, to; from < batch.rowCount(); from = to) {
+      int limit = Math.min(batch.rowCount(), from + OutputLog.MAX_ENTRY_ROW_COUNT);
+      to = BatchSizes.findEnd(batch, from, limit, BatchSizes.MAX_BYTES);
+      log.appendRows(batch.slice(from, to));
     }
     emittedRowCount += batch.rowCount();
   }

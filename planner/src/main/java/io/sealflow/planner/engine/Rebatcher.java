@@ -2,16 +2,18 @@ package io.sealflow.planner.engine;
 
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
+import io.sealflow.protocol.batch.BatchSizes;
 import io.sealflow.protocol.batch.Column;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Passes rows on in batches whose boundaries depend only on the row count and on flushes. */
+/** Passes rows on in batches whose boundaries depend only on the rows' values and on flushes. */
 final class Rebatcher {
   private static final int BATCH_ROW_COUNT = 4096;
 
   private final Consumer<Batch> target;
   private @Nullable BatchBuilder pending;
+  private long pendingBytes;
 
   Rebatcher(Consumer<Batch> target) {
     this.target = target;
@@ -22,10 +24,12 @@ final class Rebatcher {
       if (pending == null) {
         pending = new BatchBuilder(batch.columns().stream().map(Column::type).toList());
       }
-      int to = Math.min(batch.rowCount(), from + BATCH_ROW_COUNT - pending.getRowCount());
+      int limit = Math.min(batch.rowCount(), from + BATCH_ROW_COUNT - pending.getRowCount());
+      int to = BatchSizes.findEnd(batch, from, limit, BatchSizes.MAX_BYTES - pendingBytes);
       pending.addRange(batch, from, to);
+      pendingBytes += BatchSizes.getBytes(batch, from, to);
       from = to;
-      if (pending.getRowCount() == BATCH_ROW_COUNT) {
+      if (pending.getRowCount() == BATCH_ROW_COUNT || pendingBytes >= BatchSizes.MAX_BYTES) {
         flush();
       }
     }
@@ -35,6 +39,7 @@ final class Rebatcher {
     if (pending != null) {
       Batch batch = pending.build();
       pending = null;
+      pendingBytes = 0;
       target.accept(batch);
     }
   }

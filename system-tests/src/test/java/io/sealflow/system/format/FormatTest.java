@@ -86,7 +86,9 @@ class FormatTest {
   void checkpointFormatMatchesItsVersion() throws Exception {
     List<String> lines =
         describeLayouts(
-            Manifest.class, Class.forName("io.sealflow.worker.arrival.OutputDifference$State"));
+            Manifest.class,
+            Class.forName("io.sealflow.worker.arrival.OutputDifference$State"),
+            LogEntry.class);
     lines.add(EncodingSamples.describeHashes());
     checkGoldenFile("checkpoint-" + readVersion(CheckpointStore.class, "FORMAT_VERSION"), lines);
   }

@@ -9,7 +9,6 @@ import io.sealflow.protocol.feed.Feeds;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.log.LogId;
 import io.sealflow.protocol.log.LogWriter;
-import io.sealflow.protocol.wire.RecordCodec;
 import io.sealflow.worker.arrival.ArrivalMessages.Confirmation;
 import io.sealflow.worker.arrival.ArrivalMessages.ConfirmationRequest;
 import io.sealflow.worker.arrival.ArrivalMessages.RowMissing;
@@ -40,6 +39,9 @@ import org.jspecify.annotations.Nullable;
 final class ArrivalLog implements OutputLog, WriterElection.Listener {
   private static final int NO_NODE = -1;
   private static final Duration COMMIT_BARRIER_TIMEOUT = Duration.ofSeconds(2);
+
+  /** Pending output may take this much memory for each row of its limit. */
+  private static final long PENDING_BYTES_PER_ROW = 64;
 
   private final ArrivalLogs owner;
   private final ShardContext context;
@@ -96,7 +98,8 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
 
   @Override
   public boolean hasCredit() {
-    return difference.getProducedCount() - difference.getSettledCount() < maxPendingRows;
+    return difference.getProducedCount() - difference.getSettledCount() < maxPendingRows
+        && difference.getPendingBytes() < PENDING_BYTES_PER_ROW * maxPendingRows;
   }
 
   @Override
@@ -149,16 +152,12 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
 
   @Override
   public void writeState(DataOutput output) throws IOException {
-    byte[] bytes = RecordCodec.of(OutputDifference.State.class).encode(difference.getState());
-    output.writeInt(bytes.length);
-    output.write(bytes);
+    difference.writeState(output);
   }
 
   @Override
   public void readState(DataInput input) throws IOException {
-    byte[] bytes = new byte[input.readInt()];
-    input.readFully(bytes);
-    difference.restoreState(RecordCodec.of(OutputDifference.State.class).decode(bytes));
+    difference.readState(input);
   }
 
   @Override
@@ -210,6 +209,10 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
     }
   }
 
+  /**
+   * Unmatched rows of the log are kept as hashes, so their count bounds their memory. The log is
+   * paused only while no own output is pending, and therefore never while credit is lacking.
+   */
   @Override
   public boolean isLagging() {
     return difference.getUnmatchedLogRowCount() >= maxPendingRows;

@@ -1,6 +1,10 @@
 package io.sealflow.worker.arrival;
 
 import io.sealflow.protocol.log.LogEntry;
+import io.sealflow.protocol.wire.RecordCodec;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
@@ -17,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * a marker leaves after all output that precedes it. Rows are identified by their 64-bit hash.
  */
 public final class OutputDifference {
-  /** The checkpointed form. */
-  public record State(List<LogEntry> pending, long[] loggedHashes, long[] counts, long step) {}
+  /** The start of the checkpointed form; {@code pendingCount} log entries follow it. */
+  public record State(int pendingCount, long[] loggedHashes, long[] counts, long step) {}
 
   private final Deque<PendingOutput> unwritten = new ArrayDeque<>();
 
@@ -32,6 +36,7 @@ public final class OutputDifference {
   private long loggedStep;
   private long producedCount;
   private long settledCount;
+  private long pendingBytes;
   private long headVersion;
 
   OutputDifference(long offset) {
@@ -50,6 +55,11 @@ public final class OutputDifference {
   /** Returns how many of the added rows and markers are known to be in the log. */
   long getSettledCount() {
     return settledCount;
+  }
+
+  /** Returns the memory of the added rows that are not known to be in the log. */
+  long getPendingBytes() {
+    return pendingBytes;
   }
 
   /** Returns a number that changes whenever output leaves the head. */
@@ -84,6 +94,7 @@ public final class OutputDifference {
   void addOutput(PendingOutput output) {
     unwritten.add(output);
     producedCount += output.getCount();
+    pendingBytes += output.getBytes();
     removeLoggedHead();
   }
 
@@ -106,7 +117,7 @@ public final class OutputDifference {
       row++;
     }
     if (head != null && row > 0) {
-      settledCount += removeHeadRows(head, head.from() + row).getCount();
+      settleOutput(removeHeadRows(head, head.from() + row));
     }
     for (; row < logged.to(); row++) {
       loggedCounts.incrementAndGet(logged.hashes()[row]);
@@ -143,7 +154,7 @@ public final class OutputDifference {
     for (; offset < endOffset; offset++) {
       PendingOutput output = uncommitted.remove();
       loggedStep = Math.max(loggedStep, output.step());
-      settledCount += output.getCount();
+      settleOutput(output);
     }
   }
 
@@ -156,7 +167,8 @@ public final class OutputDifference {
     removeLoggedHead();
   }
 
-  State getState() {
+  /** Encodes one pending entry at a time, so that no copy of all of them is in memory. */
+  void writeState(DataOutput output) throws IOException {
     LongArrayList hashes = new LongArrayList();
     LongArrayList counts = new LongArrayList();
     loggedCounts.forEach(
@@ -164,16 +176,41 @@ public final class OutputDifference {
           hashes.addLong(hash);
           counts.addLong(count);
         });
-    List<LogEntry> pending = getPending().stream().map(PendingOutput::toEntry).toList();
-    return new State(pending, hashes.toLongArray(), counts.toLongArray(), loggedStep);
+    List<PendingOutput> pending = getPending();
+    State state = new State(pending.size(), hashes.toLongArray(), counts.toLongArray(), loggedStep);
+    writeRecord(State.class, state, output);
+    for (PendingOutput rows : pending) {
+      writeRecord(LogEntry.class, rows.toEntry(), output);
+    }
   }
 
-  void restoreState(State state) {
+  void readState(DataInput input) throws IOException {
+    State state = readRecord(State.class, input);
     loggedStep = state.step();
     for (int index = 0; index < state.counts().length; index++) {
       loggedCounts.put(state.loggedHashes()[index], state.counts()[index]);
     }
-    state.pending().forEach(entry -> addOutput(PendingOutput.ofEntry(entry)));
+    for (int index = 0; index < state.pendingCount(); index++) {
+      addOutput(PendingOutput.ofEntry(readRecord(LogEntry.class, input)));
+    }
+  }
+
+  private static <T> void writeRecord(Class<T> type, T value, DataOutput output)
+      throws IOException {
+    byte[] bytes = RecordCodec.of(type).encode(value);
+    output.writeInt(bytes.length);
+    output.write(bytes);
+  }
+
+  private static <T> T readRecord(Class<T> type, DataInput input) throws IOException {
+    byte[] bytes = new byte[input.readInt()];
+    input.readFully(bytes);
+    return RecordCodec.of(type).decode(bytes);
+  }
+
+  private void settleOutput(PendingOutput output) {
+    settledCount += output.getCount();
+    pendingBytes -= output.getBytes();
   }
 
   private List<PendingOutput> getPending() {
@@ -189,7 +226,7 @@ public final class OutputDifference {
       if (head.isMarker() ? head.step() > loggedStep : end == head.from()) {
         return;
       }
-      settledCount += removeHeadRows(head, end).getCount();
+      settleOutput(removeHeadRows(head, end));
     }
   }
 

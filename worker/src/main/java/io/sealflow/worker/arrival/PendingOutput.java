@@ -2,6 +2,7 @@ package io.sealflow.worker.arrival;
 
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchCodec;
+import io.sealflow.protocol.batch.BatchSizes;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.worker.shard.Hashes;
 import java.nio.ByteBuffer;
@@ -9,14 +10,19 @@ import java.nio.ByteBuffer;
 /**
  * Output that is not known to be committed: the rows {@code from} to {@code to - 1} of a batch, or
  * the marker of {@code step} if that is not 0.
+ *
+ * @param rowBytes the memory that the batch retains, divided by its row count
  */
-record PendingOutput(Batch batch, long[] hashes, int from, int to, long step) {
+record PendingOutput(Batch batch, long[] hashes, int from, int to, long step, long rowBytes) {
   static PendingOutput ofRows(Batch rows) {
-    return new PendingOutput(rows, Hashes.hashRows(rows), 0, rows.rowCount(), 0);
+    Batch trimmed = BatchSizes.trimDictionaries(rows);
+    long rowBytes =
+        Math.ceilDiv(BatchSizes.getRetainedBytes(trimmed), Math.max(1, rows.rowCount()));
+    return new PendingOutput(trimmed, Hashes.hashRows(trimmed), 0, rows.rowCount(), 0, rowBytes);
   }
 
   static PendingOutput ofMarker(long step) {
-    return new PendingOutput(Batch.of(0), new long[0], 0, 0, step);
+    return new PendingOutput(Batch.of(0), new long[0], 0, 0, step, 0);
   }
 
   static PendingOutput ofEntry(LogEntry entry) {
@@ -34,8 +40,12 @@ record PendingOutput(Batch batch, long[] hashes, int from, int to, long step) {
     return isMarker() ? 1 : to - from;
   }
 
+  long getBytes() {
+    return rowBytes * (to - from);
+  }
+
   PendingOutput getRange(int newFrom, int newTo) {
-    return new PendingOutput(batch, hashes, newFrom, newTo, step);
+    return new PendingOutput(batch, hashes, newFrom, newTo, step, rowBytes);
   }
 
   LogEntry toEntry() {

@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class CheckpointStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointStore.class);
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final int HEADER_BYTES = 8;
   private static final int MAX_MANIFEST_BYTES = 64 << 20;
   private static final int BLOCK_BYTES = 1 << 18;

@@ -1,6 +1,7 @@
 package io.sealflow.worker.shard;
 
 import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.BatchSizes;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The destination of one output of a shard replica. */
 public interface OutputLog {
-  /** Larger batches are split, which bounds the size of entries and messages. */
+  /** Batches are split at this count and at {@link BatchSizes#MAX_BYTES}, which bounds entries. */
   int MAX_ENTRY_ROW_COUNT = 1 << 13;
 
   /** Accepts between 1 and {@link #MAX_ENTRY_ROW_COUNT} rows, with or without credit. */

@@ -1,0 +1,90 @@
+package io.sealflow.protocol.batch;
+
+import io.sealflow.api.FieldType;
+import java.util.Arrays;
+
+/**
+ * Bounds batches in bytes. The size of a row is 8 bytes for each column and 1 for each character of
+ * its strings. It depends only on the row's values, so all replicas split at the same rows. The
+ * encoding of a batch takes at most about 3 times its size.
+ */
+public final class BatchSizes {
+  /** The size at which a batch ends. Its last row may exceed it. */
+  public static final long MAX_BYTES = 2 << 20;
+
+  private BatchSizes() {}
+
+  /** Returns the size of the rows {@code from} to {@code to - 1}. */
+  public static long getBytes(Batch batch, int from, int to) {
+    long byteCount = getFixedRowBytes(batch) * (to - from);
+    for (Column column : batch.columns()) {
+      if (column.type() == FieldType.STRING) {
+        for (int row = from; row < to; row++) {
+          byteCount += getLength(column, row);
+        }
+      }
+    }
+    return byteCount;
+  }
+
+  /**
+   * Returns the end of the shortest range from {@code from} whose size reaches {@code maxBytes}, or
+   * {@code to} if that comes first. {@code maxBytes} must be positive.
+   */
+  public static int findEnd(Batch batch, int from, int to, long maxBytes) {
+    if (getBytes(batch, from, to) < maxBytes) {
+      return to;
+    }
+    int end = from;
+    for (long byteCount = 0; end < to && byteCount < maxBytes; end++) {
+      byteCount += getBytes(batch, end, end + 1);
+    }
+    return end;
+  }
+
+  /**
+   * Returns the same rows with at most one dictionary entry for each row, so that a few rows do not
+   * keep the strings of a large batch in memory.
+   */
+  public static Batch trimDictionaries(Batch batch) {
+    int rowCount = batch.rowCount();
+    return new Batch(
+        rowCount,
+        batch.columns().stream().map(column -> trimDictionary(column, rowCount)).toList());
+  }
+
+  /** Returns the size of the values and dictionaries, used or not, that {@code batch} holds. */
+  public static long getRetainedBytes(Batch batch) {
+    long byteCount = getFixedRowBytes(batch) * batch.rowCount();
+    for (Column column : batch.columns()) {
+      for (String text : column.dictionary()) {
+        byteCount += text.length();
+      }
+    }
+    return byteCount;
+  }
+
+  private static Column trimDictionary(Column column, int rowCount) {
+    if (column.dictionary().length <= Math.max(1, rowCount)) {
+      return column;
+    }
+    long[] indexes = new long[rowCount];
+    String[] dictionary = new String[Math.max(1, rowCount)];
+    Arrays.fill(dictionary, "");
+    for (int row = 0; row < rowCount; row++) {
+      if (!column.isNull(row)) {
+        indexes[row] = row;
+        dictionary[row] = column.getString(row);
+      }
+    }
+    return new Column(FieldType.STRING, indexes, column.nulls(), dictionary);
+  }
+
+  private static long getFixedRowBytes(Batch batch) {
+    return (long) Long.BYTES * batch.columns().size();
+  }
+
+  private static int getLength(Column column, int row) {
+    return column.isNull(row) ? 0 : column.getString(row).length();
+  }
+}
