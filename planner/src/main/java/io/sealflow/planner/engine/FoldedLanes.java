@@ -82,9 +82,9 @@ final class FoldedLanes implements AutoCloseable {
     finishLanes();
   }
 
-  /** Returns the work of applying all rows if the step closes partitions, which it precedes. */
+  /** Returns the work of applying all rows, which precedes a close, unless they can wait. */
   Work applyRows() {
-    return runners.stream().anyMatch(TaskRunner::isCloseDue)
+    return !budget.allowsPostponedRows() || runners.stream().anyMatch(TaskRunner::isCloseDue)
         ? Work.forEachLane(lanes, this::applyLane, this::finishLanes)
         : Work.DONE;
   }

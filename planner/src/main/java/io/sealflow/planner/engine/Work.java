@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 /** A part of a seal step. */
 interface Work {
   /** The sorted slices that one call processes; a few milliseconds. */
-  int SLICES_PER_CALL = 4;
+  int SLICES_PER_CALL = 1;
 
   /** The rows of lanes after which a call ends. */
   int LANE_ROWS_PER_CALL = 16_384;

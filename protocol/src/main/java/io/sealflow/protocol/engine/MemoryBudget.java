@@ -95,7 +95,10 @@ public final class MemoryBudget {
     return usedBytes < limitBytes / 4;
   }
 
-  public boolean isExceeded() {
+  /** Returns whether rows that a step could apply may stay, without displacing those that cannot. */
+public boolean allowsPostponedRows() { return usedBytes < limitBytes / 8; }
+
+public boolean isExceeded() {
     return usedBytes > limitBytes;
   }
 
