@@ -81,6 +81,13 @@ Each further process costs about half a core. With 9 workers, compilation rises 
 after the hour and the day close. `PerMethodTrapLimit=0` with `PerBytecodeTrapLimit=0`, which avoid recompilation, saved
 0.12 cores of compilation on three workers and added 0.13 to their event loops (two runs each).
 
+## Spilled lanes
+
+A run of laned rows is sorted by lane and then time. A block of 2,048 rows that crossed into the next lane held the run's
+last and first times, so every step decoded it, and kept it. After a power loss that was 45% of a worker's time, and
+quadratic in the backlog. Blocks now end with their lane and hold 512 rows. Sorting runs by time alone was rejected: a step that
+releases a whole backlog would need a second external sort.
+
 ## What remains
 
 On real processes, one shard with a seventh of the load, cards and merchants took 1,250 to 1,280 ns per event and replica

@@ -95,11 +95,25 @@ components varied by 30% between runs of the same code.
 - **Not built:** an index of row numbers over dense rows grows without moving state, but costs a second TLB miss per row.
 - `main` gained nothing: its 300,000 consecutive keys have no collisions, and a probe costs its cache lines.
 
+## Probing tables with collisions
+
+A card table has a scrambled hash and is up to 70% full, so a third of the rows miss their home slot, and a second
+prefetch pass for those cost as much as the first. Figures are the samples in the card tables' probes divided by those in the
+sort, which did not change: `EngineBenchmark pivara 16 shards=3` with 6 million cards, two runs each, all at the same time.
+
+| Variant | Probe / sort |
+|---|---|
+| Home slot, mismatches, next slots, resolve | 2.27, 2.20 |
+| Two cache lines at once, mismatches, resolve | 2.04, 2.01 |
+| Two cache lines at once, then one pass that continues where it stopped (chosen) | 1.94, 1.99 |
+
+**Wrong guess:** that the second line is free for every table. It made `main`, whose keys do not collide, about 18% slower in
+its stage, so only scrambled tables load it.
+
 ## What remains
 
 - Combining 8,192 rows of 300,000 merchants costs more than aggregating them directly (69 against 51). It pays only with few groups or a hot key.
 - Join and top keep one object per key, which costs two more cache misses per row.
-- A snapshot, its restore and a rebuild each block the thread, a snapshot for 6 to 10 ns per card.
-  Copy-on-write pages would not help, because a step writes to every page. Checkpoints are rarer instead: the interval
-  is 300 times their cost, where it was 40 times.
+- A rebuild blocks the thread: 100 to 300 ms for 2 million cards on a shared core. Snapshots and restores no longer do
+  (sliced-checkpoints.md).
 - The first close of 300,000 totals, on cold code, took 150 to 200 ms in slices, of which the key sort is one.

@@ -16,12 +16,16 @@ final class ChunkProber {
   private final int keyWordCount;
   private final boolean isSimpleKey;
 
+  /** Whether the two cache lines from the home slot on mostly hold a whole probe sequence. */
+  private final boolean hasNarrowSlots;
+
   /** Relative to the header: the slot's last word, or the last in its second cache line. */
   private final int prefetchedWord;
 
   ChunkProber(SlotFormat format) {
     keyWordCount = format.keyWordCount();
     isSimpleKey = format.hasSimpleKey();
+    hasNarrowSlots = format.stride() <= SlotArray.CACHE_LINE_WORD_COUNT;
     prefetchedWord = Math.min(format.stride() - 1, SlotArray.CACHE_LINE_WORD_COUNT) - keyWordCount;
   }
 
@@ -29,16 +33,31 @@ final class ChunkProber {
   void findSlots(EncodedKeys keys, int rowCount, boolean isInserting, Slots result) {
     setHomeSlots(keys.hashes(), rowCount, result);
     WindowTable window = result.windows[0];
-    if (result.windows.length == 1 && isSimpleKey && tryLoadSlots(window, keys, rowCount, result)) {
-      if (probeCachedSlots(window, keys, rowCount, isInserting, result)) {
-        findSlots(keys, rowCount, false, result);
+    boolean isPlain = result.windows.length == 1 && isSimpleKey;
+    boolean isLoaded = isPlain && tryLoadSlots(window, keys, rowCount, result);
+    // A plain hash has almost no collisions, so a second cache line would be loaded in vain.
+    boolean loadsSequences = isPlain && hasNarrowSlots && window.hashing.isScrambled;
+    if (!isLoaded) {
+      if (result.windows.length == 1) {
+        result.locateSlots(window, rowCount);
       }
-      return;
+      if (loadsSequences) {
+        prefetchSequences(rowCount, result);
+      } else {
+        prefetchHomeSlots(rowCount, result);
+      }
     }
-    if (result.windows.length == 1) {
-      result.locateSlots(window, rowCount);
+    boolean isRebuilt =
+        (isLoaded || loadsSequences)
+            ? probeCachedSlots(window, keys, rowCount, isInserting, result)
+            : probeInPasses(keys, rowCount, isInserting, result);
+    if (isRebuilt) {
+      findSlots(keys, rowCount, false, result);
     }
-    prefetchHomeSlots(rowCount, result);
+  }
+
+  /** Returns whether an insertion has rebuilt a table, which invalidates the results. */
+  private boolean probeInPasses(EncodedKeys keys, int rowCount, boolean isInserting, Slots result) {
     int[] unresolvedRows =
         Bitmaps.toIndexes(
             isSimpleKey
@@ -46,9 +65,7 @@ final class ChunkProber {
                 : Bitmaps.createFull(rowCount),
             rowCount);
     prefetchNextSlots(unresolvedRows, result);
-    if (resolveRows(keys, unresolvedRows, isInserting, result)) {
-      findSlots(keys, rowCount, false, result);
-    }
+    return resolveRows(keys, unresolvedRows, isInserting, result);
   }
 
   private static void setHomeSlots(long[] hashes, int rowCount, Slots result) {
@@ -94,9 +111,11 @@ final class ChunkProber {
     for (int row = 0; row < rowCount; row++) {
       if (window.rebuildCount == rebuildCount) {
         row = findPresentKeys(window.array, keys.words()[0], row, rowCount, result);
+      } else {
+        result.slots[row] = window.hashing.getHomeSlot(keys.hashes()[row]);
       }
       if (row < rowCount) {
-        resolveRow(window, keys, row, isInserting, result);
+        resolveRow(window, keys, row, result.slots[row], isInserting, result);
       }
     }
     return window.rebuildCount != rebuildCount;
@@ -128,6 +147,18 @@ final class ChunkProber {
     long sum = 0;
     for (int row = 0; row < rowCount; row++) {
       sum += words[row][offsets[row] - keyWordCount] + words[row][offsets[row] + prefetchedWord];
+    }
+    result.prefetchSink = sum;
+  }
+
+  /** Loads the cache line of each row's simple key in its home slot, and the next line. */
+  private static void prefetchSequences(int rowCount, Slots result) {
+    long sum = 0;
+    for (int row = 0; row < rowCount; row++) {
+      long[] page = result.words[row];
+      int offset = result.offsets[row] - 1;
+      sum +=
+          page[offset] + page[Math.min(offset + SlotArray.CACHE_LINE_WORD_COUNT, page.length - 1)];
     }
     result.prefetchSink = sum;
   }
@@ -171,7 +202,8 @@ final class ChunkProber {
     for (int row : rows) {
       WindowTable window = result.getWindow(row);
       int rebuildCount = window.rebuildCount;
-      resolveRow(window, keys, row, isInserting, result);
+      resolveRow(
+          window, keys, row, window.hashing.getHomeSlot(keys.hashes()[row]), isInserting, result);
       isRebuilt |= window.rebuildCount != rebuildCount;
     }
     return isRebuilt;
@@ -179,8 +211,13 @@ final class ChunkProber {
 
   /** The words of an absent key are those of an arbitrary slot, so that they can be prefetched. */
   private static void resolveRow(
-      WindowTable window, EncodedKeys keys, int row, boolean isInserting, Slots result) {
-    int slot = window.findSlot(keys, row, isInserting);
+      WindowTable window,
+      EncodedKeys keys,
+      int row,
+      int firstSlot,
+      boolean isInserting,
+      Slots result) {
+    int slot = window.findSlot(keys, row, firstSlot, isInserting);
     result.setSlot(row, window, Math.max(0, slot));
     result.slots[row] = slot;
   }

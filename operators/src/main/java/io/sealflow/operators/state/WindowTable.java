@@ -60,10 +60,14 @@ final class WindowTable {
     return (long) capacity * array.stride;
   }
 
-  /** Returns the slot of the key at {@code row}, or -1 if it is absent and not to be inserted. */
-  int findSlot(EncodedKeys keys, int row, boolean isInserting) {
+  /**
+   * Returns the slot of the key at {@code row}, or -1 if it is absent and not to be inserted.
+   *
+   * @param firstSlot the key's home slot, or a later one if those before it hold other keys
+   */
+  int findSlot(EncodedKeys keys, int row, int firstSlot, boolean isInserting) {
     long firstWord = keys.words()[0][row];
-    for (int slot = hashing.getHomeSlot(keys.hashes()[row]); ; slot = getNextSlot(slot)) {
+    for (int slot = firstSlot; ; slot = getNextSlot(slot)) {
       long[] page = array.getPage(slot);
       int offset = array.getOffset(slot);
       long header = page[offset + keyWordCount];
@@ -211,7 +215,7 @@ final class WindowTable {
   private int insertKey(int slot, EncodedKeys keys, int row) {
     if (!hashing.tryAddKey(keys.hashes()[row], slot)) {
       rebuild(hashing.chooseCapacity(liveCount));
-      return findSlot(keys, row, true);
+      return findSlot(keys, row, hashing.getHomeSlot(keys.hashes()[row]), true);
     }
     long[] page = array.getPage(slot);
     int offset = array.getOffset(slot);

@@ -95,10 +95,14 @@ public final class MemoryBudget {
     return usedBytes < limitBytes / 4;
   }
 
-  /** Returns whether rows that a step could apply may stay, without displacing those that cannot. */
-public boolean allowsPostponedRows() { return usedBytes < limitBytes / 8; }
+  /**
+   * Returns whether rows that a step could apply may stay, without displacing those that cannot.
+   */
+  public boolean allowsPostponedRows() {
+    return usedBytes < limitBytes / 8;
+  }
 
-public boolean isExceeded() {
+  public boolean isExceeded() {
     return usedBytes > limitBytes;
   }
 
