@@ -63,7 +63,7 @@ public final class NodeAgent {
     follower = new MetadataFollower(loop, network, controllers, MetadataScope.NODE, tree, nodeId);
     follower.getMetadata().addListener(tree::handleChange);
     server = new MetadataServer(loop, network, follower);
-    progressReporter = new ProgressReporter(loop, List::of);
+    progressReporter = new ProgressReporter(loop, follower.getMetadata(), List::of);
     shardReporter = new ShardReporter(loop, List::of);
     sendThrottle = new Throttle(loop, SEND_INTERVAL, this::sendQueuedReports);
     follower.setPathListener(() -> loop.execute(this::handlePathChange));
@@ -93,7 +93,7 @@ public final class NodeAgent {
 
   /** Reports the producer logs of the node's ingest role. Called at most once. */
   public void setProgressProvider(ProducerProgress.Provider provider) {
-    progressReporter = new ProgressReporter(context.loop(), provider);
+    progressReporter = new ProgressReporter(context.loop(), getMetadata(), provider);
     context
         .loop()
         .scheduleRepeating(

@@ -5,7 +5,10 @@ import io.sealflow.protocol.control.AdminRequests;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.log.LogId;
 import io.sealflow.protocol.log.ProducerProgress;
+import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.seal.SealMap;
+import io.sealflow.protocol.topology.SealSpec;
+import io.sealflow.protocol.topology.Topology;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -24,10 +27,12 @@ final class ProgressReporter {
   private static final SentMarks NOTHING_SENT = new SentMarks(0, 0, SealMap.EMPTY);
 
   private final EventLoop loop;
+  private final ClusterMetadata metadata;
   private final ProducerProgress.Provider provider;
   private final Map<LogId, SentMarks> sentMarks = new HashMap<>();
 
-  ProgressReporter(EventLoop loop, ProducerProgress.Provider provider) {
+  ProgressReporter(EventLoop loop, ClusterMetadata metadata, ProducerProgress.Provider provider) {
+    this.metadata = metadata;
     this.loop = loop;
     this.provider = provider;
   }
@@ -49,7 +54,7 @@ final class ProgressReporter {
         .toList();
   }
 
-  /** Returns reports of the logs with new marks, and of all others if {@code includesAll}. */
+  /** Returns reports of all logs, or only of those with new marks that can release output. */
   List<LogReport> createReports(boolean includesAll) {
     List<LogReport> reports = new ArrayList<>();
     int intervalCount = 0;
@@ -57,7 +62,9 @@ final class ProgressReporter {
       SentMarks sent = sentMarks.getOrDefault(progress.log(), NOTHING_SENT);
       // In another epoch the log may belong to another name, whose marks start empty.
       sent = sent.epoch() == progress.epoch() ? sent : NOTHING_SENT;
-      if (progress.marksOffset() > sent.offset() && intervalCount < MAX_INTERVALS_PER_REPORT) {
+      if (progress.marksOffset() > sent.offset()
+          && intervalCount < MAX_INTERVALS_PER_REPORT
+          && (includesAll || !canWaitForHeartbeat(progress, sent))) {
         SentMarks current =
             new SentMarks(progress.epoch(), progress.marksOffset(), progress.marks());
         LogReport report = createReport(progress, sent, current);
@@ -69,6 +76,15 @@ final class ProgressReporter {
       }
     }
     return reports;
+  }
+
+  private boolean canWaitForHeartbeat(ProducerProgress progress, SentMarks sent) {
+    Topology topology = metadata.getTopology();
+    SealSpec seal =
+        topology == null ? null : topology.sources().get(progress.log().group().index()).seal();
+    return seal != null
+        && seal.releasePeriodMillis() > 1
+        && !seal.mayReleaseOutput(sent.marks(), progress.marks());
   }
 
   private LogReport createReport(ProducerProgress progress, SentMarks base, SentMarks current) {

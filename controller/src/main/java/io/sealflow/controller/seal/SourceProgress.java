@@ -127,8 +127,7 @@ final class SourceProgress {
   /** Returns whether closing {@code region} after {@code closed} can release output. */
   boolean mayReleaseOutput(SealMap region, SealMap closed) {
     SealSpec seal = source.seal();
-    long periodMillis = seal == null ? 1 : seal.releasePeriodMillis();
-    return !region.roundDown(periodMillis).getAdvanceOver(closed.roundDown(periodMillis)).isEmpty();
+    return seal != null && seal.mayReleaseOutput(closed, region);
   }
 
   /** Notes that all reachable members have sealed {@code time}. */

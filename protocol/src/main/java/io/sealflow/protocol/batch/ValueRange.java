@@ -9,8 +9,12 @@ public record ValueRange(long min, long max) {
     long min = count == 0 ? 0 : values[0];
     long max = min;
     for (int index = 0; index < count; index++) {
-      min = Math.min(min, values[index]);
-      max = Math.max(max, values[index]);
+      long value = values[index];
+      // A predictable branch: only AVX-512 has vector reductions for the extremes of longs.
+      if (Long.compareUnsigned(value - min, max - min) > 0) {
+        min = Math.min(min, value);
+        max = Math.max(max, value);
+      }
     }
     return new ValueRange(min, max);
   }

@@ -2,6 +2,7 @@ package io.sealflow.protocol.topology;
 
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.seal.SealMap;
 import java.util.List;
 
 /**
@@ -15,6 +16,14 @@ import java.util.List;
 public record SealSpec(
     List<Integer> keyFields, int timeField, long granularityMillis, long releasePeriodMillis) {
   public static final int UNTIMED = -1;
+
+  /** Returns whether the advance from {@code previous} to {@code sealed} can release output. */
+  public boolean mayReleaseOutput(SealMap previous, SealMap sealed) {
+    return previous.isUniform() && sealed.isUniform()
+        ? Math.floorDiv(sealed.getMinTime(), releasePeriodMillis)
+            > Math.floorDiv(previous.getMinTime(), releasePeriodMillis)
+        : !sealed.getAdvanceOver(previous).isEmpty();
+  }
 
   public boolean isTimed() {
     return timeField != UNTIMED;
