@@ -19,7 +19,7 @@ public record SealSpec(
 
   /** Returns whether the advance from {@code previous} to {@code sealed} can release output. */
   public boolean mayReleaseOutput(SealMap previous, SealMap sealed) {
-    return previous.isUniform() && sealed.isUniform()
+    return (previous.isUniform() && sealed.isUniform())
         ? Math.floorDiv(sealed.getMinTime(), releasePeriodMillis)
             > Math.floorDiv(previous.getMinTime(), releasePeriodMillis)
         : !sealed.getAdvanceOver(previous).isEmpty();
