@@ -60,9 +60,6 @@ errors with a sequential parse. The sorted outputs of all runs that were compare
   one-file CSV run; most of the rest is in the node processes, which were not profiled.
 - Starting the cluster takes 5 to 7 s of each run, and the final seal, the output and the shutdown 3 to 5 s.
 
-`send` with a wait for each acknowledgement is limited to 120 calls/s by the 8 ms linger. That was left, because
-the linger is what lets producers share messages.
-
 ## Start-up of `demo` and `run`
 
 A profile of `run` showed that each node spent more time in the JIT compilers than in its event loop, so the number
@@ -77,3 +74,60 @@ The training run of the class cache now deploys a pipeline and sends events. The
 
 One thread limits each hop of a single file: 0.18 µs for a row in the client's loop, 0.24 in an ingest node and 0.43 in
 a worker. Parsing takes 0.9 µs on up to 16 threads, so it was left unchanged.
+
+## The size of `run`'s cluster
+
+The plan was to split one file over several logs, so that more ingest nodes would share it. Four files stood in for
+that, on an idle machine. Each row is one run of 20M CSV rows, in this order; the first two probably also paid for memory that the
+virtual machine had never touched, so they cannot be compared with the others.
+
+| Files | Ingest nodes, workers | Start, s | Reading, s | Total, s |
+|---|---|---|---|---|
+| 1 | 3, 12 | 3.4 | 5.8 | 11.5 |
+| 4 | 12, 12 | 4.5 | 4.3 | 10.7 |
+| 4 | 12 with both roles | 3.1 | 3.4 | 7.8 |
+| 1 | 3, 6 | 2.9 | 3.0 | 7.2 |
+| 4 | 6, 6 | 3.1 | 2.9 | 7.7 |
+| 1, and the parallel collector in the command | 3, 12 | 3.1 | 3.5 | 7.9 |
+
+More logs gained nothing, and fewer nodes were faster. A profile gave the reason: in a run of 10M rows, each node spends
+5.5 to 8.4 CPU-seconds in the JIT compilers, and 1.7 to 3.7 in its event loop. So the split was not built, and a shard now needs
+a gigabyte of input, counted once for each stage.
+
+| Further change | Gain by itself |
+|---|---|
+| Create the credentials while the pipeline is planned | Not isolated; both took about 0.3 s in a profile |
+| Parse the first million rows while the nodes start | Not isolated |
+| Kill the nodes at the end | Not isolated; their orderly exit took 0.4 s in a profile |
+| Nodes without C2, for short runs | Four loaded cores: 1,000 rows 6.4 and 7.1 s to 4.7 and 4.4 s; 1.5M rows 10.8 and 10.0 s to 8.9 and 6.3 s; 10M rows 24.8 to 18.1 s |
+| The `demo` command without C2 too | 29.5 to 21.9 s of user time, on two cores |
+
+C2 stays for large inputs on more than four cores, where it compiles beside the event loops.
+
+## Awaited sends
+
+A caller that awaited each `send` got 120 calls/s, because each call came just after a flush and waited out the linger.
+
+| Rule for leaving at once | Why not, or why |
+|---|---|
+| Nothing is unacknowledged | A steady load whose calls are further apart than a commit takes, 3 ms, would send each call alone |
+| The call follows an acknowledgement closely | A caller with a little work between calls still waits, and a timer can fall into step |
+| The last linger gathered no second call (kept) | 407 calls/s. A steady load always gathers one, so its message rate is unchanged. One call in 256 waits, to notice a change |
+
+## `consume` and `produce`
+
+Batches are now formatted in parallel and written as bytes, and files are hashed in parallel before they are sent.
+
+| Command | Four loaded cores, before and after | 32 idle cores, after |
+|---|---|---|
+| `consume`, 20M records | 7.4 s, 6.9 s | 4.5 s |
+| `consume --with-cursors`, 10M records | 14.0 s, 9.1 s | 4.5 s |
+| `produce`, 20M rows | 21.0 s, 21.7 s | 4.5 s |
+
+The old code was not run on the idle machine, so the gain of `produce` is not shown. Its earlier 1.8M rows/s came from
+an overloaded one.
+
+## Left
+
+Parsing costs 1.4 µs for a CSV row and 3.8 µs for a JSON line on a loaded machine, and no method has over 11% of it.
+`top` and the inner `join` cost four to six times an aggregate. Their profiles are cache misses on an object for each group.

@@ -89,3 +89,14 @@ would add up to 1 s to the windows of producers that seal once an hour.
 Overflow sends a record to `errors`, but every derived window of a sent field had been made a check at ingest. That now
 holds only for the timestamp of the seal. Acknowledging such an event would promise that it is reflected in its sealed
 window, and it has none; a refusal tells the producer at once. Windows of any other timestamp fail like other expressions.
+
+## Files as people save them
+
+About 220 variants of an event file, a JSON Lines file, a lookup table and a pipeline file were read. No event was misread.
+Lookup tables had a reader of their own, which refused semicolons, tabs and other spellings of the header, and did not check its
+decoding; it now shares the header logic of input files, and refuses text that is not UTF-8. A `sep=` line, `inf` and a bare JSON `NaN` are accepted.
+Titles above the header, grouped digits and decimal commas stay rejected by name, because each needs a guess. A table's
+total row cannot be told from a key named `Total`.
+
+A misspelled column of an optional field made every value null. Refusing every unknown column would refuse ordinary exports, so only a
+near match of an absent field is refused. JSON keys are not checked: a producer that adds `user_ip` beside an optional `user_id` would have its events rejected.

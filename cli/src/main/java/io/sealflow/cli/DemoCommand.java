@@ -122,7 +122,9 @@ final class DemoCommand implements Callable<Integer> {
     try (TemporaryDirectory directory = TemporaryDirectory.create()) {
       Path historyFile = directory.getPath().resolve("history");
       try (LocalCluster cluster =
-          LocalCluster.start(directory.getPath(), ClusterLayout.DEFAULT.withSharedNodes())) {
+          LocalCluster.start(
+              directory.getPath(),
+              ClusterLayout.DEFAULT.withSharedNodes().withoutOptimizingCompiler())) {
         new Benchmark(
                 workload, Map.of(), new ClientSettings(1, Duration.ofMillis(50)), FaultPlan.NONE)
             .recordRun(BenchCluster.of(cluster), historyFile);

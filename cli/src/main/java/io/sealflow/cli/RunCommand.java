@@ -78,11 +78,11 @@ final class RunCommand implements Callable<Integer> {
 
   private int runBundle(Bundle loaded, Map<String, List<Path>> inputs, Path clusterDirectory)
       throws IOException, InterruptedException, ExecutionException {
-    RunLayout layout = RunLayout.ofInputs(inputs);
+
     Topology loadedTopology = new PipelineCompiler().compile(loaded).getTopology();
     checkNames(loadedTopology, inputs);
-    int shardCount =
-        pipelineOptions.getShardCount(layout.chooseShardCount(loadedTopology.stages().size()));
+    RunLayout layout = RunLayout.ofInputs(inputs, loadedTopology.stages().size());
+    int shardCount = pipelineOptions.getShardCount(layout.chooseShardCount());
     Bundle bundle = setShardCount(loaded, shardCount);
     Topology topology =
         shardCount == 1 ? loadedTopology : new PipelineCompiler().compile(bundle).getTopology();

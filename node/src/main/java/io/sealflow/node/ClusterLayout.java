@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * The shape of a generated local cluster. The nodes of each role are spread over three zones, and
@@ -66,6 +67,20 @@ public record ClusterLayout(
   public ClusterLayout withSharedNodes() {
     return new ClusterLayout(
         controllerCount, ingestCount, workerCount, gatewayCount, settings, true);
+  }
+
+  /**
+   * Returns this layout for a cluster that lives for seconds, in which the optimizing JIT compiler
+   * would cost more than it saves (journal/interface-speed.md).
+   */
+  public ClusterLayout withoutOptimizingCompiler() {
+    Map<String, String> changed = new TreeMap<>(settings);
+    changed.merge(
+        NodeSettings.JAVA_OPTIONS,
+        "-XX:TieredStopAtLevel=1",
+        (first, second) -> first + " " + second);
+    return new ClusterLayout(
+        controllerCount, ingestCount, workerCount, gatewayCount, changed, sharesNodes);
   }
 
   private void addNodes(List<NodeSpec> nodes, NodeRole role, int count, Iterator<Integer> ports) {

@@ -25,7 +25,7 @@ record NodeSettings(
   private static final String DATA_DIRECTORY = "data_directory";
   private static final String MEMORY = "memory";
   private static final String DISK_BUDGET = "disk_budget";
-  private static final String JAVA_OPTIONS = "java_options";
+  static final String JAVA_OPTIONS = "java_options";
   private static final List<String> KEYS =
       List.of(
           DATA_DIRECTORY,
