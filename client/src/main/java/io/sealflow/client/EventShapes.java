@@ -4,6 +4,7 @@ import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.BatchSizes;
 import io.sealflow.protocol.batch.Column;
 import java.time.Instant;
 import java.util.List;
@@ -11,9 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks, on the caller's thread, that values and columns have the types of the schema. */
 final class EventShapes {
-  /** The limit on the characters in the strings of one event. */
-  static final int MAX_EVENT_CHARACTERS = 1 << 20;
-
   private static final int MAX_BYTES_PER_CHARACTER = 3;
   private static final int MAX_BYTES_PER_VALUE = 12;
 
@@ -111,10 +109,10 @@ final class EventShapes {
   }
 
   private static int getMaxRowBytes(Schema schema, long characterCount) {
-    if (characterCount > MAX_EVENT_CHARACTERS) {
+    if (characterCount > BatchSizes.MAX_EVENT_CHARACTERS) {
       throw createError(
           "the strings of an event have %d characters, but the limit is %d"
-              .formatted(characterCount, MAX_EVENT_CHARACTERS));
+              .formatted(characterCount, BatchSizes.MAX_EVENT_CHARACTERS));
     }
     return (schema.size() + 1) * MAX_BYTES_PER_VALUE
         + (int) characterCount * MAX_BYTES_PER_CHARACTER;

@@ -13,5 +13,7 @@ public enum ErrorCode {
   /** A custom component emitted where it declares no emitting path, or wrote in a read path. */
   PATH_VIOLATION,
   /** An output record lacks a required field or has a value outside the field's bounds. */
-  INVALID_OUTPUT
+  INVALID_OUTPUT,
+  /** The strings of a record that would be stored in an output log exceed the limit. */
+  RECORD_TOO_LARGE
 }

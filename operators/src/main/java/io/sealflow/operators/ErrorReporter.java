@@ -9,6 +9,7 @@ import io.sealflow.model.ValueText;
 import io.sealflow.operators.expression.Failures;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
+import io.sealflow.protocol.batch.BatchSizes;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
@@ -17,6 +18,7 @@ import java.util.List;
 /** Builds the rows of the sink {@code errors} for one component. */
 public record ErrorReporter(String componentName) {
   private static final JsonFactory JSON = new JsonFactory();
+  private static final int ABBREVIATED_LENGTH = 256;
 
   /** Sends the failed rows, if there are any, to {@code sink}. */
   public void reportFailures(Schema schema, Rows rows, Failures failures, ErrorSink sink) {
@@ -37,8 +39,12 @@ public record ErrorReporter(String componentName) {
     return errors.build();
   }
 
-  /** Returns the columns of {@code row} that are present, as a JSON object. */
+  /**
+   * Returns the columns of {@code row} that are present, as a JSON object. If they have more
+   * characters than an event may have, each string is abbreviated, so that the text fits a log.
+   */
   public static String formatRow(Schema schema, Rows rows, int row) {
+    boolean isAbbreviated = countCharacters(schema, rows, row) > BatchSizes.MAX_EVENT_CHARACTERS;
     StringWriter text = new StringWriter();
     try (JsonGenerator json = JSON.createGenerator(text)) {
       json.writeStartObject();
@@ -46,6 +52,9 @@ public record ErrorReporter(String componentName) {
         if (rows.hasColumn(index)) {
           Field field = schema.getField(index);
           Object value = rows.getColumn(index).getObject(row);
+          if (isAbbreviated && value instanceof String string) {
+            value = abbreviateString(string);
+          }
           json.writeFieldName(field.name());
           json.writeObject(
               value != null && field.type() == FieldType.TIMESTAMP
@@ -58,5 +67,23 @@ public record ErrorReporter(String componentName) {
       throw new UncheckedIOException(exception);
     }
     return text.toString();
+  }
+
+  private static long countCharacters(Schema schema, Rows rows, int row) {
+    long count = 0;
+    for (int index = 0; index < schema.size(); index++) {
+      if (rows.hasColumn(index) && rows.getColumn(index).getObject(row) instanceof String string) {
+        count += string.length();
+      }
+    }
+    return count;
+  }
+
+  private static String abbreviateString(String string) {
+    if (string.length() <= ABBREVIATED_LENGTH) {
+      return string;
+    }
+    boolean splitsPair = Character.isLowSurrogate(string.charAt(ABBREVIATED_LENGTH));
+    return string.substring(0, ABBREVIATED_LENGTH - (splitsPair ? 1 : 0)) + "...";
   }
 }

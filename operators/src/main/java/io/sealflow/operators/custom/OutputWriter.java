@@ -9,6 +9,7 @@ import io.sealflow.model.Signature;
 import io.sealflow.operators.ErrorCode;
 import io.sealflow.operators.Rows;
 import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.BatchSizes;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.batch.ColumnBuilder;
 import java.nio.charset.StandardCharsets;
@@ -221,6 +222,12 @@ final class OutputWriter implements Output {
             ErrorCode.INVALID_OUTPUT, column, "is required but has no value");
       }
     } else if (field.type() == FieldType.STRING) {
+      if (strings[column].length() > BatchSizes.MAX_EVENT_CHARACTERS) {
+        throw createFieldViolation(
+            ErrorCode.INVALID_OUTPUT,
+            column,
+            "has more than " + BatchSizes.MAX_EVENT_CHARACTERS + " characters");
+      }
       if (!isValidUnicode(strings[column])) {
         throw createFieldViolation(ErrorCode.INVALID_OUTPUT, column, "has an unpaired surrogate");
       }

@@ -23,6 +23,7 @@ import io.sealflow.operators.Fixtures;
 import io.sealflow.operators.InvalidComponentException;
 import io.sealflow.operators.OperatorOptions;
 import io.sealflow.operators.testing.ComponentHarness;
+import io.sealflow.protocol.batch.BatchSizes;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -205,6 +206,37 @@ public class CustomHostTest {
     assertThat(harness.closePartitions().getOutput("out"))
         .map(row -> row.get("is_even"))
         .containsExactly(false, true);
+  }
+
+  /** Emits a string whose length is the key. */
+  public static class LongText implements Component {
+    private Output out;
+    private InputField key;
+
+    @Override
+    public void configure(Configuration configuration) {
+      out = configuration.getOutput("out");
+      key = configuration.getInput("events").getField("key");
+    }
+
+    @Override
+    public void onRecord(Row row, State state) {
+      out.setString(out.getField("text"), "x".repeat((int) row.getLong(key))).emit();
+    }
+  }
+
+  @Test
+  void stringAboveTheLimitIsAnInvalidOutput() {
+    ComponentHarness harness =
+        Fixtures.createHarness(
+            """
+            {type: custom, class: %s, inputs: {events: events}, outputs: {out: {text: string}},
+            paths: [{from: events, to: out, label: CR}]}"""
+                .formatted(LongText.class.getName()));
+    harness.sendRecord("events", Map.of("key", BatchSizes.MAX_EVENT_CHARACTERS));
+    harness.sendRecord("events", Map.of("key", BatchSizes.MAX_EVENT_CHARACTERS + 1));
+    assertThat(harness.getOutput("out").size()).isEqualTo(1);
+    assertThat(harness.getErrors()).map(row -> row.get("code")).containsExactly("INVALID_OUTPUT");
   }
 
   @Test

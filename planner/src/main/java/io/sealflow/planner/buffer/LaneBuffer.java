@@ -4,6 +4,7 @@ import io.sealflow.api.Field;
 import io.sealflow.operators.state.Lanes;
 import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.BatchSizes;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.engine.SlicedIo;
@@ -35,6 +36,7 @@ public final class LaneBuffer implements AutoCloseable {
 
   private long[] scratch = {};
   private long reportedBytes;
+  private long dictionaryBytes;
 
   /** Creates a buffer for batches whose {@code keyColumns} are {@code keyFields}. */
   public LaneBuffer(List<Field> keyFields, int[] keyColumns, MemoryBudget budget) {
@@ -86,7 +88,7 @@ public final class LaneBuffer implements AutoCloseable {
         return true;
       }
     }
-    return false;
+    return dictionaryBytes > BatchSizes.MAX_BYTES;
   }
 
   /** Returns the rows of a lane that is not empty, in arrays that the next call overwrites. */
@@ -148,10 +150,11 @@ public final class LaneBuffer implements AutoCloseable {
   }
 
   private void reportMemory() {
-    long byteCount = rows.getMemoryBytes();
+    dictionaryBytes = 0;
     for (LaneColumn column : columns) {
-      byteCount += Batches.getMemoryBytes(column.getDictionary());
+      dictionaryBytes += Batches.getMemoryBytes(column.getDictionary());
     }
+    long byteCount = rows.getMemoryBytes() + dictionaryBytes;
     budget.addUsage(byteCount - reportedBytes);
     reportedBytes = byteCount;
   }

@@ -2,8 +2,11 @@ package io.sealflow.planner.buffer;
 
 import io.sealflow.operators.expression.RowOrder;
 import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.BatchSizes;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +24,7 @@ public final class SortedRows {
    * Consecutive rows: {@code rows} indexes {@code batch} in order. The batch's arrays are valid
    * only until the next slice.
    *
-   * @param hasTies whether any two rows are equal in all keys
+   * @param hasTies false only if no two rows are equal in all keys
    */
   public record Slice(Batch batch, int[] rows, boolean hasTies) {
     public Batch toBatch() {
@@ -34,6 +37,7 @@ public final class SortedRows {
   private final List<Run> runs;
   private final SliceSorter sorter = new SliceSorter();
   private final Runnable onEnd;
+  private final Queue<Slice> parts = new ArrayDeque<>();
   private int stride;
 
   /** Creates a merge that calls {@code onEnd} when it no longer reads the runs. */
@@ -47,6 +51,9 @@ public final class SortedRows {
 
   /** Returns the next slice, or null at the end. */
   public @Nullable Slice nextSlice() {
+    if (!parts.isEmpty()) {
+      return parts.remove();
+    }
     runs.removeIf(run -> !run.loadRows());
     if (runs.isEmpty()) {
       onEnd.run();
@@ -56,7 +63,26 @@ public final class SortedRows {
     // Runs may overlap fully or hardly at all, so the stride follows the observed slice size.
     double factor = Math.min(2.0, (double) getTargetRowCount() / slice.rows().length);
     stride = Math.clamp(Math.round(stride * factor), 1, SLICE_ROW_COUNT);
-    return slice;
+    if (BatchSizes.getCharacterCount(slice.batch(), 0, slice.rows().length)
+        < BatchSizes.MAX_BYTES) {
+      return slice;
+    }
+    splitSlice(slice);
+    return parts.remove();
+  }
+
+  /** Divides a slice with long strings into {@link #parts}, between rows that do not tie. */
+  private void splitSlice(Slice slice) {
+    Batch sorted = slice.toBatch();
+    int rowCount = sorted.rowCount();
+    for (int from = 0, to; from < rowCount; from = to) {
+      to = BatchSizes.findEnd(sorted, from, rowCount, BatchSizes.MAX_BYTES);
+      while (to < rowCount && order.compare(sorted, to - 1, sorted, to) == 0) {
+        to++;
+      }
+      Batch part = BatchSizes.trimDictionaries(sorted.slice(from, to));
+      parts.add(new Slice(part, Batches.getRange(0, to - from), slice.hasTies()));
+    }
   }
 
   private int getTargetRowCount() {

@@ -3,6 +3,7 @@ package io.sealflow.planner.buffer;
 import io.sealflow.planner.progress.ClosedRegion;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchCodec;
+import io.sealflow.protocol.batch.BatchSizes;
 import io.sealflow.protocol.engine.CorruptFileException;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.DiskFile;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public record SpilledRun(String fileName, List<Block> blocks) {
   /** A merge holds one block of each run in memory. */
   private static final int BLOCK_ROW_COUNT = 2048;
+
+  /** The size, as by {@link BatchSizes}, at which a block ends. */
+  private static final long BLOCK_BYTES = 256 << 10;
 
   /** A step may release only a few rows of each group, and decodes a whole block for them. */
   private static final int GROUPED_BLOCK_ROW_COUNT = 512;
@@ -48,8 +52,9 @@ public record SpilledRun(String fileName, List<Block> blocks) {
       for (SortedRows.Slice slice = rows.nextSlice(); slice != null; slice = rows.nextSlice()) {
         int[] order = slice.rows();
         for (int from = 0, to; from < order.length; from = to) {
-          to = findBlockEnd(slice, from, groupColumn);
-          Batch batch = slice.batch().gather(order, from, to);
+          Batch batch = slice.batch().gather(order, from, findBlockEnd(slice, from, groupColumn));
+          batch = batch.slice(0, BatchSizes.findEnd(batch, 0, batch.rowCount(), BLOCK_BYTES));
+          to = from + batch.rowCount();
           byte[] bytes = BatchCodec.encode(batch);
           file.write(position, ByteBuffer.wrap(bytes));
           blocks.add(

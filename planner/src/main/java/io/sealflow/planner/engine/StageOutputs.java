@@ -2,11 +2,13 @@ package io.sealflow.planner.engine;
 
 import io.sealflow.operators.Rows;
 import io.sealflow.planner.feed.InlineProgram;
+import io.sealflow.planner.plan.Shuffle;
 import io.sealflow.planner.plan.StagePlan;
 import io.sealflow.planner.plan.StreamGraph;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.engine.StageEngine;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -24,11 +26,52 @@ final class StageOutputs {
   private final Map<String, StreamWriter> streams = new LinkedHashMap<>();
   private final Map<Integer, Rebatcher> directOutputs = new LinkedHashMap<>();
 
+  /** By output. A plan has no error output where no row can be too large. */
+  private final Map<Integer, RowSizeFilter> sizeFilters = new HashMap<>();
+
   StageOutputs(StreamGraph graph, StagePlan plan, StageEngine.Emitter emitter) {
     this.emitter = emitter;
     errorOutputs = plan.errorOutputs();
     plan.streams()
         .forEach((name, stream) -> streams.put(name, createStreamWriter(graph, name, stream)));
+    addSizeFilters(graph, plan);
+  }
+
+  private void addSizeFilters(StreamGraph graph, StagePlan plan) {
+    plan.streams()
+        .forEach(
+            (name, stream) -> {
+              addSizeFilter(graph, name, stream.output(), stream.errorOutput());
+              stream
+                  .sinkOutputs()
+                  .forEach(
+                      (sink, output) -> addSizeFilter(graph, sink, output, stream.errorOutput()));
+            });
+    int errorOutput = StagePlan.NO_OUTPUT;
+    for (Shuffle shuffle : plan.shuffles().reversed()) {
+      if (shuffle instanceof Shuffle.Errors errors) {
+        errorOutput = errors.output();
+      } else if (shuffle instanceof Shuffle.SinkRecords sink) {
+        addSizeFilter(graph, sink.stream(), sink.output(), errorOutput);
+      }
+    }
+  }
+
+  private void addSizeFilter(StreamGraph graph, String stream, int output, int errorOutput) {
+    if (output != StagePlan.NO_OUTPUT && errorOutput != StagePlan.NO_OUTPUT) {
+      sizeFilters.put(
+          output, new RowSizeFilter(graph, stream, errors -> emitter.emit(errorOutput, errors)));
+    }
+  }
+
+  /** Emits the rows that fit the log of {@code output}, and returns them. */
+  private Batch emitRows(int output, Batch rows) {
+    RowSizeFilter filter = sizeFilters.get(output);
+    Batch fitting = filter == null ? rows : filter.filterRows(rows);
+    if (fitting.rowCount() > 0) {
+      emitter.emit(output, fitting);
+    }
+    return fitting;
   }
 
   /** Rebatching copies the rows, so it leaves out the columns that reach no log. */
@@ -51,17 +94,16 @@ final class StageOutputs {
 
   private Consumer<Batch> createWriter(
       StagePlan.EmittedStream stream, InlineProgram program, BitSet columns, int columnCount) {
-    return batch -> {
-      if (stream.output() != StagePlan.NO_OUTPUT) {
-        emitter.emit(stream.output(), batch);
-      }
-      if (program.canFail() || !stream.sinkOutputs().isEmpty()) {
+    return written -> {
+      Batch batch =
+          stream.output() == StagePlan.NO_OUTPUT ? written : emitRows(stream.output(), written);
+      if (batch.rowCount() > 0 && (program.canFail() || !stream.sinkOutputs().isEmpty())) {
         InlineProgram.Evaluation evaluation =
             program.evaluate(Rows.of(batch, columns, columnCount));
         for (Map.Entry<String, Integer> sink : stream.sinkOutputs().entrySet()) {
           Rows rows = evaluation.getRows(sink.getKey());
           if (rows.getRowCount() > 0) {
-            emitter.emit(sink.getValue(), rows.toBatch());
+            emitRows(sink.getValue(), rows.toBatch());
           }
         }
         evaluation.getErrors().forEach(errors -> emitter.emit(stream.errorOutput(), errors));
@@ -85,7 +127,7 @@ final class StageOutputs {
   /** Writes rows that no inline component reads. */
   void writeOutput(int output, Batch rows) {
     directOutputs
-        .computeIfAbsent(output, _ -> new Rebatcher(batch -> emitter.emit(output, batch)))
+        .computeIfAbsent(output, _ -> new Rebatcher(batch -> emitRows(output, batch)))
         .add(rows);
   }
 

@@ -200,7 +200,9 @@ public final class Planner {
       }
     }
     int errorOutput =
-        canInlineFail(origin) ? addSinkOutput(Sink.ERRORS, origin + ".*") : StagePlan.NO_OUTPUT;
+        needsErrorOutput(origin, output != StagePlan.NO_OUTPUT)
+            ? addSinkOutput(Sink.ERRORS, origin + ".*")
+            : StagePlan.NO_OUTPUT;
     return new EmittedStream(output, sinkOutputs, errorOutput);
   }
 
@@ -215,7 +217,7 @@ public final class Planner {
       }
     }
     int shardCount = shuffles.isEmpty() ? 1 : options.shardCount();
-    if (canInlineFail(source)) {
+    if (needsErrorOutput(source, false)) {
       shuffles.add(new Shuffle.Errors(addSinkOutput(Sink.ERRORS, source)));
     }
     if (shuffles.isEmpty()) {
@@ -236,9 +238,14 @@ public final class Planner {
             List.of()));
   }
 
-  private boolean canInlineFail(String origin) {
+  /** Returns whether an inline component can fail, or a row can be too large for its output log. */
+  private boolean needsErrorOutput(String origin, boolean isOriginWritten) {
     return graph.getDerivedStreams(origin).stream()
-        .anyMatch(stream -> OperatorCatalog.canInlineFail(graph, stream));
+        .anyMatch(
+            stream ->
+                OperatorCatalog.canInlineFail(graph, stream)
+                    || ((isSink(stream) || (isOriginWritten && stream.equals(origin)))
+                        && StringGrowth.canExceedRowLimit(graph, stream)));
   }
 
   private void addSink(String name, Schema schema, long retentionMillis) {

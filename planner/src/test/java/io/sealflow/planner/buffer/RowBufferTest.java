@@ -12,6 +12,7 @@ import io.sealflow.planner.progress.ClosedRegion;
 import io.sealflow.planner.progress.Wait;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
+import io.sealflow.protocol.batch.BatchSizes;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.engine.CorruptFileException;
 import io.sealflow.protocol.engine.MemoryBudget;
@@ -70,6 +71,38 @@ class RowBufferTest {
     }
     assertThat(buffer.getSpillFiles()).isEmpty();
     assertThat(budget.getUsedBytes()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {6 << 20, Long.MAX_VALUE})
+  void boundsSlicesOfLongStringsInBytes(long limitBytes) {
+    Random random = new Random(limitBytes);
+    RowBuffer buffer =
+        createBuffer(
+            new RowOrder(List.of(new RowOrder.Key(0, false))), new MemoryBudget(limitBytes));
+    int length = 100_000;
+    for (long time : random.longs(0, 1 << 30).distinct().limit(200).toArray()) {
+      buffer.add(
+          Batch.of(
+              1,
+              Column.of(FieldType.TIMESTAMP, new long[] {time}),
+              Column.ofStrings(new long[1], new String[] {time + "x".repeat(length)})));
+    }
+
+    List<Batch> slices = readSlices(buffer.release(closeBefore(1 << 30)));
+
+    assertThat(
+            slices.stream()
+                .flatMap(slice -> RandomBatches.getRows(slice).stream())
+                .map(row -> (Long) row.getFirst())
+                .toList())
+        .hasSize(200)
+        .isSorted();
+    assertThat(slices)
+        .allMatch(
+            slice ->
+                BatchSizes.getBytes(slice, 0, slice.rowCount())
+                    < BatchSizes.MAX_BYTES + 2 * length);
   }
 
   @Test

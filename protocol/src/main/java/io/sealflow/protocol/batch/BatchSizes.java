@@ -12,19 +12,30 @@ public final class BatchSizes {
   /** The size at which a batch ends. Its last row may exceed it. */
   public static final long MAX_BYTES = 2 << 20;
 
+  /** The limit on the characters of an event, and of one string from a custom component. */
+  public static final int MAX_EVENT_CHARACTERS = 1 << 20;
+
+  /** The limit on the characters of a row in an output log, so that its entry fits one message. */
+  public static final int MAX_ROW_CHARACTERS = 8 << 20;
+
   private BatchSizes() {}
 
   /** Returns the size of the rows {@code from} to {@code to - 1}. */
   public static long getBytes(Batch batch, int from, int to) {
-    long byteCount = getFixedRowBytes(batch) * (to - from);
+    return getFixedRowBytes(batch) * (to - from) + getCharacterCount(batch, from, to);
+  }
+
+  /** Returns the characters in the strings of the rows {@code from} to {@code to - 1}. */
+  public static long getCharacterCount(Batch batch, int from, int to) {
+    long characterCount = 0;
     for (Column column : batch.columns()) {
       if (column.type() == FieldType.STRING) {
         for (int row = from; row < to; row++) {
-          byteCount += getLength(column, row);
+          characterCount += getLength(column, row);
         }
       }
     }
-    return byteCount;
+    return characterCount;
   }
 
   /**
@@ -48,9 +59,14 @@ public final class BatchSizes {
    */
   public static Batch trimDictionaries(Batch batch) {
     int rowCount = batch.rowCount();
-    return new Batch(
-        rowCount,
-        batch.columns().stream().map(column -> trimDictionary(column, rowCount)).toList());
+    for (Column column : batch.columns()) {
+      if (hasSpareEntries(column, rowCount)) {
+        return new Batch(
+            rowCount,
+            batch.columns().stream().map(each -> trimDictionary(each, rowCount)).toList());
+      }
+    }
+    return batch;
   }
 
   /** Returns the size of the values and dictionaries, used or not, that {@code batch} holds. */
@@ -65,7 +81,7 @@ public final class BatchSizes {
   }
 
   private static Column trimDictionary(Column column, int rowCount) {
-    if (column.dictionary().length <= Math.max(1, rowCount)) {
+    if (!hasSpareEntries(column, rowCount)) {
       return column;
     }
     long[] indexes = new long[rowCount];
@@ -78,6 +94,10 @@ public final class BatchSizes {
       }
     }
     return new Column(FieldType.STRING, indexes, column.nulls(), dictionary);
+  }
+
+  private static boolean hasSpareEntries(Column column, int rowCount) {
+    return column.dictionary().length > Math.max(1, rowCount);
   }
 
   private static long getFixedRowBytes(Batch batch) {

@@ -4,6 +4,7 @@ import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Network;
 import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.feed.FeedMessages.Data;
+import io.sealflow.protocol.feed.FeedMessages.Fragment;
 import io.sealflow.protocol.feed.FeedMessages.ProbeReply;
 import io.sealflow.protocol.feed.FeedMessages.Status;
 import io.sealflow.protocol.log.LogGroup;
@@ -56,6 +57,8 @@ public final class FeedClient implements Feeds {
     // A server may still hold streams of this node's previous process.
     nextId = loop.getRandom().nextLong(1L << 48);
     network.setHandler(Data.class, (peer, data) -> getSession(peer.getNodeId()).onData(data));
+    network.setHandler(
+        Fragment.class, (peer, fragment) -> getSession(peer.getNodeId()).onFragment(fragment));
     network.setHandler(
         Status.class, (peer, status) -> getSession(peer.getNodeId()).onStatus(status));
     network.setHandler(ProbeReply.class, this::onProbeReply);

@@ -2,6 +2,7 @@ package io.sealflow.protocol.feed;
 
 import io.sealflow.protocol.env.Principal.Role;
 import io.sealflow.protocol.log.LogGroup;
+import io.sealflow.protocol.wire.Checksums;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCatalog;
 import io.sealflow.protocol.wire.MessageType;
@@ -42,8 +43,8 @@ public final class FeedMessages implements MessageCatalog {
   /** A number of chunks of a stream. */
   public record ChunkCount(long streamId, long count) {}
 
-  /** The number of log entries that the chunks of a stream have covered. */
-  public record EntryCount(long streamId, long count) {}
+  /** The number of log entries that the chunks of a stream have covered, and of its messages. */
+  public record EntryCount(long streamId, long count, long chunkCount) {}
 
   /**
    * Opens streams and grants credit. The server closes every stream that is not listed.
@@ -57,8 +58,8 @@ public final class FeedMessages implements MessageCatalog {
 
   /**
    * Answers a {@link Poll} with the entries that have been sent on each of its streams. A count of
-   * chunks would hide a loss when a duplicated {@link OpenStream} has restarted a stream with other
-   * chunk boundaries.
+   * chunks alone would hide a loss when a duplicated {@link OpenStream} has restarted a stream with
+   * other chunk boundaries.
    *
    * @param periodMillis the interval at which the server sends chunks and answers
    */
@@ -67,6 +68,26 @@ public final class FeedMessages implements MessageCatalog {
 
   @MessageType(id = 302)
   public record Data(long streamId, long chunkNumber, FeedChunk chunk) implements Message {}
+
+  /**
+   * A part of an encoded {@link FeedChunk} that is larger than the window. Each part is numbered
+   * and takes credit like a chunk, so no message grows with the rows that a feed computes.
+   *
+   * @param chunkId the length and checksum of the whole encoding, as by {@link #createChunkId}
+   * @param position of {@code bytes} in the encoding
+   */
+  @MessageType(id = 305)
+  public record Fragment(long streamId, long chunkNumber, long chunkId, int position, byte[] bytes)
+      implements Message {
+    public static long createChunkId(byte[] encoded) {
+      return (long) encoded.length << Integer.SIZE
+          | Integer.toUnsignedLong(Checksums.computeCrc32c(encoded));
+    }
+
+    int getChunkBytes() {
+      return (int) (chunkId >>> Integer.SIZE);
+    }
+  }
 
   /** Asks how far a server could serve some logs, so that a reader can avoid a lagging replica. */
   @MessageType(id = 303, senders = Role.CONSUMER)

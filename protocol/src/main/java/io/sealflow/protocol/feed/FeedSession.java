@@ -4,6 +4,7 @@ import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.feed.FeedMessages.ChunkCount;
 import io.sealflow.protocol.feed.FeedMessages.Data;
 import io.sealflow.protocol.feed.FeedMessages.EntryCount;
+import io.sealflow.protocol.feed.FeedMessages.Fragment;
 import io.sealflow.protocol.feed.FeedMessages.OpenStream;
 import io.sealflow.protocol.feed.FeedMessages.Poll;
 import io.sealflow.protocol.feed.FeedMessages.Positions;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A reader's streams on one server, their credit, and whether the server answers. */
 final class FeedSession {
@@ -21,6 +23,7 @@ final class FeedSession {
     private final long id = client.createId();
     private final FeedSubscription subscription;
     private final int[] logIndexes;
+    private @Nullable ChunkAssembler assembler;
     private long receivedCount;
     private long receivedEntryCount;
     private long consumedCount;
@@ -40,9 +43,9 @@ final class FeedSession {
       return isOpen;
     }
 
-    void recordConsumed(FeedChunk chunk) {
+    void recordConsumed(long sizeBytes) {
       consumedCount++;
-      unreportedBytes += chunk.getSizeBytes();
+      unreportedBytes += sizeBytes;
       if (unreportedBytes >= FeedMessages.WINDOW_BYTES / 2) {
         requestPoll();
       }
@@ -55,7 +58,35 @@ final class FeedSession {
       }
     }
 
+    private void acceptFragment(Fragment fragment) {
+      if (fragment.position() == 0) {
+        assembler = new ChunkAssembler(fragment);
+      }
+      if (assembler == null || !assembler.tryAddFragment(fragment)) {
+        replace();
+        return;
+      }
+      FeedChunk chunk = assembler.decodeChunk();
+      if (chunk == null) {
+        subscription.onChunk(this, null, fragment.bytes().length);
+      } else {
+        acceptChunk(chunk, fragment.bytes().length);
+      }
+    }
+
+    private void acceptChunk(FeedChunk chunk, long sizeBytes) {
+      assembler = null;
+      receivedEntryCount += chunk.getEntryCount();
+      subscription.onChunk(this, chunk, sizeBytes);
+    }
+
+    private void replace() {
+      close();
+      subscription.updateStreams(false);
+    }
+
     private void remove() {
+      assembler = null;
       isOpen = false;
       streams.remove(id);
     }
@@ -107,19 +138,32 @@ final class FeedSession {
   }
 
   void onData(Data data) {
+    Stream stream = acceptChunkNumber(data.streamId(), data.chunkNumber());
+    if (stream != null) {
+      stream.acceptChunk(data.chunk(), data.chunk().getSizeBytes());
+    }
+  }
+
+  void onFragment(Fragment fragment) {
+    Stream stream = acceptChunkNumber(fragment.streamId(), fragment.chunkNumber());
+    if (stream != null) {
+      stream.acceptFragment(fragment);
+    }
+  }
+
+  /** Returns the stream if {@code chunkNumber} is its next one. A gap replaces the stream. */
+  private @Nullable Stream acceptChunkNumber(long streamId, long chunkNumber) {
     recordAnswer();
-    Stream stream = streams.get(data.streamId());
-    if (stream == null || data.chunkNumber() < stream.receivedCount) {
-      return;
+    Stream stream = streams.get(streamId);
+    if (stream == null || chunkNumber < stream.receivedCount) {
+      return null;
     }
-    if (data.chunkNumber() > stream.receivedCount) {
-      stream.close();
-      stream.subscription.updateStreams(false);
-    } else {
-      stream.receivedCount++;
-      stream.receivedEntryCount += data.chunk().getEntryCount();
-      stream.subscription.onChunk(stream, data.chunk());
+    if (chunkNumber > stream.receivedCount) {
+      stream.replace();
+      return null;
     }
+    stream.receivedCount++;
+    return stream;
   }
 
   void onStatus(Status status) {
@@ -129,7 +173,8 @@ final class FeedSession {
       Stream stream = streams.get(sent.streamId());
       if (stream != null
           && (sent.count() == FeedMessages.UNKNOWN_STREAM
-              || sent.count() > stream.receivedEntryCount)) {
+              || sent.count() > stream.receivedEntryCount
+              || sent.chunkCount() > stream.receivedCount)) {
         // The next round opens a replacement.
         stream.remove();
       }

@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps one stream open on each server that its logs are routed to, and delivers their chunks. */
 final class FeedSubscription implements Feeds.Subscription {
-  private record ReceivedChunk(FeedSession.Stream stream, FeedChunk chunk) {}
+  /** {@code chunk} is null for a fragment that only holds {@code sizeBytes} of credit. */
+  private record ReceivedChunk(
+      FeedSession.Stream stream, @Nullable FeedChunk chunk, long sizeBytes) {}
 
   private final FeedClient client;
   private final long id;
@@ -80,12 +82,12 @@ final class FeedSubscription implements Feeds.Subscription {
     client.removeSubscription(this);
   }
 
-  void onChunk(FeedSession.Stream stream, FeedChunk chunk) {
-    if (!routes.tryAdvance(chunk)) {
+  void onChunk(FeedSession.Stream stream, @Nullable FeedChunk chunk, long sizeBytes) {
+    if (chunk != null && !routes.tryAdvance(chunk)) {
       stream.close();
       return;
     }
-    undelivered.add(new ReceivedChunk(stream, chunk));
+    undelivered.add(new ReceivedChunk(stream, chunk, sizeBytes));
     deliverChunks();
   }
 
@@ -151,8 +153,10 @@ final class FeedSubscription implements Feeds.Subscription {
 
   private void deliverChunks() {
     for (ReceivedChunk next = removeNextChunk(); next != null; next = removeNextChunk()) {
-      next.stream.recordConsumed(next.chunk);
-      listener.accept(next.chunk);
+      next.stream.recordConsumed(next.sizeBytes);
+      if (next.chunk != null) {
+        listener.accept(next.chunk);
+      }
     }
   }
 

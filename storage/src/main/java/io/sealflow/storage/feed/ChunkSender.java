@@ -25,6 +25,7 @@ final class ChunkSender {
     private final List<FeedChunk.Range> logRanges;
     private final FeedEvaluator.@Nullable Evaluation evaluation;
     private int sentCount;
+    private long batchBytes;
 
     private Turn(CompiledPipeline pipeline, Cohort cohort) {
       this.cohort = cohort;
@@ -33,9 +34,7 @@ final class ChunkSender {
       readCount += span.isEmpty() ? 0 : 1;
       logRanges = span.getLogRanges();
       evaluation =
-          cohort.cursors().getFirst().getStream().getView() instanceof FeedView.Rows
-              ? evaluateSpan(pipeline, span, cohort.start().group())
-              : null;
+          isEvaluated(cohort) ? evaluateSpan(pipeline, span, cohort.start().group()) : null;
     }
 
     Cohort getCohort() {
@@ -60,6 +59,10 @@ final class ChunkSender {
             case FeedView.Offsets _ -> new FeedChunk(logRanges, NO_BATCH, List.of());
           };
       sentBytes += chunk.getSizeBytes();
+      batchBytes += chunk.batch().length;
+      if (evaluation != null && isComplete()) {
+        getSpanLimit(cohort).recordSpan(span.getRowCount(), batchBytes);
+      }
       stream.sendChunk(chunk, span.getEnd());
     }
   }
@@ -69,6 +72,7 @@ final class ChunkSender {
 
   private final CommittedLogs logs;
   private final Map<LogGroup, FeedEvaluator> evaluators = new HashMap<>();
+  private final Map<LogGroup, SpanLimit> spanLimits = new HashMap<>();
   private long readCount;
   private long evaluatedRowCount;
   private long sentBytes;
@@ -94,7 +98,16 @@ final class ChunkSender {
         maxShard = Math.max(maxShard, view.shard());
       }
     }
-    return EntrySpan.read(logs, cohort.start(), cohort.limits(), readCount, maxShard + 1);
+    long rowLimit = isEvaluated(cohort) ? getSpanLimit(cohort).getRowLimit() : Long.MAX_VALUE;
+    return EntrySpan.read(logs, cohort.start(), cohort.limits(), readCount, maxShard + 1, rowLimit);
+  }
+
+  private static boolean isEvaluated(Cohort cohort) {
+    return cohort.cursors().getFirst().getStream().getView() instanceof FeedView.Rows;
+  }
+
+  private SpanLimit getSpanLimit(Cohort cohort) {
+    return spanLimits.computeIfAbsent(cohort.start().group(), _ -> new SpanLimit());
   }
 
   /** Returns null if the span has no rows. */

@@ -33,10 +33,12 @@ final class EntrySpan {
   private final long[] endOffsets;
   private List<Item> items = new ArrayList<>();
   private final long sizeFactor;
+  private final long maxRowCount;
   private long rowCount;
   private long byteCount;
 
-  private EntrySpan(Positions start, int sizeFactor) {
+  private EntrySpan(Positions start, int sizeFactor, long rowLimit) {
+    maxRowCount = Math.min(rowLimit, (long) MAX_ROW_COUNT * sizeFactor);
     this.sizeFactor = sizeFactor;
     this.start = start;
     endOffsets = start.offsets().clone();
@@ -49,10 +51,16 @@ final class EntrySpan {
    * @param limits the offsets at which to stop
    * @param spanNumber varies the log that goes first
    * @param shardCount the number of shards among which the rows will be divided
+   * @param rowLimit a positive row count after which no further entry is read
    */
   static EntrySpan read(
-      CommittedLogs logs, Positions start, long[] limits, long spanNumber, int shardCount) {
-    EntrySpan span = new EntrySpan(start, getSizeFactor(shardCount));
+      CommittedLogs logs,
+      Positions start,
+      long[] limits,
+      long spanNumber,
+      int shardCount,
+      long rowLimit) {
+    EntrySpan span = new EntrySpan(start, getSizeFactor(shardCount), rowLimit);
     int activeCount = start.logIndexes().length;
     int firstSlot = (int) (spanNumber * GOLDEN_RATIO % 1 * activeCount);
     int[] activeSlots = new int[activeCount];
@@ -114,7 +122,7 @@ final class EntrySpan {
 
   /** Returns whether a limit was reached, so that more entries may be waiting. */
   boolean isFull() {
-    return rowCount >= MAX_ROW_COUNT * sizeFactor
+    return rowCount >= maxRowCount
         || byteCount >= MAX_BYTES * sizeFactor
         || items.size() >= MAX_ENTRY_COUNT;
   }

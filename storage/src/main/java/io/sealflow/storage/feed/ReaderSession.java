@@ -4,7 +4,6 @@ import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.env.Principal;
 import io.sealflow.protocol.feed.FeedMessages;
 import io.sealflow.protocol.feed.FeedMessages.ChunkCount;
-import io.sealflow.protocol.feed.FeedMessages.Data;
 import io.sealflow.protocol.feed.FeedMessages.EntryCount;
 import io.sealflow.protocol.feed.FeedMessages.OpenStream;
 import io.sealflow.protocol.feed.FeedMessages.Poll;
@@ -12,6 +11,7 @@ import io.sealflow.protocol.feed.FeedMessages.Status;
 import io.sealflow.protocol.feed.FeedView;
 import io.sealflow.protocol.log.LogGroup;
 import io.sealflow.protocol.topology.Topology;
+import io.sealflow.protocol.wire.Message;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -31,7 +31,7 @@ final class ReaderSession {
   private static final int SERVERS_PER_TICK = 24;
 
   private final Peer reader;
-  private final List<Data> queuedData = new ArrayList<>();
+  private final List<Message> queuedData = new ArrayList<>();
   private Map<Long, ServedStream> streams = new LinkedHashMap<>();
   private @Nullable Poll unansweredPoll;
   private long lastPollNanos;
@@ -87,7 +87,7 @@ final class ReaderSession {
     return !poll.opens().isEmpty() || streams.size() != previousCount;
   }
 
-  void queueData(Data data, long sizeBytes) {
+  void queueData(Message data, long sizeBytes) {
     queuedData.add(data);
     queuedBytes += sizeBytes;
     if (queuedBytes >= MAX_QUEUED_BYTES) {
@@ -130,7 +130,8 @@ final class ReaderSession {
       sent.add(
           new EntryCount(
               polled.streamId(),
-              stream == null ? FeedMessages.UNKNOWN_STREAM : stream.getSentEntryCount()));
+              stream == null ? FeedMessages.UNKNOWN_STREAM : stream.getSentEntryCount(),
+              stream == null ? 0 : stream.getSentCount()));
     }
     reader.send(new Status(sent, periodMillis));
     announcedPeriodMillis = periodMillis;

@@ -3,22 +3,33 @@ package io.sealflow.storage.feed;
 import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.feed.FeedMessages;
 import io.sealflow.protocol.feed.FeedMessages.Data;
+import io.sealflow.protocol.feed.FeedMessages.Fragment;
 import io.sealflow.protocol.feed.FeedMessages.OpenStream;
 import io.sealflow.protocol.feed.FeedMessages.Positions;
 import io.sealflow.protocol.feed.FeedView;
+import io.sealflow.protocol.wire.Message;
+import io.sealflow.protocol.wire.RecordCodec;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The sending end of a stream. A duplicated or delayed {@code OpenStream} can start a stream again
  * with other chunk boundaries; the reader detects that from the offsets.
  */
 final class ServedStream {
+  private static final int FRAGMENT_BYTES = FeedMessages.WINDOW_BYTES / 4;
+
+  /** A chunk that is sent in fragments. */
+  private record LargeChunk(ByteBuffer unsent, long id, long entryCount) {}
+
   private final ReaderSession session;
   private final long id;
   private final FeedView view;
   private final Queue<Long> unconsumedSizes = new ArrayDeque<>();
   private final Positions positions;
+  private @Nullable LargeChunk largeChunk;
   private long sentCount;
   private long sentEntryCount;
   private long unconsumedBytes;
@@ -40,6 +51,10 @@ final class ServedStream {
     return positions;
   }
 
+  long getSentCount() {
+    return sentCount;
+  }
+
   long getSentEntryCount() {
     return sentEntryCount;
   }
@@ -53,6 +68,10 @@ final class ServedStream {
   }
 
   boolean hasCredit() {
+    return largeChunk == null && canSend();
+  }
+
+  private boolean canSend() {
     return unconsumedBytes < FeedMessages.WINDOW_BYTES && session.isWritable();
   }
 
@@ -60,6 +79,7 @@ final class ServedStream {
     while (!unconsumedSizes.isEmpty() && sentCount - unconsumedSizes.size() < consumedCount) {
       unconsumedBytes -= unconsumedSizes.remove();
     }
+    sendFragments();
   }
 
   /** Sends a chunk that advances some of the stream's logs to {@code end}. */
@@ -71,10 +91,37 @@ final class ServedStream {
       }
       positions.offsets()[slot] = end.offsets()[index];
     }
-    sentEntryCount += chunk.getEntryCount();
     long sizeBytes = chunk.getSizeBytes();
+    if (sizeBytes <= FeedMessages.WINDOW_BYTES) {
+      sentEntryCount += chunk.getEntryCount();
+      sendMessage(new Data(id, sentCount, chunk), sizeBytes);
+    } else {
+      byte[] encoded = RecordCodec.of(FeedChunk.class).encode(chunk);
+      largeChunk =
+          new LargeChunk(
+              ByteBuffer.wrap(encoded), Fragment.createChunkId(encoded), chunk.getEntryCount());
+      sendFragments();
+    }
+  }
+
+  private void sendFragments() {
+    while (largeChunk != null && canSend()) {
+      LargeChunk chunk = largeChunk;
+      int position = chunk.unsent.position();
+      byte[] bytes = new byte[Math.min(FRAGMENT_BYTES, chunk.unsent.remaining())];
+      chunk.unsent.get(bytes);
+      if (!chunk.unsent.hasRemaining()) {
+        sentEntryCount += chunk.entryCount;
+        largeChunk = null;
+      }
+      sendMessage(new Fragment(id, sentCount, chunk.id, position, bytes), bytes.length);
+    }
+  }
+
+  private void sendMessage(Message message, long sizeBytes) {
+    sentCount++;
     unconsumedSizes.add(sizeBytes);
     unconsumedBytes += sizeBytes;
-    session.queueData(new Data(id, sentCount++, chunk), sizeBytes);
+    session.queueData(message, sizeBytes);
   }
 }

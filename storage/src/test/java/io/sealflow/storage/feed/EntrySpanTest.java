@@ -36,7 +36,8 @@ class EntrySpanTest {
     Arrays.fill(limits, Long.MAX_VALUE);
 
     for (int spanNumber = 0; spanNumber < 500; spanNumber++) {
-      EntrySpan span = EntrySpan.read(new EndlessLogs(), positions, limits, spanNumber, 1);
+      EntrySpan span =
+          EntrySpan.read(new EndlessLogs(), positions, limits, spanNumber, 1, Long.MAX_VALUE);
       positions = span.getEnd();
 
       assertThat(span.getEntryRanges(new int[0], 0))

@@ -11,6 +11,7 @@ import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.FeedEvaluator;
 import io.sealflow.protocol.engine.StageEngine;
+import io.sealflow.protocol.env.Network;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.env.Principal;
 import io.sealflow.protocol.feed.FeedChunk;
@@ -45,7 +46,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Entry {@code offset} of each log holds the values {@code offset * ROW_COUNT} and following. */
 class FeedTest {
   private static final LogGroup SINK_LOGS = new LogGroup(LogGroup.Kind.OUTPUT, 0);
-  private static final int LOG_COUNT = 5;
+  static final int LOG_COUNT = 5;
   private static final int ROW_COUNT = 6;
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
 
@@ -56,6 +57,10 @@ class FeedTest {
 
   private int shardCount = 2;
   private long evaluatedRowCount;
+
+  /** The characters of a string that the feed adds to each chunk. */
+  private int paddingLength;
+
   private Simulation simulation;
 
   /** The time that the servers' tasks have taken, which the simulated clock does not count. */
@@ -91,6 +96,48 @@ class FeedTest {
       assertThat(evenValues).as("seed %d", seed).containsOnly(listValues(0, 200));
       assertThat(oddValues).as("seed %d", seed).containsOnly(listValues(1, 200));
     }
+  }
+
+  @Test
+  void deliversChunksAboveTheWindowOnceInOrderUnderFaults() {
+    paddingLength = FeedMessages.WINDOW_BYTES * 3 / 2;
+    for (int seed = 0; seed < 12; seed++) {
+      List<List<Long>> evenValues = subscribeToShard(startCluster(seed, Principal.Role.NODE), 0);
+      simulation.getNetwork().setFaults(0.05, 0.1, 0.05);
+      for (int offset = 1; offset <= 4; offset++) {
+        Arrays.fill(committedOffsets, offset);
+        simulation.runFor(Duration.ofMillis(simulation.getRandom().nextInt(40, 200)));
+        simulation.getNode(simulation.getRandom().nextInt(3)).restart();
+      }
+      simulation.runUntil(() -> countValues(evenValues) >= 2 * ROW_COUNT * LOG_COUNT, TIMEOUT);
+      simulation.runFor(Duration.ofSeconds(1));
+      assertThat(evenValues).as("seed %d", seed).containsOnly(listValues(0, 4));
+    }
+  }
+
+  @Test
+  void deliversAChunkAboveTheMessageLimitOnlyAsItsReaderGrantsCredit() {
+    paddingLength = Network.MAX_MESSAGE_BYTES;
+    Feeds feeds = startCluster(1, Principal.Role.NODE);
+    List<Long> endOffsets = new ArrayList<>();
+    Feeds.Subscription subscription =
+        feeds.subscribe(
+            SINK_LOGS,
+            0,
+            new FeedView.Rows(0, 0),
+            new long[0],
+            chunk -> endOffsets.add(chunk.ranges().getLast().toOffset()));
+    simulation.runFor(Duration.ofSeconds(1));
+    subscription.setPaused(true);
+    Arrays.fill(committedOffsets, 2);
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(chunkCount).isEqualTo(1);
+
+    paddingLength = 0;
+    subscription.setPaused(false);
+    simulation.runUntil(() -> endOffsets.size() == 2, TIMEOUT);
+    assertThat(endOffsets).containsExactly(1L, 2L);
+    assertThat(chunkCount).isEqualTo(2);
   }
 
   @Test
@@ -482,34 +529,6 @@ class FeedTest {
     }
   }
 
-  private static final class FixedLocator implements LogLocator {
-    private final int[] preferredNodes;
-
-    FixedLocator() {
-      this(IntStream.range(0, LOG_COUNT).toArray());
-    }
-
-    FixedLocator(int[] preferredNodes) {
-      this.preferredNodes = preferredNodes;
-    }
-
-    @Override
-    public int getLogCount(LogGroup group) {
-      return preferredNodes.length;
-    }
-
-    @Override
-    public List<Integer> getReplicaNodes(LogId log, long offset) {
-      int nodeId = preferredNodes[log.index()];
-      return List.of(nodeId % 3, (nodeId + 1) % 3, (nodeId + 2) % 3);
-    }
-
-    @Override
-    public long getTruncationOffset(LogId log) {
-      return 0;
-    }
-  }
-
   /** One stage whose shards receive the values by their remainder; ordered if it has two. */
   private final class ModuloPipeline implements CompiledPipeline, FeedEvaluator {
     @Override
@@ -548,8 +567,13 @@ class FeedTest {
             IntStream.range(0, input.rowCount())
                 .filter(row -> values[row] % shardCount == shard)
                 .toArray();
-        return new ShardRows(
-            rows.length, BatchCodec.encode(input.gather(rows, 0, rows.length)), rows);
+        Batch selected = input.gather(rows, 0, rows.length);
+        if (paddingLength > 0) {
+          Column padding =
+              Column.ofStrings(new long[rows.length], new String[] {"x".repeat(paddingLength)});
+          selected = Batch.of(rows.length, selected.getColumn(0), padding);
+        }
+        return new ShardRows(rows.length, BatchCodec.encode(selected), rows);
       };
     }
   }

@@ -2,6 +2,7 @@ package io.sealflow.worker.input;
 
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchCodec;
+import io.sealflow.protocol.batch.BatchSizes;
 import io.sealflow.protocol.feed.FeedChunk;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,8 +13,9 @@ import org.jspecify.annotations.Nullable;
  * One entry of an ordered feed.
  *
  * @param rows null if the entry has no row for the shard
+ * @param sizeBytes the memory of {@code rows}
  */
-record ChunkEntry(FeedChunk.Range range, @Nullable Batch rows) {
+record ChunkEntry(FeedChunk.Range range, @Nullable Batch rows, long sizeBytes) {
   /** Splits {@code chunk} into entries that share no values, so each can be freed by itself. */
   static List<ChunkEntry> splitChunk(FeedChunk chunk) {
     Batch batch = chunk.batch().length == 0 ? Batch.of(0) : BatchCodec.decode(chunk.batch());
@@ -22,13 +24,18 @@ record ChunkEntry(FeedChunk.Range range, @Nullable Batch rows) {
     int from = 0;
     for (FeedChunk.Range range : chunk.ranges()) {
       int to = from + range.rowCount();
-      entries.add(new ChunkEntry(range, to == from ? null : batch.gather(rowIndexes, from, to)));
+      entries.add(
+          to == from
+              ? new ChunkEntry(range, null, 0)
+              : ofRows(range, batch.gather(rowIndexes, from, to)));
       from = to;
     }
     return entries;
   }
 
-  long getSizeBytes() {
-    return rows == null ? 0 : (64 + 8L * rows.rowCount()) * (rows.columns().size() + 1);
+  private static ChunkEntry ofRows(FeedChunk.Range range, Batch gathered) {
+    Batch rows = BatchSizes.trimDictionaries(gathered);
+    long overheadBytes = 64L * (rows.columns().size() + 1) + 8L * rows.rowCount();
+    return new ChunkEntry(range, rows, overheadBytes + BatchSizes.getRetainedBytes(rows));
   }
 }

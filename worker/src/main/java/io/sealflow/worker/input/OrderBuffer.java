@@ -82,8 +82,8 @@ final class OrderBuffer {
       return null;
     }
     log.entries.remove();
-    log.sizeBytes -= entry.getSizeBytes();
-    sizeBytes -= entry.getSizeBytes();
+    log.sizeBytes -= entry.sizeBytes();
+    sizeBytes -= entry.sizeBytes();
     overflowBytes = Math.min(overflowBytes, getRaisedLimit());
     updatePause();
     return entry.rows();
@@ -99,8 +99,8 @@ final class OrderBuffer {
       if (entry.rows() != null) {
         LogBuffer log = getLog(entry.range().logIndex());
         log.entries.add(entry);
-        log.sizeBytes += entry.getSizeBytes();
-        sizeBytes += entry.getSizeBytes();
+        log.sizeBytes += entry.sizeBytes();
+        sizeBytes += entry.sizeBytes();
       }
     }
     receivedBytes += chunk.getSizeBytes();

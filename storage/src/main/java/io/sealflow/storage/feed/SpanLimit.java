@@ -1,0 +1,27 @@
+package io.sealflow.storage.feed;
+
+/**
+ * Limits the rows of one origin's spans by the bytes that its feeds have recently computed from
+ * each row. A map or lookup can make those far more than the stored bytes.
+ */
+final class SpanLimit {
+  private static final long MAX_COMPUTED_BYTES = 32 << 20;
+
+  /** Feeds with small rows take turns with the others, so one span must not undo the estimate. */
+  private static final double DECAY_FACTOR = 0.9;
+
+  /** 0 until a span has been evaluated. */
+  private double bytesPerRow;
+
+  /** Returns a positive row count. The first span is a single entry with rows. */
+  long getRowLimit() {
+    return bytesPerRow == 0 ? 1 : (long) Math.ceil(MAX_COMPUTED_BYTES / bytesPerRow);
+  }
+
+  /**
+   * Records that the chunks of a span of {@code rowCount} rows had batches of {@code byteCount}.
+   */
+  void recordSpan(long rowCount, long byteCount) {
+    bytesPerRow = Math.max(DECAY_FACTOR * bytesPerRow, 1 + (double) byteCount / rowCount);
+  }
+}
