@@ -39,12 +39,12 @@ The first two collections still take up to 870 ms, because the prefaulter waits 
 memory. Pretenuring the tables' pages was not tried: the faults would move into the turn that rebuilds the table.
 
 **2. A stage of their own for prefix releases (chosen).** Fast holds and hourly totals shared a stage, which applies one step at a time, so
-slices did not help them. Fast hold p99 was 2.02 and 2.44 s before, and 1.68 s after. The stream is shuffled once more: 29 instead
+slices did not help them. Fast hold p99 was 2.02 and 2.44 s before, and 1.68 and 1.77 s after. The stream is shuffled once more: 29 instead
 of 25 bytes per event, and about 10 ns in the feeds. The workers' time is unchanged, because the two had separate lanes anyway. Letting a
 step overtake the previous step's close was rejected: markers and checkpoints assume one step at a time.
 
-**3. Folds wait for a close (chosen).** They were applied in every step, next to the holds. A lane is now applied when it is full.
-The total CPU time is the same within the noise.
+**3. Folds wait for a close (chosen).** They were applied in every step, next to the holds. A lane is now applied when it is full, unless
+an eighth of the memory budget is used, as it was after the close with a heap of 2,400 MiB. The total CPU time is the same within the noise.
 
 **4. A lower priority for the optimizing compiler (rejected).** At nice 10 the close took 1.07 s instead of 1.35 to 1.95. But the
 unoptimized code saturated the core during the warm-up, which starved the compiler: the workers used twice the CPU for over a minute, and holds were 5.7 s
@@ -52,5 +52,5 @@ late. An unprivileged process cannot raise the priority again, so it cannot be l
 
 ## What remains
 
-The close's own outputs still take 1.4 to 1.9 s in this setting. About 40 deoptimizations and 70 optimizing compilations happen in it, because
+The close's own outputs still take 1.4 to 2.0 s in this setting. About 40 deoptimizations and 70 optimizing compilations happen in it, because
 this code has never run. A second hour should avoid them, and reuses the first one's pages; that was not measured.
