@@ -19,8 +19,8 @@ class DataDirectoryTest {
   @CsvSource({
     "1, abc, 1, has an unknown format",
     "99, abc, 1, has an unknown format",
-    "2, def, 1, belongs to another cluster or node",
-    "2, abc, 2, belongs to another cluster or node"
+    DataDirectory.FORMAT_VERSION + ", def, 1, belongs to another cluster or node",
+    DataDirectory.FORMAT_VERSION + ", abc, 2, belongs to another cluster or node"
   })
   void refusesAForeignDirectoryUnchanged(int format, String clusterId, int nodeId, String reason)
       throws IOException {
@@ -40,6 +40,7 @@ class DataDirectoryTest {
 
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
         .isEqualTo("rwx------");
-    assertThat(path.resolve("identity")).hasContent("format=2\ncluster=abc\nnode=1\n");
+    assertThat(path.resolve("identity"))
+        .hasContent("format=" + DataDirectory.FORMAT_VERSION + "\ncluster=abc\nnode=1\n");
   }
 }
