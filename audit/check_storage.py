@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks that a full journal, a failed write, spilling and corrupt entries lose nothing silently."""
+"""Checks that a full journal, a failed write, spilling, large events and corrupt entries lose nothing silently."""
 
 import re
 import resource
@@ -22,7 +22,7 @@ from bulk import (
     require_success,
 )
 from cluster import MINIMAL_NODE_COUNTS, Layout, Node, wait_until
-from directed import Deployment, Suite, run_suites
+from directed import Deployment, Suite, describe_differences, run_suites
 
 DISK_BUDGET_MIB = 64
 # The budget, the shares of producers and outputs (docs/logs.md), and two journal files.
@@ -30,6 +30,8 @@ MAX_RETAINED_EVENT_COUNT = (DISK_BUDGET_MIB + 64 + 512 + 32) * 2**20 // PAYLOAD_
 WORKER_HEAP_MIB = 256
 SPILLED_EVENT_COUNT = 150_000
 EVENT_COUNT = 15_000
+MAX_PAYLOAD_LENGTH = 1_048_000
+LARGE_EVENT_COUNT = 80
 CORRUPT_ENTRY_COUNT = 5
 # An entry is smaller than the 4 MiB that a writer may leave unacknowledged.
 MAX_ENTRY_ROW_COUNT = 4 * 2**20 // PAYLOAD_LENGTH
@@ -122,6 +124,19 @@ def check_spilling(deployment: Deployment) -> Iterator[str]:
     cluster.wait_until_recovered()
 
 
+def check_large_events(deployment: Deployment) -> Iterator[str]:
+    """Releases a window of events of the largest size, which together exceed a frame."""
+    payloads = [deployment.random.randbytes(MAX_PAYLOAD_LENGTH // 2).hex() for _ in range(LARGE_EVENT_COUNT)]
+    file = deployment.directory / "events.csv"
+    file.write_text("id,time,payload\n" + "".join(f"{index},0,{text}\n" for index, text in enumerate(payloads)))
+    deployment.run_command("produce", "events", file, "--producer", "a", "--seal-all").check_returncode()
+    file.unlink()
+    for sink in ("events", "sorted", "numbered"):
+        rows = BulkConsumer(deployment, sink).read_until(LARGE_EVENT_COUNT)
+        deployment.cluster.wait_until_recovered()
+        yield from describe_differences(sink, ((row[0], row[2]) for row in rows), enumerate(payloads))
+
+
 def check_scrubbing(deployment: Deployment) -> Iterator[str]:
     """Corrupts entries of a running node, and next reads them when it is the only replica."""
     cluster = deployment.cluster
@@ -199,6 +214,7 @@ if __name__ == "__main__":
         [
             Suite("disk-budget", "storage.yaml", small_disk, [check_disk_budget]),
             Suite("spilling", "storage.yaml", small_heap, [check_spilling]),
+            Suite("large-events", "large.yaml", Layout({**MINIMAL_NODE_COUNTS, "sequencer": 1}), [check_large_events]),
             Suite("damage", "storage.yaml", layout, [check_failed_writes, check_accept_loss]),
             Suite("scrubbing", "storage.yaml", layout, [check_scrubbing]),
         ],
