@@ -57,9 +57,28 @@ instead of copied, and a `RowBuffer` recycles its constant columns. It is safe o
 | 3788327, ten machines | 9301 | No verdict: its node faults had not been started, and it was stopped during the check |
 | 3788327, ten machines | 9302 | Holds, with real power loss, a partition and a replaced machine |
 
-Left as it is:
+## The third audit
 
-- `retention` now uses the leader's wall clock. A leader whose clock is wrong by more than the retention deletes
-  records early, unless a subscription holds them. Found by reading; the manual names the dependence.
-- A resumed `produce` that is killed after it has opened its session and before it has stored that fact cannot be
-  resumed by default. It fails with a message and saves nothing twice. Found by reading.
+It added the promises that only the project's own tests had covered, and again followed the changes as they landed.
+The model that made it had written none of the product.
+
+| Method | Result |
+|---|---|
+| Filling `disk_budget` with events of 2 KB | Two workers ran out of heap, one of them again after its restart, in a pipeline without state. Pending `ARRIVAL` output was bounded in rows but not in bytes, and was checkpointed as one array |
+| Looking for other limits that count rows, with events of 900 KB | An output entry of 135 MB was committed, exceeded the frame, and stopped each worker that served it |
+| Every operation with every credential | No excess permission. A consumer with a producer's credential retried forever without an error |
+| Five custom components in the fault runs; Kafka; formats; failed writes; scrubbing; `accept-loss`; nondeterministic components | No violation |
+| A second implementation of the placement rules | No difference. The first two versions of it were wrong, about the terms that an output waits for. The rule that a wait for one time field also bounds the record's others came from the analyzer's source, so that part is not independent |
+| Reading sliced checkpoints, rolls that keep acknowledging, steps that name the first covering mark, and postponed folds | No fault |
+
+All three faults are fixed. The wrong guess was that acknowledging during a roll would be the first fault. The two
+serious ones were old, and survived 100,000 simulator seeds and two audits because all their events are small: the
+fault runs' longest string has 200 characters.
+
+Two of the new checks first failed through their own misreading of the manual, and were corrected. A source that is
+a sink is copied to an output log, so its share of up to 512 MiB comes on top of `disk_budget`, and that log is the one
+whose loss must be accepted.
+
+| Commit | Seeds | Result |
+|---|---|---|
+| 6bd4960, d61289d | 12001, 12004 | The fault runs hold. They found none of the three faults |

@@ -3,7 +3,7 @@
 A model that wrote none of the code compared it with these sources:
 
 - the source jars of Ratis 3.3.1, `kafka-clients` 4.4.0 and `netty-transport` 4.2.21;
-- the Linux manual pages `fsync(2)`, `write(2)`, `rename(2)` and `tcp(7)`;
+- the Linux manual pages `fsync(2)`, `write(2)`, `rename(2)`, `unlink(2)`, `madvise(2)` and `tcp(7)`;
 - `DefaultNameResolver` in the Netty repository at commit 2e96f33.
 
 The source jars of `netty-handler`, `netty-common` and `netty-codec-base` were not available, and the
@@ -42,6 +42,8 @@ produced: the tests observe fsync calls through the flight recorder's `jdk.FileF
 | A task from another thread wakes that loop. After `shutdownGracefully`, `run` must still be called until the loop has terminated | `ManualIoEventLoop.execute`, `runAllTasksBeforeDestroy` |
 | An `IOException` in a write closes the channel | `AbstractChannel.handleWriteError` |
 | `commitTransaction` fails if any send of the transaction has, also one that failed in the client | `KafkaProducer` |
+| The blocks of a deleted file are freed at its last close, so `FileDisk` moves that work to another thread. Until then the free space is underestimated, which only delays writers | `unlink(2)` |
+| `MADV_POPULATE_WRITE` is 23, maps pages without writing to them, and reports its errors, after which `HeapPrefaulter` ends | `madvise(2)`, `asm-generic/mman-common.h` |
 | A `read_committed` consumer's end offset is the last stable offset, so the exporter asks the admin client | `KafkaConsumer.endOffsets` |
 
 ## Differences that were left
@@ -49,6 +51,6 @@ produced: the tests observe fsync calls through the flight recorder's `jdk.FileF
 | Fact | Why it is left |
 |---|---|
 | `TCP_USER_TIMEOUT` also ends a connection whose receiver's window stays closed (`tcp(7)`), so a pause of over 4 s under load drops it | Every protocol already tolerates lost messages and dials again |
-| A write-back error is promised only to descriptors that were open at the time (`fsync(2)`). Checkpoints sync state and spill files through a new descriptor | Those files have checksums that are verified on load and download, and truncation needs checkpoints on two replicas |
+| A write-back error is promised only to descriptors that were open at the time (`fsync(2)`). Checkpoints write each block of a state file, and sync state and spill files, through a new descriptor | Those files have checksums that are verified on load and download, and truncation needs checkpoints on two replicas |
 | Ratis replaces the snapshot directory by two renames (`SnapshotManager.rename`). A kill between them leaves a session without a snapshot | That counts as one empty disk, which the restart rule tolerates |
 | Not checked: removing `SslHandler` from a live pipeline, and a topic that is recreated while an import runs | The first is exercised by every loopback connection |
