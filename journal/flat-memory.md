@@ -20,3 +20,6 @@ collector of JDK 25 enlarges it during a promotion, up to the heap limit, before
 | Touch the whole heap at the start | Flat by definition, at up to 16 GiB for each node. Not tried |
 | Collect when the used size is twice the live size | A worker would need 30 minutes for one cycle. Not tried |
 | **Collect every 4 to 5.6 minutes** | Chosen; see [the benchmarks](../docs/benchmarks.md). The jitter keeps replicas from pausing together, and large heaps, whose pauses take seconds, are collected much more rarely |
+
+**A second wrong guess:** that a full collection removes all garbage. A worker's live size still seemed to grow, from 386 to 465 MiB, while a class
+histogram showed 92 MB of objects and 422 MB of filler: the collector leaves up to 5% of the old generation's capacity uncompacted. Nodes now run with `MarkSweepDeadRatio=0`.

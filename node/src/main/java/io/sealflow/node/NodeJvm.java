@@ -108,6 +108,8 @@ public final class NodeJvm {
         // A node is one busy thread, so it is sized alike on a machine of any core count.
         "-XX:ActiveProcessorCount=2",
         "-XX:+UseSerialGC",
+        // A full collection would otherwise keep garbage of up to 5% of the old generation's size.
+        "-XX:MarkSweepDeadRatio=0",
         "-XX:+UseCompactObjectHeaders",
         "-XX:-UsePerfData",
         // Class loading would otherwise cause full collections, each of which pauses the node.
