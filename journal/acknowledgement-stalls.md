@@ -64,7 +64,7 @@ The earlier objections each had a small answer:
 
 Replacing the incarnation inside the open segment was not built: the node could acknowledge only after copying the whole
 segment, and it does not cover a move to another node. The simulator finds the patch `commit-without-kept-replica` at seed
-137, and `roll-off-kept-replica` at seed 453. Its `QuorumMonitor` had to change: the offset with which a writer enters a
+137, and `roll-off-kept-replica` at seed 152 (8ce7dc7). Its `QuorumMonitor` had to change: the offset with which a writer enters a
 segment may rest on earlier acknowledgements of the same epoch, by replicas that the new segment lists.
 
 Longest stall in ms for each injection at 2M events/s, on three idle 32-core machines. Every run was verified.
@@ -92,10 +92,10 @@ are the suspected cause.
 One wipe during a backlog had stalled acknowledgements for 851 ms. That run was not reproduced. In overloaded runs, stalls of
 that size occurred with or without a fault, and matched the iterations of the client's event loop: the generator produced
 8,192 events for each of 120 producers in one task. It now yields after one batch interval. At 2M events/s on six loaded cores,
-the longest stall was 9.8 and 11.7 s in two runs before, and 268 ms in a shorter run after. There a wipe added nothing, and no
+the longest stall was 9.8 and 11.7 s in two runs before, and 268 ms in a shorter run after, which also had the early promotion. There a wipe added nothing, and no
 replica lagged when it came.
 
-Two limits remain. Producers with full windows share a connection in turns of 512 KiB, so after a power loss each waited up to
-2.7 s between acknowledgements on those cores, although the connection was busy. And a replica that lags acknowledges nothing
+Two limits remain. Producers with full windows share a connection in turns of 512 KiB, which is probably why some waited
+2.7 s between two acknowledgements on those cores after a power loss. And a replica that lags acknowledges nothing
 until it has fetched its gap, so losing another one at that moment stalls its writers for that long. A roll would skip the
 gap. It was not built, because it would add rolls exactly under overload.
