@@ -81,5 +81,47 @@ take 41 ns in all. In the benchmark's first minute the compilers add 10 to 30 ns
 **Wrong guess:** that 1.15 cores would be 4x. The peer had measured 403k to 447k over 20 s. Over 40 s, and on memory that
 had been written before, it also gains, to 485k to 509k. The goal needs 1.01 cores.
 
-Not tried: a feed period of 40 ms instead of 20, and a linger of 12 ms instead of 8. Both would spend latency that is
-now spare (100 ms and 7 ms) on fewer wake-ups with a cold cache, which are the largest remaining cost.
+## From 1.15 to 1.05 cores
+
+Four clusters ran side by side on an idle machine, on eight cores each, with 40 s measured. The unchanged code took 1.14 to 1.20 cores. Each figure
+is the difference from it in one round.
+
+| Change by itself | Server cores | Seal to delivery p99, ms | Decision |
+|---|---|---|---|
+| Feed period 50 ms instead of 20 | -0.035, -0.024 | 192, 155 | Adopted at 40 ms |
+| Feed period 100 ms | -0.068, -0.066 | 244, 206 | Too near the limit of 250 ms |
+| Steps 295 ms apart instead of 95 | -0.047, -0.041 | 421, 440 | Adopted only for steps that release no output, so the latency stays |
+| Producers send every 15 ms instead of 10 | -0.062, -0.100 | 193, 175 | Rejected: acknowledgement p99 is 25 ms |
+| Tier-4 thresholds a third as high, against the first row | +0.040, +0.020 | 218, 173 | Rejected |
+
+The plan tells the controllers the period at which a source's seals can release output, an hour in `main`. Other steps wait 390 ms, and ingest
+nodes report their marks only with the heartbeat. The controllers went from 0.087 cores to 0.056 with the steps, and to 0.045 with the reports.
+
+Four smaller changes were too small to resolve on whole processes. Chunks of 1,024 rows instead of 512 took 57.9 and 57.6 ns in `EngineBenchmark`
+against 62.7 and 56.8, on a loaded machine. A branch instead of `Math.min` and `Math.max` in the search for a column's range took the feed from 1.6 to 1.2 times
+its decoding time without AVX-512, and changed nothing with it (one run each). Loops for `greatest` and for unfiltered sums were not measured.
+
+### What limits it
+
+A profile on the idle machine, in ns per event and replica:
+
+| Ingest node | | Worker | |
+|---|---|---|---|
+| Kernel: receive, write, sync, send, wake-ups | 27 | Probe of the state table, 13 of it waiting for memory | 22 |
+| Parse, validate and index an entry; frames | 26 | Sums, the threshold's bounds, retained rows | 27 |
+| Feed: read, decode, filter, encode | 26 | Steps, closes and checkpoints | 10 |
+| Compilers and collector | 9 | Receive and decode; the event loop | 14 |
+| | | Compilers | 21 |
+
+The feed takes 11 ns in a loop that never sleeps, so half of its time is the cold start of each period. The compilers' share did not
+respond to any option: 16 to 24 ns on a worker with tier-4 thresholds from 100 to 4,000, without type speculation, and with less unrolling. Whatever the threshold,
+some methods reach it in the measured interval.
+
+**Wrong guess:** that a longer warm-up would give 4x. After 100 s, Sealflow took 0.96 cores instead of 1.15, and the peer 3.28 instead of 4.04:
+3.4x against 3.5x (one run each, at the same time on one machine, where the peer's second run was not sustained).
+
+| Not built | Estimated gain | Why not |
+|---|---|---|
+| One ingest replica evaluates each log for all three workers | 0.07 cores | A paused ingest node would stall all three replicas, traffic would cross zones, and the filter would be computed once |
+| Workers tell the feeds which groups have crossed, so that their rows are combined there | 0.10 | A feed would depend on its reader's state |
+| Entries cached on the heap until the feed has read them | Under 0.01 | The cache's own misses cost what the copy does |
