@@ -27,6 +27,7 @@ One run each. "Slice" has `--shards 10` and `--batch-interval 10ms`.
 | Steady appends carry the committed offset | Simulator, one append every 16 ms: 378 messages a second before, at most 198 after |
 | Producers with `-XX:TieredStopAtLevel=1` | Slice with one shard: p99 80 to 55 ms. Four JVMs on a core were still compiling after a minute. Their CPU rose from 1.15 to 1.40 cores |
 | The first and the third, `--batch-interval 12ms`, three producers on a core instead of about four, sequencers on the controllers' machines, and 30 ingest nodes with 27 workers instead of 24 with 30 | 60 machines at `513b691`, which also has a feed period of 40 ms and pre-mapped heap pages: acknowledgement p99 41 ms, hold p99 2.04 s, seal to delivery p99 3.1 s |
+| The second too, `--batch-interval 15ms`, and fast holds in their own stage | 60 other machines at `5f51ee4`, 280 s measured instead of 60: 42 ms, 2.7 s and 3.8 s. No further gain is shown. The first 10 s still had a backlog from the warm-up |
 
 ## What limits it
 
