@@ -81,4 +81,12 @@ whose loss must be accepted.
 
 | Commit | Seeds | Result |
 |---|---|---|
-| 6bd4960, d61289d | 12001, 12004 | The fault runs hold. They found none of the three faults |
+| 6bd4960, d61289d, 664ea42 | 12001, 12004, 12006 | The fault runs hold. The first two preceded the fixes of both serious faults, and found neither |
+| 5f51ee4 | 12101 to 12103; 12104 for the directed checks | Holds |
+| 5f51ee4, ten machines | 12201 | Holds, with real power loss, a partition, three full disks and a replaced machine |
+
+Two probes on 5f51ee4 are not part of the scripts. Three repetitions of an interrupted `produce --max-lateness` rejected
+the same 16,819 late lines, and the totals held exactly the others. Rows that a map had made too large went to `errors`;
+those of a `sequence` take their numbers with them, which promise 5 now states.
+
+Large events were not combined with node faults, and the fault runs still have only small ones.

@@ -66,6 +66,20 @@ The promise therefore holds for an outage only until `disk_budget` is used up, a
 
 Writers that shared a saturated connection retried on their acknowledgements, so those without one starved: of 12 producers, five saved nothing while three saved 12 batches each (`SharedConnectionTest`). They now wait in one queue for each connection.
 
+## Second reading of the quorum check for rolls
+
+A writer now commits during a roll, so it enters a segment with an offset that no acknowledgement of that segment
+covers. For this one offset, `QuorumMonitor` accepts acknowledgements from any segment of the same epoch. A model that
+had not written the change judged it as strict as promise 1 demands:
+
+- The two acknowledgements must still come from replicas of the new segment, with the listed incarnations. Those are the replicas that a recovery asks.
+- One epoch has one writer, so an offset names the same entry in each of its segments.
+- Every later offset needs two acknowledgements of the new segment, as before.
+
+The monitor sees a commit only in the writer's next append. If the writer dies before its first append to the new
+segment, its commits during the roll are checked against the old segment's replicas alone, and otherwise only by the
+sinks. As before, it trusts that an acknowledgement follows an fsync, which the power losses test.
+
 ## Mutations
 
 With end-to-end checks alone, 14 of the first 18 patches failed within 400 seeds. The other four were then detected as follows:
