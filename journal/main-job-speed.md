@@ -81,7 +81,7 @@ take 41 ns in all. In the benchmark's first minute the compilers add 10 to 30 ns
 **Wrong guess:** that 1.15 cores would be 4x. The peer had measured 403k to 447k over 20 s. Over 40 s, and on memory that
 had been written before, it also gains, to 485k to 509k. The goal needs 1.01 cores.
 
-## From 1.15 to 1.05 cores
+## From 1.15 to 1.08 cores
 
 Four clusters ran side by side on an idle machine, on eight cores each, with 40 s measured. The unchanged code took 1.14 to 1.20 cores. Each figure
 is the difference from it in one round.

@@ -87,3 +87,24 @@ machine that had just finished the test suite. The peer had the distributions ab
 The faults had the seeds 8102 and 8306 (idle) and 8301 to 8304 (†). In the 28M run that fell behind, the processors waited 120 s
 for their host, against 47 and 10 s in the others. The peer's generator took more CPU than its servers at 7M and 9M, so
 its limit may be partly the generator's.
+
+## The third series
+
+Commit `8b77af4` on idle machines of the same kind. The first four rows alternated on one machine without AVX-512, with D 40.
+
+| Seeds | Options | Server cores | Ack p99 | Output p99 |
+|---|---|---|---|---|
+| 9301, 9303, 9305 | | 1.106, 1.082, 1.066 | 18.5, 19.6, 18.4 | 215, 226, 176 |
+| Peer | | 4.22, 4.18, 3.78 | 102, 96, 79 | 918, 770, 529 |
+| 9300, 9302, 9304 | `b59324e` | 2.899, 2.953, 2.872 | 28.6, 32.6, 27.4 | 291, 294, 269 |
+| 9310, 9312, 9314 | `--batch-interval 13ms`, which gains nothing measurable | 1.085, 1.039, 1.102 | 22.5, 22.3, 23.0 | 199, 191, 178 |
+| 9400, 9402, 9404 | `--rate 28000000`; the processors waited 38, 96 and 4 s for their host | 23.1, 21.1, 14.6 | 585, 2,460, 89 | 9,011, 14,500, 354 |
+| Peer | 7M offered; 6.4M, 5.6M and 5.5M acknowledged | 9.4, 8.2, 8.5 | 2,642, 4,780, 6,631 | 4,045, 5,472, 6,873 |
+| 9410, 9412, 9414 | `--rate 24000000` | 12.8, 11.9, 12.4 | 113, 46, 51 | 350, 279, 258 |
+| Peer | 6M offered; 5.6M, 5.7M and 6.0M acknowledged | 8.4, 8.6, 8.8 | 2,208, 2,404, 114 | 4,514, 5,349, 777 |
+| 9500, 9502, 9504 | `--seal-interval 10s` | 2.23, 2.39, 2.30 | 22.9, 23.5, 20.9 | 605, 560, 527 |
+| 9510, 9512, 9514 | `--hot-merchant-share 0.5` | 1.24, 1.31, 1.20 | 19.3, 19.8, 19.2 | 228, 278, 196 |
+| 9520, 9522, 9524 | `--workload sequence --rate 5000000`, W 10, D 15 | 2.49, 2.26, 2.38 | 19.1, 18.8, 20.9 | 163, 158, 159 |
+| 9601 † | D 1,800, on four cores at a load average of 45 | 1.25 | 29.6 | 347 |
+
+The faults had the seeds 9700 to 9705. The main job's output p99 was 133 to 156 ms in the second series. The longer feed period explains 20 ms of the rise; the rest was not traced.
