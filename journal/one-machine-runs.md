@@ -108,3 +108,16 @@ Commit `8b77af4` on idle machines of the same kind. The first four rows alternat
 | 9601 † | D 1,800, on four cores at a load average of 45 | 1.25 | 29.6 | 347 |
 
 The faults had the seeds 9700 to 9705. The main job's output p99 was 133 to 156 ms in the second series. The longer feed period explains 20 ms of the rise; the rest was not traced.
+
+### Pivara is worse than in the second series
+
+| Seed | Options | Machine | Server cores | Ack p99 | Hold p99 | Result |
+|---|---|---|---|---|---|---|
+| 9801, 9802 | | A | | | | 124 s and over 130 s of backlog after the load; stopped by a timeout before verification ended |
+| 9804 | `--workers 12` | A | 10.5 | 40 | 1,684 | Sustained |
+| 9801 | | B, whose processors waited 258 s for their host | 9.0 | 103 | 3,666 | Sustained |
+| 903 | 160 s of load, at `0620883` | C | 8.7 | 40 | 1,710 | Sustained |
+
+`918ef93` took 7.8 cores, with a hold p99 of 1.56 s (one run, on yet another machine). The two commits were not alternated, so the cause is not established. The suspect is
+the separate stage for fast holds, which added 16% to the feeds' bytes and a second sort. While seed 9802 was catching up, five of the nine workers and all ingest nodes had
+averaged over 80% of a core. A worker spent 63% of its time in `SortedRows.nextSlice`, and an ingest node 85% in feeds, so a backlog makes both more expensive.
