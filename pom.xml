@@ -9,20 +9,24 @@
     <module>api</module>
     <module>model</module>
     <module>analyzer</module>
+    <module>columnar</module>
     <module>protocol</module>
+    <module>log-client</module>
     <module>transport</module>
     <module>simulator</module>
     <module>client</module>
     <module>storage</module>
     <module>operators</module>
+    <module>verifier</module>
     <module>planner</module>
+    <module>engine</module>
     <module>controller</module>
     <module>worker</module>
     <module>gateway</module>
     <module>node</module>
     <module>examples</module>
-    <module>testkit</module>
     <module>cli</module>
+    <module>testkit</module>
     <module>system-tests</module>
   </modules>
   <properties>
@@ -47,13 +51,17 @@
       <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-api</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-model</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-analyzer</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-columnar</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-protocol</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-log-client</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-transport</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-simulator</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-client</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-storage</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-operators</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-verifier</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-planner</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-engine</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-controller</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-worker</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-gateway</artifactId><version>${project.version}</version></dependency>

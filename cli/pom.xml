@@ -9,25 +9,9 @@
   <artifactId>sealflow-cli</artifactId>
   <description>The sealflow command.</description>
   <dependencies>
-    <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-testkit</artifactId></dependency>
+    <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-node</artifactId></dependency>
+    <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-verifier</artifactId></dependency>
+    <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-examples</artifactId><scope>test</scope></dependency>
     <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId></dependency>
   </dependencies>
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-dependency-plugin</artifactId>
-        <version>3.8.1</version>
-        <executions>
-          <execution>
-            <phase>package</phase>
-            <goals><goal>copy-dependencies</goal></goals>
-            <configuration>
-              <includeScope>runtime</includeScope>
-              <outputDirectory>${project.build.directory}/lib</outputDirectory>
-            </configuration>
-          </execution>
-        </executions>
-      </plugin>
-    </plugins>
-  </build>
 </project>

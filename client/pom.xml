@@ -13,6 +13,7 @@
   </properties>
   <dependencies>
     <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-transport</artifactId></dependency>
+    <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-log-client</artifactId></dependency>
     <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-simulator</artifactId><scope>test</scope></dependency>
   </dependencies>
 </project>

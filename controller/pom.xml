@@ -12,7 +12,7 @@
     <ratis.version>3.3.1</ratis.version>
   </properties>
   <dependencies>
-    <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-protocol</artifactId></dependency>
+    <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-log-client</artifactId></dependency>
     <dependency><groupId>org.apache.ratis</groupId><artifactId>ratis-server</artifactId><version>${ratis.version}</version></dependency>
     <dependency><groupId>org.apache.ratis</groupId><artifactId>ratis-metrics-default</artifactId><version>3.3.0</version></dependency>
     <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-simulator</artifactId><scope>test</scope></dependency>

@@ -11,7 +11,7 @@
   <dependencies>
     <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-controller</artifactId></dependency>
     <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-worker</artifactId></dependency>
-    <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-planner</artifactId></dependency>
+    <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-engine</artifactId></dependency>
     <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-transport</artifactId></dependency>
     <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-gateway</artifactId></dependency>
     <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-simple</artifactId><scope>runtime</scope></dependency>

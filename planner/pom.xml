@@ -7,10 +7,9 @@
     <version>0.1.0-SNAPSHOT</version>
   </parent>
   <artifactId>sealflow-planner</artifactId>
-  <description>Divides an analyzed pipeline into stages and builds their engines.</description>
+  <description>Divides an analyzed pipeline into stages and feeds.</description>
   <dependencies>
     <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-analyzer</artifactId></dependency>
     <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-operators</artifactId></dependency>
-    <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-simulator</artifactId><scope>test</scope></dependency>
   </dependencies>
 </project>

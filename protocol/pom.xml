@@ -7,12 +7,12 @@
     <version>0.1.0-SNAPSHOT</version>
   </parent>
   <artifactId>sealflow-protocol</artifactId>
-  <description>Messages, column batches, cluster metadata, and the log writer and reader.</description>
+  <description>Messages, cluster metadata, seals, and the interfaces of the environment.</description>
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
   </properties>
   <dependencies>
-    <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-api</artifactId></dependency>
+    <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-columnar</artifactId></dependency>
     <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-api</artifactId></dependency>
   </dependencies>
 </project>

@@ -9,7 +9,7 @@
   <artifactId>sealflow-storage</artifactId>
   <description>Journal, log replicas and the feed server.</description>
   <dependencies>
-    <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-protocol</artifactId></dependency>
+    <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-log-client</artifactId></dependency>
     <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-simulator</artifactId><scope>test</scope></dependency>
   </dependencies>
 </project>

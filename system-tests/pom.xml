@@ -9,7 +9,7 @@
   <artifactId>sealflow-system-tests</artifactId>
   <description>Tests on real processes and architecture rules.</description>
   <dependencies>
-    <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-cli</artifactId></dependency>
+    <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-testkit</artifactId></dependency>
     <dependency><groupId>com.tngtech.archunit</groupId><artifactId>archunit</artifactId><scope>test</scope></dependency>
     <dependency><groupId>org.apache.kafka</groupId><artifactId>kafka_2.13</artifactId><version>4.4.0</version><scope>test</scope></dependency>
   </dependencies>

@@ -1,6 +1,7 @@
 package io.sealflow.analyzer;
 
-import io.sealflow.model.TimeMapping;
+import io.sealflow.model.expression.TimeMapping;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -105,5 +106,15 @@ public record SealTerm(String source, List<List<String>> keyCopies, List<TimeFie
         timeFields.stream().filter(field -> gate.contains(field.name())).toList();
     boolean covered = isTimed() ? !times.isEmpty() : hasAllKeys;
     return covered ? new SealTerm(source, hasAllKeys ? keys : List.of(), times) : null;
+  }
+
+  /** Returns the fields that decide whether {@code terms} are closed. */
+  public static List<String> getFields(List<SealTerm> terms) {
+    List<String> fields = new ArrayList<>();
+    for (SealTerm term : terms) {
+      fields.addAll(term.getKeyFields());
+      term.timeFields().forEach(field -> fields.add(field.name()));
+    }
+    return fields.stream().distinct().toList();
   }
 }

@@ -10,7 +10,7 @@ import picocli.CommandLine.Option;
 /** The options, as a picocli mixin, of every command that connects to a running cluster. */
 public final class ClusterOptions {
   /** The directory of a cluster that was started without options. */
-  static final Path DEFAULT_CLUSTER = Path.of(".sealflow", "cluster");
+  public static final Path DEFAULT_CLUSTER = Path.of(".sealflow", "cluster");
 
   @Option(
       names = "--cluster",
@@ -46,7 +46,7 @@ public final class ClusterOptions {
     return SealflowClient.connect(cluster, readCredential(cluster));
   }
 
-  Credential readCredential(ClusterFile cluster) {
+  public Credential readCredential(ClusterFile cluster) {
     return Credential.read(
         credentialFile != null ? credentialFile : cluster.getCredentialFile("admin"));
   }

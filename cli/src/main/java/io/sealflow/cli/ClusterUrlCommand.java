@@ -1,7 +1,7 @@
 package io.sealflow.cli;
 
-import io.sealflow.protocol.metadata.NodeRole;
-import io.sealflow.protocol.metadata.NodeSpec;
+import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.transport.ClusterFile;
 import java.net.URI;
 import java.util.List;

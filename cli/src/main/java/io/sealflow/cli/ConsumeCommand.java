@@ -5,7 +5,7 @@ import io.sealflow.client.Cursor;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.client.SinkConsumer;
 import io.sealflow.gateway.SinkCopier;
-import io.sealflow.protocol.log.LogPosition;
+import io.sealflow.protocol.id.LogPosition;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;

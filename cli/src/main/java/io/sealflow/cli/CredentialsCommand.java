@@ -1,7 +1,7 @@
 package io.sealflow.cli;
 
 import io.sealflow.node.security.CertificateAuthority;
-import io.sealflow.protocol.env.Principal;
+import io.sealflow.protocol.wire.Principal;
 import io.sealflow.transport.ClusterFile;
 import java.nio.file.Files;
 import java.nio.file.Path;

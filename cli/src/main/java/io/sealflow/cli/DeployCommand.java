@@ -1,8 +1,8 @@
 package io.sealflow.cli;
 
 import io.sealflow.client.SealflowClient;
-import io.sealflow.planner.PipelineCompiler;
-import io.sealflow.protocol.metadata.NodeRole;
+import io.sealflow.engine.PipelineCompiler;
+import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.protocol.topology.Sink;
 import io.sealflow.protocol.topology.Topology;

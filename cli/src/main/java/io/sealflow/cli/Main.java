@@ -3,6 +3,9 @@ package io.sealflow.cli;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.ServiceLoader;
+import java.util.TreeMap;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -15,29 +18,6 @@ import picocli.CommandLine.ScopeType;
     version = "sealflow 0.1.0",
     scope = ScopeType.INHERIT)
 public final class Main {
-  /** Subcommand {@code name} is the class {@code NameCommand} in this package. */
-  private static final List<String> COMMAND_NAMES =
-      List.of(
-          "demo",
-          "analyze",
-          "verify",
-          "run",
-          "cluster",
-          "node",
-          "credentials",
-          "deploy",
-          "produce",
-          "consume",
-          "explain",
-          "dashboard",
-          "producers",
-          "seal",
-          "kafka",
-          "generate",
-          "bench",
-          "check",
-          "simulate");
-
   private Main() {}
 
   public static void main(String[] arguments) {
@@ -48,12 +28,10 @@ public final class Main {
   public static int execute(PrintWriter output, PrintWriter error, String... arguments) {
     CommandLine commandLine = new CommandLine(new Main());
     // Only the named subcommand is loaded, because loading all of them doubles the start-up time.
-    boolean isKnownCommand = arguments.length > 0 && COMMAND_NAMES.contains(arguments[0]);
-    for (String name : isKnownCommand ? List.of(arguments[0]) : COMMAND_NAMES) {
-      Class<?> type = Class.forName(Main.class.getModule(), getClassName(name));
-      if (type != null) {
-        commandLine.addSubcommand(name, type);
-      }
+    Map<String, String> classNames = findCommandClasses();
+    boolean isKnownCommand = arguments.length > 0 && classNames.containsKey(arguments[0]);
+    for (String name : isKnownCommand ? List.of(arguments[0]) : classNames.keySet()) {
+      commandLine.addSubcommand(name, Class.forName(Main.class.getModule(), classNames.get(name)));
     }
     ErrorReporter reporter = new ErrorReporter();
     int exitStatus =
@@ -70,11 +48,15 @@ public final class Main {
     return exitStatus;
   }
 
-  private static String getClassName(String commandName) {
-    return Main.class.getPackageName()
-        + "."
-        + commandName.substring(0, 1).toUpperCase(Locale.ROOT)
-        + commandName.substring(1)
-        + "Command";
+  /** Returns the class name of each subcommand. */
+  private static Map<String, String> findCommandClasses() {
+    Map<String, String> classNames = new TreeMap<>();
+    for (CommandCatalog catalog : ServiceLoader.load(CommandCatalog.class)) {
+      for (String name : catalog.getCommandNames()) {
+        String simpleName = name.substring(0, 1).toUpperCase(Locale.ROOT) + name.substring(1);
+        classNames.put(name, catalog.getClass().getPackageName() + "." + simpleName + "Command");
+      }
+    }
+    return classNames;
   }
 }

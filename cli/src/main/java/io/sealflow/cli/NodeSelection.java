@@ -1,7 +1,7 @@
 package io.sealflow.cli;
 
 import io.sealflow.node.HostNodes;
-import io.sealflow.protocol.metadata.NodeSpec;
+import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.transport.ClusterFile;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,11 +1,11 @@
 package io.sealflow.cli;
 
 import io.sealflow.operators.custom.ComponentJars;
-import io.sealflow.operators.verify.VerificationReport;
-import io.sealflow.operators.verify.Verifier;
 import io.sealflow.planner.Bundles;
-import io.sealflow.planner.PlannerOptions;
+import io.sealflow.planner.plan.PlannerOptions;
 import io.sealflow.protocol.topology.Bundle;
+import io.sealflow.verifier.VerificationReport;
+import io.sealflow.verifier.Verifier;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.sealflow.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.node.HostNodes;
-import io.sealflow.protocol.metadata.NodeSpec;
+import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.transport.ClusterFile;
 import java.io.PrintWriter;
 import java.io.StringWriter;

@@ -1,5 +1,8 @@
 package io.sealflow.client;
 
+import io.sealflow.logclient.control.ControllerClient;
+import io.sealflow.protocol.call.ControlRequest;
+import io.sealflow.protocol.call.Done;
 import io.sealflow.protocol.control.AdminRequests;
 import io.sealflow.protocol.control.AdminRequests.AcceptLoss;
 import io.sealflow.protocol.control.AdminRequests.Deploy;
@@ -14,16 +17,13 @@ import io.sealflow.protocol.control.AdminRequests.UploadChunk;
 import io.sealflow.protocol.control.BlockedLogs;
 import io.sealflow.protocol.control.ClusterStatus;
 import io.sealflow.protocol.control.ControlException;
-import io.sealflow.protocol.control.ControlRequest;
-import io.sealflow.protocol.control.ControllerClient;
-import io.sealflow.protocol.control.Done;
 import io.sealflow.protocol.control.ProducerRequests;
 import io.sealflow.protocol.control.SealExplanation;
 import io.sealflow.protocol.control.StorageRequests;
 import io.sealflow.protocol.control.SubscriptionRequests.DeleteSubscription;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Network;
-import io.sealflow.protocol.log.LogPosition;
+import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.metadata.BundleChunk;
 import io.sealflow.protocol.metadata.BundleEncoding;
 import io.sealflow.protocol.metadata.Deployment;

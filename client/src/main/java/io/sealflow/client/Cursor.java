@@ -1,8 +1,8 @@
 package io.sealflow.client;
 
+import io.sealflow.protocol.bytes.WireFormatException;
 import io.sealflow.protocol.wire.Checksums;
 import io.sealflow.protocol.wire.RecordCodec;
-import io.sealflow.protocol.wire.WireFormatException;
 import java.util.Arrays;
 import java.util.Base64;
 

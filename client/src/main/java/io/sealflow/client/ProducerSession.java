@@ -1,10 +1,10 @@
 package io.sealflow.client;
 
 import io.sealflow.client.ProducerException.Code;
+import io.sealflow.logclient.writer.QuorumWriter;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.log.ProducerState;
-import io.sealflow.protocol.log.QuorumWriter;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.SealSpec;
 import io.sealflow.protocol.topology.Source;

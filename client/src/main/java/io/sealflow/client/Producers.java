@@ -3,13 +3,13 @@ package io.sealflow.client;
 import static java.util.Objects.requireNonNull;
 
 import io.sealflow.client.ProducerException.Code;
-import io.sealflow.protocol.control.ControllerClient;
+import io.sealflow.logclient.control.ControllerClient;
+import io.sealflow.logclient.writer.LogWriter;
+import io.sealflow.logclient.writer.LogWriters;
+import io.sealflow.logclient.writer.QuorumWriter;
 import io.sealflow.protocol.control.StorageRequests;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.log.LogRequests;
-import io.sealflow.protocol.log.LogWriter;
-import io.sealflow.protocol.log.LogWriters;
-import io.sealflow.protocol.log.QuorumWriter;
 import io.sealflow.protocol.topology.SealSpec;
 import java.time.Duration;
 import java.util.LinkedHashSet;

@@ -1,18 +1,18 @@
 package io.sealflow.client;
 
+import io.sealflow.logclient.control.ControllerClient;
+import io.sealflow.logclient.control.MetadataFollower;
+import io.sealflow.logclient.feed.FeedClient;
+import io.sealflow.logclient.writer.FailoverWarmUp;
+import io.sealflow.logclient.writer.LogWriters;
 import io.sealflow.protocol.control.ControlException;
-import io.sealflow.protocol.control.ControllerClient;
-import io.sealflow.protocol.control.MetadataFollower;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Network;
-import io.sealflow.protocol.env.Principal;
-import io.sealflow.protocol.feed.FeedClient;
-import io.sealflow.protocol.log.FailoverWarmUp;
-import io.sealflow.protocol.log.LogWriters;
+import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.MetadataScope;
-import io.sealflow.protocol.metadata.NodeRole;
-import io.sealflow.protocol.metadata.NodeSpec;
+import io.sealflow.protocol.wire.Principal;
 import io.sealflow.transport.ClusterException;
 import io.sealflow.transport.ClusterFile;
 import io.sealflow.transport.Credential;

@@ -3,7 +3,7 @@ package io.sealflow.client;
 import io.sealflow.api.Schema;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
-import io.sealflow.protocol.log.LogPosition;
+import io.sealflow.protocol.id.LogPosition;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;

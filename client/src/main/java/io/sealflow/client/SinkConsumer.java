@@ -1,16 +1,16 @@
 package io.sealflow.client;
 
 import io.sealflow.api.Schema;
+import io.sealflow.logclient.feed.Feeds;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchCodec;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.feed.FeedView;
-import io.sealflow.protocol.feed.Feeds;
+import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.log.LogEntry;
-import io.sealflow.protocol.log.LogGroup;
-import io.sealflow.protocol.log.LogId;
-import io.sealflow.protocol.log.LogPosition;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -1,9 +1,9 @@
 package io.sealflow.client;
 
-import io.sealflow.protocol.control.ControllerClient;
+import io.sealflow.logclient.control.ControllerClient;
+import io.sealflow.logclient.feed.Feeds;
 import io.sealflow.protocol.control.SubscriptionRequests.GetSubscription;
 import io.sealflow.protocol.env.EventLoop;
-import io.sealflow.protocol.feed.Feeds;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.topology.Topology;
 import java.time.Duration;

@@ -1,8 +1,8 @@
 package io.sealflow.client;
 
-import io.sealflow.protocol.log.LogGroup;
-import io.sealflow.protocol.log.LogId;
-import io.sealflow.protocol.log.LogPosition;
+import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.topology.Sink;
 import io.sealflow.protocol.topology.Topology;
 import java.nio.charset.StandardCharsets;

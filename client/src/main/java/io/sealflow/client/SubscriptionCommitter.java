@@ -1,8 +1,8 @@
 package io.sealflow.client;
 
-import io.sealflow.protocol.control.ControllerClient;
+import io.sealflow.logclient.control.ControllerClient;
 import io.sealflow.protocol.control.SubscriptionRequests.CommitSubscription;
-import io.sealflow.protocol.log.LogPosition;
+import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.metadata.SinkSubscription;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealflow.client.Producer;
-import io.sealflow.protocol.control.Done;
+import io.sealflow.protocol.call.Done;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.RetiredProducer;
 import io.sealflow.protocol.seal.KeyRange;

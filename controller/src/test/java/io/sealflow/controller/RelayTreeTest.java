@@ -6,9 +6,9 @@ import static io.sealflow.controller.SimulatedControlPlane.createTopology;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.protocol.control.ShardStatus;
+import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.log.ProducerProgress;
 import io.sealflow.protocol.metadata.Deployment;
-import io.sealflow.protocol.metadata.NodeRole;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.ShardPlacement;

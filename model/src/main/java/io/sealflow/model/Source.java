@@ -5,6 +5,7 @@ import io.sealflow.api.Schema;
 import io.sealflow.model.expression.Expressions;
 import io.sealflow.model.expression.Expressions.Lineage;
 import io.sealflow.model.expression.NamedExpression;
+import io.sealflow.model.expression.TimeMapping;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

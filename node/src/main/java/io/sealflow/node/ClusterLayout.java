@@ -1,7 +1,7 @@
 package io.sealflow.node;
 
-import io.sealflow.protocol.metadata.NodeRole;
-import io.sealflow.protocol.metadata.NodeSpec;
+import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.env.NodeSpec;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.Iterator;

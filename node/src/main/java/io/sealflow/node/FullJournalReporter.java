@@ -1,6 +1,6 @@
 package io.sealflow.node;
 
-import io.sealflow.protocol.control.ControllerClient;
+import io.sealflow.logclient.control.ControllerClient;
 import io.sealflow.protocol.control.StorageRequests.ReportFullJournal;
 import io.sealflow.protocol.control.StorageRequests.RetainedBytes;
 import io.sealflow.protocol.control.StorageRequests.StorageAlarms;

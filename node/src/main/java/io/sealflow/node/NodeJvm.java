@@ -1,8 +1,8 @@
 package io.sealflow.node;
 
 import com.sun.management.OperatingSystemMXBean;
-import io.sealflow.protocol.metadata.NodeRole;
-import io.sealflow.protocol.metadata.NodeSpec;
+import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.transport.ClusterFile;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;

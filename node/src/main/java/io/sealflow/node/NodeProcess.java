@@ -1,6 +1,6 @@
 package io.sealflow.node;
 
-import io.sealflow.protocol.metadata.NodeSpec;
+import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.transport.ClusterException;
 import io.sealflow.transport.ClusterFile;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package io.sealflow.node;
 
-import io.sealflow.protocol.metadata.NodeSpec;
+import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.storage.journal.JournalSettings;
 import io.sealflow.transport.ClusterFile;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package io.sealflow.node;
 
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.CommittedLogs;
 import io.sealflow.protocol.log.LogEntry;
-import io.sealflow.protocol.log.LogId;
 import org.jspecify.annotations.Nullable;
 
 /** The written logs of a node's ingest role and the computed logs of its worker role. */

@@ -2,9 +2,9 @@ package io.sealflow.node;
 
 import io.sealflow.client.SealflowClient;
 import io.sealflow.controller.consensus.InMemoryConsensusGroup;
-import io.sealflow.planner.PipelineCompiler;
-import io.sealflow.protocol.metadata.NodeRole;
-import io.sealflow.protocol.metadata.NodeSpec;
+import io.sealflow.engine.PipelineCompiler;
+import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.simulator.SimulatedClient;
 import io.sealflow.simulator.Simulation;
 import io.sealflow.storage.journal.JournalSettings;

@@ -3,7 +3,7 @@ package io.sealflow.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.client.SealflowClient;
-import io.sealflow.protocol.metadata.NodeRole;
+import io.sealflow.protocol.env.NodeRole;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

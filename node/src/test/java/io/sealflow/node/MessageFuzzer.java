@@ -1,11 +1,11 @@
 package io.sealflow.node;
 
+import io.sealflow.protocol.bytes.WireFormatException;
+import io.sealflow.protocol.bytes.WireReader;
+import io.sealflow.protocol.bytes.WireWriter;
 import io.sealflow.protocol.control.CallMessages.Call;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCodec;
-import io.sealflow.protocol.wire.WireFormatException;
-import io.sealflow.protocol.wire.WireReader;
-import io.sealflow.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

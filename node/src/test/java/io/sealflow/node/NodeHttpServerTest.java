@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpsServer;
 import io.sealflow.node.security.CertificateAuthority;
-import io.sealflow.protocol.env.Principal;
-import io.sealflow.protocol.metadata.NodeRole;
-import io.sealflow.protocol.metadata.NodeSpec;
+import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.env.NodeSpec;
+import io.sealflow.protocol.wire.Principal;
 import io.sealflow.simulator.Simulation;
 import io.sealflow.transport.ClusterFile;
 import io.sealflow.transport.Credential;

@@ -3,7 +3,7 @@ package io.sealflow.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.sealflow.protocol.metadata.NodeRole;
+import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.simulator.Simulation;
 import io.sealflow.transport.ClusterFile;
 import java.nio.file.Path;

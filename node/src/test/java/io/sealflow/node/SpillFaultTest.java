@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.client.SealflowClient;
 import io.sealflow.protocol.control.ClusterStatus;
-import io.sealflow.protocol.metadata.NodeRole;
-import io.sealflow.protocol.metadata.NodeSpec;
+import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.simulator.SimulatedDisk;
 import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.Simulation;

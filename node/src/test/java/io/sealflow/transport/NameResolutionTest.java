@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealflow.node.security.CertificateAuthority;
-import io.sealflow.protocol.metadata.NodeRole;
+import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.simulator.Simulation;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;

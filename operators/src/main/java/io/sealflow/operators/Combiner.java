@@ -1,6 +1,7 @@
 package io.sealflow.operators;
 
 import io.sealflow.api.Schema;
+import io.sealflow.operators.row.Rows;
 import io.sealflow.protocol.batch.Batch;
 
 /** Pre-aggregates rows before a shuffle. Keeps no state between calls. Not thread-safe. */

@@ -7,6 +7,8 @@ import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.model.ValueText;
 import io.sealflow.operators.expression.Failures;
+import io.sealflow.operators.row.ErrorSink;
+import io.sealflow.operators.row.Rows;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.batch.BatchSizes;

@@ -1,5 +1,6 @@
 package io.sealflow.operators;
 
+import io.sealflow.operators.row.ErrorSink;
 import io.sealflow.protocol.batch.Batch;
 
 /** Receives the output of a {@link StatefulOperator}. */

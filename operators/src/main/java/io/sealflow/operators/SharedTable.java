@@ -1,5 +1,6 @@
 package io.sealflow.operators;
 
+import io.sealflow.operators.row.Rows;
 import io.sealflow.operators.state.PartitionTable;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;

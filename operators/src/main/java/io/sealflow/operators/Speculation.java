@@ -1,5 +1,7 @@
 package io.sealflow.operators;
 
+import io.sealflow.operators.row.Rows;
+
 /**
  * Lets an order-sensitive operator apply rows on arrival while no order of them can cause output.
  *

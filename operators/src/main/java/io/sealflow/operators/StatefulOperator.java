@@ -1,5 +1,7 @@
 package io.sealflow.operators;
 
+import io.sealflow.operators.row.PartitionSelector;
+import io.sealflow.operators.row.Rows;
 import io.sealflow.protocol.engine.SlicedIo;
 import java.io.DataInput;
 import java.io.DataOutput;

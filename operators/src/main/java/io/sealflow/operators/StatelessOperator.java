@@ -1,5 +1,7 @@
 package io.sealflow.operators;
 
+import io.sealflow.operators.row.ErrorSink;
+import io.sealflow.operators.row.Rows;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.api.FieldType;
 import io.sealflow.model.Component;
+import io.sealflow.operators.factory.Operators;
+import io.sealflow.operators.row.Rows;
 import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchCodec;

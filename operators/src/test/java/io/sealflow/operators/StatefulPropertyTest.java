@@ -3,6 +3,9 @@ package io.sealflow.operators;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.model.Component;
+import io.sealflow.operators.factory.Operators;
+import io.sealflow.operators.row.PartitionSelector;
+import io.sealflow.operators.row.Rows;
 import io.sealflow.operators.testing.ComponentHarness;
 import io.sealflow.protocol.batch.Batch;
 import java.math.BigInteger;

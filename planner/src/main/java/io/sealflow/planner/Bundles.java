@@ -1,10 +1,17 @@
 package io.sealflow.planner;
 
 import io.sealflow.analyzer.Analysis;
+import io.sealflow.analyzer.Analyzer;
+import io.sealflow.model.Component;
+import io.sealflow.model.Diagnostic;
+import io.sealflow.model.Pipeline;
+import io.sealflow.model.load.AnnotationResolver;
+import io.sealflow.model.load.InvalidPipelineException;
 import io.sealflow.model.load.PipelineFiles;
 import io.sealflow.model.load.PipelineLoader;
 import io.sealflow.operators.custom.ComponentJars;
 import io.sealflow.planner.plan.OperatorCatalog;
+import io.sealflow.planner.plan.PlannerOptions;
 import io.sealflow.protocol.topology.Bundle;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,6 +26,8 @@ import java.util.TreeMap;
  * that store logs can prune columns without running custom code.
  */
 public final class Bundles {
+  private static final int REPLICA_COUNT = 3;
+
   private Bundles() {}
 
   /** Reads a pipeline file, its lookup tables and {@code jars}; see {@link PlannerOptions}. */
@@ -40,19 +49,47 @@ public final class Bundles {
   public static Analysis analyze(Bundle bundle) {
     PipelineFiles files =
         new PipelineFiles("pipeline.yaml", bundle.pipelineText(), bundle.tables());
-    return PipelineCompiler.analyzeForDeployment(
-        files, ComponentJars.createClassLoader(bundle.jars()));
+    return analyzeForDeployment(files, ComponentJars.createClassLoader(bundle.jars()));
   }
 
-  /** Returns a bundle, or throws as {@link PipelineCompiler#compile} does. */
+  /** Returns a bundle, or throws as {@link #analyzeForDeployment} does. */
   public static Bundle create(PipelineFiles files, List<byte[]> jars, Map<String, String> options) {
     PlannerOptions.parse(options);
     ClassLoader classLoader = ComponentJars.createClassLoader(jars);
-    Analysis analysis = PipelineCompiler.analyzeForDeployment(files, classLoader);
+    Analysis analysis = analyzeForDeployment(files, classLoader);
     Map<String, String> allOptions = new TreeMap<>(options);
     allOptions.putAll(
         new OperatorCatalog(classLoader, Map.of())
             .describeCustomReads(analysis.pipeline().components()));
     return new Bundle(files.text(), files.tables(), jars, allOptions);
+  }
+
+  /**
+   * Loads and analyzes a pipeline.
+   *
+   * @throws InvalidPipelineException if the file or its analysis has errors
+   * @throws IllegalArgumentException if the pipeline is for analysis only
+   */
+  public static Analysis analyzeForDeployment(PipelineFiles files, ClassLoader classLoader) {
+    Pipeline pipeline = PipelineLoader.load(files, new AnnotationResolver(classLoader));
+    Analysis analysis = Analyzer.analyze(pipeline);
+    List<Diagnostic> errors = analysis.diagnostics().stream().filter(Diagnostic::isError).toList();
+    if (!errors.isEmpty()) {
+      throw new InvalidPipelineException(files.fileName(), errors);
+    }
+    pipeline.components().forEach(Bundles::requireDeployable);
+    return analysis;
+  }
+
+  private static void requireDeployable(Component component) {
+    if (component.signature().replicas() != REPLICA_COUNT) {
+      throw new IllegalArgumentException(
+          "component '%s' has 'replicas: %d', which is for analysis only; a deployment runs %d"
+              .formatted(component.getName(), component.signature().replicas(), REPLICA_COUNT));
+    }
+    if (component instanceof Component.Custom custom && custom.className() == null) {
+      throw new IllegalArgumentException(
+          "custom component '" + custom.getName() + "' has no 'class', so it can only be analyzed");
+    }
   }
 }

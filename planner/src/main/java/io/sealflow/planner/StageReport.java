@@ -8,6 +8,7 @@ import io.sealflow.model.Source;
 import io.sealflow.planner.plan.OperatorCatalog;
 import io.sealflow.planner.plan.Plan;
 import io.sealflow.planner.plan.Planner;
+import io.sealflow.planner.plan.PlannerOptions;
 import io.sealflow.planner.plan.Shuffle;
 import io.sealflow.planner.plan.StagePlan;
 import io.sealflow.planner.plan.Task;

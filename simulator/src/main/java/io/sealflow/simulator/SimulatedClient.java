@@ -1,6 +1,6 @@
 package io.sealflow.simulator;
 
-import io.sealflow.protocol.env.Principal;
+import io.sealflow.protocol.wire.Principal;
 
 /** A client process. It has no disk and does not restart; add another client instead. */
 public final class SimulatedClient extends SimulatedProcess {

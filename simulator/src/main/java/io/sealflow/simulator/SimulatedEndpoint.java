@@ -1,12 +1,12 @@
 package io.sealflow.simulator;
 
+import io.sealflow.protocol.bytes.WireReader;
 import io.sealflow.protocol.env.MessageDispatcher;
 import io.sealflow.protocol.env.Network;
 import io.sealflow.protocol.env.Peer;
-import io.sealflow.protocol.env.Principal;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCodec;
-import io.sealflow.protocol.wire.WireReader;
+import io.sealflow.protocol.wire.Principal;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;

@@ -1,10 +1,10 @@
 package io.sealflow.simulator;
 
+import io.sealflow.protocol.bytes.WireWriter;
 import io.sealflow.protocol.env.Network;
-import io.sealflow.protocol.env.Principal;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCodec;
-import io.sealflow.protocol.wire.WireWriter;
+import io.sealflow.protocol.wire.Principal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -2,8 +2,8 @@ package io.sealflow.simulator;
 
 import io.sealflow.protocol.env.Metrics;
 import io.sealflow.protocol.env.NodeContext;
-import io.sealflow.protocol.env.Principal;
-import io.sealflow.protocol.metadata.NodeSpec;
+import io.sealflow.protocol.env.NodeSpec;
+import io.sealflow.protocol.wire.Principal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

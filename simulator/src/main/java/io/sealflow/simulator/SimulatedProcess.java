@@ -2,7 +2,7 @@ package io.sealflow.simulator;
 
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Network;
-import io.sealflow.protocol.env.Principal;
+import io.sealflow.protocol.wire.Principal;
 import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -1,10 +1,10 @@
 package io.sealflow.simulator;
 
 import io.sealflow.protocol.env.NodeContext;
+import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.env.Peer;
-import io.sealflow.protocol.env.Principal;
-import io.sealflow.protocol.metadata.NodeRole;
-import io.sealflow.protocol.metadata.NodeSpec;
+import io.sealflow.protocol.wire.Principal;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.EnumSet;

@@ -3,7 +3,7 @@ package io.sealflow.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.sealflow.protocol.metadata.NodeRole;
+import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.simulator.TestMessages.Ping;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -22,31 +22,37 @@ class ArchitectureTest {
   }
 
   @Test
+  void packagesHaveNoCycle() {
+    slices().matching("io.sealflow.(**)").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
   void analyzerKnowsNothingOfTheRuntime() {
     checkIndependence(
-        new String[] {"api", "model", "analyzer"}, "protocol", "operators", "planner");
+        new String[] {"api", "model", "analyzer"}, "protocol", "operators", "planner", "engine");
   }
 
   @Test
   void runtimeTakesItsCoordinationFromTheTopologyAlone() {
     checkIndependence(
-        new String[] {"protocol", "storage", "controller", "worker", "client"},
+        new String[] {"protocol", "logclient", "storage", "controller", "worker", "client"},
         "model",
         "analyzer",
         "planner",
+        "engine",
         "operators");
   }
 
   @Test
   void oracleSharesNoCodeWithTheOperators() {
-    checkIndependence(new String[] {"testkit.oracle"}, "operators", "planner", "worker");
+    checkIndependence(new String[] {"testkit.oracle"}, "operators", "planner", "engine", "worker");
   }
 
   @Test
   void stateMachinesUseOnlyTheInjectedEnvironment() {
     noClasses()
         .that()
-        .resideInAnyPackage(toPatterns("protocol", "storage", "controller", "worker"))
+        .resideInAnyPackage(toPatterns("protocol", "logclient", "storage", "controller", "worker"))
         .and()
         .resideOutsideOfPackage("io.sealflow.controller.ratis..")
         .and()

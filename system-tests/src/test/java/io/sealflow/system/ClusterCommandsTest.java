@@ -6,7 +6,7 @@ import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.node.ClusterLayout;
 import io.sealflow.node.LocalCluster;
-import io.sealflow.protocol.metadata.NodeRole;
+import io.sealflow.protocol.env.NodeRole;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

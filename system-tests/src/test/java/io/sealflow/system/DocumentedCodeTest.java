@@ -36,7 +36,7 @@ class DocumentedCodeTest {
     import java.time.*;
     import java.util.*;
     import %s;
-    import io.sealflow.protocol.metadata.NodeRole;
+    import io.sealflow.protocol.env.NodeRole;
     import io.sealflow.protocol.topology.Bundle;
     abstract class Block {
       record MyRole(io.sealflow.protocol.env.NodeContext context) {}

@@ -2,7 +2,7 @@ package io.sealflow.system;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.sealflow.protocol.metadata.NodeSpec;
+import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.transport.Credential;
 import java.io.IOException;
 import java.net.URI;

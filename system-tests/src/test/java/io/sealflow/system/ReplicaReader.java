@@ -1,13 +1,13 @@
 package io.sealflow.system;
 
 import io.sealflow.client.SealflowClient;
-import io.sealflow.protocol.feed.FeedClient;
+import io.sealflow.logclient.feed.FeedClient;
 import io.sealflow.protocol.feed.FeedView;
 import io.sealflow.protocol.feed.LogLocator;
+import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.log.LogEntry;
-import io.sealflow.protocol.log.LogGroup;
-import io.sealflow.protocol.log.LogId;
-import io.sealflow.protocol.log.LogPosition;
 import io.sealflow.protocol.wire.RecordCodec;
 import java.util.ArrayList;
 import java.util.HexFormat;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.client.SinkBatch;
 import io.sealflow.client.SinkConsumer;
-import io.sealflow.protocol.log.LogPosition;
+import io.sealflow.protocol.id.LogPosition;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -8,7 +8,7 @@ import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.node.ClusterLayout;
 import io.sealflow.node.LocalCluster;
-import io.sealflow.protocol.metadata.NodeRole;
+import io.sealflow.protocol.env.NodeRole;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;

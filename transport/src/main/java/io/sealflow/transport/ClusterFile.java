@@ -1,8 +1,8 @@
 package io.sealflow.transport;
 
 import io.sealflow.protocol.env.DurableFiles;
-import io.sealflow.protocol.metadata.NodeRole;
-import io.sealflow.protocol.metadata.NodeSpec;
+import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.env.NodeSpec;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

@@ -1,7 +1,7 @@
 package io.sealflow.transport;
 
-import io.sealflow.protocol.metadata.NodeRole;
-import io.sealflow.protocol.metadata.NodeSpec;
+import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.env.NodeSpec;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -6,13 +6,13 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.sealflow.protocol.bytes.WireFormatException;
+import io.sealflow.protocol.bytes.WireReader;
+import io.sealflow.protocol.bytes.WireWriter;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Peer;
-import io.sealflow.protocol.env.Principal;
+import io.sealflow.protocol.wire.Principal;
 import io.sealflow.protocol.wire.RecordCodec;
-import io.sealflow.protocol.wire.WireFormatException;
-import io.sealflow.protocol.wire.WireReader;
-import io.sealflow.protocol.wire.WireWriter;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   /** Covers the frames and the layout of every message. */
-  static final int WIRE_VERSION = 5;
+  static final int WIRE_VERSION = 6;
 
   private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(15);
   private static final RecordCodec<Hello> HELLO_CODEC = RecordCodec.of(Hello.class);

@@ -3,7 +3,7 @@ package io.sealflow.transport;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.sealflow.protocol.env.Principal;
+import io.sealflow.protocol.wire.Principal;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;

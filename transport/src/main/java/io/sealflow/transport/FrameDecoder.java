@@ -2,10 +2,10 @@ package io.sealflow.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.sealflow.protocol.bytes.WireFormatException;
+import io.sealflow.protocol.bytes.WireReader;
+import io.sealflow.protocol.bytes.WireWriter;
 import io.sealflow.protocol.wire.Checksums;
-import io.sealflow.protocol.wire.WireFormatException;
-import io.sealflow.protocol.wire.WireReader;
-import io.sealflow.protocol.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;

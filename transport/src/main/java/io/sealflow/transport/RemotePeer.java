@@ -1,11 +1,11 @@
 package io.sealflow.transport;
 
+import io.sealflow.protocol.bytes.WireReader;
+import io.sealflow.protocol.bytes.WireWriter;
 import io.sealflow.protocol.env.Peer;
-import io.sealflow.protocol.env.Principal;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCodec;
-import io.sealflow.protocol.wire.WireReader;
-import io.sealflow.protocol.wire.WireWriter;
+import io.sealflow.protocol.wire.Principal;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 

@@ -7,7 +7,7 @@ import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.env.Disk;
-import io.sealflow.protocol.log.LogId;
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.worker.checkpoint.Checkpointer;
 import io.sealflow.worker.input.CutDriver;

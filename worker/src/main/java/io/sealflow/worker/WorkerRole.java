@@ -1,5 +1,7 @@
 package io.sealflow.worker;
 
+import io.sealflow.logclient.feed.Feeds;
+import io.sealflow.logclient.writer.LogWriter;
 import io.sealflow.protocol.control.ShardStatus;
 import io.sealflow.protocol.control.WorkerStatusSource;
 import io.sealflow.protocol.engine.CompiledPipeline;
@@ -9,12 +11,10 @@ import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Metrics;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.env.Peer;
-import io.sealflow.protocol.feed.Feeds;
+import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.CommittedLogs;
 import io.sealflow.protocol.log.LogEntry;
-import io.sealflow.protocol.log.LogGroup;
-import io.sealflow.protocol.log.LogId;
-import io.sealflow.protocol.log.LogWriter;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.MetadataChange;
 import io.sealflow.protocol.metadata.RecordKey;

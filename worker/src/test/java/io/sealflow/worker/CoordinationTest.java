@@ -2,9 +2,9 @@ package io.sealflow.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.log.LogEntry;
-import io.sealflow.protocol.log.LogId;
-import io.sealflow.protocol.log.LogPosition;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.seal.SealStep;
 import io.sealflow.simulator.SimulatedDisk;

@@ -3,7 +3,7 @@ package io.sealflow.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.protocol.feed.FeedMessages;
-import io.sealflow.protocol.log.LogId;
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.Simulation;
 import io.sealflow.worker.arrival.ArrivalMessages;

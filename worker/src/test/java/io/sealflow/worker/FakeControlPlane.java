@@ -3,7 +3,7 @@ package io.sealflow.worker;
 import io.sealflow.protocol.control.ShardStatus;
 import io.sealflow.protocol.control.ShardStatus.GroupOffsets;
 import io.sealflow.protocol.env.EventLoop;
-import io.sealflow.protocol.log.LogGroup;
+import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.MetadataDelta;
 import io.sealflow.protocol.metadata.MetadataRecord;

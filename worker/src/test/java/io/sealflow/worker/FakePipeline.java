@@ -6,7 +6,7 @@ import io.sealflow.protocol.batch.BatchCodec;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.FeedEvaluator;
 import io.sealflow.protocol.engine.StageEngine;
-import io.sealflow.protocol.log.LogGroup;
+import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.topology.Feed;
 import io.sealflow.protocol.topology.Output;
 import io.sealflow.protocol.topology.Stage;

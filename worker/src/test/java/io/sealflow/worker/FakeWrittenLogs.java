@@ -2,11 +2,11 @@ package io.sealflow.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealflow.logclient.writer.LogWriter;
 import io.sealflow.protocol.env.NodeContext;
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.CommittedLogs;
 import io.sealflow.protocol.log.LogEntry;
-import io.sealflow.protocol.log.LogId;
-import io.sealflow.protocol.log.LogWriter;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.simulator.Simulation;
 import java.time.Duration;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealflow.protocol.engine.CorruptFileException;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.DiskFile;
-import io.sealflow.protocol.log.LogId;
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.metadata.Deployment;
 import io.sealflow.protocol.metadata.ShardPlacement;
 import io.sealflow.simulator.SimulatedDisk;

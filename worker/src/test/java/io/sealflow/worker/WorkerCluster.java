@@ -2,21 +2,21 @@ package io.sealflow.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealflow.logclient.feed.FeedClient;
+import io.sealflow.logclient.feed.Feeds;
 import io.sealflow.protocol.control.ShardStatus;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.NodeContext;
-import io.sealflow.protocol.feed.FeedClient;
-import io.sealflow.protocol.feed.Feeds;
+import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.log.LogEntry;
-import io.sealflow.protocol.log.LogGroup;
-import io.sealflow.protocol.log.LogId;
-import io.sealflow.protocol.log.LogPosition;
 import io.sealflow.protocol.log.ProducerState;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.Deployment;
 import io.sealflow.protocol.metadata.NodeRecord;
-import io.sealflow.protocol.metadata.NodeRole;
 import io.sealflow.protocol.metadata.ProducerSet;
 import io.sealflow.protocol.metadata.ShardPlacement;
 import io.sealflow.protocol.metadata.WrittenLogRecord;

@@ -2,8 +2,8 @@ package io.sealflow.cli.run;
 
 import io.sealflow.client.SinkConsumer;
 import io.sealflow.gateway.FormattedBatch;
-import io.sealflow.protocol.log.LogId;
-import io.sealflow.protocol.log.LogPosition;
+import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.id.LogPosition;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;

@@ -1,6 +1,6 @@
 package io.sealflow.controller.agent;
 
-import io.sealflow.protocol.control.MetadataFollower;
+import io.sealflow.logclient.control.MetadataFollower;
 import io.sealflow.protocol.control.MetadataMessages.FetchSnapshot;
 import io.sealflow.protocol.control.MetadataMessages.Follow;
 import io.sealflow.protocol.control.MetadataMessages.MetadataUpdate;
@@ -8,14 +8,14 @@ import io.sealflow.protocol.control.MetadataMessages.Probe;
 import io.sealflow.protocol.control.MetadataMessages.SnapshotChunk;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Network;
+import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.Peer;
-import io.sealflow.protocol.env.Principal;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.MetadataChange;
 import io.sealflow.protocol.metadata.MetadataScope;
 import io.sealflow.protocol.metadata.MetadataSnapshot;
 import io.sealflow.protocol.metadata.NodeRecord;
-import io.sealflow.protocol.metadata.NodeRole;
+import io.sealflow.protocol.wire.Principal;
 import io.sealflow.protocol.wire.RecordCodec;
 import java.time.Duration;
 import java.util.Arrays;

@@ -1,9 +1,9 @@
 package io.sealflow.controller.agent;
 
-import io.sealflow.protocol.control.ControlRequest;
+import io.sealflow.protocol.call.ControlRequest;
 import io.sealflow.protocol.control.ShardStatus;
-import io.sealflow.protocol.log.LogId;
-import io.sealflow.protocol.metadata.NodeSpec;
+import io.sealflow.protocol.env.NodeSpec;
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCatalog;

@@ -2,7 +2,7 @@ package io.sealflow.controller.agent;
 
 import io.sealflow.controller.agent.NodeMessages.RegisterNode;
 import io.sealflow.controller.agent.NodeMessages.Registration;
-import io.sealflow.protocol.control.ControllerClient;
+import io.sealflow.logclient.control.ControllerClient;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.NodeContext;
 import java.util.HexFormat;

@@ -3,7 +3,7 @@ package io.sealflow.controller.agent;
 import io.sealflow.controller.agent.NodeMessages.LogReport;
 import io.sealflow.protocol.control.AdminRequests;
 import io.sealflow.protocol.env.EventLoop;
-import io.sealflow.protocol.log.LogId;
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.ProducerProgress;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.seal.SealMap;

@@ -1,10 +1,10 @@
 package io.sealflow.controller.agent;
 
-import io.sealflow.protocol.control.UpstreamSelector;
+import io.sealflow.logclient.control.UpstreamSelector;
+import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.MetadataChange;
 import io.sealflow.protocol.metadata.NodeRecord;
-import io.sealflow.protocol.metadata.NodeRole;
 import io.sealflow.protocol.metadata.RecordKey;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.sealflow.controller.agent;
 import io.sealflow.protocol.control.ShardStatus;
 import io.sealflow.protocol.control.WorkerStatusSource;
 import io.sealflow.protocol.env.EventLoop;
-import io.sealflow.protocol.log.LogPosition;
+import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.wire.RecordCodec;
 import java.nio.ByteBuffer;
 import java.time.Duration;

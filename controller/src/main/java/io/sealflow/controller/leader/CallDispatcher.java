@@ -1,19 +1,19 @@
 package io.sealflow.controller.leader;
 
 import io.sealflow.controller.leader.LeaderContext.IncomingCall;
+import io.sealflow.protocol.bytes.WireFormatException;
+import io.sealflow.protocol.bytes.WireReader;
+import io.sealflow.protocol.call.ControlRequest;
 import io.sealflow.protocol.control.CallMessages.Call;
 import io.sealflow.protocol.control.CallMessages.CallFailure;
 import io.sealflow.protocol.control.CallMessages.CallPending;
 import io.sealflow.protocol.control.CallMessages.CallReply;
 import io.sealflow.protocol.control.ControlException;
-import io.sealflow.protocol.control.ControlRequest;
 import io.sealflow.protocol.env.Peer;
-import io.sealflow.protocol.env.Principal;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCodec;
+import io.sealflow.protocol.wire.Principal;
 import io.sealflow.protocol.wire.RecordCodec;
-import io.sealflow.protocol.wire.WireFormatException;
-import io.sealflow.protocol.wire.WireReader;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;

@@ -1,14 +1,14 @@
 package io.sealflow.controller.leader;
 
 import io.sealflow.controller.store.MetadataStore;
+import io.sealflow.protocol.call.ControlRequest;
 import io.sealflow.protocol.control.ControlException;
-import io.sealflow.protocol.control.ControlRequest;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Metrics;
 import io.sealflow.protocol.env.Network;
-import io.sealflow.protocol.env.Principal;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.MetadataChange;
+import io.sealflow.protocol.wire.Principal;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 

@@ -1,6 +1,6 @@
 package io.sealflow.controller.leader;
 
-import io.sealflow.protocol.log.LogId;
+import io.sealflow.protocol.id.LogId;
 
 /** What the producer sets need from the coordinator of written logs. */
 public interface LogCloser {

@@ -1,8 +1,8 @@
 package io.sealflow.controller.leader;
 
 import io.sealflow.protocol.control.ControlException;
-import io.sealflow.protocol.env.Principal;
 import io.sealflow.protocol.metadata.ProducerRecord;
+import io.sealflow.protocol.wire.Principal;
 import java.util.function.Consumer;
 
 /** What the coordinator of written logs needs from the producer sets. */

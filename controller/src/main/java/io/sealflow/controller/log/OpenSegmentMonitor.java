@@ -1,7 +1,7 @@
 package io.sealflow.controller.log;
 
 import io.sealflow.controller.leader.LeaderContext;
-import io.sealflow.protocol.log.LogId;
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogRequests.RollAdvice;
 import io.sealflow.protocol.log.LogRequests.RollLog;
 import io.sealflow.protocol.log.LogRequests.Session;

@@ -2,13 +2,13 @@ package io.sealflow.controller.log;
 
 import static java.util.Objects.requireNonNull;
 
-import io.sealflow.protocol.log.LogId;
+import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.log.WrittenLog.Replica;
 import io.sealflow.protocol.log.WrittenLog.Segment;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.NodeRecord;
-import io.sealflow.protocol.metadata.NodeRole;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;

@@ -3,15 +3,15 @@ package io.sealflow.controller.log;
 import static java.util.Objects.requireNonNull;
 
 import io.sealflow.controller.leader.LeaderContext;
+import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.Peer;
-import io.sealflow.protocol.log.LogId;
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogMessages;
 import io.sealflow.protocol.log.LogMessages.SegmentId;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.log.WrittenLog.Replica;
 import io.sealflow.protocol.log.WrittenLog.Segment;
 import io.sealflow.protocol.metadata.NodeRecord;
-import io.sealflow.protocol.metadata.NodeRole;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

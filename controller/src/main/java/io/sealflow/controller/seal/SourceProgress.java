@@ -1,7 +1,7 @@
 package io.sealflow.controller.seal;
 
 import io.sealflow.protocol.control.ControlException;
-import io.sealflow.protocol.log.LogPosition;
+import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.metadata.SourceClosure;

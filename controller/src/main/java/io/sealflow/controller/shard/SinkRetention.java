@@ -2,8 +2,8 @@ package io.sealflow.controller.shard;
 
 import io.sealflow.controller.store.Transaction;
 import io.sealflow.protocol.env.EventLoop;
-import io.sealflow.protocol.log.LogId;
-import io.sealflow.protocol.log.LogPosition;
+import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.RetentionClock;

@@ -1,9 +1,9 @@
 package io.sealflow.controller.shard;
 
+import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.NodeRecord;
-import io.sealflow.protocol.metadata.NodeRole;
-import io.sealflow.protocol.metadata.NodeSpec;
 import io.sealflow.protocol.metadata.ShardPlacement;
 import java.util.Comparator;
 import java.util.HashMap;

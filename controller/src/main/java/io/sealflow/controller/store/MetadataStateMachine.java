@@ -1,12 +1,12 @@
 package io.sealflow.controller.store;
 
+import io.sealflow.protocol.bytes.WireFormatException;
+import io.sealflow.protocol.bytes.WireReader;
+import io.sealflow.protocol.bytes.WireWriter;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.MetadataScope;
 import io.sealflow.protocol.metadata.MetadataSnapshot;
 import io.sealflow.protocol.wire.RecordCodec;
-import io.sealflow.protocol.wire.WireFormatException;
-import io.sealflow.protocol.wire.WireReader;
-import io.sealflow.protocol.wire.WireWriter;
 
 /** Applies committed commands to a controller's copy of the metadata. */
 public final class MetadataStateMachine {

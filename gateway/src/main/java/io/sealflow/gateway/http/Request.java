@@ -6,7 +6,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.sun.net.httpserver.HttpExchange;
-import io.sealflow.protocol.env.Principal;
+import io.sealflow.protocol.wire.Principal;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

@@ -1,6 +1,5 @@
 package io.sealflow.model.expression;
 
-import io.sealflow.model.TimeMapping;
 import io.sealflow.model.expression.Expression.Aggregate;
 import io.sealflow.model.expression.Expression.Case;
 import io.sealflow.model.expression.Expression.Coalesce;

@@ -14,7 +14,7 @@ import io.sealflow.model.PathLabel;
 import io.sealflow.model.Pipeline;
 import io.sealflow.model.Sink;
 import io.sealflow.model.Source;
-import io.sealflow.model.TimeMapping;
+import io.sealflow.model.expression.TimeMapping;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;

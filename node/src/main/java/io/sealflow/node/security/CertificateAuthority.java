@@ -2,8 +2,8 @@ package io.sealflow.node.security;
 
 import io.netty.util.NetUtil;
 import io.sealflow.protocol.env.DurableFiles;
-import io.sealflow.protocol.env.Principal;
-import io.sealflow.protocol.metadata.NodeSpec;
+import io.sealflow.protocol.env.NodeSpec;
+import io.sealflow.protocol.wire.Principal;
 import io.sealflow.transport.ClusterFile;
 import java.io.IOException;
 import java.io.StringWriter;

@@ -3,13 +3,13 @@ package io.sealflow.node.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.api.FieldType;
+import io.sealflow.logclient.writer.LogWriter;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.batch.BatchCodec;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.log.LogMessages;
 import io.sealflow.protocol.log.LogRequests;
-import io.sealflow.protocol.log.LogWriter;
 import io.sealflow.protocol.seal.KeyRange;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.simulator.SimulatedClient;

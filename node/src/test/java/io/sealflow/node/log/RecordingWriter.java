@@ -1,8 +1,8 @@
 package io.sealflow.node.log;
 
-import io.sealflow.protocol.env.Principal;
+import io.sealflow.logclient.writer.LogWriter;
 import io.sealflow.protocol.log.LogEntry;
-import io.sealflow.protocol.log.LogWriter;
+import io.sealflow.protocol.wire.Principal;
 import io.sealflow.simulator.SimulatedClient;
 import java.util.Map;
 import java.util.TreeMap;

@@ -7,7 +7,7 @@ import io.sealflow.client.ProducerException.Code;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.SendResult;
 import io.sealflow.protocol.batch.BatchBuilder;
-import io.sealflow.protocol.log.LogId;
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.seal.KeyRange;
 import io.sealflow.simulator.SimulatedClient;
 import java.time.Duration;

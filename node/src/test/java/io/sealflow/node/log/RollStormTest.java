@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.SealflowClient;
-import io.sealflow.protocol.log.LogId;
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogMessages;
 import io.sealflow.protocol.log.WrittenLog;
 import java.time.Duration;

@@ -3,12 +3,12 @@ package io.sealflow.node.log;
 import static io.sealflow.node.log.LogCluster.CUT_LOG;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealflow.protocol.bytes.WireReader;
 import io.sealflow.protocol.control.CallMessages;
 import io.sealflow.protocol.log.LogMessages;
 import io.sealflow.protocol.log.LogRequests.RollLog;
 import io.sealflow.protocol.log.WrittenLog.Segment;
 import io.sealflow.protocol.wire.MessageCodec;
-import io.sealflow.protocol.wire.WireReader;
 import io.sealflow.simulator.SimulatedNetwork;
 import java.time.Duration;
 import java.util.ArrayList;

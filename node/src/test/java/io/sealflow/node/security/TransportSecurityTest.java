@@ -4,13 +4,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.sealflow.protocol.env.Principal;
+import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.feed.FeedMessages.Data;
 import io.sealflow.protocol.feed.FeedMessages.Poll;
-import io.sealflow.protocol.metadata.NodeRole;
-import io.sealflow.protocol.metadata.NodeSpec;
 import io.sealflow.protocol.wire.Message;
+import io.sealflow.protocol.wire.Principal;
 import io.sealflow.transport.ClusterException;
 import io.sealflow.transport.ClusterFile;
 import io.sealflow.transport.Credential;

@@ -2,7 +2,6 @@ package io.sealflow.operators.aggregate;
 
 import io.sealflow.model.Component;
 import io.sealflow.model.expression.Expression;
-import io.sealflow.operators.Rows;
 import io.sealflow.operators.SharedTable;
 import io.sealflow.operators.expression.Bitmaps;
 import io.sealflow.operators.expression.ConditionEvaluator;
@@ -13,6 +12,7 @@ import io.sealflow.operators.expression.TruthVector;
 import io.sealflow.operators.expression.ValueVector;
 import io.sealflow.operators.keyed.OperatorContext;
 import io.sealflow.operators.keyed.OperatorLogic;
+import io.sealflow.operators.row.Rows;
 import io.sealflow.operators.state.PartitionTable;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;

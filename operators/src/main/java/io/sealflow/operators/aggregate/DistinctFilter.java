@@ -2,10 +2,10 @@ package io.sealflow.operators.aggregate;
 
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
-import io.sealflow.operators.Rows;
 import io.sealflow.operators.expression.Bitmaps;
 import io.sealflow.operators.keyed.Gate;
 import io.sealflow.operators.keyed.OperatorContext;
+import io.sealflow.operators.row.Rows;
 import io.sealflow.operators.state.PartitionTable;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;

@@ -2,12 +2,12 @@ package io.sealflow.operators.aggregate;
 
 import io.sealflow.api.Schema;
 import io.sealflow.model.expression.NamedExpression;
-import io.sealflow.operators.Rows;
 import io.sealflow.operators.expression.ExpressionCompiler;
 import io.sealflow.operators.expression.Failures;
 import io.sealflow.operators.expression.Scope;
 import io.sealflow.operators.expression.ValueEvaluator;
 import io.sealflow.operators.expression.ValueVector;
+import io.sealflow.operators.row.Rows;
 import java.util.List;
 
 /** Computes the output of an aggregate or a threshold: the {@code by} fields, then expressions. */

@@ -1,8 +1,6 @@
 package io.sealflow.operators.aggregate;
 
 import io.sealflow.model.Component;
-import io.sealflow.operators.ErrorCode;
-import io.sealflow.operators.Rows;
 import io.sealflow.operators.SharedTable;
 import io.sealflow.operators.Speculation;
 import io.sealflow.operators.expression.Bitmaps;
@@ -14,6 +12,8 @@ import io.sealflow.operators.expression.TruthVector;
 import io.sealflow.operators.keyed.Gate;
 import io.sealflow.operators.keyed.OperatorContext;
 import io.sealflow.operators.keyed.OperatorLogic;
+import io.sealflow.operators.row.ErrorCode;
+import io.sealflow.operators.row.Rows;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;
 import io.sealflow.protocol.batch.Batch;

@@ -2,11 +2,11 @@ package io.sealflow.operators.aggregate;
 
 import io.sealflow.model.Component;
 import io.sealflow.model.expression.Expression;
-import io.sealflow.operators.Rows;
 import io.sealflow.operators.expression.Bitmaps;
 import io.sealflow.operators.expression.ConditionEvaluator;
 import io.sealflow.operators.expression.ExpressionCompiler;
 import io.sealflow.operators.expression.Scope;
+import io.sealflow.operators.row.Rows;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 

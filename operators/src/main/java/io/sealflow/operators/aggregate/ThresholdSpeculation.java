@@ -1,6 +1,5 @@
 package io.sealflow.operators.aggregate;
 
-import io.sealflow.operators.Rows;
 import io.sealflow.operators.SharedTable;
 import io.sealflow.operators.Speculation;
 import io.sealflow.operators.expression.Bitmaps;
@@ -11,6 +10,7 @@ import io.sealflow.operators.expression.Scope;
 import io.sealflow.operators.expression.ValueEvaluator;
 import io.sealflow.operators.keyed.Gate;
 import io.sealflow.operators.keyed.KeyedOperator;
+import io.sealflow.operators.row.Rows;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;
 import java.util.Arrays;

@@ -6,7 +6,7 @@ import io.sealflow.api.LongSlot;
 import io.sealflow.api.ObjectSlot;
 import io.sealflow.api.State;
 import io.sealflow.api.Values;
-import io.sealflow.operators.ErrorCode;
+import io.sealflow.operators.row.ErrorCode;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;
 import java.util.ArrayList;

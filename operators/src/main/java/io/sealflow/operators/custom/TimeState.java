@@ -1,7 +1,7 @@
 package io.sealflow.operators.custom;
 
-import io.sealflow.operators.Rows;
 import io.sealflow.operators.expression.CanonicalOrder;
+import io.sealflow.operators.row.Rows;
 import io.sealflow.protocol.batch.Batch;
 import java.util.Comparator;
 import java.util.PriorityQueue;

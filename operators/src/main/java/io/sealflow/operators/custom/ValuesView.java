@@ -3,7 +3,7 @@ package io.sealflow.operators.custom;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.InputField;
 import io.sealflow.api.Values;
-import io.sealflow.operators.Rows;
+import io.sealflow.operators.row.Rows;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package io.sealflow.operators.custom;
 
-import io.sealflow.operators.ErrorCode;
+import io.sealflow.operators.row.ErrorCode;
 
 /** A callback broke the component's declaration. */
 public final class ViolationException extends RuntimeException {

@@ -2,7 +2,7 @@ package io.sealflow.operators.expression;
 
 import io.sealflow.api.FieldType;
 import io.sealflow.model.expression.Expression.ArithmeticOperator;
-import io.sealflow.operators.ErrorCode;
+import io.sealflow.operators.row.ErrorCode;
 import java.math.BigInteger;
 
 /**

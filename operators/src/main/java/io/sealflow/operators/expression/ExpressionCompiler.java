@@ -6,7 +6,7 @@ import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expression.Aggregate;
 import io.sealflow.model.expression.Expression.ArithmeticOperator;
 import io.sealflow.model.expression.Expression.Literal;
-import io.sealflow.operators.ErrorCode;
+import io.sealflow.operators.row.ErrorCode;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

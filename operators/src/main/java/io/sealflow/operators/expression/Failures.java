@@ -1,6 +1,6 @@
 package io.sealflow.operators.expression;
 
-import io.sealflow.operators.ErrorCode;
+import io.sealflow.operators.row.ErrorCode;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 

@@ -2,7 +2,7 @@ package io.sealflow.operators.expression;
 
 import io.sealflow.api.FieldType;
 import io.sealflow.model.expression.ScalarFunction;
-import io.sealflow.operators.ErrorCode;
+import io.sealflow.operators.row.ErrorCode;
 import io.sealflow.protocol.batch.Column;
 import java.math.BigDecimal;
 import java.math.BigInteger;

@@ -1,6 +1,6 @@
 package io.sealflow.operators.expression;
 
-import io.sealflow.operators.Rows;
+import io.sealflow.operators.row.Rows;
 import io.sealflow.protocol.batch.ArrayArena;
 import java.util.List;
 

@@ -1,7 +1,7 @@
 package io.sealflow.operators.expression;
 
 import io.sealflow.api.FieldType;
-import io.sealflow.operators.ErrorCode;
+import io.sealflow.operators.row.ErrorCode;
 import io.sealflow.protocol.batch.Column;
 import java.math.BigInteger;
 import java.util.ArrayList;

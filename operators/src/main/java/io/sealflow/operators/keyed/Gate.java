@@ -3,7 +3,7 @@ package io.sealflow.operators.keyed;
 import io.sealflow.api.Field;
 import io.sealflow.api.Schema;
 import io.sealflow.model.Signature;
-import io.sealflow.operators.Rows;
+import io.sealflow.operators.row.Rows;
 import io.sealflow.protocol.batch.Batch;
 import java.util.ArrayList;
 import java.util.Arrays;

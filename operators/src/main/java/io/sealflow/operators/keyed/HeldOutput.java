@@ -2,9 +2,9 @@ package io.sealflow.operators.keyed;
 
 import io.sealflow.api.Schema;
 import io.sealflow.model.Signature;
-import io.sealflow.operators.ErrorSink;
 import io.sealflow.operators.OperatorOutput;
 import io.sealflow.operators.expression.CanonicalOrder;
+import io.sealflow.operators.row.ErrorSink;
 import io.sealflow.operators.state.PartitionTable;
 import io.sealflow.operators.state.RowList;
 import io.sealflow.operators.state.Slots;

@@ -1,9 +1,9 @@
 package io.sealflow.operators.keyed;
 
-import io.sealflow.operators.PartitionSelector;
-import io.sealflow.operators.Rows;
 import io.sealflow.operators.Speculation;
 import io.sealflow.operators.StatefulOperator;
+import io.sealflow.operators.row.PartitionSelector;
+import io.sealflow.operators.row.Rows;
 import io.sealflow.operators.state.PartitionCloser;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.protocol.batch.ArrayArena;

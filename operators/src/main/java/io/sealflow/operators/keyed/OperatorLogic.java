@@ -1,7 +1,7 @@
 package io.sealflow.operators.keyed;
 
-import io.sealflow.operators.Rows;
 import io.sealflow.operators.Speculation;
+import io.sealflow.operators.row.Rows;
 import io.sealflow.protocol.engine.SlicedIo;
 
 /** What distinguishes one stateful component from another. {@link KeyedOperator} drives it. */

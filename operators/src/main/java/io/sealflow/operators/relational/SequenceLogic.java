@@ -1,9 +1,9 @@
 package io.sealflow.operators.relational;
 
 import io.sealflow.api.FieldType;
-import io.sealflow.operators.Rows;
 import io.sealflow.operators.keyed.OperatorContext;
 import io.sealflow.operators.keyed.OperatorLogic;
+import io.sealflow.operators.row.Rows;
 import io.sealflow.operators.state.PartitionTable;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;

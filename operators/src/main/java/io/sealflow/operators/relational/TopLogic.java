@@ -2,10 +2,10 @@ package io.sealflow.operators.relational;
 
 import io.sealflow.api.Schema;
 import io.sealflow.model.SortKey;
-import io.sealflow.operators.Rows;
 import io.sealflow.operators.expression.CanonicalOrder;
 import io.sealflow.operators.keyed.OperatorContext;
 import io.sealflow.operators.keyed.OperatorLogic;
+import io.sealflow.operators.row.Rows;
 import io.sealflow.operators.state.PartitionTable;
 import io.sealflow.operators.state.RowList;
 import io.sealflow.operators.state.Slots;

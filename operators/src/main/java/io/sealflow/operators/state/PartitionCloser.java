@@ -1,8 +1,8 @@
 package io.sealflow.operators.state;
 
-import io.sealflow.operators.PartitionSelector;
 import io.sealflow.operators.expression.Bitmaps;
 import io.sealflow.operators.expression.CanonicalOrder;
+import io.sealflow.operators.row.PartitionSelector;
 import io.sealflow.protocol.batch.Batch;
 import java.util.ArrayDeque;
 import java.util.Arrays;

@@ -2,8 +2,6 @@ package io.sealflow.operators.stateless;
 
 import io.sealflow.model.Component;
 import io.sealflow.operators.ErrorReporter;
-import io.sealflow.operators.ErrorSink;
-import io.sealflow.operators.Rows;
 import io.sealflow.operators.StatelessOperator;
 import io.sealflow.operators.expression.Bitmaps;
 import io.sealflow.operators.expression.ConditionEvaluator;
@@ -12,6 +10,8 @@ import io.sealflow.operators.expression.ExpressionProperties;
 import io.sealflow.operators.expression.Failures;
 import io.sealflow.operators.expression.Scope;
 import io.sealflow.operators.expression.TruthVector;
+import io.sealflow.operators.row.ErrorSink;
+import io.sealflow.operators.row.Rows;
 import java.util.BitSet;
 
 /** The built-in {@code filter}. */

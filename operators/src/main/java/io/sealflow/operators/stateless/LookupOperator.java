@@ -2,9 +2,9 @@ package io.sealflow.operators.stateless;
 
 import io.sealflow.api.Schema;
 import io.sealflow.model.Component;
-import io.sealflow.operators.ErrorSink;
-import io.sealflow.operators.Rows;
 import io.sealflow.operators.StatelessOperator;
+import io.sealflow.operators.row.ErrorSink;
+import io.sealflow.operators.row.Rows;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.batch.Column;

@@ -1,9 +1,9 @@
 package io.sealflow.operators.stateless;
 
 import io.sealflow.model.Signature;
-import io.sealflow.operators.ErrorSink;
-import io.sealflow.operators.Rows;
 import io.sealflow.operators.StatelessOperator;
+import io.sealflow.operators.row.ErrorSink;
+import io.sealflow.operators.row.Rows;
 import java.util.BitSet;
 import java.util.List;
 

@@ -1,7 +1,7 @@
 package io.sealflow.planner.plan;
 
 import io.sealflow.analyzer.SealTerm;
-import io.sealflow.model.TimeMapping;
+import io.sealflow.model.expression.TimeMapping;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,7 +4,6 @@ import io.sealflow.analyzer.Coordination;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.model.Release;
-import io.sealflow.planner.PlannerOptions;
 import io.sealflow.protocol.topology.Stage.Mode;
 import java.util.ArrayList;
 import java.util.HashMap;

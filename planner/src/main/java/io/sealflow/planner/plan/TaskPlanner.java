@@ -8,9 +8,7 @@ import io.sealflow.model.ComponentPath;
 import io.sealflow.model.Release;
 import io.sealflow.model.Signature;
 import io.sealflow.model.SortKey;
-import io.sealflow.planner.PlannerOptions;
 import io.sealflow.planner.plan.Task.Handling;
-import io.sealflow.planner.progress.Wait;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -87,7 +85,7 @@ final class TaskPlanner {
     int index = signature.inputs().indexOf(input);
     Set<String> fields = getOperatorFields(index);
     fields.addAll(analysis.gate());
-    fields.addAll(Wait.getFields(waitTerms));
+    fields.addAll(SealTerm.getFields(waitTerms));
     if (handling.isBuffered()) {
       analysis.orderBy().forEach(key -> fields.add(key.field()));
     }
@@ -129,7 +127,7 @@ final class TaskPlanner {
       return false;
     }
     SortKey first = analysis.orderBy().getFirst();
-    List<String> awaitedFields = Wait.getFields(analysis.partitionTerms());
+    List<String> awaitedFields = SealTerm.getFields(analysis.partitionTerms());
     return !first.descending()
         && !analysis.gate().contains(first.field())
         && getTerms(signature.getWriters()).stream()

@@ -1,7 +1,8 @@
 package io.sealflow.protocol.control;
 
-import io.sealflow.protocol.env.Principal.Role;
-import io.sealflow.protocol.log.LogId;
+import io.sealflow.protocol.call.ControlRequest;
+import io.sealflow.protocol.call.Done;
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.metadata.BundleChunk;
 import io.sealflow.protocol.metadata.Deployment;
 import io.sealflow.protocol.seal.SealKey;
@@ -9,6 +10,7 @@ import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCatalog;
 import io.sealflow.protocol.wire.MessageType;
+import io.sealflow.protocol.wire.Principal.Role;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package io.sealflow.protocol.control;
 
-import io.sealflow.protocol.log.LogId;
+import io.sealflow.protocol.id.LogId;
 import java.util.List;
 
 /** The written logs whose recovery makes no progress. */

@@ -1,9 +1,9 @@
 package io.sealflow.protocol.control;
 
-import io.sealflow.protocol.env.Principal.Role;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCatalog;
 import io.sealflow.protocol.wire.MessageType;
+import io.sealflow.protocol.wire.Principal.Role;
 
 /** The envelopes of calls to the controller leader. */
 public final class CallMessages implements MessageCatalog {

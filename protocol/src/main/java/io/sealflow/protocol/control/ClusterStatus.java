@@ -1,6 +1,6 @@
 package io.sealflow.protocol.control;
 
-import io.sealflow.protocol.log.LogId;
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.metadata.Deployment;
 import io.sealflow.protocol.metadata.NodeRecord;
 import io.sealflow.protocol.metadata.ShardPlacement;

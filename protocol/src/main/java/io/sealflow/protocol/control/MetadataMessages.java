@@ -1,10 +1,10 @@
 package io.sealflow.protocol.control;
 
-import io.sealflow.protocol.env.Principal.Role;
 import io.sealflow.protocol.metadata.MetadataScope;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCatalog;
 import io.sealflow.protocol.wire.MessageType;
+import io.sealflow.protocol.wire.Principal.Role;
 import java.util.List;
 
 /** The distribution of committed metadata, from any node to nodes and clients. */

@@ -1,9 +1,11 @@
 package io.sealflow.protocol.control;
 
-import io.sealflow.protocol.env.Principal;
+import io.sealflow.protocol.call.ControlRequest;
+import io.sealflow.protocol.call.Done;
 import io.sealflow.protocol.metadata.ProducerInputs.Input;
 import io.sealflow.protocol.wire.MessageCatalog;
 import io.sealflow.protocol.wire.MessageType;
+import io.sealflow.protocol.wire.Principal;
 import java.util.List;
 
 /** The calls about one producer name that open no session and change no producer set. */

@@ -1,8 +1,8 @@
 package io.sealflow.protocol.control;
 
-import io.sealflow.protocol.log.LogGroup;
-import io.sealflow.protocol.log.LogId;
-import io.sealflow.protocol.log.LogPosition;
+import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.id.LogPosition;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

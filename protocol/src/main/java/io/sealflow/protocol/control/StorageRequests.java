@@ -1,9 +1,10 @@
 package io.sealflow.protocol.control;
 
-import io.sealflow.protocol.env.Principal;
-import io.sealflow.protocol.log.LogGroup;
+import io.sealflow.protocol.call.ControlRequest;
+import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.wire.MessageCatalog;
 import io.sealflow.protocol.wire.MessageType;
+import io.sealflow.protocol.wire.Principal;
 import java.util.List;
 
 /** The calls that explain why full journals stop a pipeline. */

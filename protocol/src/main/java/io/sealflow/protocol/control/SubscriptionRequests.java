@@ -1,9 +1,11 @@
 package io.sealflow.protocol.control;
 
-import io.sealflow.protocol.env.Principal.Role;
+import io.sealflow.protocol.call.ControlRequest;
+import io.sealflow.protocol.call.Done;
 import io.sealflow.protocol.metadata.SinkSubscription;
 import io.sealflow.protocol.wire.MessageCatalog;
 import io.sealflow.protocol.wire.MessageType;
+import io.sealflow.protocol.wire.Principal.Role;
 
 /** The calls of consumers to the controller leader. */
 public final class SubscriptionRequests implements MessageCatalog {

@@ -2,6 +2,7 @@ package io.sealflow.protocol.env;
 
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCodec;
+import io.sealflow.protocol.wire.Principal;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;

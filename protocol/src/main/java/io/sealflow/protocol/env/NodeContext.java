@@ -1,7 +1,5 @@
 package io.sealflow.protocol.env;
 
-import io.sealflow.protocol.metadata.NodeSpec;
-
 /**
  * The injected environment of one start of a node process.
  *

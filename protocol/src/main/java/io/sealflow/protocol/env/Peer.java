@@ -1,6 +1,7 @@
 package io.sealflow.protocol.env;
 
 import io.sealflow.protocol.wire.Message;
+import io.sealflow.protocol.wire.Principal;
 
 /** A node or a client's connection. One peer is always represented by the same object. */
 public interface Peer {

@@ -1,11 +1,11 @@
 package io.sealflow.protocol.feed;
 
-import io.sealflow.protocol.env.Principal.Role;
-import io.sealflow.protocol.log.LogGroup;
+import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.wire.Checksums;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCatalog;
 import io.sealflow.protocol.wire.MessageType;
+import io.sealflow.protocol.wire.Principal.Role;
 import java.util.List;
 
 /**
@@ -84,7 +84,7 @@ public final class FeedMessages implements MessageCatalog {
           | Integer.toUnsignedLong(Checksums.computeCrc32c(encoded));
     }
 
-    int getChunkBytes() {
+    public int getChunkBytes() {
       return (int) (chunkId >>> Integer.SIZE);
     }
   }

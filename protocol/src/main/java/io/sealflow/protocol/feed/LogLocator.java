@@ -1,7 +1,7 @@
 package io.sealflow.protocol.feed;
 
-import io.sealflow.protocol.log.LogGroup;
-import io.sealflow.protocol.log.LogId;
+import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.id.LogId;
 import java.util.List;
 
 /** Tells a reader, from the cluster's metadata, which nodes store which entries. */

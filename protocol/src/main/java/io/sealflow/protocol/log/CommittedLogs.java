@@ -1,5 +1,6 @@
 package io.sealflow.protocol.log;
 
+import io.sealflow.protocol.id.LogId;
 import org.jspecify.annotations.Nullable;
 
 /** The committed entries that one node stores. The feed server reads through this interface. */

@@ -1,11 +1,12 @@
 package io.sealflow.protocol.log;
 
-import io.sealflow.protocol.control.ControlRequest;
-import io.sealflow.protocol.control.Done;
-import io.sealflow.protocol.env.Principal;
+import io.sealflow.protocol.call.ControlRequest;
+import io.sealflow.protocol.call.Done;
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCatalog;
 import io.sealflow.protocol.wire.MessageType;
+import io.sealflow.protocol.wire.Principal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,5 +1,6 @@
 package io.sealflow.protocol.log;
 
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.seal.SealMap;
 import java.util.List;
 

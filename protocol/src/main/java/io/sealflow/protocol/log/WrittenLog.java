@@ -1,5 +1,6 @@
 package io.sealflow.protocol.log;
 
+import io.sealflow.protocol.id.LogId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

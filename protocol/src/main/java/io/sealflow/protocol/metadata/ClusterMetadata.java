@@ -1,8 +1,8 @@
 package io.sealflow.protocol.metadata;
 
 import io.sealflow.protocol.feed.LogLocator;
-import io.sealflow.protocol.log.LogGroup;
-import io.sealflow.protocol.log.LogId;
+import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.MetadataSnapshot.Entry;
 import io.sealflow.protocol.metadata.RecordKey.Kind;

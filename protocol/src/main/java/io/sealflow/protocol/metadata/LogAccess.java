@@ -1,9 +1,9 @@
 package io.sealflow.protocol.metadata;
 
-import io.sealflow.protocol.env.Principal;
-import io.sealflow.protocol.log.LogGroup;
-import io.sealflow.protocol.log.LogId;
+import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.topology.Topology;
+import io.sealflow.protocol.wire.Principal;
 
 /** Decides who may write a log. */
 public final class LogAccess {

@@ -1,5 +1,8 @@
 package io.sealflow.protocol.metadata;
 
+import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.env.NodeSpec;
+
 /**
  * A node that has registered with the controllers.
  *

@@ -1,7 +1,7 @@
 package io.sealflow.protocol.metadata;
 
-import io.sealflow.protocol.log.LogGroup;
-import io.sealflow.protocol.log.LogId;
+import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.id.LogId;
 import java.util.Comparator;
 
 /** The identity of a {@link MetadataRecord}. */

@@ -1,6 +1,6 @@
 package io.sealflow.protocol.metadata;
 
-import io.sealflow.protocol.log.LogPosition;
+import io.sealflow.protocol.id.LogPosition;
 import java.util.List;
 
 /**

@@ -1,6 +1,6 @@
 package io.sealflow.protocol.metadata;
 
-import io.sealflow.protocol.log.LogGroup;
+import io.sealflow.protocol.id.LogGroup;
 
 /**
  * The offsets below which the entries of a log group may be deleted. They never decrease.

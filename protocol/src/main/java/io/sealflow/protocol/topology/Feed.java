@@ -1,6 +1,6 @@
 package io.sealflow.protocol.topology;
 
-import io.sealflow.protocol.log.LogGroup;
+import io.sealflow.protocol.id.LogGroup;
 
 /**
  * An input of a stage: every log of {@code origin}, passed through stateless built-in components,

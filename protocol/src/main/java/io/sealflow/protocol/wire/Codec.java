@@ -1,5 +1,7 @@
 package io.sealflow.protocol.wire;
 
+import io.sealflow.protocol.bytes.WireReader;
+import io.sealflow.protocol.bytes.WireWriter;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -9,12 +11,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param layout a description that changes whenever the encoding does
  */
-record Codec(
+public record Codec(
     String layout,
     BiConsumer<@Nullable Object, WireWriter> encoder,
     Function<WireReader, @Nullable Object> decoder) {
   @SuppressWarnings("unchecked")
-  static <T> Codec of(
+  public static <T> Codec of(
       String layout, BiConsumer<T, WireWriter> encoder, Function<WireReader, T> decoder) {
     return new Codec(
         layout,
@@ -22,11 +24,11 @@ record Codec(
         (Function<WireReader, @Nullable Object>) (Function<?, ?>) decoder);
   }
 
-  void write(@Nullable Object value, WireWriter writer) {
+  public void write(@Nullable Object value, WireWriter writer) {
     encoder.accept(value, writer);
   }
 
-  @Nullable Object read(WireReader reader) {
+  public @Nullable Object read(WireReader reader) {
     return decoder.apply(reader);
   }
 }

@@ -2,6 +2,9 @@ package io.sealflow.protocol.wire;
 
 import static java.util.stream.Collectors.joining;
 
+import io.sealflow.protocol.bytes.WireFormatException;
+import io.sealflow.protocol.bytes.WireReader;
+import io.sealflow.protocol.bytes.WireWriter;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.Constructor;
@@ -15,25 +18,31 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.ServiceLoader;
 import java.util.Set;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the encoding of a type from its declaration. Recursive types are not supported. */
-final class CodecFactory {
+public final class CodecFactory {
   private static final int MAX_PREALLOCATED_ELEMENTS = 1024;
+
+  private static final CodecOverrides OVERRIDES =
+      ServiceLoader.load(CodecOverrides.class, CodecFactory.class.getClassLoader())
+          .findFirst()
+          .orElseThrow();
 
   private static final ClassValue<Codec> CODECS =
       new ClassValue<>() {
         @Override
         protected Codec computeValue(Class<?> type) {
-          return createCodec(type);
+          return OVERRIDES.selectCodec(type, () -> createCodec(type));
         }
       };
 
   private CodecFactory() {}
 
-  static Codec getCodec(Class<?> type) {
+  public static Codec getCodec(Class<?> type) {
     return CODECS.get(type);
   }
 
@@ -48,7 +57,7 @@ final class CodecFactory {
           (value, writer) -> writer.writeUnsigned(((Enum<?>) value).ordinal()),
           reader -> constants[reader.readBounded(constants.length - 1)]);
     } else if (type.isRecord()) {
-      return DirectCodecs.specializeCodec(type, createRecordCodec(type));
+      return createRecordCodec(type);
     } else if (type.isSealed()) {
       return createUnionCodec(type.getPermittedSubclasses());
     }
@@ -141,7 +150,7 @@ final class CodecFactory {
         reader -> codecs[reader.readBounded(codecs.length - 1)].read(reader));
   }
 
-  static Codec createRecordCodec(Class<?> type) {
+  public static Codec createRecordCodec(Class<?> type) {
     RecordComponent[] components = type.getRecordComponents();
     Codec[] codecs = new Codec[components.length];
     Field[] fields = new Field[components.length];

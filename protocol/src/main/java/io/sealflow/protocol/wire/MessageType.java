@@ -1,6 +1,6 @@
 package io.sealflow.protocol.wire;
 
-import io.sealflow.protocol.env.Principal.Role;
+import io.sealflow.protocol.wire.Principal.Role;
 import java.lang.annotation.ElementType;
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;

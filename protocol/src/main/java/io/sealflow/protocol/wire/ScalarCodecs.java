@@ -1,13 +1,14 @@
 package io.sealflow.protocol.wire;
 
-import io.sealflow.protocol.seal.SealMap;
-import io.sealflow.protocol.seal.SealMapCodec;
+import io.sealflow.protocol.bytes.WireFormatException;
+import io.sealflow.protocol.bytes.WireReader;
+import io.sealflow.protocol.bytes.WireWriter;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The encodings of the types that are not composed of other types. */
-final class ScalarCodecs {
+public final class ScalarCodecs {
   private static final long[] NO_LONGS = {};
   private static final Map<Class<?>, Codec> CODECS = new HashMap<>();
 
@@ -37,7 +38,6 @@ final class ScalarCodecs {
         byte[].class);
     register(Codec.of("[int]", ScalarCodecs::writeInts, ScalarCodecs::readInts), int[].class);
     register(Codec.of("[long]", ScalarCodecs::writeLongs, ScalarCodecs::readLongs), long[].class);
-    register(Codec.of("sealmap", SealMapCodec::encode, SealMapCodec::decode), SealMap.class);
   }
 
   private ScalarCodecs() {}
@@ -52,15 +52,15 @@ final class ScalarCodecs {
     }
   }
 
-  static void writeBoolean(boolean value, WireWriter writer) {
+  public static void writeBoolean(boolean value, WireWriter writer) {
     writer.writeByte(value ? 1 : 0);
   }
 
-  static boolean readBoolean(WireReader reader) {
+  public static boolean readBoolean(WireReader reader) {
     return reader.readBounded(1) == 1;
   }
 
-  static int readInt(WireReader reader) {
+  public static int readInt(WireReader reader) {
     long value = reader.readSigned();
     if (value != (int) value) {
       throw new WireFormatException("the value " + value + " exceeds 32 bits");
@@ -107,14 +107,14 @@ final class ScalarCodecs {
     return values;
   }
 
-  static void writeLongs(long[] values, WireWriter writer) {
+  public static void writeLongs(long[] values, WireWriter writer) {
     writer.writeUnsigned(values.length);
     for (long value : values) {
       writer.writeSigned(value);
     }
   }
 
-  static long[] readLongs(WireReader reader) {
+  public static long[] readLongs(WireReader reader) {
     int count = reader.readCount();
     long[] values = count == 0 ? NO_LONGS : new long[count];
     for (int index = 0; index < values.length; index++) {

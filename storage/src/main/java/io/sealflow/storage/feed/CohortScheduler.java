@@ -1,7 +1,7 @@
 package io.sealflow.storage.feed;
 
+import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.log.CommittedLogs;
-import io.sealflow.protocol.log.LogGroup;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,7 +1,6 @@
 package io.sealflow.storage.feed;
 
 import io.sealflow.protocol.env.Peer;
-import io.sealflow.protocol.env.Principal;
 import io.sealflow.protocol.feed.FeedMessages;
 import io.sealflow.protocol.feed.FeedMessages.ChunkCount;
 import io.sealflow.protocol.feed.FeedMessages.EntryCount;
@@ -9,9 +8,10 @@ import io.sealflow.protocol.feed.FeedMessages.OpenStream;
 import io.sealflow.protocol.feed.FeedMessages.Poll;
 import io.sealflow.protocol.feed.FeedMessages.Status;
 import io.sealflow.protocol.feed.FeedView;
-import io.sealflow.protocol.log.LogGroup;
+import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.topology.Topology;
 import io.sealflow.protocol.wire.Message;
+import io.sealflow.protocol.wire.Principal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -1,9 +1,9 @@
 package io.sealflow.storage.feed;
 
 import io.sealflow.protocol.feed.FeedMessages.Positions;
+import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.CommittedLogs;
-import io.sealflow.protocol.log.LogGroup;
-import io.sealflow.protocol.log.LogId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.sealflow.storage.journal;
 
-import io.sealflow.protocol.log.LogGroup;
-import io.sealflow.protocol.log.LogId;
+import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.id.LogId;
 import java.util.List;
 
 /**

@@ -2,16 +2,16 @@ package io.sealflow.storage.journal;
 
 import static java.util.Objects.requireNonNull;
 
+import io.sealflow.protocol.bytes.WireReader;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Metrics;
+import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.id.LogMap;
+import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.log.EntrySizes;
 import io.sealflow.protocol.log.LogEntry;
-import io.sealflow.protocol.log.LogGroup;
-import io.sealflow.protocol.log.LogId;
-import io.sealflow.protocol.log.LogMap;
-import io.sealflow.protocol.log.LogPosition;
-import io.sealflow.protocol.wire.WireReader;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;

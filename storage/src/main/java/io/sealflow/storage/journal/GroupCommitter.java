@@ -2,10 +2,10 @@ package io.sealflow.storage.journal;
 
 import static java.util.Objects.requireNonNull;
 
+import io.sealflow.protocol.bytes.WireWriter;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.wire.RecordCodec;
-import io.sealflow.protocol.wire.WireWriter;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package io.sealflow.storage.journal;
 
+import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.log.LogEntry;
-import io.sealflow.protocol.log.LogId;
-import io.sealflow.protocol.log.LogPosition;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

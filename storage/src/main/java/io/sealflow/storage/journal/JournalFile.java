@@ -1,8 +1,8 @@
 package io.sealflow.storage.journal;
 
 import io.sealflow.protocol.env.DiskFile;
-import io.sealflow.protocol.log.LogId;
-import io.sealflow.protocol.log.LogMap;
+import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.id.LogMap;
 import io.sealflow.protocol.wire.Checksums;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

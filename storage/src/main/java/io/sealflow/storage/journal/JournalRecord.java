@@ -1,7 +1,7 @@
 package io.sealflow.storage.journal;
 
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogEntry;
-import io.sealflow.protocol.log.LogId;
 import org.jspecify.annotations.Nullable;
 
 /**

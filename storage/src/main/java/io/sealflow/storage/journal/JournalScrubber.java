@@ -1,6 +1,6 @@
 package io.sealflow.storage.journal;
 
-import io.sealflow.protocol.log.LogMap;
+import io.sealflow.protocol.id.LogMap;
 import java.util.function.Consumer;
 
 /**

@@ -1,7 +1,7 @@
 package io.sealflow.storage.journal;
 
-import io.sealflow.protocol.log.LogId;
-import io.sealflow.protocol.log.LogMap;
+import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.id.LogMap;
 
 /** Measures the space that a journal uses, and applies the {@link CreditPolicy} to it. */
 final class JournalSpace {

@@ -1,6 +1,6 @@
 package io.sealflow.storage.journal;
 
-import io.sealflow.protocol.log.LogId;
+import io.sealflow.protocol.id.LogId;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package io.sealflow.storage.journal;
 
-import io.sealflow.protocol.log.LogGroup;
+import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.wire.Checksums;
 import java.nio.ByteBuffer;
 

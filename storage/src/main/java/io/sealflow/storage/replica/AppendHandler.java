@@ -2,24 +2,24 @@ package io.sealflow.storage.replica;
 
 import static java.util.Objects.requireNonNull;
 
+import io.sealflow.logclient.writer.PeerOutbox;
 import io.sealflow.protocol.env.Metrics;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.env.Peer;
-import io.sealflow.protocol.env.Principal;
+import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.id.LogMap;
 import io.sealflow.protocol.log.EntrySizes;
 import io.sealflow.protocol.log.LogEntry;
-import io.sealflow.protocol.log.LogId;
-import io.sealflow.protocol.log.LogMap;
 import io.sealflow.protocol.log.LogMessages;
 import io.sealflow.protocol.log.LogMessages.Acknowledgement;
 import io.sealflow.protocol.log.LogMessages.Append;
 import io.sealflow.protocol.log.LogMessages.AppendStatus;
 import io.sealflow.protocol.log.LogMessages.SegmentId;
-import io.sealflow.protocol.log.PeerOutbox;
 import io.sealflow.protocol.log.ProducerProgress;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.LogAccess;
+import io.sealflow.protocol.wire.Principal;
 import io.sealflow.storage.journal.Journal;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -5,13 +5,13 @@ import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.batch.EncodedBatch;
+import io.sealflow.protocol.bytes.WireFormatException;
 import io.sealflow.protocol.log.EventRules;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.log.ProducerState;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.SealSpec;
 import io.sealflow.protocol.topology.Source;
-import io.sealflow.protocol.wire.WireFormatException;
 import org.jspecify.annotations.Nullable;
 
 /** Checks an entry against its log, so that a faulty client cannot corrupt a sealed window. */

@@ -3,7 +3,7 @@ package io.sealflow.storage.replica;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.env.Peer;
-import io.sealflow.protocol.log.LogMap;
+import io.sealflow.protocol.id.LogMap;
 import io.sealflow.protocol.log.LogMessages.FetchEntries;
 import io.sealflow.protocol.log.LogMessages.FetchedEntries;
 import java.time.Duration;

@@ -1,9 +1,9 @@
 package io.sealflow.storage.replica;
 
 import io.sealflow.protocol.env.NodeContext;
+import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.id.LogMap;
 import io.sealflow.protocol.log.EntrySizes;
-import io.sealflow.protocol.log.LogId;
-import io.sealflow.protocol.log.LogMap;
 import io.sealflow.protocol.log.LogMessages.FetchEntries;
 import io.sealflow.protocol.log.LogMessages.FetchedEntries;
 import io.sealflow.protocol.log.WrittenLog;

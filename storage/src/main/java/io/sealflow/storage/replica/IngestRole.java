@@ -2,20 +2,20 @@ package io.sealflow.storage.replica;
 
 import static java.util.Objects.requireNonNull;
 
-import io.sealflow.protocol.control.ControllerClient;
+import io.sealflow.logclient.control.ControllerClient;
 import io.sealflow.protocol.env.Metrics;
 import io.sealflow.protocol.env.Network;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.env.Peer;
+import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.id.LogMap;
+import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.log.CommittedLogs;
 import io.sealflow.protocol.log.LogEntry;
-import io.sealflow.protocol.log.LogGroup;
-import io.sealflow.protocol.log.LogId;
-import io.sealflow.protocol.log.LogMap;
 import io.sealflow.protocol.log.LogMessages;
 import io.sealflow.protocol.log.LogMessages.LogUpdate;
 import io.sealflow.protocol.log.LogMessages.SegmentId;
-import io.sealflow.protocol.log.LogPosition;
 import io.sealflow.protocol.log.ProducerProgress;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ClusterMetadata;

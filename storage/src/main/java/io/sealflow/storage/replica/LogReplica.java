@@ -2,9 +2,9 @@ package io.sealflow.storage.replica;
 
 import static java.util.Objects.requireNonNull;
 
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.EntrySizes;
 import io.sealflow.protocol.log.LogEntry;
-import io.sealflow.protocol.log.LogId;
 import io.sealflow.protocol.log.LogMessages;
 import io.sealflow.protocol.log.LogMessages.Checkpoint;
 import io.sealflow.protocol.log.LogMessages.FetchEntries;

@@ -1,7 +1,7 @@
 package io.sealflow.storage.replica;
 
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogEntry;
-import io.sealflow.protocol.log.LogId;
 import io.sealflow.protocol.log.LogMessages.Checkpoint;
 import io.sealflow.protocol.log.ProducerState;
 import io.sealflow.protocol.log.WrittenLog.Segment;

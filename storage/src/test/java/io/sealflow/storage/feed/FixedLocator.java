@@ -1,8 +1,8 @@
 package io.sealflow.storage.feed;
 
 import io.sealflow.protocol.feed.LogLocator;
-import io.sealflow.protocol.log.LogGroup;
-import io.sealflow.protocol.log.LogId;
+import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.id.LogId;
 import java.util.List;
 import java.util.stream.IntStream;
 

@@ -2,10 +2,10 @@ package io.sealflow.storage.journal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogEntry;
-import io.sealflow.protocol.log.LogGroup;
-import io.sealflow.protocol.log.LogId;
-import io.sealflow.protocol.metadata.NodeRole;
 import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.Simulation;
 import java.time.Duration;

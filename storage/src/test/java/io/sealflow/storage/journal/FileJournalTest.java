@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.DiskFile;
+import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.log.LogEntry;
-import io.sealflow.protocol.log.LogGroup;
-import io.sealflow.protocol.log.LogId;
-import io.sealflow.protocol.log.LogPosition;
-import io.sealflow.protocol.metadata.NodeRole;
 import io.sealflow.protocol.wire.Checksums;
 import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.Simulation;

@@ -2,11 +2,11 @@ package io.sealflow.testkit.bench;
 
 import io.sealflow.client.AdminClient;
 import io.sealflow.client.SealflowClient;
+import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.node.LocalCluster;
 import io.sealflow.planner.Bundles;
-import io.sealflow.planner.PipelineCompiler;
-import io.sealflow.planner.PlannerOptions;
-import io.sealflow.protocol.metadata.NodeSpec;
+import io.sealflow.planner.plan.PlannerOptions;
+import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.protocol.topology.Topology;
 import io.sealflow.testkit.workload.Workload;

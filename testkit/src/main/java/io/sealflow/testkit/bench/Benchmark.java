@@ -2,9 +2,9 @@ package io.sealflow.testkit.bench;
 
 import io.sealflow.client.SealflowClient;
 import io.sealflow.client.SinkBatch;
-import io.sealflow.planner.PlannerOptions;
+import io.sealflow.planner.plan.PlannerOptions;
 import io.sealflow.protocol.batch.BatchCodec;
-import io.sealflow.protocol.log.LogPosition;
+import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.topology.Topology;
 import io.sealflow.testkit.history.HistoryChecker;
 import io.sealflow.testkit.history.HistoryFile;

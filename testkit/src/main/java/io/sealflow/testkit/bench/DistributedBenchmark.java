@@ -3,7 +3,7 @@ package io.sealflow.testkit.bench;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.node.TemporaryDirectory;
 import io.sealflow.protocol.control.SealExplanation;
-import io.sealflow.protocol.log.LogGroup;
+import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.Deployment;

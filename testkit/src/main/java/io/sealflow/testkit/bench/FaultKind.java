@@ -1,6 +1,6 @@
 package io.sealflow.testkit.bench;
 
-import io.sealflow.protocol.metadata.NodeRole;
+import io.sealflow.protocol.env.NodeRole;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 

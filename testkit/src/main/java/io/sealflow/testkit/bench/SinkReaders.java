@@ -4,7 +4,7 @@ import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.client.SinkBatch;
 import io.sealflow.client.SinkConsumer;
-import io.sealflow.protocol.log.LogPosition;
+import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.topology.Topology;
 import io.sealflow.transport.ClusterException;
 import java.time.Duration;

@@ -1,7 +1,7 @@
 package io.sealflow.testkit.bench;
 
 import io.sealflow.node.LocalCluster;
-import io.sealflow.protocol.metadata.NodeSpec;
+import io.sealflow.protocol.env.NodeSpec;
 import java.io.File;
 import java.io.IOException;
 import java.net.http.HttpClient;

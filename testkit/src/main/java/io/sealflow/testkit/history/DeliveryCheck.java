@@ -1,7 +1,7 @@
 package io.sealflow.testkit.history;
 
-import io.sealflow.protocol.log.LogId;
-import io.sealflow.protocol.log.LogPosition;
+import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.id.LogPosition;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -1,6 +1,6 @@
 package io.sealflow.testkit.history;
 
-import io.sealflow.protocol.log.LogPosition;
+import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.testkit.workload.WorkloadSettings;
 
 /**

@@ -1,10 +1,10 @@
 package io.sealflow.testkit.simulation;
 
 import io.sealflow.protocol.control.ClusterStatus;
-import io.sealflow.protocol.log.LogPosition;
+import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.metadata.MembershipChange;
 import io.sealflow.protocol.metadata.MetadataChange;
-import io.sealflow.protocol.metadata.NodeRole;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.Simulation;

@@ -1,6 +1,6 @@
 package io.sealflow.testkit.simulation;
 
-import io.sealflow.protocol.log.LogPosition;
+import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.testkit.oracle.Oracle;
 import io.sealflow.testkit.oracle.Tuple;
 import java.util.HashMap;

@@ -1,6 +1,6 @@
 package io.sealflow.testkit.simulation;
 
-import io.sealflow.protocol.metadata.NodeRole;
+import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.simulator.SimulatedDisk;
 import io.sealflow.simulator.SimulatedNetwork;

@@ -2,8 +2,8 @@ package io.sealflow.testkit.simulation;
 
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
-import io.sealflow.protocol.env.Principal;
 import io.sealflow.protocol.seal.SealMap;
+import io.sealflow.protocol.wire.Principal;
 import io.sealflow.simulator.SimulatedClient;
 import io.sealflow.simulator.Simulation;
 import io.sealflow.testkit.oracle.Tuple;

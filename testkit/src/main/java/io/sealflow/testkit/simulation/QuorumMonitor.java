@@ -1,6 +1,6 @@
 package io.sealflow.testkit.simulation;
 
-import io.sealflow.protocol.log.LogId;
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogMessages;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.MetadataChange;

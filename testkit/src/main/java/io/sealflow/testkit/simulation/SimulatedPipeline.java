@@ -2,10 +2,10 @@ package io.sealflow.testkit.simulation;
 
 import io.sealflow.analyzer.Analysis;
 import io.sealflow.analyzer.Analyzer;
+import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.model.load.PipelineLoader;
 import io.sealflow.planner.Bundles;
-import io.sealflow.planner.PipelineCompiler;
-import io.sealflow.planner.PlannerOptions;
+import io.sealflow.planner.plan.PlannerOptions;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.topology.Bundle;
 import java.util.List;

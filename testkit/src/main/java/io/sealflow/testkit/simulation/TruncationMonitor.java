@@ -2,7 +2,7 @@ package io.sealflow.testkit.simulation;
 
 import io.sealflow.controller.agent.NodeMessages;
 import io.sealflow.protocol.control.ShardStatus;
-import io.sealflow.protocol.log.LogGroup;
+import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.metadata.MetadataChange;
 import io.sealflow.protocol.metadata.Truncation;
 import io.sealflow.protocol.wire.Message;

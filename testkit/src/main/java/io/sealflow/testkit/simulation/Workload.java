@@ -1,7 +1,7 @@
 package io.sealflow.testkit.simulation;
 
 import io.sealflow.client.AdminClient;
-import io.sealflow.protocol.metadata.NodeRole;
+import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.simulator.SimulatedClient;
 import io.sealflow.simulator.SimulatedNode;

@@ -1,12 +1,12 @@
 package io.sealflow.testkit.workload;
 
+import io.sealflow.engine.PipelineCompiler;
+import io.sealflow.engine.local.LocalPipeline;
 import io.sealflow.planner.Bundles;
-import io.sealflow.planner.PipelineCompiler;
-import io.sealflow.planner.local.LocalPipeline;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.env.Disk;
-import io.sealflow.protocol.metadata.NodeRole;
+import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.Topology;
 import io.sealflow.simulator.Simulation;

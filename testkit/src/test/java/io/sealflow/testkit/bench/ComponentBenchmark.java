@@ -1,13 +1,13 @@
 package io.sealflow.testkit.bench;
 
+import io.sealflow.engine.PipelineCompiler;
+import io.sealflow.engine.local.LocalPipeline;
 import io.sealflow.model.load.PipelineFiles;
 import io.sealflow.planner.Bundles;
-import io.sealflow.planner.PipelineCompiler;
-import io.sealflow.planner.local.LocalPipeline;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.env.Disk;
-import io.sealflow.protocol.metadata.NodeRole;
+import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.simulator.Simulation;
 import io.sealflow.testkit.simulation.OrderDigest;

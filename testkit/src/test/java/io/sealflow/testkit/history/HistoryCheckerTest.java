@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealflow.protocol.batch.BatchCodec;
-import io.sealflow.protocol.log.LogGroup;
-import io.sealflow.protocol.log.LogPosition;
+import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.testkit.history.HistoryRecord.Delivery;
 import io.sealflow.testkit.history.HistoryRecord.Mark;
 import io.sealflow.testkit.history.HistoryRecord.Reread;

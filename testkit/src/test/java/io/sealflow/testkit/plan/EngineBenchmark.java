@@ -1,7 +1,7 @@
 package io.sealflow.testkit.plan;
 
+import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.planner.Bundles;
-import io.sealflow.planner.PipelineCompiler;
 import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchCodec;
@@ -11,8 +11,8 @@ import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.FeedEvaluator;
 import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.engine.StageEngine;
-import io.sealflow.protocol.log.LogGroup;
-import io.sealflow.protocol.metadata.NodeRole;
+import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.seal.SealStep;
 import io.sealflow.protocol.topology.Feed;

@@ -1,7 +1,7 @@
 package io.sealflow.testkit.plan;
 
+import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.planner.Bundles;
-import io.sealflow.planner.PipelineCompiler;
 import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.BatchCodec;
 import io.sealflow.protocol.batch.BatchDecoder;

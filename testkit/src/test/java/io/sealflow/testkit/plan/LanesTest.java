@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.analyzer.Analysis;
 import io.sealflow.analyzer.Analyzer;
+import io.sealflow.engine.PipelineCompiler;
+import io.sealflow.engine.local.LocalPipeline;
 import io.sealflow.model.load.PipelineLoader;
 import io.sealflow.planner.Bundles;
-import io.sealflow.planner.PipelineCompiler;
-import io.sealflow.planner.local.LocalPipeline;
 import io.sealflow.protocol.engine.CompiledPipeline;
-import io.sealflow.protocol.metadata.NodeRole;
+import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.simulator.Simulation;
 import io.sealflow.testkit.oracle.Oracle;
 import io.sealflow.testkit.oracle.Tuple;

@@ -1,6 +1,6 @@
 package io.sealflow.testkit.plan;
 
-import io.sealflow.planner.local.LocalPipeline;
+import io.sealflow.engine.local.LocalPipeline;
 import io.sealflow.protocol.seal.KeyRange;
 import io.sealflow.protocol.seal.SealKey;
 import io.sealflow.protocol.seal.SealMap;

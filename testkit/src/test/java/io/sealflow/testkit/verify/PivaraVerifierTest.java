@@ -2,7 +2,7 @@ package io.sealflow.testkit.verify;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sealflow.planner.PlannerOptions;
+import io.sealflow.planner.plan.PlannerOptions;
 import io.sealflow.protocol.topology.Sink;
 import io.sealflow.testkit.oracle.OracleResult;
 import io.sealflow.testkit.oracle.Tuple;

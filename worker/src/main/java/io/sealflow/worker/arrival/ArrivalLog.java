@@ -1,14 +1,14 @@
 package io.sealflow.worker.arrival;
 
+import io.sealflow.logclient.feed.Feeds;
+import io.sealflow.logclient.writer.LogWriter;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.feed.FeedView;
-import io.sealflow.protocol.feed.Feeds;
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogEntry;
-import io.sealflow.protocol.log.LogId;
-import io.sealflow.protocol.log.LogWriter;
 import io.sealflow.worker.arrival.ArrivalMessages.Confirmation;
 import io.sealflow.worker.arrival.ArrivalMessages.ConfirmationRequest;
 import io.sealflow.worker.arrival.ArrivalMessages.RowMissing;

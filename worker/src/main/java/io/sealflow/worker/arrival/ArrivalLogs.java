@@ -1,9 +1,9 @@
 package io.sealflow.worker.arrival;
 
+import io.sealflow.logclient.writer.LogWriter;
 import io.sealflow.protocol.env.Network;
 import io.sealflow.protocol.env.NodeContext;
-import io.sealflow.protocol.log.LogId;
-import io.sealflow.protocol.log.LogWriter;
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.worker.arrival.ArrivalMessages.Confirmation;

@@ -1,6 +1,6 @@
 package io.sealflow.worker.arrival;
 
-import io.sealflow.protocol.log.LogId;
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.worker.arrival.ArrivalMessages.RowMissing;
 import io.sealflow.worker.arrival.ArrivalMessages.RowQuery;
 import io.sealflow.worker.shard.Frontier;

@@ -1,9 +1,9 @@
 package io.sealflow.worker.checkpoint;
 
 import io.sealflow.protocol.control.ShardStatus.GroupOffsets;
-import io.sealflow.protocol.log.GroupPosition;
-import io.sealflow.protocol.log.LogGroup;
-import io.sealflow.protocol.log.LogId;
+import io.sealflow.protocol.id.GroupPosition;
+import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.OutputPosition;

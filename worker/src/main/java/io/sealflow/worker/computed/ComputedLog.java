@@ -2,8 +2,8 @@ package io.sealflow.worker.computed;
 
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchCodec;
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogEntry;
-import io.sealflow.protocol.log.LogId;
 import io.sealflow.storage.journal.Journal;
 import io.sealflow.worker.computed.ComputedLogMessages.RepairReply;
 import io.sealflow.worker.computed.ComputedLogMessages.Vote;

@@ -1,7 +1,7 @@
 package io.sealflow.worker.computed;
 
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogEntry;
-import io.sealflow.protocol.log.LogId;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCatalog;
 import io.sealflow.protocol.wire.MessageType;

@@ -2,9 +2,9 @@ package io.sealflow.worker.computed;
 
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.env.Peer;
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.CommittedLogs;
 import io.sealflow.protocol.log.LogEntry;
-import io.sealflow.protocol.log.LogId;
 import io.sealflow.storage.journal.Journal;
 import io.sealflow.worker.computed.ComputedLogMessages.RepairReply;
 import io.sealflow.worker.computed.ComputedLogMessages.RepairRequest;

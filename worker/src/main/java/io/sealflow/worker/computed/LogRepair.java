@@ -1,9 +1,9 @@
 package io.sealflow.worker.computed;
 
 import io.sealflow.protocol.feed.FeedChunk;
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.CommittedLogs;
 import io.sealflow.protocol.log.LogEntry;
-import io.sealflow.protocol.log.LogId;
 import io.sealflow.storage.journal.Journal;
 import io.sealflow.worker.computed.ComputedLogMessages.HashedEntry;
 import io.sealflow.worker.computed.ComputedLogMessages.RepairReply;

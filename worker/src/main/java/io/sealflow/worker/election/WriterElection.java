@@ -1,7 +1,7 @@
 package io.sealflow.worker.election;
 
-import io.sealflow.protocol.log.LogId;
-import io.sealflow.protocol.log.LogWriter;
+import io.sealflow.logclient.writer.LogWriter;
+import io.sealflow.protocol.id.LogId;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;

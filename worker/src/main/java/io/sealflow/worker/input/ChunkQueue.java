@@ -1,9 +1,9 @@
 package io.sealflow.worker.input;
 
+import io.sealflow.logclient.feed.Feeds;
 import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.feed.FeedView;
-import io.sealflow.protocol.feed.Feeds;
-import io.sealflow.protocol.log.LogGroup;
+import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.worker.shard.ShardContext;
 import java.util.ArrayDeque;
 import java.util.Queue;

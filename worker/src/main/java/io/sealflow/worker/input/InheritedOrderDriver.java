@@ -2,7 +2,7 @@ package io.sealflow.worker.input;
 
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.feed.FeedView;
-import io.sealflow.protocol.log.GroupPosition;
+import io.sealflow.protocol.id.GroupPosition;
 import io.sealflow.protocol.seal.SealStep;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.ShardContext;

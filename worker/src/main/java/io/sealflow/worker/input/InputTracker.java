@@ -1,10 +1,10 @@
 package io.sealflow.worker.input;
 
+import io.sealflow.logclient.feed.Feeds;
 import io.sealflow.protocol.feed.FeedChunk;
-import io.sealflow.protocol.feed.Feeds;
-import io.sealflow.protocol.log.GroupPosition;
-import io.sealflow.protocol.log.LogGroup;
-import io.sealflow.protocol.log.LogPosition;
+import io.sealflow.protocol.id.GroupPosition;
+import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.seal.SealStep;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;

@@ -1,12 +1,12 @@
 package io.sealflow.worker.input;
 
+import io.sealflow.logclient.feed.Feeds;
 import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.BatchDecoder;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.feed.FeedView;
-import io.sealflow.protocol.feed.Feeds;
-import io.sealflow.protocol.log.GroupPosition;
+import io.sealflow.protocol.id.GroupPosition;
 import io.sealflow.protocol.seal.SealStep;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.worker.shard.Frontier;

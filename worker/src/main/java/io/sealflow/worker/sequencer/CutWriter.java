@@ -1,14 +1,14 @@
 package io.sealflow.worker.sequencer;
 
+import io.sealflow.logclient.feed.Feeds;
+import io.sealflow.logclient.writer.LogWriter;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.feed.FeedView;
-import io.sealflow.protocol.feed.Feeds;
-import io.sealflow.protocol.log.GroupPosition;
+import io.sealflow.protocol.id.GroupPosition;
+import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogEntry;
-import io.sealflow.protocol.log.LogGroup;
-import io.sealflow.protocol.log.LogId;
-import io.sealflow.protocol.log.LogWriter;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.seal.SealStep;
 import io.sealflow.protocol.topology.Feed;

@@ -1,13 +1,13 @@
 package io.sealflow.worker.sequencer;
 
+import io.sealflow.logclient.feed.Feeds;
+import io.sealflow.logclient.writer.LogWriter;
 import io.sealflow.protocol.env.Metrics;
 import io.sealflow.protocol.env.NodeContext;
-import io.sealflow.protocol.feed.Feeds;
-import io.sealflow.protocol.log.LogWriter;
+import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.MetadataChange;
 import io.sealflow.protocol.metadata.NodeRecord;
-import io.sealflow.protocol.metadata.NodeRole;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;

@@ -1,6 +1,6 @@
 package io.sealflow.worker.shard;
 
-import io.sealflow.protocol.log.GroupPosition;
+import io.sealflow.protocol.id.GroupPosition;
 import java.util.List;
 import java.util.stream.IntStream;
 

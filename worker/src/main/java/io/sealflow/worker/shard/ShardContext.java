@@ -1,10 +1,10 @@
 package io.sealflow.worker.shard;
 
+import io.sealflow.logclient.feed.Feeds;
 import io.sealflow.protocol.env.NodeContext;
-import io.sealflow.protocol.feed.Feeds;
-import io.sealflow.protocol.log.GroupPosition;
-import io.sealflow.protocol.log.LogGroup;
-import io.sealflow.protocol.log.LogId;
+import io.sealflow.protocol.id.GroupPosition;
+import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;

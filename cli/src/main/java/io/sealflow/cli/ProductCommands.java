@@ -1,0 +1,25 @@
+package io.sealflow.cli;
+
+import java.util.List;
+
+/** The subcommands that analyze, run and operate pipelines. */
+public final class ProductCommands implements CommandCatalog {
+  @Override
+  public List<String> getCommandNames() {
+    return List.of(
+        "analyze",
+        "verify",
+        "run",
+        "cluster",
+        "node",
+        "credentials",
+        "deploy",
+        "produce",
+        "consume",
+        "explain",
+        "dashboard",
+        "producers",
+        "seal",
+        "kafka");
+  }
+}

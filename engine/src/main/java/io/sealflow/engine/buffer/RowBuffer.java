@@ -1,0 +1,320 @@
+package io.sealflow.engine.buffer;
+
+import io.sealflow.engine.batch.Batches;
+import io.sealflow.engine.progress.ClosedRegion;
+import io.sealflow.operators.expression.RadixSorter;
+import io.sealflow.operators.expression.RowOrder;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.engine.MemoryBudget;
+import io.sealflow.protocol.engine.SlicedIo;
+import io.sealflow.protocol.env.Disk;
+import io.sealflow.protocol.wire.RecordCodec;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Holds rows until a seal closes them, and then releases them sorted. Each batch becomes a sorted
+ * run on arrival, while it is in the CPU cache, and a release merges the closed parts of the runs.
+ * Beyond the memory budget, the oldest runs are merged into a run on disk.
+ */
+public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
+  private static final RecordCodec<SpilledRun> RUN_CODEC = RecordCodec.of(SpilledRun.class);
+
+  /** The most rows of one spill, which bounds the duration of the call. */
+  private static final int SPILL_ROW_COUNT = 1 << 19;
+
+  /** The bytes of free arrays that are kept for each byte of open rows. */
+  private static final int MAX_POOL_FACTOR = 8;
+
+  /** A sorted batch whose rows in {@code open} are not released yet. */
+  private record Chunk(Run.Range open, long[] minimums, long byteCount) {}
+
+  private final RowOrder order;
+  private final RowOrder runOrder;
+  private final RadixSorter sorter = new RadixSorter();
+  private final ArrayPool pool = new ArrayPool();
+
+  /** Batches of removed chunks, which the current release may still read. */
+  private final List<Batch> retiredBatches = new ArrayList<>();
+
+  private final Disk directory;
+  private final MemoryBudget budget;
+  private final List<SpilledRun> spilledRuns = new ArrayList<>();
+  private List<Chunk> chunks = new ArrayList<>();
+  private ClosedRegion region;
+  private int groupColumn = -1;
+  private long chunkBytes;
+  private long reportedBytes;
+  private long nextFileNumber;
+
+  /**
+   * Creates an empty buffer.
+   *
+   * @param runOrder leading keys of {@code order} on which few rows tie
+   * @param region what is already closed
+   */
+  public RowBuffer(
+      RowOrder order, RowOrder runOrder, ClosedRegion region, Disk directory, MemoryBudget budget) {
+    this.order = order;
+    this.runOrder = runOrder;
+    this.region = region;
+    this.directory = directory;
+    this.budget = budget;
+    budget.register(this);
+  }
+
+  /** Declares that the first sort key is the lane, and the second the awaited time. */
+  public void expectLanes() {
+    groupColumn = order.keys().getFirst().column();
+  }
+
+  /** Returns the region of the last release. */
+  public ClosedRegion getRegion() {
+    return region;
+  }
+
+  /** Adds rows, all of which must be open in {@link #getRegion}. */
+  public void add(Batch batch) {
+    add(batch, Batches.getRange(0, batch.rowCount()));
+  }
+
+  /** Adds {@code rows} of {@code batch}, which must be open. Reorders the array. */
+  public void add(Batch batch, int[] rows) {
+    if (rows.length > 0) {
+      sorter.sort(batch, rows, runOrder);
+      Chunk chunk = createChunk(batch, rows);
+      region.requireOpen(chunk.open().batch(), chunk.minimums());
+      chunks.add(chunk);
+      budget.spillExcess();
+    }
+  }
+
+  /** Returns false only if {@code newRegion} closes no row. */
+  public boolean mayRelease(ClosedRegion newRegion) {
+    return Stream.concat(
+            chunks.stream().map(Chunk::minimums),
+            spilledRuns.stream()
+                .flatMap(run -> run.blocks().stream())
+                .map(SpilledRun.Block::minimums))
+        .anyMatch(newRegion::mayContain);
+  }
+
+  /** Removes the rows that {@code newRegion} closes. Read all of them before the next release. */
+  public SortedRows release(ClosedRegion newRegion) {
+    List<Run> runs = new ArrayList<>();
+    if (!newRegion.equals(region)) {
+      ClosedRegion previous = region;
+      region = newRegion;
+      List<Chunk> candidates = chunks;
+      chunks = new ArrayList<>();
+      for (Chunk chunk : candidates) {
+        if (region.mayContain(chunk.minimums())) {
+          runs.add(new Run(splitChunk(chunk)));
+        } else {
+          chunks.add(chunk);
+        }
+      }
+      removeEmptyRuns();
+      for (SpilledRun run : spilledRuns) {
+        runs.add(new Run(run.release(directory, previous, newRegion)));
+      }
+    }
+    return new SortedRows(order, runOrder, runs, this::recycleBatches);
+  }
+
+  /** Keeps enough arrays for one step at a steady rate, and none if the input has stopped. */
+  private void recycleBatches() {
+    long unusedBytes = pool.getFreeBytes();
+    pool.trim(unusedBytes - unusedBytes / 8);
+    retiredBatches.forEach(pool::recycle);
+    retiredBatches.clear();
+    pool.trim(MAX_POOL_FACTOR * chunkBytes);
+    addMemory(0);
+  }
+
+  private void retireChunk(Chunk chunk) {
+    retiredBatches.add(chunk.open().batch());
+    addMemory(-chunk.byteCount());
+  }
+
+  /** Returns the chunk's closed rows, and keeps the others. */
+  private Run.Range splitChunk(Chunk chunk) {
+    Run.Range open = chunk.open();
+    Batch batch = open.batch();
+    if (isSortedByAwaitedTime(batch)) {
+      int end = findFirstOpenRow(open);
+      keepRows(chunk, end);
+      return new Run.Range(batch, open.from(), end);
+    }
+    int[] rows = Batches.getRange(open.from(), open.to());
+    boolean[] closed = region.findClosed(batch, rows);
+    int[] closedRows = Batches.compose(rows, Batches.findRows(closed, true));
+    if (closedRows.length == 0 || closedRows.length == rows.length) {
+      keepRows(chunk, open.from() + closedRows.length);
+      return new Run.Range(batch, open.from(), open.from() + closedRows.length);
+    }
+    retireChunk(chunk);
+    int[] openRows = Batches.compose(rows, Batches.findRows(closed, false));
+    chunks.add(createChunk(batch, openRows));
+    return new Run.Range(Batches.select(batch, closedRows), 0, closedRows.length);
+  }
+
+  /** Returns whether {@code closed} holds the rows below some value of the first sort key. */
+  public boolean isReleasedInOrder(ClosedRegion closed) {
+    return !runOrder.keys().isEmpty()
+        && !runOrder.keys().getFirst().descending()
+        && !closed.parts().isEmpty()
+        && closed.isPrefixOf(runOrder.keys().getFirst().column());
+  }
+
+  /** Returns that value, for a region that {@link #isReleasedInOrder}. */
+  public long getClosedTime(ClosedRegion closed) {
+    return closed.getClosedTime(runOrder.keys().getFirst().column());
+  }
+
+  private boolean isSortedByAwaitedTime(Batch batch) {
+    for (RowOrder.Key key : runOrder.keys()) {
+      if (!batch.getColumn(key.column()).isConstant()) {
+        return !key.descending() && region.isPrefixOf(key.column());
+      }
+    }
+    return false;
+  }
+
+  private int findFirstOpenRow(Run.Range rows) {
+    int low = rows.from();
+    int high = rows.to();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (region.findClosed(rows.batch(), new int[] {middle})[0]) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** Keeps the rows of {@code chunk} from {@code firstRow} on. */
+  private void keepRows(Chunk chunk, int firstRow) {
+    Batch batch = chunk.open().batch();
+    int rowCount = batch.rowCount() - firstRow;
+    if (rowCount > batch.rowCount() / 8) {
+      Run.Range open = new Run.Range(batch, firstRow, batch.rowCount());
+      chunks.add(new Chunk(open, chunk.minimums(), chunk.byteCount()));
+      return;
+    }
+    // A few rows of a later window must not keep the whole batch in memory.
+    retireChunk(chunk);
+    if (rowCount > 0) {
+      chunks.add(createChunk(batch, Batches.getRange(firstRow, batch.rowCount())));
+    }
+  }
+
+  private Chunk createChunk(Batch source, int[] rows) {
+    Batch batch = pool.gather(source, rows);
+    long byteCount = Batches.getMemoryBytes(batch);
+    addMemory(byteCount);
+    return new Chunk(
+        new Run.Range(batch, 0, batch.rowCount()), region.getMinimums(batch), byteCount);
+  }
+
+  /** Adds to the bytes of the chunks, and reports those and the pool's bytes to the budget. */
+  private void addMemory(long deltaBytes) {
+    chunkBytes += deltaBytes;
+    long totalBytes = chunkBytes + pool.getFreeBytes();
+    budget.addUsage(totalBytes - reportedBytes);
+    reportedBytes = totalBytes;
+  }
+
+  @Override
+  public long getMemoryBytes() {
+    return reportedBytes;
+  }
+
+  @Override
+  public Disk getSpillDirectory() {
+    return directory;
+  }
+
+  @Override
+  public void releaseSpareMemory() {
+    pool.trim(0);
+    addMemory(0);
+  }
+
+  @Override
+  public void spill() {
+    List<Run> oldest = new ArrayList<>();
+    long remainingBytes = chunkBytes - MemoryBudget.MAX_SPILL_BYTES;
+    for (int rowCount = 0;
+        rowCount < SPILL_ROW_COUNT
+            && chunkBytes > remainingBytes
+            && oldest.size() < chunks.size(); ) {
+      Chunk chunk = chunks.get(oldest.size());
+      oldest.add(new Run(chunk.open()));
+      rowCount += chunk.open().getRowCount();
+      addMemory(-chunk.byteCount());
+    }
+    chunks.subList(0, oldest.size()).clear();
+    SortedRows sorted = new SortedRows(order, runOrder, oldest, () -> {});
+    spilledRuns.add(SpilledRun.write(directory, chooseFileName(), sorted, region, groupColumn));
+  }
+
+  /** Skips the files of other buffers, and those of a checkpoint that this engine did not load. */
+  private String chooseFileName() {
+    Set<String> usedNames = new HashSet<>(directory.listNames());
+    String name;
+    do {
+      name = "run-" + nextFileNumber++;
+    } while (usedNames.contains(name));
+    return name;
+  }
+
+  private void removeEmptyRuns() {
+    spilledRuns.removeIf(run -> run.blocks().isEmpty());
+  }
+
+  public List<String> getSpillFiles() {
+    removeEmptyRuns();
+    return spilledRuns.stream().map(SpilledRun::fileName).toList();
+  }
+
+  /** Starts to write the current rows. A spill between the slices does not affect them. */
+  public SlicedIo writeSnapshot(DataOutput output) throws IOException {
+    removeEmptyRuns();
+    output.writeLong(nextFileNumber);
+    output.writeInt(spilledRuns.size());
+    for (SpilledRun run : spilledRuns) {
+      Batches.writeBytes(RUN_CODEC.encode(run), output);
+    }
+    return Batches.writeBatches(
+        chunks.stream().map(Chunk::open).toList(),
+        open -> open.batch().slice(open.from(), open.to()),
+        output);
+  }
+
+  /** Restores a snapshot that was taken when {@code closedRegion} had been released. */
+  public SlicedIo readSnapshot(DataInput input, ClosedRegion closedRegion) throws IOException {
+    region = closedRegion;
+    nextFileNumber = input.readLong();
+    for (int count = input.readInt(); count > 0; count--) {
+      spilledRuns.add(RUN_CODEC.decode(Batches.readBytes(input)).toMutable());
+    }
+    return Batches.readBatches(input, this::add);
+  }
+
+  @Override
+  public void close() {
+    chunks.clear();
+    pool.trim(0);
+    addMemory(-chunkBytes);
+    budget.unregister(this);
+  }
+}

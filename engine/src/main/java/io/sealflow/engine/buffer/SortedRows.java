@@ -1,0 +1,117 @@
+package io.sealflow.engine.buffer;
+
+import io.sealflow.engine.batch.Batches;
+import io.sealflow.operators.expression.RowOrder;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.BatchSizes;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges runs that are sorted by the leading keys of an order. Each slice takes from every run the
+ * rows up to a common bound, and radix-sorts them by all keys. So rows that tie are in one slice,
+ * and all random access stays within the CPU cache.
+ */
+public final class SortedRows {
+  private static final int SLICE_ROW_COUNT = 6144;
+
+  /** With many runs, slices grow, so that each visit of a run takes several rows. */
+  private static final int MIN_ROWS_PER_RUN = 8;
+
+  /**
+   * Consecutive rows: {@code rows} indexes {@code batch} in order. The batch's arrays are valid
+   * only until the next slice.
+   *
+   * @param hasTies false only if no two rows are equal in all keys
+   */
+  public record Slice(Batch batch, int[] rows, boolean hasTies) {
+    public Batch toBatch() {
+      return batch.gather(rows, 0, rows.length);
+    }
+  }
+
+  private final RowOrder order;
+  private final RowOrder runOrder;
+  private final List<Run> runs;
+  private final SliceSorter sorter = new SliceSorter();
+  private final Runnable onEnd;
+  private final Queue<Slice> parts = new ArrayDeque<>();
+  private int stride;
+
+  /** Creates a merge that calls {@code onEnd} when it no longer reads the runs. */
+  SortedRows(RowOrder order, RowOrder runOrder, List<Run> runs, Runnable onEnd) {
+    this.onEnd = onEnd;
+    this.order = order;
+    this.runOrder = runOrder;
+    this.runs = runs;
+    stride = getTargetRowCount() / Math.max(1, runs.size());
+  }
+
+  /** Returns the next slice, or null at the end. */
+  public @Nullable Slice nextSlice() {
+    if (!parts.isEmpty()) {
+      return parts.remove();
+    }
+    runs.removeIf(run -> !run.loadRows());
+    if (runs.isEmpty()) {
+      onEnd.run();
+      return null;
+    }
+    Slice slice = sorter.sort(takeRanges(), order);
+    // Runs may overlap fully or hardly at all, so the stride follows the observed slice size.
+    double factor = Math.min(2.0, (double) getTargetRowCount() / slice.rows().length);
+    stride = Math.clamp(Math.round(stride * factor), 1, SLICE_ROW_COUNT);
+    if (BatchSizes.getCharacterCount(slice.batch(), 0, slice.rows().length)
+        < BatchSizes.MAX_BYTES) {
+      return slice;
+    }
+    splitSlice(slice);
+    return parts.remove();
+  }
+
+  /** Divides a slice with long strings into {@link #parts}, between rows that do not tie. */
+  private void splitSlice(Slice slice) {
+    Batch sorted = slice.toBatch();
+    int rowCount = sorted.rowCount();
+    for (int from = 0, to; from < rowCount; from = to) {
+      to = BatchSizes.findEnd(sorted, from, rowCount, BatchSizes.MAX_BYTES);
+      while (to < rowCount && order.compare(sorted, to - 1, sorted, to) == 0) {
+        to++;
+      }
+      Batch part = BatchSizes.trimDictionaries(sorted.slice(from, to));
+      parts.add(new Slice(part, Batches.getRange(0, to - from), slice.hasTies()));
+    }
+  }
+
+  private int getTargetRowCount() {
+    return Math.max(SLICE_ROW_COUNT, MIN_ROWS_PER_RUN * runs.size());
+  }
+
+  /** Takes all rows up to the least row that is {@code stride} rows ahead in any run. */
+  private List<Run.Range> takeRanges() {
+    Batch bound = null;
+    int boundRow = 0;
+    for (Run run : runs) {
+      int row = run.findRowAhead(stride);
+      if (row >= 0
+          && (bound == null || runOrder.compare(run.getBlock(), row, bound, boundRow) < 0)) {
+        bound = run.getBlock();
+        boundRow = row;
+      }
+    }
+    List<Run.Range> ranges = new ArrayList<>();
+    for (Run run : runs) {
+      do {
+        Run.Range range =
+            bound == null ? run.takeBlock() : run.takeUpTo(runOrder, bound, boundRow, stride);
+        if (range.getRowCount() > 0) {
+          ranges.add(range);
+        }
+      } while (run.isBlockExhausted() && run.loadRows());
+    }
+    return ranges;
+  }
+}

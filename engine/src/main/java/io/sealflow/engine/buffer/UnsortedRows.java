@@ -1,0 +1,58 @@
+package io.sealflow.engine.buffer;
+
+import io.sealflow.engine.batch.Batches;
+import io.sealflow.engine.progress.ClosedRegion;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.engine.MemoryBudget;
+import io.sealflow.protocol.engine.SlicedIo;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+
+/** Holds batches as they arrived, and returns them in the order of their least awaited time. */
+public final class UnsortedRows implements AutoCloseable {
+  private record Chunk(Batch batch, long minTime) {}
+
+  private final MemoryBudget budget;
+  private final PriorityQueue<Chunk> chunks =
+      new PriorityQueue<>(Comparator.comparingLong(Chunk::minTime));
+
+  public UnsortedRows(MemoryBudget budget) {
+    this.budget = budget;
+  }
+
+  /** Retains at least one row. {@code region} is a prefix of one time column. */
+  public void addRows(Batch rows, ClosedRegion region) {
+    chunks.add(new Chunk(rows, Arrays.stream(region.getMinimums(rows)).min().orElseThrow()));
+    budget.addUsage(Batches.getMemoryBytes(rows));
+  }
+
+  public boolean isEmpty() {
+    return chunks.isEmpty();
+  }
+
+  /** Returns a time that no row is below. There must be a row. */
+  public long getMinTime() {
+    return chunks.element().minTime;
+  }
+
+  /** Removes the batch with {@link #getMinTime}. */
+  public Batch removeBatch() {
+    Batch rows = chunks.remove().batch;
+    budget.addUsage(-Batches.getMemoryBytes(rows));
+    return rows;
+  }
+
+  public SlicedIo writeSnapshot(DataOutput output) throws IOException {
+    return Batches.writeBatches(chunks, Chunk::batch, output);
+  }
+
+  @Override
+  public void close() {
+    while (!isEmpty()) {
+      removeBatch();
+    }
+  }
+}

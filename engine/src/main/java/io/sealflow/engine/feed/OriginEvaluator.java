@@ -1,0 +1,169 @@
+package io.sealflow.engine.feed;
+
+import io.sealflow.api.FieldType;
+import io.sealflow.api.Schema;
+import io.sealflow.engine.batch.Batches;
+import io.sealflow.model.Component;
+import io.sealflow.operators.Combiner;
+import io.sealflow.operators.row.ErrorSink;
+import io.sealflow.operators.row.Rows;
+import io.sealflow.planner.plan.Plan;
+import io.sealflow.planner.plan.Shuffle;
+import io.sealflow.planner.plan.StagePlan;
+import io.sealflow.planner.plan.Task;
+import io.sealflow.protocol.batch.ArrayArena;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.BatchBuilder;
+import io.sealflow.protocol.batch.BatchDecoder;
+import io.sealflow.protocol.batch.BatchEncoder;
+import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.engine.FeedEvaluator;
+import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.topology.Feed;
+import io.sealflow.protocol.topology.Stage;
+import io.sealflow.protocol.topology.Topology;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Computes the feeds of one origin: inline components, then pruning, combining and sharding. */
+public final class OriginEvaluator implements FeedEvaluator {
+  /** Computes the rows of one feed. */
+  private interface FeedProgram {
+    FeedRows evaluate(InlineProgram.Evaluation streams);
+  }
+
+  private final Plan plan;
+  private final InlineProgram program;
+  private final int storedColumnCount;
+  private final Map<Integer, FeedProgram> feeds = new HashMap<>();
+  private final List<Map.Entry<String, List<String>>> demands = new ArrayList<>();
+  private final BitSet requiredColumns;
+  private final ArrayArena arena = new ArrayArena();
+  private final BatchEncoder encoder = new BatchEncoder(0);
+
+  public OriginEvaluator(Plan plan, LogGroup origin) {
+    this.plan = plan;
+    Topology topology = plan.topology();
+    boolean isSource = origin.kind() == LogGroup.Kind.SOURCE;
+    int index = origin.index();
+    program =
+        new InlineProgram(
+            plan.graph(),
+            isSource ? topology.sources().get(index).name() : topology.outputs().get(index).name());
+    storedColumnCount =
+        isSource
+            ? topology.sources().get(index).schema().size()
+            : topology.outputs().get(index).schema().size();
+    for (int feed = 0; feed < topology.feeds().size(); feed++) {
+      if (topology.feeds().get(feed).origin().equals(origin)) {
+        feeds.put(feed, compileFeed(topology.feeds().get(feed), plan.feeds().get(feed).shuffle()));
+      }
+    }
+    requiredColumns = program.getRequiredColumns(demands);
+  }
+
+  private FeedProgram compileFeed(Feed feed, int shuffleIndex) {
+    Stage stage = plan.topology().stages().get(feed.stage());
+    StagePlan stagePlan = plan.stages().get(feed.stage());
+    return switch (stagePlan.shuffles().get(shuffleIndex)) {
+      case Shuffle.Records records -> compileRecords(records, stage);
+      case Shuffle.Partials partials ->
+          compilePartials(partials, stagePlan.tasks().get(partials.getTask()), stage);
+      case Shuffle.SinkRecords sink -> {
+        List<String> fields = plan.graph().getSchema(sink.stream()).getNames();
+        yield compileRecords(
+            new Shuffle.Records(sink.stream(), fields, List.of(), fields, List.of()), stage);
+      }
+      case Shuffle.Errors _ ->
+          streams -> {
+            int[] columns = Batches.getRange(0, ErrorSink.SCHEMA.size());
+            return FeedRows.divide(getErrors(streams), columns, stage.shardCount(), null);
+          };
+    };
+  }
+
+  private FeedProgram compileRecords(Shuffle.Records records, Stage stage) {
+    demands.add(Map.entry(records.stream(), records.fields()));
+    records.subsets().forEach(subset -> demands.add(Map.entry(subset, List.of())));
+    Schema schema = plan.graph().getSchema(records.stream());
+    int[] columns = records.fields().stream().mapToInt(schema::requireIndex).toArray();
+    int[] shardColumns =
+        records.shardFields().stream().mapToInt(records.fields()::indexOf).toArray();
+    // An inheriting shard reads only the log of its upstream shard, and takes all of its rows.
+    boolean isInherited = stage.mode() == Stage.Mode.INHERITED_ORDER;
+    boolean isOrdered = isInherited || stage.mode() == Stage.Mode.ORDER;
+    return streams -> {
+      Rows rows = streams.getRows(records.stream()).project(columns);
+      return FeedRows.divide(
+          records.subsets().isEmpty()
+              ? rows
+              : rows.appendColumn(() -> createMask(streams, records)),
+          shardColumns,
+          isInherited ? 1 : stage.shardCount(),
+          isOrdered ? streams.getStoredIndexes(records.stream()) : null);
+    };
+  }
+
+  private FeedProgram compilePartials(Shuffle.Partials partials, Task task, Stage stage) {
+    Shuffle.Records records = partials.records();
+    FeedProgram uncombined = compileRecords(records, stage);
+    Component component = task.analysis().component();
+    Combiner combiner = plan.catalog().createFactory(component).createCombiner().orElseThrow();
+    AdaptiveCombiner adaptive = new AdaptiveCombiner(combiner, records.fields().size());
+    int[] shardColumns =
+        records.shardFields().stream()
+            .mapToInt(combiner.getPartialSchema()::requireIndex)
+            .toArray();
+    return streams -> {
+      Batch combined = adaptive.tryCombine(streams.getRows(records.stream()));
+      return combined == null
+          ? uncombined.evaluate(streams)
+          : FeedRows.divide(Rows.of(combined), shardColumns, stage.shardCount(), null);
+    };
+  }
+
+  private static Column createMask(InlineProgram.Evaluation evaluation, Shuffle.Records records) {
+    Rows rows = evaluation.getRows(records.stream());
+    long[] mask = rows.getArena().allocateZeros(rows.getRowCount());
+    for (int bit = 0; bit < records.subsets().size(); bit++) {
+      String subset = records.subsets().get(bit);
+      int[] indexes = evaluation.getIndexes(subset, records.stream());
+      setBit(mask, 1L << bit, indexes, evaluation.getRows(subset).getRowCount());
+    }
+    return Column.of(FieldType.INT64, mask);
+  }
+
+  private static void setBit(long[] mask, long bit, int[] rows, int count) {
+    for (int index = 0; index < count; index++) {
+      mask[rows[index]] |= bit;
+    }
+  }
+
+  private static Rows getErrors(InlineProgram.Evaluation evaluation) {
+    BatchBuilder errors = new BatchBuilder(ErrorSink.SCHEMA);
+    evaluation.getErrors().forEach(batch -> errors.addRange(batch, 0, batch.rowCount()));
+    return Rows.of(errors.build());
+  }
+
+  /** Returns the origin's columns that any feed reads; no other one is decoded. */
+  public BitSet getRequiredColumns() {
+    return requiredColumns;
+  }
+
+  @Override
+  public Evaluation evaluate(List<byte[]> batches) {
+    arena.reset();
+    Batch input = BatchDecoder.decodeAll(batches, requiredColumns, arena);
+    InlineProgram.Evaluation streams =
+        program.evaluate(Rows.of(input, requiredColumns, storedColumnCount, arena));
+    Map<Integer, FeedRows> results = new HashMap<>();
+    return (feed, shard) ->
+        results
+            .computeIfAbsent(feed, _ -> Objects.requireNonNull(feeds.get(feed)).evaluate(streams))
+            .encodeShard(shard, encoder);
+  }
+}

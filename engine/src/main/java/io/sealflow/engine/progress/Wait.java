@@ -1,0 +1,43 @@
+package io.sealflow.engine.progress;
+
+import io.sealflow.analyzer.SealTerm;
+import io.sealflow.protocol.seal.SealMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * The condition that all of {@code terms} are closed for a row.
+ *
+ * @param layout the names of the row's columns
+ */
+public record Wait(List<SealTerm> terms, List<String> layout) {
+  /** Returns the rows that are closed, given the closed region of each source by name. */
+  public ClosedRegion resolve(Map<String, SealMap> sources) {
+    List<ClosedRegion.Part> parts = new ArrayList<>();
+    for (SealTerm term : terms) {
+      SealMap source = Objects.requireNonNull(sources.get(term.source()));
+      SealMap times = term.keyCopies().isEmpty() ? SealMap.ofAllKeys(source.getMinTime()) : source;
+      List<ClosedRegion.Bound> bounds = new ArrayList<>();
+      for (SealTerm.TimeField field : term.timeFields()) {
+        SealMap leastOpenValues = times.mapTimes(field.closing()::apply);
+        bounds.add(new ClosedRegion.Bound(findColumn(field.name()), leastOpenValues));
+      }
+      if (!term.isTimed()) {
+        bounds.add(new ClosedRegion.Bound(ClosedRegion.NO_COLUMN, times));
+      }
+      List<Integer> keyColumns = term.getKeyFields().stream().map(this::findColumn).toList();
+      parts.add(new ClosedRegion.Part(keyColumns, bounds));
+    }
+    return new ClosedRegion(parts);
+  }
+
+  private int findColumn(String field) {
+    int column = layout.indexOf(field);
+    if (column < 0) {
+      throw new IllegalStateException("the awaited field '" + field + "' is not in " + layout);
+    }
+    return column;
+  }
+}

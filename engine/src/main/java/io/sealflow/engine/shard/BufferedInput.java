@@ -1,0 +1,225 @@
+package io.sealflow.engine.shard;
+
+import io.sealflow.api.Schema;
+import io.sealflow.engine.batch.Batches;
+import io.sealflow.engine.buffer.LaneBuffer;
+import io.sealflow.engine.buffer.RowBuffer;
+import io.sealflow.engine.buffer.SortedRows;
+import io.sealflow.engine.progress.Wait;
+import io.sealflow.model.SortKey;
+import io.sealflow.operators.Speculation;
+import io.sealflow.operators.expression.RadixSorter;
+import io.sealflow.operators.expression.RowOrder;
+import io.sealflow.planner.plan.Task;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.engine.MemoryBudget;
+import io.sealflow.protocol.engine.SlicedIo;
+import io.sealflow.protocol.engine.StageEngine;
+import io.sealflow.protocol.seal.SealMap;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rows of one shuffle that wait for seals. Several tasks share the buffer and its sort if they have
+ * the same wait and the same {@code order_by}. Each task breaks ties by its own fields.
+ */
+final class BufferedInput {
+  /** An input of a task. */
+  record Member(TaskRunner runner, Task.Input input) {}
+
+  /** A member's port, and its complete order. */
+  private record Reader(InputPort port, RowOrder order) {}
+
+  private final List<Member> members;
+  private final Member first;
+  private final SharedColumns columns;
+  private final Layout layout;
+  private final Wait wait;
+  private final RowOrder leadingOrder;
+  private final List<Reader> readers = new ArrayList<>();
+  private final RowBuffer buffer;
+  private final @Nullable SortFront front;
+
+  BufferedInput(
+      List<Member> members,
+      Layout shuffleLayout,
+      Map<String, SealMap> sources,
+      StageEngine.Context context) {
+    this.members = members;
+    first = members.getFirst();
+    columns = SharedColumns.of(members, shuffleLayout);
+    layout = columns.layout();
+    List<String> fields = layout.fields();
+    wait = new Wait(first.input().waitTerms(), fields);
+    leadingOrder = createLeadingOrder(first, layout);
+    // Rows of different keys never interact, so ordering by key only makes ties shorter.
+    boolean isShared = members.size() > 1;
+    List<String> commonGate = new ArrayList<>(fields);
+    members.forEach(member -> commonGate.retainAll(member.runner().getTask().analysis().gate()));
+    Speculation speculation = first.runner().getSpeculation();
+    boolean hasLanes = speculation == null && canUseLanes(members);
+    List<RowOrder.Key> keys = new ArrayList<>(leadingOrder.keys());
+    if (hasLanes) {
+      keys.addFirst(new RowOrder.Key(layout.getColumnCount(), false));
+    }
+    RowOrder sharedOrder =
+        extendOrder(new RowOrder(keys), isShared ? commonGate : List.of(), layout);
+    for (Member member : members) {
+      readers.add(
+          new Reader(
+              new InputPort(member.runner(), member.input(), layout),
+              extendOrder(sharedOrder, member.runner().getReadFields(member.input()), layout)));
+    }
+    RowOrder order = isShared ? sharedOrder : readers.getFirst().order();
+    buffer =
+        new RowBuffer(
+            order,
+            startsWithTimestamp(first)
+                ? new RowOrder(order.keys().subList(0, hasLanes ? 2 : 1))
+                : order,
+            wait.resolve(sources),
+            context.spillDirectory(),
+            context.memoryBudget());
+    MemoryBudget budget = context.memoryBudget();
+    if (speculation != null) {
+      front = new SpeculativeInput(speculation, first, shuffleLayout, layout, buffer, budget);
+    } else if (hasLanes) {
+      LaneBuffer lanes = LaneKey.createBuffer(members, layout, budget);
+      front = new SortedLanes(columns, lanes, buffer, order, budget, this::deliver);
+    } else {
+      front = null;
+    }
+  }
+
+  private static boolean canUseLanes(List<Member> members) {
+    return members.getFirst().input().handling() == Task.Handling.SORT
+        && startsWithTimestamp(members.getFirst())
+        && !LaneKey.findFields(members).isEmpty();
+  }
+
+  /** Returns whether the order starts with a sealed timestamp, on which few rows tie. */
+  private static boolean startsWithTimestamp(Member member) {
+    List<SortKey> orderBy = member.runner().getTask().analysis().orderBy();
+    return !orderBy.isEmpty()
+        && member.input().waitTerms().stream()
+            .map(term -> term.findTimeField(orderBy.getFirst().field()))
+            .allMatch(field -> field != null && field.window().roundings().isEmpty());
+  }
+
+  /** A reader may lack the time field by which the writers are ordered by default. */
+  private static RowOrder createLeadingOrder(Member member, Layout layout) {
+    Schema schema = member.runner().getSchema(member.input());
+    List<RowOrder.Key> keys = new ArrayList<>();
+    for (SortKey key : member.runner().getTask().analysis().orderBy()) {
+      if (schema.indexOf(key.field()) >= 0) {
+        keys.add(new RowOrder.Key(layout.requireColumn(key.field()), key.descending()));
+      }
+    }
+    return new RowOrder(keys);
+  }
+
+  private static RowOrder extendOrder(RowOrder order, List<String> fields, Layout layout) {
+    List<RowOrder.Key> keys = new ArrayList<>(order.keys());
+    for (String field : fields) {
+      int column = layout.requireColumn(field);
+      if (keys.stream().noneMatch(key -> key.column() == column)) {
+        keys.add(new RowOrder.Key(column, false));
+      }
+    }
+    return new RowOrder(keys);
+  }
+
+  Member getFirstMember() {
+    return first;
+  }
+
+  RowBuffer getBuffer() {
+    return buffer;
+  }
+
+  /** Returns the order by {@code order_by} alone. */
+  RowOrder getLeadingOrder() {
+    return leadingOrder;
+  }
+
+  /** Returns the port of the only member. */
+  InputPort getPort() {
+    return readers.getFirst().port();
+  }
+
+  /** Accepts a batch in the layout of the shuffle. */
+  void accept(Batch shuffled) {
+    if (front != null) {
+      front.acceptRows(shuffled);
+      return;
+    }
+    int[] rows = columns.findRows(shuffled);
+    Batch batch = columns.project(shuffled);
+    if (first.input().handling() != Task.Handling.UNSEALED_READ) {
+      buffer.add(batch, rows);
+      return;
+    }
+    Batch reads = Batches.select(batch, rows);
+    boolean[] closed = buffer.getRegion().findClosed(reads);
+    getPort().deliver(Batches.select(reads, Batches.findRows(closed, true)));
+    buffer.add(Batches.select(reads, Batches.findRows(closed, false)));
+  }
+
+  /** Returns the work that must precede the release of what {@code sources} close. */
+  Work prepareRelease(Map<String, SealMap> sources) {
+    return front == null ? Work.DONE : front.prepareRelease(wait.resolve(sources));
+  }
+
+  SortedRows release(Map<String, SealMap> sources) {
+    return buffer.release(wait.resolve(sources));
+  }
+
+  /** Returns the work of delivering the rows that {@code sources} close. */
+  Work deliverClosedRows(Map<String, SealMap> sources) {
+    return Work.forEachSlice(release(sources), this::deliver);
+  }
+
+  private void deliver(SortedRows.Slice slice) {
+    for (Reader reader : readers) {
+      if (readers.size() > 1 && slice.hasTies()) {
+        new RadixSorter().sort(slice.batch(), slice.rows(), reader.order());
+      }
+      reader.port().deliver(slice.batch(), slice.rows());
+    }
+  }
+
+  /** Tells the members that are released by prefix how far all rows have been delivered. */
+  void advanceTime() {
+    for (Member member : members) {
+      String timeField = TaskRunner.getTimeField(member.runner().getTask());
+      if (timeField != null) {
+        member
+            .runner()
+            .advanceTime(buffer.getRegion().getClosedTime(layout.requireColumn(timeField)));
+      }
+    }
+  }
+
+  SlicedIo writeSnapshot(DataOutput output) throws IOException {
+    return buffer
+        .writeSnapshot(output)
+        .andThen(() -> front == null ? SlicedIo.DONE : front.writeSnapshot(output));
+  }
+
+  SlicedIo readSnapshot(DataInput input, Map<String, SealMap> sources) throws IOException {
+    return buffer
+        .readSnapshot(input, wait.resolve(sources))
+        .andThen(() -> front == null ? SlicedIo.DONE : front.readSnapshot(input));
+  }
+
+  void closeFront() {
+    if (front != null) {
+      front.close();
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package io.sealflow.engine.shard;
+
+import io.sealflow.engine.batch.Batches;
+import io.sealflow.engine.buffer.LaneBuffer;
+import io.sealflow.engine.shard.BufferedInput.Member;
+import io.sealflow.operators.state.Lanes;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.engine.MemoryBudget;
+import io.sealflow.protocol.engine.SlicedIo;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * Collects the rows of tasks that fold them in any order, and applies them a lane at a time. The
+ * tasks emit nothing before a partition closes, so the delay cannot be observed.
+ */
+final class FoldedLanes implements AutoCloseable {
+  /** More rows would gain little, and would lengthen the step that applies the rest. */
+  private static final int MAX_LANE_ROW_COUNT = 1 << 13;
+
+  /** Lanes with fewer rows are joined, because every batch has a fixed cost. */
+  private static final int MIN_LANE_ROW_COUNT = 256;
+
+  private final SharedColumns columns;
+  private final List<TaskRunner> runners;
+  private final List<InputPort> ports;
+  private final LaneBuffer lanes;
+  private final MemoryBudget budget;
+  private final Rebatcher smallLanes = new Rebatcher(this::deliverRows);
+
+  FoldedLanes(List<Member> members, Layout shuffleLayout, MemoryBudget budget) {
+    this.budget = budget;
+    columns = SharedColumns.of(members, shuffleLayout);
+    runners = members.stream().map(Member::runner).toList();
+    ports =
+        members.stream()
+            .map(member -> new InputPort(member.runner(), member.input(), columns.layout()))
+            .toList();
+    lanes = LaneKey.createBuffer(members, columns.layout(), budget);
+  }
+
+  /** Accepts a batch in the layout of the shuffle. */
+  void acceptRows(Batch shuffled) {
+    Batch batch = columns.project(shuffled);
+    int[] rows = columns.findRows(shuffled);
+    if (!budget.allowsUnspillableRows()) {
+      applyAllLanes();
+      ports.forEach(port -> port.deliver(batch, rows));
+      return;
+    }
+    lanes.addRows(batch, rows);
+    if (lanes.hasLargeDictionary()) {
+      applyAllLanes();
+    } else {
+      applyFullLanes(2 * rows.length);
+    }
+  }
+
+  /** Uniform keys fill all lanes at once, so one call stops after {@code maxRowCount} rows. */
+  private void applyFullLanes(int maxRowCount) {
+    for (int rowCount = 0; rowCount < maxRowCount; ) {
+      int fullest = 0;
+      for (int lane = 1; lane < Lanes.COUNT; lane++) {
+        fullest = lanes.getRowCount(lane) > lanes.getRowCount(fullest) ? lane : fullest;
+      }
+      if (lanes.getRowCount(fullest) <= MAX_LANE_ROW_COUNT) {
+        return;
+      }
+      rowCount += lanes.getRowCount(fullest);
+      applyLane(fullest);
+    }
+  }
+
+  private void applyAllLanes() {
+    for (int lane = 0; lane < Lanes.COUNT; lane++) {
+      if (lanes.getRowCount(lane) > 0) {
+        applyLane(lane);
+      }
+    }
+    finishLanes();
+  }
+
+  /** Returns the work of applying all rows, which precedes a close, unless they can wait. */
+  Work applyRows() {
+    return !budget.allowsPostponedRows() || runners.stream().anyMatch(TaskRunner::isCloseDue)
+        ? Work.forEachLane(lanes, this::applyLane, this::finishLanes)
+        : Work.DONE;
+  }
+
+  private void applyLane(int lane) {
+    Batch rows = lanes.getLane(lane);
+    if (rows.rowCount() < MIN_LANE_ROW_COUNT) {
+      smallLanes.add(rows);
+    } else {
+      deliverRows(rows);
+    }
+    lanes.clearLane(lane);
+  }
+
+  private void finishLanes() {
+    smallLanes.flush();
+    lanes.trimMemory();
+  }
+
+  private void deliverRows(Batch rows) {
+    ports.forEach(port -> port.deliver(rows));
+  }
+
+  SlicedIo writeSnapshot(DataOutput output) throws IOException {
+    return lanes.writeSnapshot(output);
+  }
+
+  SlicedIo readSnapshot(DataInput input) throws IOException {
+    return Batches.readBatches(
+        input, batch -> lanes.addRows(batch, Batches.getRange(0, batch.rowCount())));
+  }
+
+  @Override
+  public void close() {
+    lanes.close();
+  }
+}

@@ -1,0 +1,62 @@
+package io.sealflow.engine.shard;
+
+import io.sealflow.engine.batch.Batches;
+import io.sealflow.protocol.batch.Batch;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The columns of shuffled rows: {@code fields}, then a mask if there are {@code subsets}. */
+record Layout(List<String> fields, List<String> subsets) {
+  /** Returns the indexes of the columns of {@code narrower}, a part of this layout. */
+  int[] getColumns(Layout narrower) {
+    IntStream mask = narrower.subsets.isEmpty() ? IntStream.empty() : IntStream.of(fields.size());
+    return IntStream.concat(narrower.fields.stream().mapToInt(this::requireColumn), mask).toArray();
+  }
+
+  int getColumnCount() {
+    return fields.size() + (subsets.isEmpty() ? 0 : 1);
+  }
+
+  int requireColumn(String field) {
+    int column = fields.indexOf(field);
+    if (column < 0) {
+      throw new IllegalStateException("the field '" + field + "' is not in " + fields);
+    }
+    return column;
+  }
+
+  /** Returns the mask bits of {@code streams}, or 0 if one of them has all rows. */
+  long getMaskBits(Collection<String> streams) {
+    long bits = 0;
+    for (String stream : streams) {
+      if (!subsets.contains(stream)) {
+        return 0;
+      }
+      bits |= 1L << subsets.indexOf(stream);
+    }
+    return bits;
+  }
+
+  /** Returns the rows that have one of {@code maskBits}, or all rows if those are 0. */
+  int[] findRows(Batch batch, long maskBits) {
+    return retainRows(batch, Batches.getRange(0, batch.rowCount()), maskBits);
+  }
+
+  /** As {@link #findRows}, but only among {@code rows}, and in their order. */
+  int[] retainRows(Batch batch, int[] rows, long maskBits) {
+    if (maskBits == 0) {
+      return rows;
+    }
+    long[] masks = batch.getColumn(fields.size()).values();
+    int[] retained = new int[rows.length];
+    int count = 0;
+    for (int row : rows) {
+      retained[count] = row;
+      long bits = masks[row] & maskBits;
+      count += (int) ((bits | -bits) >>> (Long.SIZE - 1));
+    }
+    return Arrays.copyOf(retained, count);
+  }
+}

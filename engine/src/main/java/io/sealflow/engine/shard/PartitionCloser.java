@@ -1,0 +1,74 @@
+package io.sealflow.engine.shard;
+
+import io.sealflow.api.Schema;
+import io.sealflow.engine.progress.ClosedRegion;
+import io.sealflow.engine.progress.Wait;
+import io.sealflow.operators.row.PartitionSelector;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.seal.SealMap;
+import java.util.List;
+import java.util.Map;
+
+/** Tracks which of an operator's partitions a wait on the gate has closed. */
+final class PartitionCloser implements PartitionSelector {
+  private final Wait wait;
+  private final List<String> windowFields;
+  private final boolean hasOptionalKeys;
+  private ClosedRegion region;
+  private ClosedRegion closedForAllKeys;
+  private ClosedRegion closedForAnyKey;
+
+  /** Creates a closer; the layout of {@code wait} is the gate. */
+  PartitionCloser(
+      Wait wait, List<String> windowFields, List<Schema> inputs, Map<String, SealMap> sources) {
+    this.wait = wait;
+    this.windowFields = windowFields;
+    hasOptionalKeys =
+        wait.terms().stream()
+            .flatMap(term -> term.getKeyFields().stream())
+            .anyMatch(
+                key ->
+                    inputs.stream()
+                        .anyMatch(schema -> schema.getField(schema.requireIndex(key)).optional()));
+    region = wait.resolve(sources);
+    closedForAllKeys = ignoreKeys(false);
+    closedForAnyKey = ignoreKeys(true);
+  }
+
+  /** Returns what {@link #advance} would return. */
+  boolean canAdvance(Map<String, SealMap> sources) {
+    return !wait.resolve(sources).equals(region);
+  }
+
+  /** Returns whether {@code sources} close more than before. */
+  boolean advance(Map<String, SealMap> sources) {
+    ClosedRegion previous = region;
+    region = wait.resolve(sources);
+    closedForAllKeys = ignoreKeys(false);
+    closedForAnyKey = ignoreKeys(true);
+    return !region.equals(previous);
+  }
+
+  private ClosedRegion ignoreKeys(boolean forAnyKey) {
+    return region.ignoreKeys(forAnyKey, column -> windowFields.indexOf(wait.layout().get(column)));
+  }
+
+  /** Throws if a row with the columns of the gate belongs to a closed partition. */
+  void requireOpen(Batch gateValues) {
+    region.requireOpen(gateValues, region.getMinimums(gateValues));
+  }
+
+  @Override
+  public Match matchWindow(Batch window) {
+    if (closedForAllKeys.findClosed(window)[0]) {
+      return Match.ALL;
+    }
+    // A null key is always closed.
+    return hasOptionalKeys || closedForAnyKey.findClosed(window)[0] ? Match.SOME : Match.NONE;
+  }
+
+  @Override
+  public void matchPartitions(Batch gateValues, boolean[] isMatch) {
+    System.arraycopy(region.findClosed(gateValues), 0, isMatch, 0, gateValues.rowCount());
+  }
+}

@@ -1,0 +1,46 @@
+package io.sealflow.engine.shard;
+
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.BatchBuilder;
+import io.sealflow.protocol.batch.BatchSizes;
+import io.sealflow.protocol.batch.Column;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Passes rows on in batches whose boundaries depend only on the rows' values and on flushes. */
+final class Rebatcher {
+  private static final int BATCH_ROW_COUNT = 4096;
+
+  private final Consumer<Batch> target;
+  private @Nullable BatchBuilder pending;
+  private long pendingBytes;
+
+  Rebatcher(Consumer<Batch> target) {
+    this.target = target;
+  }
+
+  void add(Batch batch) {
+    for (int from = 0; from < batch.rowCount(); ) {
+      if (pending == null) {
+        pending = new BatchBuilder(batch.columns().stream().map(Column::type).toList());
+      }
+      int limit = Math.min(batch.rowCount(), from + BATCH_ROW_COUNT - pending.getRowCount());
+      int to = BatchSizes.findEnd(batch, from, limit, BatchSizes.MAX_BYTES - pendingBytes);
+      pending.addRange(batch, from, to);
+      pendingBytes += BatchSizes.getBytes(batch, from, to);
+      from = to;
+      if (pending.getRowCount() == BATCH_ROW_COUNT || pendingBytes >= BatchSizes.MAX_BYTES) {
+        flush();
+      }
+    }
+  }
+
+  void flush() {
+    if (pending != null) {
+      Batch batch = pending.build();
+      pending = null;
+      pendingBytes = 0;
+      target.accept(batch);
+    }
+  }
+}

@@ -1,0 +1,256 @@
+package io.sealflow.engine.shard;
+
+import io.sealflow.engine.batch.Batches;
+import io.sealflow.engine.buffer.RowBuffer;
+import io.sealflow.operators.OperatorFactory;
+import io.sealflow.operators.SharedTable;
+import io.sealflow.planner.plan.Plan;
+import io.sealflow.planner.plan.StagePlan;
+import io.sealflow.planner.plan.Task;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.engine.SlicedIo;
+import io.sealflow.protocol.engine.StageEngine;
+import io.sealflow.protocol.seal.SealMap;
+import io.sealflow.protocol.seal.SealStep;
+import io.sealflow.protocol.topology.Stage;
+import io.sealflow.protocol.wire.RecordCodec;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the tasks of one stage for one shard. A step applies the closed writes in canonical order,
+ * emits held output, finishes partitions, applies the closed reads, and deletes partitions.
+ */
+public final class ShardEngine implements StageEngine {
+  /** Covers the snapshot and the spill files that it refers to. */
+  private static final int SNAPSHOT_VERSION = 2;
+
+  private static final RecordCodec<ClosedSources> SOURCES_CODEC =
+      RecordCodec.of(ClosedSources.class);
+
+  /** The first part of a snapshot. */
+  public record ClosedSources(Map<String, SealMap> regions) {}
+
+  private final Plan plan;
+  private final Stage stage;
+  private final Map<String, SealMap> sources = new TreeMap<>();
+  private final List<TaskRunner> runners;
+  private final StageOutputs outputs;
+  private final StageInputs inputs;
+  private final List<Supplier<Work>> phases = new ArrayList<>();
+
+  /** In the ordered modes, joins the rows of small entries into batches. */
+  private final @Nullable Rebatcher orderedRows;
+
+  private int orderedShuffle;
+  private int nextPhase;
+  private Work work = Work.DONE;
+
+  public ShardEngine(Plan plan, int stageIndex, Context context) {
+    this.plan = plan;
+    stage = plan.topology().stages().get(stageIndex);
+    StagePlan stagePlan = plan.stages().get(stageIndex);
+    stage.stepSources().forEach(source -> sources.put(getSourceName(source), SealMap.EMPTY));
+    outputs = new StageOutputs(plan.graph(), stagePlan, context.emitter());
+    runners = createRunners(stagePlan, context);
+    inputs = new StageInputs(stagePlan.shuffles(), runners, outputs, sources, context);
+    boolean isOrdered =
+        stage.mode() == Stage.Mode.ORDER || stage.mode() == Stage.Mode.INHERITED_ORDER;
+    orderedRows = isOrdered ? new Rebatcher(rows -> inputs.accept(orderedShuffle, rows)) : null;
+    addPhases();
+  }
+
+  private List<TaskRunner> createRunners(StagePlan stagePlan, Context context) {
+    List<Task> tasks = stagePlan.tasks();
+    List<OperatorFactory> factories =
+        tasks.stream()
+            .map(task -> plan.catalog().createFactory(task.analysis().component()))
+            .toList();
+    Speculations speculations = Speculations.choose(stagePlan, factories);
+    Map<Integer, TaskRunner> created = new TreeMap<>();
+    BiConsumer<Integer, TaskRunner.Sharing> create =
+        (index, sharing) -> {
+          Task task = tasks.get(index);
+          Integer orderOutput = stagePlan.orderOutputs().get(task.getName());
+          created.put(
+              index,
+              new TaskRunner(
+                  task, factories.get(index), sharing, outputs, orderOutput, sources, context));
+        };
+    speculations
+        .tableOwners()
+        .forEach(
+            (index, owner) -> {
+              SharedTable table = new SharedTable();
+              List<String> ownerFields = tasks.get(owner).inputs().getFirst().fields();
+              create.accept(index, new TaskRunner.Sharing(true, table, ownerFields));
+              create.accept(owner, new TaskRunner.Sharing(false, table, List.of()));
+            });
+    for (int index = 0; index < tasks.size(); index++) {
+      if (!created.containsKey(index)) {
+        boolean isSpeculative = speculations.tasks().contains(index);
+        create.accept(index, new TaskRunner.Sharing(isSpeculative, null, List.of()));
+      }
+    }
+    return List.copyOf(created.values());
+  }
+
+  private void addPhases() {
+    Map<TaskRunner, List<BufferedInput>> writes = new LinkedHashMap<>();
+    List<BufferedInput> reads = new ArrayList<>();
+    for (BufferedInput input : inputs.getBufferedInputs()) {
+      BufferedInput.Member member = input.getFirstMember();
+      if (member.input().handling() == Task.Handling.SORT) {
+        writes.computeIfAbsent(member.runner(), _ -> new ArrayList<>()).add(input);
+      } else {
+        reads.add(input);
+      }
+    }
+    for (List<BufferedInput> merged : writes.values()) {
+      phases.add(() -> merged.getFirst().prepareRelease(sources));
+      phases.add(
+          merged.size() == 1
+              ? () -> merged.getFirst().deliverClosedRows(sources)
+              : () -> new InputMerge(merged, sources));
+      addAction(merged.getFirst()::advanceTime);
+    }
+    // Output that is released by prefix does not wait for the close of a large window.
+    addAction(outputs::flush);
+    inputs.getFoldedLanes().forEach(lanes -> phases.add(lanes::applyRows));
+    getHeldOutputs().forEach(held -> phases.add(() -> held.release(sources)));
+    runners.forEach(runner -> phases.add(runner::finishPartitions));
+    reads.forEach(input -> phases.add(() -> input.deliverClosedRows(sources)));
+    runners.forEach(runner -> phases.add(runner::deletePartitions));
+    addAction(outputs::flush);
+    addAction(this::freeLanesAtEnd);
+  }
+
+  /** Lanes are empty once every source has ended, and their arrays will not be used again. */
+  private void freeLanesAtEnd() {
+    if (sources.values().stream().allMatch(closed -> closed.getMinTime() == SealMap.CLOSED)) {
+      inputs.closeUnspillableRows();
+    }
+  }
+
+  private void addAction(Runnable action) {
+    phases.add(
+        () -> {
+          action.run();
+          return Work.DONE;
+        });
+  }
+
+  @Override
+  public void acceptRows(int feed, Batch rows) {
+    if (rows.rowCount() == 0) {
+      return;
+    }
+    int shuffle = plan.feeds().get(feed).shuffle();
+    if (orderedRows == null) {
+      inputs.accept(shuffle, rows);
+      return;
+    }
+    if (shuffle != orderedShuffle) {
+      orderedRows.flush();
+      orderedShuffle = shuffle;
+    }
+    orderedRows.add(rows);
+  }
+
+  @Override
+  public void flush() {
+    if (orderedRows != null) {
+      orderedRows.flush();
+    }
+    outputs.flush();
+  }
+
+  @Override
+  public void beginStep(SealStep step) {
+    flush();
+    for (SealStep.SourceAdvance advance : step.advances()) {
+      sources.computeIfPresent(
+          getSourceName(advance.source()), (_, closed) -> closed.union(advance.region()));
+    }
+    nextPhase = 0;
+    work = Work.DONE;
+  }
+
+  @Override
+  public boolean continueStep() {
+    while (work.proceed()) {
+      if (nextPhase == phases.size()) {
+        work = Work.DONE;
+        return true;
+      }
+      work = phases.get(nextPhase++).get();
+    }
+    return false;
+  }
+
+  @Override
+  public SlicedIo writeSnapshot(DataOutput output) throws IOException {
+    output.writeInt(SNAPSHOT_VERSION);
+    Batches.writeBytes(SOURCES_CODEC.encode(new ClosedSources(sources)), output);
+    return SlicedIo.forEach(inputs.getBufferedInputs(), input -> input.writeSnapshot(output))
+        .andThen(
+            () -> SlicedIo.forEach(inputs.getFoldedLanes(), lanes -> lanes.writeSnapshot(output)))
+        .andThen(() -> SlicedIo.forEach(runners, runner -> runner.writeSnapshot(output)));
+  }
+
+  @Override
+  public SlicedIo readSnapshot(DataInput snapshot) throws IOException {
+    int version = snapshot.readInt();
+    if (version != SNAPSHOT_VERSION) {
+      throw new IOException(
+          "the snapshot of stage '%s' has version %d, but only version %d is supported"
+              .formatted(stage.name(), version, SNAPSHOT_VERSION));
+    }
+    sources.putAll(SOURCES_CODEC.decode(Batches.readBytes(snapshot)).regions());
+    return SlicedIo.forEach(
+            inputs.getBufferedInputs(), input -> input.readSnapshot(snapshot, sources))
+        .andThen(
+            () -> SlicedIo.forEach(inputs.getFoldedLanes(), lanes -> lanes.readSnapshot(snapshot)))
+        .andThen(() -> SlicedIo.forEach(runners, runner -> runner.readSnapshot(snapshot)));
+  }
+
+  @Override
+  public List<String> getSpillFiles() {
+    return getBuffers().flatMap(buffer -> buffer.getSpillFiles().stream()).toList();
+  }
+
+  @Override
+  public long getPartitionCount() {
+    return runners.stream().mapToLong(TaskRunner::getPartitionCount).sum();
+  }
+
+  @Override
+  public void close() {
+    inputs.closeUnspillableRows();
+    getBuffers().forEach(RowBuffer::close);
+  }
+
+  private Stream<HeldOutput> getHeldOutputs() {
+    return runners.stream().flatMap(runner -> runner.getHeldOutputs().stream());
+  }
+
+  private Stream<RowBuffer> getBuffers() {
+    return Stream.concat(
+        inputs.getBufferedInputs().stream().map(BufferedInput::getBuffer),
+        getHeldOutputs().map(HeldOutput::getBuffer));
+  }
+
+  private String getSourceName(int source) {
+    return plan.topology().sources().get(source).name();
+  }
+}

@@ -1,0 +1,174 @@
+package io.sealflow.engine.shard;
+
+import io.sealflow.api.FieldType;
+import io.sealflow.engine.batch.Batches;
+import io.sealflow.engine.buffer.LaneBuffer;
+import io.sealflow.engine.buffer.RowBuffer;
+import io.sealflow.engine.buffer.SortedRows;
+import io.sealflow.engine.progress.ClosedRegion;
+import io.sealflow.operators.expression.RadixSorter;
+import io.sealflow.operators.expression.RowOrder;
+import io.sealflow.operators.state.Lanes;
+import io.sealflow.protocol.batch.ArrayArena;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.engine.MemoryBudget;
+import io.sealflow.protocol.engine.SlicedIo;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.function.Consumer;
+
+/**
+ * Rows that a step applies lane by lane, each lane in canonical order. They usually wait in a
+ * {@link LaneBuffer} and are sorted there. Those that do not fit move to a {@link RowBuffer}, with
+ * their lane as a last column and as its first sort key, so the order is the same either way.
+ */
+final class SortedLanes implements SortFront {
+  /** Bounds the duration of one call, in which a whole lane is sorted and applied. */
+  private static final int MAX_LANE_ROW_COUNT = 1 << 16;
+
+  /** Lanes with fewer rows are joined, because every batch has a fixed cost. */
+  private static final int MIN_LANE_ROW_COUNT = 128;
+
+  /** Rows move if a step closes fewer than one in this many, because every step inspects them. */
+  private static final int MAX_ROWS_PER_CLOSED_ROW = 32;
+
+  private final SharedColumns columns;
+  private final LaneBuffer lanes;
+  private final RowBuffer buffer;
+  private final RowOrder order;
+  private final MemoryBudget budget;
+  private final Consumer<SortedRows.Slice> reader;
+  private final Rebatcher movedRows;
+  private final RadixSorter sorter = new RadixSorter();
+  private final ArrayArena constants = new ArrayArena();
+
+  /** Creates the lanes in front of {@code buffer}, which is sorted by {@code order}. */
+  SortedLanes(
+      SharedColumns columns,
+      LaneBuffer lanes,
+      RowBuffer buffer,
+      RowOrder order,
+      MemoryBudget budget,
+      Consumer<SortedRows.Slice> reader) {
+    this.columns = columns;
+    this.lanes = lanes;
+    this.buffer = buffer;
+    this.order = order;
+    this.budget = budget;
+    this.reader = reader;
+    movedRows = new Rebatcher(buffer::add);
+    buffer.expectLanes();
+  }
+
+  @Override
+  public void acceptRows(Batch shuffled) {
+    acceptRows(columns.project(shuffled), columns.findRows(shuffled));
+  }
+
+  private void acceptRows(Batch batch, int[] rows) {
+    if (!budget.allowsUnspillableRows()) {
+      moveAllRows();
+      buffer.add(Batches.appendColumn(batch, lanes.computeLanes(batch)), rows);
+      return;
+    }
+    ClosedRegion region = buffer.getRegion();
+    if (region.mayContain(region.getMinimums(batch))) {
+      Batch selected = Batches.select(batch, rows);
+      region.requireOpen(selected, region.getMinimums(selected));
+    }
+    lanes.addRows(batch, rows);
+    if (lanes.hasLargeDictionary()) {
+      moveAllRows();
+    }
+    for (int lane = 0; lane < Lanes.COUNT; lane++) {
+      if (lanes.getRowCount(lane) > MAX_LANE_ROW_COUNT) {
+        moveLane(lane);
+      }
+    }
+  }
+
+  /**
+   * Returns the work that precedes the buffer's release of {@code next}: the closed rows of the
+   * lanes go to the reader, or else to the buffer.
+   */
+  @Override
+  public Work prepareRelease(ClosedRegion next) {
+    int rowCount = lanes.getRowCount();
+    if (next.equals(buffer.getRegion())) {
+      return Work.DONE;
+    }
+    boolean isMerged = rowCount < Lanes.COUNT * MIN_LANE_ROW_COUNT || buffer.mayRelease(next);
+    return Work.forEachLane(
+        lanes,
+        lane -> releaseLane(lane, next, isMerged),
+        () -> {
+          movedRows.flush();
+          lanes.trimMemory();
+          if (rowCount > (long) (rowCount - lanes.getRowCount()) * MAX_ROWS_PER_CLOSED_ROW) {
+            moveAllRows();
+          }
+        });
+  }
+
+  private void releaseLane(int lane, ClosedRegion next, boolean isMerged) {
+    Batch batch = lanes.getLane(lane);
+    boolean[] isClosed = next.findClosed(batch);
+    int[] closedRows = Batches.findRows(isClosed, true);
+    if (isMerged) {
+      moveRows(lane, batch, closedRows);
+    } else if (closedRows.length > 0) {
+      // The rows are all in one lane, so its number does not matter.
+      Batch numbered = appendLane(batch, 0);
+      reader.accept(
+          new SortedRows.Slice(numbered, closedRows, sorter.sort(numbered, closedRows, order)));
+    }
+    lanes.retainRows(lane, Batches.findRows(isClosed, false));
+  }
+
+  private void moveAllRows() {
+    for (int lane = 0; lane < Lanes.COUNT; lane++) {
+      if (lanes.getRowCount(lane) > 0) {
+        moveLane(lane);
+      }
+    }
+    movedRows.flush();
+    lanes.trimMemory();
+  }
+
+  private void moveLane(int lane) {
+    moveRows(lane, lanes.getLane(lane), Batches.getRange(0, lanes.getRowCount(lane)));
+    lanes.clearLane(lane);
+  }
+
+  private void moveRows(int lane, Batch batch, int[] rows) {
+    if (rows.length >= MIN_LANE_ROW_COUNT) {
+      buffer.add(appendLane(batch, lane), rows);
+    } else if (rows.length > 0) {
+      movedRows.add(appendLane(Batches.select(batch, rows), lane));
+    }
+  }
+
+  private Batch appendLane(Batch batch, int lane) {
+    long[] values = constants.getConstant(lane, batch.rowCount());
+    return Batches.appendColumn(
+        batch, new Column(FieldType.INT64, values, null, Column.NO_DICTIONARY, true));
+  }
+
+  @Override
+  public SlicedIo writeSnapshot(DataOutput output) throws IOException {
+    return lanes.writeSnapshot(output);
+  }
+
+  @Override
+  public SlicedIo readSnapshot(DataInput input) throws IOException {
+    return Batches.readBatches(
+        input, batch -> acceptRows(batch, Batches.getRange(0, batch.rowCount())));
+  }
+
+  @Override
+  public void close() {
+    lanes.close();
+  }
+}

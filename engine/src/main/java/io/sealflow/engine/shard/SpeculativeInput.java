@@ -1,0 +1,130 @@
+package io.sealflow.engine.shard;
+
+import io.sealflow.engine.batch.Batches;
+import io.sealflow.engine.buffer.RowBuffer;
+import io.sealflow.engine.buffer.SpeculativeRows;
+import io.sealflow.engine.progress.ClosedRegion;
+import io.sealflow.operators.Speculation;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.engine.MemoryBudget;
+import io.sealflow.protocol.engine.SlicedIo;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/** Keeps out of a sorted buffer the rows that its only reader can apply on arrival. */
+final class SpeculativeInput implements SortFront {
+  private final Speculation speculation;
+  private final RowBuffer buffer;
+  private final MemoryBudget budget;
+  private final Layout shuffleLayout;
+  private final long maskBits;
+
+  /** The columns of a shuffled batch that are offered, and those of them that are buffered. */
+  private final int[] offeredColumns;
+
+  private final int[] bufferedColumns;
+  private final InputPort offeredPort;
+  private final InputPort bufferedPort;
+  private final SpeculativeRows appliedRows;
+  private final DeferredRows deferredRows;
+  private final Rebatcher evictedRows = new Rebatcher(this::retractRows);
+
+  SpeculativeInput(
+      Speculation speculation,
+      BufferedInput.Member member,
+      Layout shuffleLayout,
+      Layout bufferLayout,
+      RowBuffer buffer,
+      MemoryBudget budget) {
+    this.speculation = speculation;
+    this.shuffleLayout = shuffleLayout;
+    this.buffer = buffer;
+    this.budget = budget;
+    TaskRunner runner = member.runner();
+    maskBits = shuffleLayout.getMaskBits(List.of(member.input().stream()));
+    List<String> fields =
+        shuffleLayout.fields().stream()
+            .filter(
+                field ->
+                    bufferLayout.fields().contains(field)
+                        || runner.getOwnerFields().contains(field))
+            .toList();
+    Layout offeredLayout = new Layout(fields, List.of());
+    offeredColumns = shuffleLayout.getColumns(offeredLayout);
+    bufferedColumns = offeredLayout.getColumns(bufferLayout);
+    offeredPort = new InputPort(runner, member.input(), offeredLayout, fields);
+    bufferedPort = new InputPort(runner, member.input(), bufferLayout);
+    deferredRows =
+        new DeferredRows(
+            buffer,
+            bufferedPort,
+            rows ->
+                Batches.select(rows, speculation.findRelevantRows(bufferedPort.selectRows(rows))),
+            budget);
+    Layout gate = new Layout(runner.getTask().analysis().gate(), List.of());
+    appliedRows = new SpeculativeRows(bufferLayout.getColumns(gate), budget);
+  }
+
+  @Override
+  public void acceptRows(Batch shuffled) {
+    Batch offered = shuffled.project(offeredColumns);
+    if (maskBits != 0) {
+      offered = Batches.select(offered, shuffleLayout.findRows(shuffled, maskBits));
+    }
+    Batch rows = offered.project(bufferedColumns);
+    ClosedRegion region = buffer.getRegion();
+    long[] minimums = region.getMinimums(rows);
+    region.requireOpen(rows, minimums);
+    Speculation.Outcome outcome =
+        speculation.offerRows(offeredPort.selectRows(offered), budget.allowsUnspillableRows());
+    appliedRows.addRows(
+        rows.gather(outcome.applied(), 0, outcome.applied().length), minimums, region);
+    appliedRows.addConflicts(Batches.select(rows, outcome.conflicting()), region);
+    deferredRows.addRows(rows, outcome.deferred());
+  }
+
+  @Override
+  public Work prepareRelease(ClosedRegion next) {
+    if (next.equals(buffer.getRegion())) {
+      return Work.DONE;
+    }
+    BooleanSupplier advance = appliedRows.advance(buffer.getRegion(), next, evictedRows::add);
+    Work eviction =
+        () -> {
+          boolean isComplete = advance.getAsBoolean();
+          if (isComplete) {
+            evictedRows.flush();
+          }
+          return isComplete;
+        };
+    return eviction.andThen(deferredRows.prepareRelease(next));
+  }
+
+  private void retractRows(Batch rows) {
+    speculation.retractRows(bufferedPort.selectRows(rows));
+    buffer.add(rows);
+  }
+
+  @Override
+  public SlicedIo writeSnapshot(DataOutput output) throws IOException {
+    return appliedRows
+        .writeSnapshot(output, buffer.getRegion())
+        .andThen(() -> deferredRows.writeSnapshot(output));
+  }
+
+  @Override
+  public SlicedIo readSnapshot(DataInput input) throws IOException {
+    return appliedRows
+        .readSnapshot(input, buffer.getRegion())
+        .andThen(() -> deferredRows.readSnapshot(input));
+  }
+
+  @Override
+  public void close() {
+    appliedRows.close();
+    deferredRows.close();
+  }
+}

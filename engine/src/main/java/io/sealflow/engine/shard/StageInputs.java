@@ -1,0 +1,103 @@
+package io.sealflow.engine.shard;
+
+import io.sealflow.api.Field;
+import io.sealflow.engine.shard.BufferedInput.Member;
+import io.sealflow.planner.plan.Shuffle;
+import io.sealflow.planner.plan.Task;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.engine.StageEngine;
+import io.sealflow.protocol.seal.SealMap;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Routes the rows of each shuffle to operators, buffers and outputs. */
+final class StageInputs {
+  private final List<Consumer<Batch>> routes = new ArrayList<>();
+  private final List<BufferedInput> bufferedInputs = new ArrayList<>();
+  private final List<FoldedLanes> foldedLanes = new ArrayList<>();
+  private final List<TaskRunner> runners;
+  private final Map<String, SealMap> sources;
+  private final StageEngine.Context context;
+
+  StageInputs(
+      List<Shuffle> shuffles,
+      List<TaskRunner> runners,
+      StageOutputs outputs,
+      Map<String, SealMap> sources,
+      StageEngine.Context context) {
+    this.runners = runners;
+    this.sources = sources;
+    this.context = context;
+    for (Shuffle shuffle : shuffles) {
+      routes.add(
+          switch (shuffle) {
+            case Shuffle.Records records -> createRoute(records);
+            case Shuffle.Partials partials -> createRoute(partials);
+            case Shuffle.SinkRecords sink -> rows -> outputs.writeOutput(sink.output(), rows);
+            case Shuffle.Errors errors -> rows -> outputs.writeOutput(errors.output(), rows);
+          });
+    }
+  }
+
+  private Consumer<Batch> createRoute(Shuffle.Partials partials) {
+    Consumer<Batch> records = createRoute(partials.records());
+    Consumer<Batch> merge = runners.get(partials.getTask())::mergePartials;
+    int recordColumnCount = partials.records().fields().size();
+    return rows -> (rows.columns().size() == recordColumnCount ? records : merge).accept(rows);
+  }
+
+  private Consumer<Batch> createRoute(Shuffle.Records records) {
+    Layout layout = new Layout(records.fields(), records.subsets());
+    List<Consumer<Batch>> targets = new ArrayList<>();
+    Map<Object, List<Member>> sharing = new LinkedHashMap<>();
+    Map<List<Field>, List<Member>> folds = new LinkedHashMap<>();
+    for (Shuffle.Port port : records.ports()) {
+      TaskRunner runner = runners.get(port.task());
+      Task task = runner.getTask();
+      Task.Input input = task.inputs().get(port.input());
+      Member member = new Member(runner, input);
+      List<Field> laneFields = LaneKey.findFields(List.of(member));
+      if (!input.handling().isBuffered() && runner.isTableShared()) {
+        // The owner of a shared table gets its rows through the task that shares it.
+        continue;
+      }
+      if (input.handling() == Task.Handling.FOLD && !laneFields.isEmpty()) {
+        folds.computeIfAbsent(laneFields, _ -> new ArrayList<>()).add(member);
+      } else if (!input.handling().isBuffered()) {
+        targets.add(new InputPort(runner, input, layout)::deliver);
+      } else {
+        sharing.computeIfAbsent(task.getSortIdentity(input), _ -> new ArrayList<>()).add(member);
+      }
+    }
+    for (List<Member> members : folds.values()) {
+      foldedLanes.add(new FoldedLanes(members, layout, context.memoryBudget()));
+      targets.addFirst(foldedLanes.getLast()::acceptRows);
+    }
+    for (List<Member> members : sharing.values()) {
+      bufferedInputs.add(new BufferedInput(members, layout, sources, context));
+      // A buffer copies the batch before an operator's state evicts it from the CPU cache.
+      targets.addFirst(bufferedInputs.getLast()::accept);
+    }
+    return rows -> targets.forEach(target -> target.accept(rows));
+  }
+
+  void accept(int shuffle, Batch rows) {
+    routes.get(shuffle).accept(rows);
+  }
+
+  void closeUnspillableRows() {
+    bufferedInputs.forEach(BufferedInput::closeFront);
+    foldedLanes.forEach(FoldedLanes::close);
+  }
+
+  List<FoldedLanes> getFoldedLanes() {
+    return foldedLanes;
+  }
+
+  List<BufferedInput> getBufferedInputs() {
+    return bufferedInputs;
+  }
+}

@@ -1,0 +1,138 @@
+package io.sealflow.engine.shard;
+
+import io.sealflow.engine.feed.InlineProgram;
+import io.sealflow.operators.row.Rows;
+import io.sealflow.planner.plan.Shuffle;
+import io.sealflow.planner.plan.StagePlan;
+import io.sealflow.planner.plan.StreamGraph;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.engine.StageEngine;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/**
+ * Batches a stage's output. It also computes the sinks and failures of the inline components that
+ * read the stage's streams, so that these keep the stream's order and are reported once.
+ */
+final class StageOutputs {
+  private record StreamWriter(int[] columns, Rebatcher rebatcher) {}
+
+  private final StageEngine.Emitter emitter;
+  private final Map<String, Integer> errorOutputs;
+  private final Map<String, StreamWriter> streams = new LinkedHashMap<>();
+  private final Map<Integer, Rebatcher> directOutputs = new LinkedHashMap<>();
+
+  /** By output. A plan has no error output where no row can be too large. */
+  private final Map<Integer, RowSizeFilter> sizeFilters = new HashMap<>();
+
+  StageOutputs(StreamGraph graph, StagePlan plan, StageEngine.Emitter emitter) {
+    this.emitter = emitter;
+    errorOutputs = plan.errorOutputs();
+    plan.streams()
+        .forEach((name, stream) -> streams.put(name, createStreamWriter(graph, name, stream)));
+    addSizeFilters(graph, plan);
+  }
+
+  private void addSizeFilters(StreamGraph graph, StagePlan plan) {
+    plan.streams()
+        .forEach(
+            (name, stream) -> {
+              addSizeFilter(graph, name, stream.output(), stream.errorOutput());
+              stream
+                  .sinkOutputs()
+                  .forEach(
+                      (sink, output) -> addSizeFilter(graph, sink, output, stream.errorOutput()));
+            });
+    int errorOutput = StagePlan.NO_OUTPUT;
+    for (Shuffle shuffle : plan.shuffles().reversed()) {
+      if (shuffle instanceof Shuffle.Errors errors) {
+        errorOutput = errors.output();
+      } else if (shuffle instanceof Shuffle.SinkRecords sink) {
+        addSizeFilter(graph, sink.stream(), sink.output(), errorOutput);
+      }
+    }
+  }
+
+  private void addSizeFilter(StreamGraph graph, String stream, int output, int errorOutput) {
+    if (output != StagePlan.NO_OUTPUT && errorOutput != StagePlan.NO_OUTPUT) {
+      sizeFilters.put(
+          output, new RowSizeFilter(graph, stream, errors -> emitter.emit(errorOutput, errors)));
+    }
+  }
+
+  /** Emits the rows that fit the log of {@code output}, and returns them. */
+  private Batch emitRows(int output, Batch rows) {
+    RowSizeFilter filter = sizeFilters.get(output);
+    Batch fitting = filter == null ? rows : filter.filterRows(rows);
+    if (fitting.rowCount() > 0) {
+      emitter.emit(output, fitting);
+    }
+    return fitting;
+  }
+
+  /** Rebatching copies the rows, so it leaves out the columns that reach no log. */
+  private StreamWriter createStreamWriter(
+      StreamGraph graph, String name, StagePlan.EmittedStream stream) {
+    InlineProgram program = new InlineProgram(graph, name);
+    int columnCount = graph.getSchema(name).size();
+    BitSet columns =
+        program.getRequiredColumns(
+            stream.sinkOutputs().keySet().stream()
+                .map(sink -> Map.entry(sink, graph.getSchema(sink).getNames()))
+                .toList());
+    if (stream.output() != StagePlan.NO_OUTPUT || program.canFail() || columns.isEmpty()) {
+      columns.set(0, columnCount);
+    }
+    return new StreamWriter(
+        columns.stream().toArray(),
+        new Rebatcher(createWriter(stream, program, columns, columnCount)));
+  }
+
+  private Consumer<Batch> createWriter(
+      StagePlan.EmittedStream stream, InlineProgram program, BitSet columns, int columnCount) {
+    return written -> {
+      Batch batch =
+          stream.output() == StagePlan.NO_OUTPUT ? written : emitRows(stream.output(), written);
+      if (batch.rowCount() > 0 && (program.canFail() || !stream.sinkOutputs().isEmpty())) {
+        InlineProgram.Evaluation evaluation =
+            program.evaluate(Rows.of(batch, columns, columnCount));
+        for (Map.Entry<String, Integer> sink : stream.sinkOutputs().entrySet()) {
+          Rows rows = evaluation.getRows(sink.getKey());
+          if (rows.getRowCount() > 0) {
+            emitRows(sink.getValue(), rows.toBatch());
+          }
+        }
+        evaluation.getErrors().forEach(errors -> emitter.emit(stream.errorOutput(), errors));
+      }
+    };
+  }
+
+  void writeStream(String stream, Batch rows) {
+    StreamWriter writer = Objects.requireNonNull(streams.get(stream));
+    writer.rebatcher.add(rows.project(writer.columns));
+  }
+
+  void writeErrors(String component, Batch errors) {
+    Integer errorOutput = errorOutputs.get(component);
+    if (errorOutput == null) {
+      throw new IllegalStateException("a component that cannot fail failed: " + errors.getRow(0));
+    }
+    writeOutput(errorOutput, errors);
+  }
+
+  /** Writes rows that no inline component reads. */
+  void writeOutput(int output, Batch rows) {
+    directOutputs
+        .computeIfAbsent(output, _ -> new Rebatcher(batch -> emitRows(output, batch)))
+        .add(rows);
+  }
+
+  void flush() {
+    streams.values().forEach(writer -> writer.rebatcher.flush());
+    directOutputs.values().forEach(Rebatcher::flush);
+  }
+}

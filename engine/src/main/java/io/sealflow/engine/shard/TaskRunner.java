@@ -1,0 +1,257 @@
+package io.sealflow.engine.shard;
+
+import io.sealflow.analyzer.SealTerm;
+import io.sealflow.api.Schema;
+import io.sealflow.engine.batch.Batches;
+import io.sealflow.engine.progress.Wait;
+import io.sealflow.model.Component;
+import io.sealflow.model.Release;
+import io.sealflow.model.Signature;
+import io.sealflow.operators.OperatorFactory;
+import io.sealflow.operators.OperatorOptions;
+import io.sealflow.operators.OperatorOutput;
+import io.sealflow.operators.SharedTable;
+import io.sealflow.operators.Speculation;
+import io.sealflow.operators.StatefulOperator;
+import io.sealflow.operators.row.Rows;
+import io.sealflow.planner.plan.OperatorCatalog;
+import io.sealflow.planner.plan.RecordedOrder;
+import io.sealflow.planner.plan.Task;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.engine.SlicedIo;
+import io.sealflow.protocol.engine.StageEngine;
+import io.sealflow.protocol.seal.SealMap;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The operator of one task in one shard: routes its output and closes its partitions. */
+final class TaskRunner {
+  /** The part of a task in {@link Speculations}. */
+  record Sharing(boolean isSpeculative, @Nullable SharedTable table, List<String> ownerFields) {}
+
+  private final Task task;
+  private final Component component;
+  private final OperatorFactory factory;
+  private final StageOutputs outputs;
+  private final @Nullable Integer orderOutput;
+  private final Map<String, SealMap> sources;
+  private final Map<String, HeldOutput> heldOutputs = new LinkedHashMap<>();
+  private final @Nullable PartitionCloser finisher;
+  private final @Nullable PartitionCloser deleter;
+  private final List<int[]> gateColumns;
+  private final StatefulOperator operator;
+  private final Sharing sharing;
+  private boolean isApplyingWrites;
+
+  /**
+   * Creates the operator.
+   *
+   * @param orderOutput the output that records the inputs, if any
+   * @param sources the closed region of each source, which the engine updates
+   */
+  TaskRunner(
+      Task task,
+      OperatorFactory factory,
+      Sharing sharing,
+      StageOutputs outputs,
+      @Nullable Integer orderOutput,
+      Map<String, SealMap> sources,
+      StageEngine.Context context) {
+    this.task = task;
+    this.factory = factory;
+    this.outputs = outputs;
+    this.orderOutput = orderOutput;
+    this.sources = sources;
+    component = task.analysis().component();
+    List<String> gate = factory.getGateFields();
+    List<String> windowFields = gate.stream().filter(field -> isWindow(task, field)).toList();
+    List<Schema> schemas = component.getInputs().stream().map(Signature.Input::schema).toList();
+    gateColumns =
+        schemas.stream().map(schema -> gate.stream().mapToInt(schema::indexOf).toArray()).toList();
+    // Deleting a partition also finishes it.
+    finisher =
+        task.finishTerms().isEmpty() || task.finishTerms().equals(task.freeTerms())
+            ? null
+            : new PartitionCloser(
+                new Wait(task.finishTerms(), gate), windowFields, schemas, sources);
+    deleter =
+        task.freeTerms().isEmpty()
+            ? null
+            : new PartitionCloser(new Wait(task.freeTerms(), gate), windowFields, schemas, sources);
+    for (Signature.Output output : task.outputs()) {
+      if (!task.holdTerms().isEmpty() && !Task.getWritePaths(task.analysis(), output).isEmpty()) {
+        Wait wait = new Wait(task.holdTerms(), Task.getPreservedLayout(task.analysis(), output));
+        heldOutputs.put(
+            output.stream(),
+            new HeldOutput(
+                wait, sources, context, rows -> outputs.writeStream(output.stream(), rows)));
+      }
+    }
+    boolean isFolded = task.inputs().stream().anyMatch(in -> in.handling() == Task.Handling.FOLD);
+    this.sharing = sharing;
+    operator =
+        factory.createOperator(
+            new OperatorOptions(
+                windowFields, isFolded, getTimeField(task), sharing.isSpeculative, sharing.table),
+            new Router());
+  }
+
+  private static boolean isWindow(Task task, String field) {
+    Stream<SealTerm> terms = Stream.concat(task.finishTerms().stream(), task.freeTerms().stream());
+    return terms.anyMatch(term -> term.findTimeField(field) != null);
+  }
+
+  /** Returns the field that drives timers, or null unless rows are released by prefix. */
+  static @Nullable String getTimeField(Task task) {
+    return task.analysis().release() == Release.PREFIX
+        ? task.analysis().orderBy().getFirst().field()
+        : null;
+  }
+
+  Task getTask() {
+    return task;
+  }
+
+  Schema getSchema(Task.Input input) {
+    return component.getInputs().get(input.index()).schema();
+  }
+
+  List<String> getGateFields() {
+    return factory.getGateFields();
+  }
+
+  void expectLanes() {
+    operator.expectLanes();
+  }
+
+  /** Returns the fields that break ties in the canonical order. */
+  List<String> getReadFields(Task.Input input) {
+    return OperatorCatalog.getReadFields(component, factory, input.index());
+  }
+
+  /** Returns the fields that {@link #process} needs, in schema order. */
+  List<String> getDeliveredFields(Task.Input input) {
+    List<String> readFields = getReadFields(input);
+    return input.fields().stream()
+        .filter(
+            field ->
+                orderOutput != null
+                    || readFields.contains(field)
+                    || field.equals(getTimeField(task)))
+        .toList();
+  }
+
+  @Nullable Speculation getSpeculation() {
+    return sharing.isSpeculative ? operator.getSpeculation() : null;
+  }
+
+  boolean isTableShared() {
+    return sharing.table != null;
+  }
+
+  /** Returns the fields that the task's input must carry for the owner of its shared table. */
+  List<String> getOwnerFields() {
+    return sharing.ownerFields;
+  }
+
+  void process(Task.Input input, Rows rows) {
+    if (deleter != null && !input.handling().isBuffered()) {
+      deleter.requireOpen(rows.project(gateColumns.get(input.index())).toBatch());
+    }
+    if (orderOutput != null) {
+      outputs.writeOutput(
+          orderOutput, RecordedOrder.createRows(component, input.index(), rows.toBatch()));
+    }
+    isApplyingWrites = input.handling() == Task.Handling.SORT;
+    operator.process(input.index(), rows);
+    isApplyingWrites = false;
+  }
+
+  void mergePartials(Batch partials) {
+    if (deleter != null) {
+      deleter.requireOpen(partials.project(Batches.getRange(0, factory.getGateFields().size())));
+    }
+    operator.mergePartials(Rows.of(partials));
+  }
+
+  void advanceTime(long timeMillis) {
+    operator.advanceTime(timeMillis);
+  }
+
+  Collection<HeldOutput> getHeldOutputs() {
+    return heldOutputs.values();
+  }
+
+  /** Returns false if the current step closes none of the task's partitions. */
+  boolean isCloseDue() {
+    return (finisher != null && finisher.canAdvance(sources))
+        || (deleter != null && deleter.canAdvance(sources));
+  }
+
+  /** Emits the final output of the partitions that are closed for writers but not for readers. */
+  Work finishPartitions() {
+    return closePartitions(finisher, true);
+  }
+
+  /** Emits the final output of the partitions that are closed for all inputs, and deletes them. */
+  Work deletePartitions() {
+    return closePartitions(deleter, false);
+  }
+
+  private Work closePartitions(@Nullable PartitionCloser closer, boolean isStateRetained) {
+    if (closer == null || !closer.advance(sources)) {
+      return Work.DONE;
+    }
+    operator.beginClose(closer, isStateRetained);
+    return operator::continueClose;
+  }
+
+  long getPartitionCount() {
+    return operator.getPartitionCount();
+  }
+
+  SlicedIo writeSnapshot(DataOutput output) throws IOException {
+    return operator
+        .writeSnapshot(output)
+        .andThen(() -> SlicedIo.forEach(heldOutputs.values(), held -> held.writeSnapshot(output)));
+  }
+
+  /** Restores the task, after the engine has restored the sources. */
+  SlicedIo readSnapshot(DataInput input) throws IOException {
+    Stream.concat(Stream.ofNullable(finisher), Stream.ofNullable(deleter))
+        .forEach(closer -> closer.advance(sources));
+    return operator
+        .readSnapshot(input)
+        .andThen(
+            () ->
+                SlicedIo.forEach(heldOutputs.values(), held -> held.readSnapshot(input, sources)));
+  }
+
+  private final class Router implements OperatorOutput {
+    @Override
+    public void emit(int outputIndex, Batch rows) {
+      Signature.Output output = component.getOutputs().get(outputIndex);
+      HeldOutput held = isApplyingWrites ? heldOutputs.get(output.stream()) : null;
+      if (held != null) {
+        held.add(rows);
+      } else if (component.getOutputs().size() == task.outputs().size()
+          || task.outputs().contains(output)) {
+        outputs.writeStream(output.stream(), rows);
+      }
+    }
+
+    @Override
+    public void emitErrors(Batch errors) {
+      if (task.isPrimary()) {
+        outputs.writeErrors(task.getName(), errors);
+      }
+    }
+  }
+}

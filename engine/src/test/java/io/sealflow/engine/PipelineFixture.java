@@ -1,0 +1,91 @@
+package io.sealflow.engine;
+
+import io.sealflow.api.Schema;
+import io.sealflow.engine.local.LocalPipeline;
+import io.sealflow.planner.Bundles;
+import io.sealflow.protocol.batch.BatchBuilder;
+import io.sealflow.protocol.engine.CompiledPipeline;
+import io.sealflow.protocol.topology.Stage;
+import io.sealflow.protocol.topology.Topology;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+
+/** A pipeline over fixed sources with the fields {@code time, key, value}, run in process. */
+final class PipelineFixture {
+  static final long HOUR = 3_600_000;
+
+  private static final String SOURCES =
+      """
+      pipeline: test
+      sources:
+        events:
+          fields: {time: timestamp, key: int64, value: int64}
+          derived: {second: "window(time, '1s')", hour: "window(time, '1h')"}
+          seal: [key, second]
+          producers: 1
+        others:
+          fields: {time: timestamp, key: int64, value: int64}
+          derived: {second: "window(time, '1s')", hour: "window(time, '1h')"}
+          seal: [key, second]
+          producers: 1
+        keyed:
+          fields: {time: timestamp, key: int64, value: int64}
+          seal: [key]
+          producers: 1
+        bucketed:
+          fields: {time: timestamp, key: int64, value: int64}
+          derived: {bucket: key % 2, hour: "window(time, '1h')"}
+          seal: [bucket, hour]
+          producers: 1
+        unsealed:
+          fields: {time: timestamp, key: int64, value: int64}
+          derived: {second: "window(time, '1s')", hour: "window(time, '1h')"}
+          producers: 1
+      """;
+
+  final Topology topology;
+  final LocalPipeline pipeline;
+
+  PipelineFixture(String componentsAndSinks) {
+    this(componentsAndSinks, Map.of("shards", "2"), Long.MAX_VALUE);
+  }
+
+  PipelineFixture(String componentsAndSinks, Map<String, String> options, long memoryLimitBytes) {
+    CompiledPipeline compiled =
+        new PipelineCompiler().compile(Bundles.create(getText(componentsAndSinks), options));
+    topology = compiled.getTopology();
+    LocalPipeline.Settings settings = new LocalPipeline.Settings(1, 3, memoryLimitBytes, 0.02);
+    pipeline = new LocalPipeline(compiled, TestDisks.createDisk(), settings);
+  }
+
+  static String getText(String componentsAndSinks) {
+    return SOURCES + componentsAndSinks;
+  }
+
+  static List<Object> createRow(long... values) {
+    return Arrays.stream(values).<Object>mapToObj(Long::valueOf).toList();
+  }
+
+  /** Appends one entry; {@code values} holds the time, key and value of each event in turn. */
+  void append(String source, long... values) {
+    Schema schema = topology.sources().getFirst().schema();
+    BatchBuilder builder = new BatchBuilder(schema);
+    for (int from = 0; from < values.length; from += schema.size()) {
+      builder.addRow(createRow(Arrays.copyOfRange(values, from, from + schema.size())));
+    }
+    pipeline.append(source, builder.build());
+  }
+
+  List<List<Object>> drainAndRead(String sink) {
+    pipeline.drain();
+    return pipeline.getRows(sink);
+  }
+
+  Stage getStage(String component) {
+    return topology.stages().stream()
+        .filter(stage -> stage.components().contains(component))
+        .findFirst()
+        .orElseThrow();
+  }
+}

@@ -1,0 +1,231 @@
+package io.sealflow.logclient.control;
+
+import io.sealflow.protocol.bytes.WireWriter;
+import io.sealflow.protocol.call.ControlRequest;
+import io.sealflow.protocol.control.CallMessages.Call;
+import io.sealflow.protocol.control.CallMessages.CallFailure;
+import io.sealflow.protocol.control.CallMessages.CallPending;
+import io.sealflow.protocol.control.CallMessages.CallReply;
+import io.sealflow.protocol.control.CallMessages.NotLeader;
+import io.sealflow.protocol.control.ControlException;
+import io.sealflow.protocol.env.EventLoop;
+import io.sealflow.protocol.env.Network;
+import io.sealflow.protocol.env.Peer;
+import io.sealflow.protocol.wire.MessageCodec;
+import io.sealflow.protocol.wire.RecordCodec;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Calls the controller leader: finds it, and retries. There is one for each {@link Network}. */
+public final class ControllerClient {
+  /** The timeout of a call that is retried until it is answered or cancelled. */
+  public static final Duration NO_TIMEOUT = Duration.ofDays(36_500);
+
+  private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(200);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(2);
+  private static final Duration ELECTION_POLL_DELAY = Duration.ofMillis(50);
+
+  private final EventLoop loop;
+  private final Network network;
+  private final List<Integer> controllerIds;
+  private final Map<Long, PendingCall<?>> calls = new LinkedHashMap<>();
+  private int leaderId;
+
+  public ControllerClient(EventLoop loop, Network network, List<Integer> controllerIds) {
+    if (controllerIds.isEmpty()) {
+      throw new IllegalArgumentException("the cluster has no node with the role controller");
+    }
+    this.loop = loop;
+    this.network = network;
+    this.controllerIds = List.copyOf(controllerIds);
+    leaderId = controllerIds.get(0);
+    network.setHandler(CallReply.class, this::handleReply);
+    network.setHandler(CallFailure.class, this::handleFailure);
+    network.setHandler(NotLeader.class, this::handleNotLeader);
+    network.setHandler(CallPending.class, this::handlePending);
+  }
+
+  /**
+   * Sends {@code request} until the leader answers or {@code timeout} passes. Exactly one of the
+   * callbacks runs, later, on the event loop, unless the call is cancelled through the result.
+   */
+  public <R> EventLoop.Timer call(
+      ControlRequest<R> request,
+      Duration timeout,
+      Consumer<R> onReply,
+      Consumer<ControlException> onFailure) {
+    PendingCall<R> call = new PendingCall<>(request, timeout, onReply, onFailure);
+    calls.put(call.message.callId(), call);
+    call.send();
+    return call;
+  }
+
+  public List<Integer> getControllerIds() {
+    return controllerIds;
+  }
+
+  /** Returns the controller that is presumed to lead. */
+  public int getLeaderId() {
+    return leaderId;
+  }
+
+  /** Directs calls to {@code nodeId}, which is believed to be the leader. */
+  public void setLeader(int nodeId) {
+    if (nodeId != leaderId && controllerIds.contains(nodeId)) {
+      leaderId = nodeId;
+      for (PendingCall<?> call : calls.values()) {
+        if (call.targetId != nodeId) {
+          call.scheduleSend(Duration.ZERO);
+        }
+      }
+    }
+  }
+
+  private void handleReply(Peer peer, CallReply reply) {
+    PendingCall<?> call = calls.get(reply.callId());
+    if (call != null) {
+      call.cancel();
+      setLeader(peer.getNodeId());
+      call.complete(reply.reply());
+    }
+  }
+
+  private void handleFailure(Peer peer, CallFailure failure) {
+    PendingCall<?> call = calls.get(failure.callId());
+    if (call != null) {
+      call.cancel();
+      call.onFailure.accept(new ControlException(failure.code(), failure.message()));
+    }
+  }
+
+  private void handleNotLeader(Peer peer, NotLeader message) {
+    PendingCall<?> call = calls.get(message.callId());
+    if (call == null || call.targetId != peer.getNodeId()) {
+      return;
+    }
+    call.recordRefusal();
+    boolean hasHint = controllerIds.contains(message.leaderId());
+    if (hasHint) {
+      leaderId = message.leaderId();
+    } else {
+      skipController(call.targetId);
+    }
+    call.scheduleSend(hasHint && call.sendCount == 1 ? Duration.ZERO : call.getPollDelay());
+  }
+
+  private void handlePending(Peer peer, CallPending message) {
+    PendingCall<?> call = calls.get(message.callId());
+    if (call != null && call.targetId == peer.getNodeId()) {
+      call.isTargetResponsive = true;
+    }
+  }
+
+  private void skipController(int nodeId) {
+    if (leaderId == nodeId) {
+      leaderId = controllerIds.get((controllerIds.indexOf(nodeId) + 1) % controllerIds.size());
+    }
+  }
+
+  private final class PendingCall<R> implements EventLoop.Timer {
+    private final ControlRequest<R> request;
+    private final Call message;
+    private final Duration timeout;
+    private final long startNanos = loop.getMonotonicNanos();
+    private final Consumer<R> onReply;
+    private final Consumer<ControlException> onFailure;
+    private EventLoop.@Nullable Timer timer;
+    private int targetId = NotLeader.NO_LEADER;
+    private long backoffStartNanos = startNanos;
+    private boolean hasBeenRefused;
+    private int sendCount;
+    private boolean isTargetResponsive;
+
+    PendingCall(
+        ControlRequest<R> request,
+        Duration timeout,
+        Consumer<R> onReply,
+        Consumer<ControlException> onFailure) {
+      this.request = request;
+      this.timeout = timeout;
+      this.onReply = onReply;
+      this.onFailure = onFailure;
+      WireWriter writer = new WireWriter();
+      MessageCodec.encode(request, writer);
+      message = new Call(loop.getRandom().nextLong(), writer.toByteArray());
+    }
+
+    void send() {
+      if (sendCount > 0 && getAge().compareTo(timeout) >= 0) {
+        cancel();
+        onFailure.accept(
+            new ControlException(
+                ControlException.Code.UNAVAILABLE,
+                "no controller leader answered %s within %d ms"
+                    .formatted(request.getClass().getSimpleName(), timeout.toMillis())));
+        return;
+      }
+      // The first copy of a call is answered only by its reply, so it gets a second copy.
+      isTargetResponsive = sendCount == 0;
+      targetId = leaderId;
+      sendCount++;
+      network.getPeer(targetId).send(message);
+      setTimer(getBackoff(FIRST_RETRY_DELAY), this::retry);
+    }
+
+    void scheduleSend(Duration delay) {
+      setTimer(delay, this::send);
+    }
+
+    /** The first answer after an outage precedes an election, so the backoff starts again. */
+    void recordRefusal() {
+      if (!hasBeenRefused) {
+        hasBeenRefused = true;
+        backoffStartNanos = loop.getMonotonicNanos();
+      }
+    }
+
+    Duration getPollDelay() {
+      return getBackoff(ELECTION_POLL_DELAY);
+    }
+
+    void complete(byte[] reply) {
+      onReply.accept(RecordCodec.of(request.getReplyType()).decode(reply));
+    }
+
+    @Override
+    public void cancel() {
+      calls.remove(message.callId());
+      if (timer != null) {
+        timer.cancel();
+      }
+    }
+
+    private void retry() {
+      if (!isTargetResponsive) {
+        skipController(targetId);
+      }
+      send();
+    }
+
+    private Duration getAge() {
+      return Duration.ofNanos(loop.getMonotonicNanos() - startNanos);
+    }
+
+    private Duration getBackoff(Duration minDelay) {
+      long nanos =
+          Math.max(minDelay.toNanos(), (loop.getMonotonicNanos() - backoffStartNanos) / 10);
+      return Duration.ofNanos(Math.min(nanos, MAX_RETRY_DELAY.toNanos()));
+    }
+
+    private void setTimer(Duration delay, Runnable task) {
+      if (timer != null) {
+        timer.cancel();
+      }
+      timer = loop.schedule(delay, task);
+    }
+  }
+}

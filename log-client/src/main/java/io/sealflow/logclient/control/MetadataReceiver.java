@@ -1,0 +1,93 @@
+package io.sealflow.logclient.control;
+
+import io.sealflow.protocol.control.MetadataMessages.EncodedDelta;
+import io.sealflow.protocol.control.MetadataMessages.FetchSnapshot;
+import io.sealflow.protocol.control.MetadataMessages.Follow;
+import io.sealflow.protocol.control.MetadataMessages.MetadataUpdate;
+import io.sealflow.protocol.control.MetadataMessages.SnapshotChunk;
+import io.sealflow.protocol.env.Peer;
+import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.MetadataDelta;
+import io.sealflow.protocol.metadata.MetadataScope;
+import io.sealflow.protocol.metadata.MetadataSnapshot;
+import io.sealflow.protocol.wire.RecordCodec;
+import java.io.ByteArrayOutputStream;
+
+/** Applies updates and snapshots, which may be lost, duplicated or reordered, to a local copy. */
+final class MetadataReceiver {
+  private final ClusterMetadata metadata = new ClusterMetadata();
+  private final MetadataScope scope;
+  private final ByteArrayOutputStream snapshotBytes = new ByteArrayOutputStream();
+  private long snapshotVersion;
+  private boolean isSnapshotAdvancing;
+  // Above the metadata's version if the latest deltas were outside the scope.
+  private long followedVersion;
+  private long gapVersion = -1;
+
+  MetadataReceiver(MetadataScope scope) {
+    this.scope = scope;
+  }
+
+  ClusterMetadata getMetadata() {
+    return metadata;
+  }
+
+  /** Renews the subscription at {@code upstream} and resumes a stalled snapshot transfer. */
+  void sendFollow(Peer upstream, boolean hasGap) {
+    upstream.send(new Follow(metadata.getClusterId(), scope, getVersion(), hasGap));
+    if (snapshotVersion > getVersion() && !isSnapshotAdvancing) {
+      upstream.send(new FetchSnapshot(scope, snapshotVersion, snapshotBytes.size()));
+    }
+    isSnapshotAdvancing = false;
+  }
+
+  void discardSnapshot() {
+    snapshotVersion = 0;
+    snapshotBytes.reset();
+  }
+
+  void handleUpdate(Peer peer, MetadataUpdate update, boolean isUpstream) {
+    if (update.fromVersion() > getVersion()) {
+      if (isUpstream && gapVersion != getVersion()) {
+        gapVersion = getVersion();
+        sendFollow(peer, true);
+      }
+      return;
+    }
+    for (EncodedDelta delta : update.deltas()) {
+      if (delta.version() > getVersion()) {
+        metadata.applyDelta(
+            delta.version(), RecordCodec.of(MetadataDelta.class).decode(delta.bytes()));
+      }
+    }
+    followedVersion = Math.max(followedVersion, update.toVersion());
+  }
+
+  void handleChunk(Peer upstream, SnapshotChunk chunk) {
+    if (chunk.version() <= getVersion()) {
+      return;
+    }
+    if (chunk.offset() == 0 && chunk.version() > snapshotVersion) {
+      snapshotVersion = chunk.version();
+      snapshotBytes.reset();
+    }
+    if (chunk.version() != snapshotVersion || chunk.offset() != snapshotBytes.size()) {
+      return;
+    }
+    snapshotBytes.writeBytes(chunk.bytes());
+    isSnapshotAdvancing = true;
+    if (snapshotBytes.size() < chunk.totalBytes()) {
+      upstream.send(new FetchSnapshot(scope, snapshotVersion, snapshotBytes.size()));
+      return;
+    }
+    MetadataSnapshot snapshot =
+        RecordCodec.of(MetadataSnapshot.class).decode(snapshotBytes.toByteArray());
+    discardSnapshot();
+    metadata.installSnapshot(snapshot);
+    sendFollow(upstream, true);
+  }
+
+  private long getVersion() {
+    return Math.max(followedVersion, metadata.getVersion());
+  }
+}

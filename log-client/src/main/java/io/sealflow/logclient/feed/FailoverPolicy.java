@@ -1,0 +1,22 @@
+package io.sealflow.logclient.feed;
+
+/**
+ * When a subscription leaves a server, in poll rounds.
+ *
+ * @param maxUnansweredRounds after which a silent server is left
+ * @param avoidsSlowServers whether a server that lags is left even while it delivers
+ */
+record FailoverPolicy(int maxUnansweredRounds, int roundsPerProbe, boolean avoidsSlowServers) {
+  /** For a consumer, whose every delay is visible. */
+  static final FailoverPolicy CONSUMER = new FailoverPolicy(2, 1, true);
+
+  /** For a node's views that cost the server nothing to compute. */
+  static final FailoverPolicy ENTRIES = new FailoverPolicy(2, 3, true);
+
+  /**
+   * For evaluated rows. A subscription that moves no longer shares its evaluation, so leaving a
+   * busy server would overload the next one. The other two replicas of the shard continue
+   * meanwhile.
+   */
+  static final FailoverPolicy ROWS = new FailoverPolicy(8, 8, false);
+}

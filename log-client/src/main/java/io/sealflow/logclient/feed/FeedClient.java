@@ -1,0 +1,156 @@
+package io.sealflow.logclient.feed;
+
+import io.sealflow.protocol.env.EventLoop;
+import io.sealflow.protocol.env.Network;
+import io.sealflow.protocol.env.Peer;
+import io.sealflow.protocol.feed.FeedChunk;
+import io.sealflow.protocol.feed.FeedMessages.Data;
+import io.sealflow.protocol.feed.FeedMessages.Fragment;
+import io.sealflow.protocol.feed.FeedMessages.ProbeReply;
+import io.sealflow.protocol.feed.FeedMessages.Status;
+import io.sealflow.protocol.feed.FeedView;
+import io.sealflow.protocol.feed.LogLocator;
+import io.sealflow.protocol.id.LogGroup;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * The reading side of the feed protocol; one for each {@link Network}. Timeouts are counted in poll
+ * rounds, so a pause of the reader's own process does not make it suspect its servers.
+ */
+public final class FeedClient implements Feeds {
+  private static final Duration TICK = Duration.ofMillis(80);
+
+  /** With more servers, rounds become longer, which bounds the message rate. */
+  private static final int SERVERS_PER_TICK = 16;
+
+  /** A round lasts at least this many periods of each server, which bounds that server's polls. */
+  private static final int PERIODS_PER_ROUND = 2;
+
+  /** Well below the timeout after which a server drops the streams of a silent reader. */
+  private static final long MAX_ROUND_MILLIS = 3_000;
+
+  private final EventLoop loop;
+  private final Network network;
+  private final LogLocator locator;
+  private final Map<Integer, FeedSession> sessions = new TreeMap<>();
+  private final Map<Long, FeedSubscription> subscriptions = new LinkedHashMap<>();
+  private final FailoverPolicy entriesPolicy;
+  private long nextId;
+  private int ticksSinceRound;
+  private int serverCount;
+  private long roundCount;
+  private boolean isFlushScheduled;
+
+  /** Creates the client of a node. */
+  public FeedClient(EventLoop loop, Network network, LogLocator locator) {
+    this(loop, network, locator, FailoverPolicy.ENTRIES);
+  }
+
+  private FeedClient(
+      EventLoop loop, Network network, LogLocator locator, FailoverPolicy entriesPolicy) {
+    this.entriesPolicy = entriesPolicy;
+    this.loop = loop;
+    this.network = network;
+    this.locator = locator;
+    // A server may still hold streams of this node's previous process.
+    nextId = loop.getRandom().nextLong(1L << 48);
+    network.setHandler(Data.class, (peer, data) -> getSession(peer.getNodeId()).onData(data));
+    network.setHandler(
+        Fragment.class, (peer, fragment) -> getSession(peer.getNodeId()).onFragment(fragment));
+    network.setHandler(
+        Status.class, (peer, status) -> getSession(peer.getNodeId()).onStatus(status));
+    network.setHandler(ProbeReply.class, this::onProbeReply);
+    loop.scheduleRepeating(TICK, this::onTick);
+  }
+
+  /** Creates a client that leaves a lagging replica sooner, at the cost of more messages. */
+  public static FeedClient createForConsumers(EventLoop loop, Network network, LogLocator locator) {
+    return new FeedClient(loop, network, locator, FailoverPolicy.CONSUMER);
+  }
+
+  @Override
+  public Subscription subscribe(
+      LogGroup group,
+      int logIndex,
+      FeedView view,
+      long[] startOffsets,
+      Consumer<FeedChunk> listener) {
+    FailoverPolicy policy = view instanceof FeedView.Rows ? FailoverPolicy.ROWS : entriesPolicy;
+    FeedSubscription subscription =
+        new FeedSubscription(
+            this, view, policy, new LogRoutes(locator, group, logIndex, startOffsets), listener);
+    subscriptions.put(subscription.getId(), subscription);
+    subscription.updateStreams(true);
+    subscription.sendProbes();
+    return subscription;
+  }
+
+  long createId() {
+    return nextId++;
+  }
+
+  EventLoop getLoop() {
+    return loop;
+  }
+
+  int getServerCount() {
+    return serverCount;
+  }
+
+  FeedSession getSession(int nodeId) {
+    return sessions.computeIfAbsent(nodeId, id -> new FeedSession(this, network.getPeer(id)));
+  }
+
+  int getUnansweredRounds(int nodeId) {
+    FeedSession session = sessions.get(nodeId);
+    return session == null ? 0 : session.getUnansweredRounds();
+  }
+
+  void removeSubscription(FeedSubscription subscription) {
+    subscriptions.remove(subscription.getId());
+  }
+
+  /** Sends the polls that cannot wait for the next round, at the end of this loop iteration. */
+  void scheduleFlush() {
+    if (!isFlushScheduled) {
+      isFlushScheduled = true;
+      loop.execute(
+          () -> {
+            isFlushScheduled = false;
+            sessions.values().forEach(FeedSession::flushPoll);
+          });
+    }
+  }
+
+  private void onProbeReply(Peer peer, ProbeReply reply) {
+    getSession(peer.getNodeId()).recordAnswer();
+    FeedSubscription subscription = subscriptions.get(reply.subscriptionId());
+    if (subscription != null) {
+      subscription.onProbeReply(peer.getNodeId(), reply);
+    }
+  }
+
+  private void onTick() {
+    serverCount = 0;
+    long minRoundMillis = 0;
+    for (FeedSession session : sessions.values()) {
+      if (session.hasStreams()) {
+        serverCount++;
+        minRoundMillis = Math.max(minRoundMillis, PERIODS_PER_ROUND * session.getPeriodMillis());
+      }
+    }
+    if (++ticksSinceRound <= serverCount / SERVERS_PER_TICK
+        || ticksSinceRound * TICK.toMillis() < Math.min(minRoundMillis, MAX_ROUND_MILLIS)) {
+      return;
+    }
+    ticksSinceRound = 0;
+    roundCount++;
+    List.copyOf(subscriptions.values()).forEach(subscription -> subscription.onRound(roundCount));
+    sessions.values().forEach(FeedSession::completeRound);
+  }
+}

@@ -1,0 +1,219 @@
+package io.sealflow.logclient.feed;
+
+import io.sealflow.protocol.feed.FeedChunk;
+import io.sealflow.protocol.feed.FeedMessages;
+import io.sealflow.protocol.feed.FeedMessages.Positions;
+import io.sealflow.protocol.feed.FeedMessages.ProbeReply;
+import io.sealflow.protocol.feed.LogLocator;
+import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.id.LogId;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The next offset of each log of a subscription, and the server that it is read from: the first
+ * replica in the locator's order that answers and that lags no other by a whole probe round.
+ */
+final class LogRoutes {
+  private static final class Route {
+    final LogId log;
+    long offset;
+    boolean hasProgressed;
+    long probeRoundOffset = -1;
+    boolean isProbed;
+    List<Integer> server = List.of();
+    List<Integer> replicas = List.of();
+    // By position in replicas: the committed offset of the last reply, and of the round before.
+    long[] latestOffsets = {};
+    long[] previousOffsets = {};
+
+    Route(LogId log, long offset) {
+      this.log = log;
+      this.offset = offset;
+    }
+  }
+
+  private final LogLocator locator;
+  private final LogGroup group;
+  private final int onlyLogIndex;
+  private final long[] startOffsets;
+
+  /** By log index, or only the route of {@code onlyLogIndex}. */
+  private final List<Route> routes = new ArrayList<>();
+
+  LogRoutes(LogLocator locator, LogGroup group, int onlyLogIndex, long[] startOffsets) {
+    this.locator = locator;
+    this.group = group;
+    this.onlyLogIndex = onlyLogIndex;
+    this.startOffsets = startOffsets.clone();
+    if (onlyLogIndex != Feeds.ALL_LOGS) {
+      addRoute(onlyLogIndex);
+    }
+  }
+
+  /** Advances over {@code chunk}, or returns false if it does not start at the next offsets. */
+  boolean tryAdvance(FeedChunk chunk) {
+    int previousLogIndex = -1;
+    for (FeedChunk.Range range : chunk.ranges()) {
+      if (range.logIndex() != previousLogIndex && range.fromOffset() != getRoute(range).offset) {
+        return false;
+      }
+      previousLogIndex = range.logIndex();
+    }
+    for (FeedChunk.Range range : chunk.ranges()) {
+      Route route = getRoute(range);
+      route.offset = range.toOffset();
+      route.hasProgressed = true;
+    }
+    return true;
+  }
+
+  boolean isExpired() {
+    return routes.stream().anyMatch(route -> route.offset < locator.getTruncationOffset(route.log));
+  }
+
+  boolean isCaughtUp() {
+    for (Route route : routes) {
+      updateReplicas(route);
+      long replyCount =
+          Arrays.stream(route.latestOffsets)
+              .filter(offset -> offset != FeedMessages.UNAVAILABLE)
+              .count();
+      if (replyCount < Math.min(2, route.replicas.size())
+          || Arrays.stream(route.latestOffsets).anyMatch(offset -> offset > route.offset)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns whether the server of any log has changed. */
+  boolean chooseServers(boolean reviewAll, IntPredicate isResponsive) {
+    if (onlyLogIndex == Feeds.ALL_LOGS) {
+      int logCount = locator.getLogCount(group);
+      while (routes.size() < logCount) {
+        addRoute(routes.size());
+      }
+    }
+    boolean hasChanged = false;
+    for (Route route : routes) {
+      if (reviewAll || !route.hasProgressed) {
+        updateReplicas(route);
+        List<Integer> server = chooseServer(route, isResponsive);
+        hasChanged |= !server.equals(route.server);
+        route.server = server;
+      }
+      route.hasProgressed = false;
+    }
+    return hasChanged;
+  }
+
+  /** Returns a list with the node that the log is read from, or an empty list. */
+  List<Integer> getServer(int logIndex) {
+    Route route = findRoute(logIndex);
+    return route == null ? List.of() : route.server;
+  }
+
+  Map<Integer, Positions> getPositionsByServer() {
+    return groupPositions(route -> route.server);
+  }
+
+  /**
+   * Returns the positions to probe on each node.
+   *
+   * @param probesAll if false, skips the logs that are advancing on their preferred replica
+   */
+  Map<Integer, Positions> beginProbeRound(boolean probesAll) {
+    for (Route route : routes) {
+      route.isProbed =
+          probesAll
+              || route.offset == route.probeRoundOffset
+              || !route.server.equals(route.replicas.stream().limit(1).toList());
+      route.probeRoundOffset = route.offset;
+      if (!route.isProbed) {
+        Arrays.fill(route.latestOffsets, FeedMessages.UNAVAILABLE);
+      }
+      System.arraycopy(route.latestOffsets, 0, route.previousOffsets, 0, route.replicas.size());
+    }
+    return groupPositions(route -> route.isProbed ? route.replicas : List.of());
+  }
+
+  void recordReply(int nodeId, ProbeReply reply) {
+    for (int index = 0; index < reply.logIndexes().length; index++) {
+      Route route = findRoute(reply.logIndexes()[index]);
+      if (route != null && route.replicas.contains(nodeId)) {
+        route.latestOffsets[route.replicas.indexOf(nodeId)] = reply.committedOffsets()[index];
+      }
+    }
+  }
+
+  private Route getRoute(FeedChunk.Range range) {
+    return Objects.requireNonNull(findRoute(range.logIndex()));
+  }
+
+  private @Nullable Route findRoute(int logIndex) {
+    int index = onlyLogIndex == Feeds.ALL_LOGS ? logIndex : logIndex - onlyLogIndex;
+    return index >= 0 && index < routes.size() ? routes.get(index) : null;
+  }
+
+  private void addRoute(int logIndex) {
+    long offset = logIndex < startOffsets.length ? startOffsets[logIndex] : 0;
+    routes.add(new Route(group.getLog(logIndex), offset));
+  }
+
+  private void updateReplicas(Route route) {
+    List<Integer> replicas = locator.getReplicaNodes(route.log, route.offset);
+    if (!replicas.equals(route.replicas)) {
+      route.replicas = replicas;
+      route.latestOffsets = new long[replicas.size()];
+      Arrays.fill(route.latestOffsets, FeedMessages.UNAVAILABLE);
+      route.previousOffsets = route.latestOffsets.clone();
+    }
+  }
+
+  /** Returns a list with the chosen node, or an empty list if the log has no replica. */
+  private static List<Integer> chooseServer(Route route, IntPredicate isResponsive) {
+    long requiredOffset = FeedMessages.UNAVAILABLE;
+    for (int index = 0; index < route.replicas.size(); index++) {
+      if (isResponsive.test(route.replicas.get(index))) {
+        requiredOffset =
+            Math.max(
+                requiredOffset, Math.min(route.previousOffsets[index], route.latestOffsets[index]));
+      }
+    }
+    for (int index = 0; index < route.replicas.size(); index++) {
+      int nodeId = route.replicas.get(index);
+      if (route.latestOffsets[index] >= requiredOffset && isResponsive.test(nodeId)) {
+        return List.of(nodeId);
+      }
+    }
+    boolean isServerValid = !route.server.isEmpty() && route.replicas.containsAll(route.server);
+    return isServerValid ? route.server : route.replicas.stream().limit(1).toList();
+  }
+
+  private Map<Integer, Positions> groupPositions(Function<Route, List<Integer>> getNodes) {
+    Map<Integer, List<Route>> routesByNode = new TreeMap<>();
+    for (Route route : routes) {
+      for (Integer nodeId : getNodes.apply(route)) {
+        routesByNode.computeIfAbsent(nodeId, unused -> new ArrayList<>()).add(route);
+      }
+    }
+    Map<Integer, Positions> positionsByNode = new TreeMap<>();
+    routesByNode.forEach(
+        (nodeId, nodeRoutes) ->
+            positionsByNode.put(
+                nodeId,
+                new Positions(
+                    group,
+                    nodeRoutes.stream().mapToInt(route -> route.log.index()).toArray(),
+                    nodeRoutes.stream().mapToLong(route -> route.offset).toArray())));
+    return positionsByNode;
+  }
+}

@@ -1,0 +1,48 @@
+package io.sealflow.logclient.writer;
+
+import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.log.LogEntry;
+
+/** The single writer of a written log. All calls and callbacks run on the event loop. */
+public interface LogWriter {
+  /** Opens writers. A process has one factory, so that all its logs share messages. */
+  interface Factory {
+    /**
+     * Fences the previous writer of an output or cut log, recovers the log and starts a new epoch.
+     * Retries until it succeeds or the writer is closed.
+     */
+    LogWriter openWriter(LogId log, Listener listener);
+  }
+
+  /** Receives the progress of a writer. */
+  interface Listener {
+    /** Every entry below {@code endOffset} is committed, and the next append gets that offset. */
+    void onOpened(long endOffset);
+
+    /** Every entry below {@code endOffset} is durable on two replicas. */
+    void onCommitted(long endOffset);
+
+    /** {@link #hasCredit} has become true again. */
+    default void onCredit() {}
+
+    /** The writer is closed; its uncommitted entries may or may not be part of the log. */
+    void onFenced(String reason);
+  }
+
+  /** Returns whether the writer is open, its window has room, and two replicas have disk space. */
+  boolean hasCredit();
+
+  /**
+   * Appends {@code entry} and returns its offset. Allowed after {@link Listener#onOpened}. Append
+   * rows and events only with credit; marks, step markers and cuts need none. Replica failures and
+   * rolls are handled internally and never change offsets.
+   */
+  long append(LogEntry entry);
+
+  long getNextOffset();
+
+  long getCommittedOffset();
+
+  /** Stops the writer without further callbacks. */
+  void close();
+}

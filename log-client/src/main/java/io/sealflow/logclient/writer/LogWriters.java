@@ -1,0 +1,105 @@
+package io.sealflow.logclient.writer;
+
+import io.sealflow.logclient.control.ControllerClient;
+import io.sealflow.protocol.env.EventLoop;
+import io.sealflow.protocol.env.Network;
+import io.sealflow.protocol.env.Peer;
+import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.log.LogMessages;
+import io.sealflow.protocol.log.LogMessages.Acknowledgement;
+import io.sealflow.protocol.log.LogMessages.Append;
+import io.sealflow.protocol.log.LogRequests;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The log writers of one process. They share their messages and timers. */
+public final class LogWriters implements LogWriter.Factory {
+  private static final Duration TICK_PERIOD = Duration.ofMillis(50);
+
+  /** Longer than a producer's linger, so that under load the next append carries the offset. */
+  static final Duration COMMIT_NOTIFICATION_DELAY = Duration.ofMillis(12);
+
+  final EventLoop loop;
+  private final Network network;
+  final ControllerClient controller;
+  final PeerOutbox<Append> outbox;
+  private final Set<QuorumWriter> writers = new LinkedHashSet<>();
+  private final Map<LogId, List<QuorumWriter>> writersByLog = new HashMap<>();
+  private final Map<Integer, SendQueue> sendQueues = new HashMap<>();
+  private EventLoop.@Nullable Timer ticker;
+  private boolean notificationScheduled;
+
+  /** Takes over the acknowledgements of {@code network}, so there is one for each network. */
+  public LogWriters(EventLoop loop, Network network, ControllerClient controller) {
+    this.loop = loop;
+    this.network = network;
+    this.controller = controller;
+    outbox = new PeerOutbox<>(loop, LogMessages.Appends::new);
+    network.setHandler(LogMessages.Acknowledgements.class, this::handleAcknowledgements);
+  }
+
+  @Override
+  public LogWriter openWriter(LogId log, LogWriter.Listener listener) {
+    return new QuorumWriter(this, new LogRequests.DescribeLog(log), listener);
+  }
+
+  /** Joins a source and opens the producer's log. A refused join is reported as fencing. */
+  public QuorumWriter openProducerWriter(
+      LogRequests.JoinSource request, LogWriter.Listener listener) {
+    return new QuorumWriter(this, request, listener);
+  }
+
+  SendQueue getSendQueue(int nodeId) {
+    return sendQueues.computeIfAbsent(nodeId, id -> new SendQueue(network.getPeer(id)));
+  }
+
+  void addWriter(LogId log, QuorumWriter writer) {
+    writers.add(writer);
+    List<QuorumWriter> sameLog = new ArrayList<>(writersByLog.getOrDefault(log, List.of()));
+    sameLog.add(writer);
+    writersByLog.put(log, sameLog);
+    if (ticker == null) {
+      ticker =
+          loop.scheduleRepeating(
+              TICK_PERIOD, () -> List.copyOf(writers).forEach(QuorumWriter::handleTick));
+    }
+  }
+
+  void removeWriter(LogId log, QuorumWriter writer) {
+    writers.remove(writer);
+    List<QuorumWriter> sameLog = new ArrayList<>(writersByLog.getOrDefault(log, List.of()));
+    sameLog.remove(writer);
+    writersByLog.compute(log, (unused, previous) -> sameLog.isEmpty() ? null : sameLog);
+    if (writers.isEmpty() && ticker != null) {
+      ticker.cancel();
+      ticker = null;
+    }
+  }
+
+  void scheduleCommitNotification() {
+    if (!notificationScheduled) {
+      notificationScheduled = true;
+      loop.schedule(COMMIT_NOTIFICATION_DELAY, this::notifyCommits);
+    }
+  }
+
+  private void notifyCommits() {
+    notificationScheduled = false;
+    long nowNanos = loop.getMonotonicNanos();
+    writers.forEach(writer -> writer.notifyCommit(nowNanos));
+  }
+
+  private void handleAcknowledgements(Peer peer, LogMessages.Acknowledgements message) {
+    for (Acknowledgement acknowledgement : message.acknowledgements()) {
+      for (QuorumWriter writer : writersByLog.getOrDefault(acknowledgement.log(), List.of())) {
+        writer.handleAcknowledgement(peer.getNodeId(), acknowledgement);
+      }
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package io.sealflow.logclient.writer;
+
+import io.sealflow.protocol.log.EntrySizes;
+import io.sealflow.protocol.log.LogEntry;
+import io.sealflow.protocol.log.ProducerState;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A writer's entries that have an offset but are not yet committed. */
+final class WriteWindow {
+  private static final int MAX_ENTRY_COUNT = 1024;
+  private static final long MAX_BYTES = 4 << 20;
+
+  private final List<LogEntry> entries = new ArrayList<>();
+  private long committedOffset;
+  private ProducerState committedState;
+  private long byteCount;
+
+  WriteWindow(long startOffset, ProducerState startState) {
+    committedOffset = startOffset;
+    committedState = startState;
+  }
+
+  long add(LogEntry entry) {
+    entries.add(entry);
+    byteCount += EntrySizes.estimateBytes(entry);
+    return getNextOffset() - 1;
+  }
+
+  /** Commits the entries below {@code offset}; returns whether the committed offset advanced. */
+  boolean commit(long offset) {
+    if (offset <= committedOffset) {
+      return false;
+    }
+    List<LogEntry> committed = entries.subList(0, (int) (offset - committedOffset));
+    for (LogEntry entry : committed) {
+      committedState = committedState.apply(entry);
+      byteCount -= EntrySizes.estimateBytes(entry);
+    }
+    committed.clear();
+    committedOffset = offset;
+    return true;
+  }
+
+  LogEntry getEntry(long offset) {
+    return entries.get((int) (offset - committedOffset));
+  }
+
+  boolean hasCapacity() {
+    return entries.size() < MAX_ENTRY_COUNT && byteCount < MAX_BYTES;
+  }
+
+  long getCommittedOffset() {
+    return committedOffset;
+  }
+
+  ProducerState getCommittedState() {
+    return committedState;
+  }
+
+  long getNextOffset() {
+    return committedOffset + entries.size();
+  }
+}

@@ -1,0 +1,42 @@
+package io.sealflow.operators.row;
+
+import io.sealflow.protocol.batch.Batch;
+import java.util.Arrays;
+
+/** A predicate on gate values. State is grouped by window, so that most steps inspect no key. */
+public interface PartitionSelector {
+  /** Matches every partition, as at the end of the stream. */
+  PartitionSelector ALL =
+      new PartitionSelector() {
+        @Override
+        public Match matchWindow(Batch window) {
+          return Match.ALL;
+        }
+
+        @Override
+        public void matchPartitions(Batch gateValues, boolean[] isMatch) {
+          Arrays.fill(isMatch, true);
+        }
+      };
+
+  /** How many partitions of a window match. */
+  enum Match {
+    NONE,
+    SOME,
+    ALL
+  }
+
+  /**
+   * Classifies a window.
+   *
+   * @param window one row with the values of {@link OperatorOptions#windowFields}, in that order
+   */
+  Match matchWindow(Batch window);
+
+  /**
+   * Sets {@code isMatch[row]} for each row. Called only for windows classified as {@code SOME}.
+   *
+   * @param gateValues the columns of {@link OperatorFactory#getGateFields}, in that order
+   */
+  void matchPartitions(Batch gateValues, boolean[] isMatch);
+}

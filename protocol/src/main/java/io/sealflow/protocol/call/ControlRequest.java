@@ -1,0 +1,11 @@
+package io.sealflow.protocol.call;
+
+import io.sealflow.protocol.wire.Message;
+
+/**
+ * A call to the controller leader, which answers with a record of type {@code R}. A call is retried
+ * until it is answered, also with a new leader, so its handler must be idempotent.
+ */
+public interface ControlRequest<R> extends Message {
+  Class<R> getReplyType();
+}

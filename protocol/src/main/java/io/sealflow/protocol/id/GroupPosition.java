@@ -1,0 +1,28 @@
+package io.sealflow.protocol.id;
+
+/**
+ * A position in every log of {@code group}. Both arrays are indexed by log, and stand for 0 beyond
+ * their length.
+ *
+ * @param offsets the next offset to read
+ * @param completedSteps the last step marker below that offset
+ */
+public record GroupPosition(LogGroup group, long[] offsets, long[] completedSteps) {
+  public static GroupPosition atStart(LogGroup group) {
+    return new GroupPosition(group, new long[0], new long[0]);
+  }
+
+  public long getOffset(int logIndex) {
+    return logIndex < offsets.length ? offsets[logIndex] : 0;
+  }
+
+  /** Returns whether no log's offset is below its offset in {@code other}. */
+  public boolean hasReached(GroupPosition other) {
+    for (int logIndex = 0; logIndex < other.offsets.length; logIndex++) {
+      if (getOffset(logIndex) < other.offsets[logIndex]) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

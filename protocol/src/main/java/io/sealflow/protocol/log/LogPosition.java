@@ -1,4 +1,0 @@
-package io.sealflow.protocol.log;
-
-/** The position in {@code log} after all entries with an offset below {@code offset}. */
-public record LogPosition(LogId log, long offset) {}

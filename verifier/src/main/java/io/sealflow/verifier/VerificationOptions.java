@@ -1,0 +1,20 @@
+package io.sealflow.verifier;
+
+import io.sealflow.protocol.batch.Batch;
+import java.time.Duration;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How thoroughly to verify.
+ *
+ * @param caseCount test cases per component
+ * @param timeLimit after which no further case of a component starts; null for no limit
+ * @param samples records by stream name; a source's have its sent fields
+ */
+public record VerificationOptions(
+    long seed, int caseCount, @Nullable Duration timeLimit, Map<String, Batch> samples) {
+  /** The pass that precedes a deployment. */
+  public static final VerificationOptions QUICK =
+      new VerificationOptions(1, 60, Duration.ofSeconds(2), Map.of());
+}

@@ -1,0 +1,48 @@
+package io.sealflow.verifier;
+
+import io.sealflow.model.Component;
+import io.sealflow.model.Pipeline;
+import io.sealflow.operators.InvalidComponentException;
+import java.util.List;
+
+/** Tests custom components against their annotations. A pass is evidence, not proof. */
+public final class Verifier {
+  private Verifier() {}
+
+  /** Runs the short pass that precedes a deployment. */
+  public static VerificationReport verifyQuickly(Pipeline pipeline, ClassLoader classLoader) {
+    return verifyPipeline(pipeline, classLoader, VerificationOptions.QUICK);
+  }
+
+  /** Verifies the components in parallel. Each has its own copy of its classes. */
+  public static VerificationReport verifyPipeline(
+      Pipeline pipeline, ClassLoader classLoader, VerificationOptions options) {
+    return new VerificationReport(
+        pipeline.components().stream()
+            .filter(Component.Custom.class::isInstance)
+            .toList()
+            .parallelStream()
+            .map(each -> verifyComponent(pipeline, (Component.Custom) each, classLoader, options))
+            .toList());
+  }
+
+  private static VerificationReport.ComponentResult verifyComponent(
+      Pipeline pipeline,
+      Component.Custom component,
+      ClassLoader classLoader,
+      VerificationOptions options) {
+    if (component.className() == null) {
+      return new VerificationReport.ComponentResult(
+          component.getName(), 0, 0, 0, null, List.of("the component has no class"));
+    }
+    try {
+      return new ComponentVerifier(pipeline, component, classLoader, options).verifyComponent();
+    } catch (InvalidComponentException exception) {
+      Finding finding =
+          new Finding(
+              Finding.Kind.CONFIGURATION, String.valueOf(exception.getMessage()), List.of());
+      return new VerificationReport.ComponentResult(
+          component.getName(), 0, 0, 0, finding, List.of());
+    }
+  }
+}

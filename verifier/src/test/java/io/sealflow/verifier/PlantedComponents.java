@@ -1,0 +1,151 @@
+package io.sealflow.verifier;
+
+import io.sealflow.api.Component;
+import io.sealflow.api.Configuration;
+import io.sealflow.api.DoubleSlot;
+import io.sealflow.api.Input;
+import io.sealflow.api.InputField;
+import io.sealflow.api.LongSlot;
+import io.sealflow.api.MergeableComponent;
+import io.sealflow.api.Output;
+import io.sealflow.api.Row;
+import io.sealflow.api.State;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+
+/** Components whose annotations in {@link VerifierTest} are wrong, or right only after a filter. */
+public final class PlantedComponents {
+  private PlantedComponents() {}
+
+  /** The handles that all planted components use. */
+  public abstract static class Base implements Component {
+    InputField amount;
+    InputField ratio;
+    InputField hour;
+    LongSlot total;
+    LongSlot flag;
+    DoubleSlot floatTotal;
+    Output out;
+
+    @Override
+    public void configure(Configuration configuration) {
+      Input events = configuration.getInput("events");
+      amount = events.getField("amount");
+      ratio = events.getField("ratio");
+      hour = events.getField("hour");
+      total = configuration.declareLong();
+      flag = configuration.declareLong();
+      floatTotal = configuration.declareDouble();
+      out = configuration.getOutput("out");
+    }
+
+    void emitValue(double value) {
+      out.setDouble(out.getField("value"), value).emit();
+    }
+
+    /** Adds the record, and returns true the first time that the total reaches the limit. */
+    boolean crossLimit(Row row, State state) {
+      state.setLong(total, state.getLong(total) + row.getLong(amount));
+      boolean isCrossing = state.getLong(total) >= 5_000_000 && state.getLong(flag) == 0;
+      state.setLong(flag, isCrossing ? 1 : state.getLong(flag));
+      return isCrossing;
+    }
+  }
+
+  /** Monotone only without refunds. */
+  public static class Threshold extends Base {
+    @Override
+    public void onRecord(Row row, State state) {
+      if (crossLimit(row, state)) {
+        emitValue(1);
+      }
+    }
+  }
+
+  /** The total at the crossing depends on the order. */
+  public static class AlertWithTotal extends Base {
+    @Override
+    public void onRecord(Row row, State state) {
+      if (crossLimit(row, state)) {
+        emitValue(state.getLong(total));
+      }
+    }
+  }
+
+  /** Float addition is not associative. */
+  public static class FloatSum extends Base {
+    @Override
+    public void onRecord(Row row, State state) {
+      state.setDouble(floatTotal, state.getDouble(floatTotal) + row.getDouble(ratio));
+    }
+
+    @Override
+    public void onClose(State state) {
+      emitValue(state.getDouble(floatTotal));
+    }
+  }
+
+  /** Merges by replacing instead of adding. */
+  public static class WrongMerge extends Base implements MergeableComponent {
+    @Override
+    public void onRecord(Row row, State state) {
+      state.setLong(total, state.getLong(total) + 1);
+    }
+
+    @Override
+    public void onClose(State state) {
+      emitValue(state.getLong(total));
+    }
+
+    @Override
+    public void merge(State target, State source) {
+      target.setLong(total, source.getLong(total));
+    }
+  }
+
+  /** Emits only recent events, which looks deterministic on any one day. */
+  public static class ClockRead extends Base {
+    @Override
+    public void onRecord(Row row, State state) {
+      if (System.currentTimeMillis() - row.getLong(hour) < 86_400_000) {
+        emitValue(1);
+      }
+    }
+  }
+
+  /** Reads the clock through java.time. */
+  public static class DateRead extends Base {
+    @Override
+    public void onRecord(Row row, State state) {
+      emitValue(LocalDate.now(ZoneOffset.UTC).getYear());
+    }
+  }
+
+  /** Samples at random. */
+  public static class RandomSample extends Base {
+    @Override
+    public void onRecord(Row row, State state) {
+      emitValue(Math.random());
+    }
+  }
+
+  /** Moves large amounts into the next hour. */
+  public static class ShiftedHour extends Base {
+    @Override
+    public void onRecord(Row row, State state) {
+      out.setLong(
+          out.getField("hour"), row.getLong(hour) + (row.getLong(amount) > 70_000 ? 3_600_000 : 0));
+      emitValue(1);
+    }
+  }
+
+  /** Keeps its count in a field, which no checkpoint stores. */
+  public static class FieldState extends Base {
+    private long count;
+
+    @Override
+    public void onRecord(Row row, State state) {
+      emitValue(++count);
+    }
+  }
+}
