@@ -131,6 +131,11 @@ public final class LocalCluster implements AutoCloseable {
     getProcess(nodeId).pause();
   }
 
+  /** Lets the node run for half of the time, until {@link #resume}. */
+  public void halveSpeed(int nodeId) {
+    getProcess(nodeId).halveSpeed();
+  }
+
   public void resume(int nodeId) {
     getProcess(nodeId).resume();
   }

@@ -25,6 +25,10 @@ final class NodeProcess {
   private static final String PAUSE_SCRIPT =
       "trap '' INT HUP; kill -STOP $0; echo; read line; kill -CONT $0";
 
+  /** A status above 128 means that {@code read} has timed out, and so that its input is open. */
+  private static final String HALF_SPEED_SCRIPT =
+      "trap '' INT HUP; echo; while kill -STOP $0; read -t 0.01; kill -CONT $0; read -t 0.01; (($? > 128)); do :; done";
+
   private final NodeSpec spec;
   private final List<String> command;
   private final DataDirectory dataDirectory;
@@ -113,10 +117,19 @@ final class NodeProcess {
     }
   }
 
-  synchronized void pause() {
+  void pause() {
+    startPauser("sh", PAUSE_SCRIPT);
+  }
+
+  /** Suspends the process for every other 10 ms, until {@link #resume}. */
+  void halveSpeed() {
+    startPauser("bash", HALF_SPEED_SCRIPT);
+  }
+
+  private synchronized void startPauser(String shell, String script) {
     if (pauser == null && isRunning()) {
       try {
-        pauser = new ProcessBuilder("sh", "-c", PAUSE_SCRIPT, "" + getProcessId()).start();
+        pauser = new ProcessBuilder(shell, "-c", script, "" + getProcessId()).start();
         var _ = pauser.getInputStream().read();
       } catch (IOException exception) {
         throw new UncheckedIOException(exception);

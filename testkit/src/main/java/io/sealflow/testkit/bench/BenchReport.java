@@ -20,6 +20,10 @@ public final class BenchReport {
   private static final double SUSTAINED_RATE_SHARE = 0.99;
   private static final long SUSTAINED_ACK_MICROS = 1_000_000;
   private static final long SUSTAINED_OUTPUT_MICROS = 5_000_000;
+
+  /** Outputs count as current while none is later than this. */
+  private static final long CURRENT_OUTPUT_MICROS = 3_000_000;
+
   private static final long MEBIBYTE = 1 << 20;
 
   private final List<PartialReport> parts;
@@ -72,6 +76,7 @@ public final class BenchReport {
     Map<String, Object> all = new LinkedHashMap<>(values);
     all.put("ack_stall_ms_by_second", convertTimeline(measurements.ackStallMicros()));
     all.put("output_stall_ms_by_second", convertTimeline(measurements.outputStallMicros()));
+    all.put("hold_stall_ms_by_second", convertTimeline(measurements.holdStallMicros()));
     findUsage().ifPresent(usage -> all.put("server_samples", usage.samples()));
     return all;
   }
@@ -148,8 +153,11 @@ public final class BenchReport {
               fault.kind(),
               fault.target(),
               start,
+              TimeUnit.NANOSECONDS.toMillis(faults.get(index).returnNanos() - fault.nanos()),
               findMaxMillis(measurements.ackStallMicros().subMap(start, end)),
               findMaxMillis(measurements.outputStallMicros().subMap(start, end)),
+              findMaxMillis(measurements.holdStallMicros().subMap(start, end)),
+              measureTimeUntilCurrent(start, end),
               repair == null ? null : repair.millis(),
               repair == null ? null : repair.usedSpare()));
     }
@@ -157,14 +165,32 @@ public final class BenchReport {
   }
 
   /**
-   * A fault, the longest stalls that followed it and, for a worker, the return to three replicas.
+   * Returns the milliseconds from {@code startSecond} to the end of the last second in which an
+   * output was late, or null if outputs were late until the load ended.
    */
+  private @Nullable Long measureTimeUntilCurrent(long startSecond, long endSecond) {
+    long currentSecond =
+        Stream.of(measurements.outputStallMicros(), measurements.holdStallMicros())
+            .flatMap(stalls -> stalls.subMap(startSecond, endSecond).entrySet().stream())
+            .filter(stall -> stall.getValue() > CURRENT_OUTPUT_MICROS)
+            .mapToLong(stall -> stall.getKey() + 1)
+            .max()
+            .orElse(startSecond);
+    return TimeUnit.SECONDS.toNanos(currentSecond) > settings.getEndNanos()
+        ? null
+        : TimeUnit.SECONDS.toMillis(currentSecond - startSecond);
+  }
+
+  /** A fault, the longest stalls that followed it, and the times from its start to recovery. */
   public record FaultEffect(
       String kind,
       String target,
       long second,
+      long outageMs,
       double ackStallMs,
       double outputStallMs,
+      double holdStallMs,
+      @Nullable Long outputsCurrentMs,
       @Nullable Long threeReplicasMs,
       @Nullable Boolean usedSpare) {}
 

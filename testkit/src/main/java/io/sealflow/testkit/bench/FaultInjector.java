@@ -102,15 +102,15 @@ final class FaultInjector {
     if (role != null) {
       List<NodeSpec> targets = findTargets(role);
       if (!targets.isEmpty()) {
-        failNode(kind, targets.get(random.nextInt(targets.size())));
+        NodeSpec node = targets.get(random.nextInt(targets.size()));
+        failNodes(kind, node.name(), List.of(node));
       }
       return !targets.isEmpty();
     }
     if (kind == FaultKind.POWER_LOSS) {
-      recordFault(kind, "all nodes");
-      processes.getNodes().parallelStream().forEach(node -> processes.kill(node.id()));
-      Thread.sleep(plan.outage());
-      processes.getNodes().forEach(node -> processes.restart(node.id()));
+      failNodes(kind, "all nodes", processes.getNodes());
+    } else if (kind == FaultKind.ZONE_PAUSE || kind == FaultKind.ZONE_KILL) {
+      failZone(kind);
     } else if (kind == FaultKind.PRODUCER_PAUSE) {
       pauseProducer();
     } else if (drivers.size() > 1) {
@@ -142,32 +142,57 @@ final class FaultInjector {
     return nodes;
   }
 
-  private void failNode(FaultKind kind, NodeSpec node) throws InterruptedException {
-    List<ShardPlacement> placements =
-        kind.getRole() == NodeRole.WORKER ? admin.getStatus().join().placements() : List.of();
-    HistoryRecord.Fault fault = recordFault(kind, node.name());
-    switch (kind.getAction()) {
-      case KILL -> processes.kill(node.id());
-      case PAUSE -> processes.pause(node.id());
-      case WIPE -> processes.wipe(node.id());
-      case ROLLBACK -> {
-        processes.saveSnapshot(node.id());
-        Thread.sleep(plan.outage());
-        processes.rollBack(node.id());
-      }
+  private void failZone(FaultKind kind) throws InterruptedException {
+    String leaderZone = findTargets(NodeRole.CONTROLLER).getFirst().zone();
+    List<String> zones =
+        processes.getNodes().stream()
+            .map(NodeSpec::zone)
+            .distinct()
+            .filter(zone -> zone.equals(leaderZone) != plan.sparesLeader())
+            .toList();
+    String zone = zones.get(random.nextInt(zones.size()));
+    List<NodeSpec> nodes =
+        processes.getNodes().stream().filter(node -> node.zone().equals(zone)).toList();
+    boolean hasSequencer = !Collections.disjoint(nodes, findTargets(NodeRole.SEQUENCER));
+    failNodes(
+        kind,
+        zone + (plan.sparesLeader() ? "" : ", leader") + (hasSequencer ? ", sequencer" : ""),
+        nodes);
+  }
+
+  private void failNodes(FaultKind kind, String target, List<NodeSpec> nodes)
+      throws InterruptedException {
+    List<ShardPlacement> placements = admin.getStatus().join().placements();
+    HistoryRecord.Fault fault = recordFault(kind, target);
+    FaultKind.Action action = kind.getAction();
+    if (action == FaultKind.Action.ROLLBACK) {
+      nodes.forEach(node -> processes.saveSnapshot(node.id()));
+      Thread.sleep(plan.outage());
     }
-    CompletableFuture<PartialReport.@Nullable Repair> repair =
-        placements.isEmpty()
-            ? CompletableFuture.completedFuture(null)
-            : measureRepair(fault, placements);
+    nodes.parallelStream().forEach(node -> applyAction(action, node.id()));
+    // Only a worker that has stopped can be replaced before it returns.
+    CompletableFuture<PartialReport.@Nullable Repair> replacement =
+        kind.getRole() == NodeRole.WORKER && action != FaultKind.Action.SLOW
+            ? measureRepair(fault, placements)
+            : null;
     Thread.sleep(plan.outage());
-    if (kind.getAction() == FaultKind.Action.PAUSE) {
-      processes.resume(node.id());
-    } else {
-      processes.restart(node.id());
-    }
+    long returnNanos = context.clock().getNanos();
+    boolean isRunning = action == FaultKind.Action.PAUSE || action == FaultKind.Action.SLOW;
+    nodes.stream().map(NodeSpec::id).forEach(isRunning ? processes::resume : processes::restart);
+    PartialReport.Repair repair =
+        (replacement == null ? measureRepair(fault, placements) : replacement).join();
     injectedFaults.set(
-        injectedFaults.size() - 1, new PartialReport.InjectedFault(fault, repair.join()));
+        injectedFaults.size() - 1, new PartialReport.InjectedFault(fault, returnNanos, repair));
+  }
+
+  private void applyAction(FaultKind.Action action, int nodeId) {
+    switch (action) {
+      case KILL -> processes.kill(nodeId);
+      case PAUSE -> processes.pause(nodeId);
+      case SLOW -> processes.halveSpeed(nodeId);
+      case WIPE -> processes.wipe(nodeId);
+      case ROLLBACK -> processes.rollBack(nodeId);
+    }
   }
 
   /** Completes with null if the shards lack a replica until the end of the load. */
@@ -257,7 +282,7 @@ final class FaultInjector {
         new HistoryRecord.Fault(kind.toString(), target, context.clock().getNanos());
     LOGGER.info(
         "Fault at {} ms: {} of {}", TimeUnit.NANOSECONDS.toMillis(fault.nanos()), kind, target);
-    injectedFaults.add(new PartialReport.InjectedFault(fault, null));
+    injectedFaults.add(new PartialReport.InjectedFault(fault, fault.nanos(), null));
     context.history().accept(fault);
     return fault;
   }

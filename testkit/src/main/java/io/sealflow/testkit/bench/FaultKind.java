@@ -14,12 +14,18 @@ public enum FaultKind {
   WORKER_PAUSE(NodeRole.WORKER, Action.PAUSE),
   WORKER_WIPE(NodeRole.WORKER, Action.WIPE),
   WORKER_ROLLBACK(NodeRole.WORKER, Action.ROLLBACK),
+  /** A worker runs for half of the time. */
+  WORKER_SLOW(NodeRole.WORKER, Action.SLOW),
   SEQUENCER_KILL(NodeRole.SEQUENCER, Action.KILL),
   SEQUENCER_PAUSE(NodeRole.SEQUENCER, Action.PAUSE),
   CONTROLLER_KILL(NodeRole.CONTROLLER, Action.KILL),
   CONTROLLER_PAUSE(NodeRole.CONTROLLER, Action.PAUSE),
   CONTROLLER_WIPE(NodeRole.CONTROLLER, Action.WIPE),
   CONTROLLER_ROLLBACK(NodeRole.CONTROLLER, Action.ROLLBACK),
+  /** Pauses all nodes of one zone. */
+  ZONE_PAUSE(null, Action.PAUSE),
+  /** Kills all nodes of one zone. */
+  ZONE_KILL(null, Action.KILL),
   /** Kills all nodes at once. */
   POWER_LOSS(null, Action.KILL),
   /** A producer crashes, and a successor resumes. */
@@ -35,6 +41,7 @@ public enum FaultKind {
   enum Action {
     KILL,
     PAUSE,
+    SLOW,
     WIPE,
     ROLLBACK
   }

@@ -8,9 +8,12 @@ import java.util.List;
  *
  * @param outage how long a target stays down
  * @param recovery the least time from a target's return to the next fault
+ * @param sparesLeader whether a zone fault hits a zone without the controller leader
  */
-public record FaultPlan(List<FaultKind> kinds, Duration outage, Duration recovery) {
-  public static final FaultPlan NONE = new FaultPlan(List.of(), Duration.ZERO, Duration.ZERO);
+public record FaultPlan(
+    List<FaultKind> kinds, Duration outage, Duration recovery, boolean sparesLeader) {
+  public static final FaultPlan NONE =
+      new FaultPlan(List.of(), Duration.ZERO, Duration.ZERO, false);
 
   boolean hasFaults() {
     return !kinds.isEmpty();

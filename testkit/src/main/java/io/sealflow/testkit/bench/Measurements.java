@@ -21,12 +21,14 @@ import org.HdrHistogram.Histogram;
  * @param ackStallMicros by second since the start of the load, the longest time for which a
  *     producer waited without any acknowledgement
  * @param outputStallMicros by second, the greatest {@link Latency#SEAL_TO_DELIVERY}
+ * @param holdStallMicros by second, the greatest {@link Latency#CROSSING_TO_HOLD}
  */
 public record Measurements(
     long acknowledgedEvents,
     Map<Latency, byte[]> histograms,
     NavigableMap<Long, Long> ackStallMicros,
-    NavigableMap<Long, Long> outputStallMicros) {
+    NavigableMap<Long, Long> outputStallMicros,
+    NavigableMap<Long, Long> holdStallMicros) {
 
   static Measurements mergeAll(List<Measurements> parts) {
     Map<Latency, byte[]> histograms = new TreeMap<>();
@@ -39,7 +41,8 @@ public record Measurements(
         parts.stream().mapToLong(Measurements::acknowledgedEvents).sum(),
         histograms,
         mergeMaxima(parts.stream().map(Measurements::ackStallMicros)),
-        mergeMaxima(parts.stream().map(Measurements::outputStallMicros)));
+        mergeMaxima(parts.stream().map(Measurements::outputStallMicros)),
+        mergeMaxima(parts.stream().map(Measurements::holdStallMicros)));
   }
 
   static Histogram createHistogram() {

@@ -25,12 +25,18 @@ public record PartialReport(
     @Nullable Verification verification,
     @Nullable ServerUsage serverUsage) {
 
-  /** A fault. {@code repair} is null unless it hit a worker and was repaired during the load. */
-  public record InjectedFault(HistoryRecord.Fault fault, @Nullable Repair repair) {}
+  /**
+   * A fault.
+   *
+   * @param returnNanos when the target was resumed or restarted; for a producer, the fault's start
+   * @param repair null unless the fault hit nodes and was repaired during the load
+   */
+  public record InjectedFault(
+      HistoryRecord.Fault fault, long returnNanos, @Nullable Repair repair) {}
 
   /**
-   * The time from a worker's fault until every shard had three replicas, and whether a replica
-   * moved to another node.
+   * The time from a fault until every shard had three current replicas, and whether a replica moved
+   * to another node.
    */
   public record Repair(long millis, boolean usedSpare) {}
 

@@ -21,6 +21,7 @@ final class Recorder {
   private final Map<Latency, Histogram> histograms = new EnumMap<>(Latency.class);
   private final NavigableMap<Long, Long> ackStallMicros = new TreeMap<>();
   private final NavigableMap<Long, Long> outputStallMicros = new TreeMap<>();
+  private final NavigableMap<Long, Long> holdStallMicros = new TreeMap<>();
   private final Map<Latency, Long> latestScheduledNanos = new EnumMap<>(Latency.class);
   private long acknowledgedEvents;
 
@@ -38,6 +39,8 @@ final class Recorder {
       latestScheduledNanos.merge(latency, scheduledNanos, Math::max);
       if (latency == Latency.SEAL_TO_DELIVERY) {
         outputStallMicros.merge(TimeUnit.NANOSECONDS.toSeconds(nanos), micros, Math::max);
+      } else if (latency == Latency.CROSSING_TO_HOLD) {
+        holdStallMicros.merge(TimeUnit.NANOSECONDS.toSeconds(nanos), micros, Math::max);
       }
     }
   }
@@ -70,6 +73,7 @@ final class Recorder {
         acknowledgedEvents,
         encoded,
         new TreeMap<>(ackStallMicros),
-        new TreeMap<>(outputStallMicros));
+        new TreeMap<>(outputStallMicros),
+        new TreeMap<>(holdStallMicros));
   }
 }

@@ -78,6 +78,11 @@ final class BenchCommand implements Callable<Integer> {
   private double recoverySeconds = 4;
 
   @Option(
+      names = "--spare-leader",
+      description = "Zone faults hit a zone without the controller leader. Default: its zone.")
+  private boolean sparesLeader;
+
+  @Option(
       names = "--history",
       paramLabel = "FILE",
       description = "Keep the history, for 'sealflow check'.")
@@ -176,6 +181,7 @@ final class BenchCommand implements Callable<Integer> {
     return new FaultPlan(
         kinds,
         BenchLoadOptions.convertSeconds(outageSeconds),
-        BenchLoadOptions.convertSeconds(recoverySeconds));
+        BenchLoadOptions.convertSeconds(recoverySeconds),
+        sparesLeader);
   }
 }

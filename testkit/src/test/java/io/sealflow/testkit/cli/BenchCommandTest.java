@@ -21,6 +21,8 @@ import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs the benchmark commands against real node processes. */
 @Timeout(300)
@@ -73,6 +75,20 @@ class BenchCommandTest {
     assertThat(report.get("faults")).isNotEmpty();
     assertThat(runForJson(0, "check " + history).get("sink_records"))
         .isEqualTo(report.get("sink_records"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"zone-pause, zone-", "zone-kill --spare-leader, zone-", "worker-slow, worker-"})
+  void verifiesARunWithAFaultOfAZoneOrASlowWorker(String kind, String target) throws IOException {
+    JsonNode report =
+        runForJson(0, "bench --duration 6 --outage 2 --recovery 15 --fault " + kind + SMALL_LOAD);
+
+    assertThat(report.get("verified").asBoolean()).isTrue();
+    JsonNode fault = report.get("faults").get(0);
+    assertThat(fault.get("target").asText()).startsWith(target);
+    assertThat(fault.get("target").asText().contains("leader"))
+        .isEqualTo(kind.equals("zone-pause"));
+    assertThat(fault.get("outage_ms").asLong()).isGreaterThanOrEqualTo(2000);
   }
 
   @Test
