@@ -151,7 +151,7 @@ final class BacklogCheck {
             .allMatch(
                 source ->
                     input.appliedStep() >= Objects.requireNonNull(sources.get(source)).getStep())
-        && (stage.mode() == Stage.Mode.SEAL
+        && (stage.mode().emitsOnlyAtSteps()
             || DrainCheck.hasReadInputs(topology, placement, input.inputs(), requiredEnds));
   }
 

@@ -150,7 +150,7 @@ final class DrainCheck {
         stage.feeds().stream()
             .map(feed -> topology.feeds().get(feed).origin())
             .collect(Collectors.toSet());
-    boolean readsOneLog = stage.mode() == Stage.Mode.INHERITED_ORDER;
+    boolean readsOneLog = stage.mode().readsOneLog();
     return ends.entrySet().stream()
         .filter(end -> origins.contains(end.getKey().group()))
         .filter(end -> !readsOneLog || end.getKey().index() == placement.shard())

@@ -151,6 +151,8 @@ final class SimulatedControlPlane {
         false,
         checkpoint,
         rebuildProgress,
+        0,
+        null,
         null);
   }
 

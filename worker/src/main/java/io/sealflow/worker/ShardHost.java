@@ -10,7 +10,6 @@ import io.sealflow.protocol.env.Metrics;
 import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogPosition;
-import io.sealflow.protocol.topology.Stage;
 import io.sealflow.worker.checkpoint.CheckpointDownload;
 import io.sealflow.worker.checkpoint.CheckpointMessages.ChunkReply;
 import io.sealflow.worker.checkpoint.CheckpointMessages.ChunkRequest;
@@ -160,7 +159,7 @@ final class ShardHost implements ShardContext.Listener, CheckpointDownload.Liste
 
   @Override
   public void prepareOutputs(Manifest manifest, Runnable onPrepared) {
-    if (context.getStage().mode() != Stage.Mode.ARRIVAL) {
+    if (!context.getStage().mode().hasWrittenOutputs()) {
       List<LogId> logs = context.getOutputLogs();
       for (int index = 0; index < logs.size(); index++) {
         resources
@@ -237,6 +236,8 @@ final class ShardHost implements ShardContext.Listener, CheckpointDownload.Liste
         replica == null || restoration != null || alarm != null || replica.hasPendingWork(),
         getReportedCheckpoint(),
         getRebuildProgress(),
+        task.getBusyNanos(),
+        null,
         alarm == null && diskWaitTickCount >= DISK_ALARM_TICKS ? getDiskAlarm() : alarm);
   }
 
@@ -261,7 +262,7 @@ final class ShardHost implements ShardContext.Listener, CheckpointDownload.Liste
   private List<GroupOffsets> getInputOffsets(Frontier frontier) {
     List<GroupOffsets> inputs = new ArrayList<>();
     frontier.feeds().forEach(feed -> inputs.add(new GroupOffsets(feed.group(), feed.offsets())));
-    if (context.getStage().mode() == Stage.Mode.ORDER) {
+    if (context.getStage().mode().readsCuts()) {
       inputs.add(new GroupOffsets(context.getCutGroup(), new long[] {frontier.cutOffset()}));
     }
     return inputs;

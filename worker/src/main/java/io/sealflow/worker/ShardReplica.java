@@ -79,7 +79,7 @@ final class ShardReplica implements Checkpointer.Target {
     for (LogId log : context.getOutputLogs()) {
       OutputPosition position = outputPositions.get(outputs.size());
       outputs.add(
-          mode == Stage.Mode.ARRIVAL
+          mode.hasWrittenOutputs()
               ? resources
                   .arrivalLogs()
                   .openLog(

@@ -8,9 +8,12 @@ import java.util.Queue;
 import java.util.function.BooleanSupplier;
 
 /**
- * Shares the event loop among the shards that have work, and between them and network I/O. The
- * shard that has used the least time runs next. Equal numbers of turns would let shards with long
- * turns starve one that needs many short ones, such as one for each cut.
+ * Shares the event loop among the shards that have work, and between them and network I/O.
+ *
+ * <p>Foreground tasks do work that a quorum needs. Background tasks get the remaining time, and
+ * together a small share of a saturated node. Within each class, the task that has used the least
+ * time runs next. Equal numbers of turns would let shards with long turns starve one that needs
+ * many short ones, such as one for each cut.
  */
 final class ShardScheduler {
   private static final long SLICE_NANOS = Duration.ofMillis(4).toNanos();
@@ -20,10 +23,24 @@ final class ShardScheduler {
 
   private static final Duration YIELD_DELAY = Duration.ofNanos(20_000);
 
-  /** A shard's entry in the scheduler. */
+  /** While both classes have work, the foreground gets this many times the background's time. */
+  private static final int FOREGROUND_WEIGHT = 7;
+
+  /** The ready tasks of one class. */
+  private static final class RunQueue {
+    final Queue<Task> tasks =
+        new PriorityQueue<>(
+            Comparator.comparingLong((Task task) -> task.virtualNanos)
+                .thenComparingLong(task -> task.sequence));
+    long virtualNanos;
+  }
+
+  /** An entry in the scheduler. */
   final class Task {
     private final BooleanSupplier turn;
+    private RunQueue queue = foreground;
     private long virtualNanos;
+    private long busyNanos;
     private long sequence;
     private boolean isQueued;
     private boolean isRunRequested;
@@ -37,23 +54,45 @@ final class ShardScheduler {
       isRunRequested = true;
       if (!isQueued) {
         isQueued = true;
-        virtualNanos = Math.max(virtualNanos, currentVirtualNanos);
+        virtualNanos = Math.max(virtualNanos, queue.virtualNanos);
         sequence = nextSequence++;
-        readyTasks.add(this);
+        queue.tasks.add(this);
       }
       if (!isScheduled) {
         isScheduled = true;
         loop.execute(ShardScheduler.this::runSlice);
       }
     }
+
+    void setBackground(boolean isBackground) {
+      RunQueue target = isBackground ? background : foreground;
+      if (queue != target) {
+        boolean wasReady = queue.tasks.remove(this);
+        queue = target;
+        virtualNanos = target.virtualNanos;
+        if (wasReady) {
+          target.tasks.add(this);
+        }
+      }
+    }
+
+    boolean isBackground() {
+      return queue == background;
+    }
+
+    /** Returns the total duration of the task's turns. */
+    long getBusyNanos() {
+      return busyNanos;
+    }
   }
 
   private final EventLoop loop;
-  private final Queue<Task> readyTasks =
-      new PriorityQueue<>(
-          Comparator.comparingLong((Task task) -> task.virtualNanos)
-              .thenComparingLong(task -> task.sequence));
-  private long currentVirtualNanos;
+  private final RunQueue foreground = new RunQueue();
+  private final RunQueue background = new RunQueue();
+
+  /** The weighted time by which the background has run less than its share, while both had work. */
+  private long backgroundCreditNanos;
+
   private long nextSequence;
   private boolean isScheduled;
 
@@ -69,23 +108,38 @@ final class ShardScheduler {
   private void runSlice() {
     long nowNanos = loop.getMonotonicNanos();
     long startNanos = nowNanos;
-    for (int turnCount = 0; !readyTasks.isEmpty(); turnCount++) {
+    for (int turnCount = 0;
+        !foreground.tasks.isEmpty() || !background.tasks.isEmpty();
+        turnCount++) {
       if (turnCount == MAX_TURNS_PER_SLICE || nowNanos - startNanos > SLICE_NANOS) {
         loop.schedule(YIELD_DELAY, this::runSlice);
         return;
       }
-      Task task = readyTasks.remove();
-      currentVirtualNanos = task.virtualNanos;
-      task.isRunRequested = false;
-      boolean hasMoreWork = task.turn.getAsBoolean();
-      long endNanos = loop.getMonotonicNanos();
-      task.virtualNanos += endNanos - nowNanos;
-      nowNanos = endNanos;
-      task.isQueued = false;
-      if (hasMoreWork || task.isRunRequested) {
-        task.schedule();
-      }
+      nowNanos = runTurn(nowNanos);
     }
     isScheduled = false;
+  }
+
+  /** Returns the time at which the turn ended. */
+  private long runTurn(long startNanos) {
+    boolean isContended = !foreground.tasks.isEmpty() && !background.tasks.isEmpty();
+    boolean isBackgroundTurn = isContended ? backgroundCreditNanos > 0 : foreground.tasks.isEmpty();
+    RunQueue queue = isBackgroundTurn ? background : foreground;
+    Task task = queue.tasks.remove();
+    queue.virtualNanos = task.virtualNanos;
+    task.isRunRequested = false;
+    boolean hasMoreWork = task.turn.getAsBoolean();
+    long endNanos = loop.getMonotonicNanos();
+    long turnNanos = endNanos - startNanos;
+    task.virtualNanos += turnNanos;
+    task.busyNanos += turnNanos;
+    if (isContended) {
+      backgroundCreditNanos += Math.max(1, turnNanos) * (isBackgroundTurn ? -FOREGROUND_WEIGHT : 1);
+    }
+    task.isQueued = false;
+    if (hasMoreWork || task.isRunRequested) {
+      task.schedule();
+    }
+    return endNanos;
   }
 }

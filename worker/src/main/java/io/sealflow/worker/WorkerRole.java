@@ -118,8 +118,11 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
     boolean isWritten =
         topology != null
             && log.group().index() < topology.outputs().size()
-            && topology.stages().get(topology.outputs().get(log.group().index()).stage()).mode()
-                == Stage.Mode.ARRIVAL;
+            && topology
+                .stages()
+                .get(topology.outputs().get(log.group().index()).stage())
+                .mode()
+                .hasWrittenOutputs();
     return !isWritten && resources.computedLogs().isRecovering(log);
   }
 
@@ -197,7 +200,7 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
         continue;
       }
       Stage stage = topology.stages().get(id.stage());
-      if (stage.mode() != Stage.Mode.ARRIVAL) {
+      if (!stage.mode().hasWrittenOutputs()) {
         for (int output : stage.outputs()) {
           resources
               .journal()

@@ -6,8 +6,10 @@ import io.sealflow.protocol.env.EventLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Queue;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ShardSchedulerTest {
@@ -37,6 +39,45 @@ class ShardSchedulerTest {
     }
 
     assertThat(Arrays.stream(usedNanos)).allMatch(nanos -> Math.abs(nanos - 1e9) < 3e7);
+  }
+
+  @Test
+  void backgroundTasksTogetherGetAnEighthOfASaturatedNode() {
+    ShardScheduler.Task needed = startBusyTask();
+    List<ShardScheduler.Task> lagging = Stream.generate(this::startBusyTask).limit(20).toList();
+    lagging.forEach(task -> task.setBackground(true));
+    runUntil(8_000_000_000L);
+    assertThat(needed.getBusyNanos()).isBetween(6_950_000_000L, 7_050_000_000L);
+    assertThat(lagging).allMatch(task -> Math.abs(task.getBusyNanos() - 50_000_000) <= 2_000_000);
+  }
+
+  @Test
+  void backgroundTaskGetsAllIdleTimeAndNoCreditForIt() {
+    ShardScheduler.Task lagging = startBusyTask();
+    lagging.setBackground(true);
+    runUntil(1_000_000_000L);
+    assertThat(lagging.getBusyNanos()).isEqualTo(loop.nowNanos);
+    ShardScheduler.Task needed = startBusyTask();
+    lagging.setBackground(false);
+    runUntil(3_000_000_000L);
+    assertThat(needed.getBusyNanos()).isBetween(990_000_000L, 1_010_000_000L);
+  }
+
+  private ShardScheduler.Task startBusyTask() {
+    ShardScheduler.Task task =
+        scheduler.createTask(
+            () -> {
+              loop.nowNanos += 1_000_000;
+              return true;
+            });
+    task.schedule();
+    return task;
+  }
+
+  private void runUntil(long endNanos) {
+    while (loop.nowNanos < endNanos) {
+      loop.tasks.remove().run();
+    }
   }
 
   /** A loop whose clock advances only when a task says so. */

@@ -45,17 +45,17 @@ final class ShardReporter {
     Set<ByteBuffer> currentStatuses = new HashSet<>();
     for (ShardStatus status : source.getShardStatuses()) {
       ByteBuffer encoded =
-          ByteBuffer.wrap(RecordCodec.of(ShardStatus.class).encode(reduce(status, List.of())));
+          ByteBuffer.wrap(RecordCodec.of(ShardStatus.class).encode(reduce(status, List.of(), 0)));
       currentStatuses.add(encoded);
       if (!sentStatuses.contains(encoded)) {
-        reports.add(reduce(status, status.outputs()));
+        reports.add(reduce(status, status.outputs(), status.busyNanos()));
       }
     }
     sentStatuses = currentStatuses;
     return reports;
   }
 
-  private static ShardStatus reduce(ShardStatus status, List<LogPosition> outputs) {
+  private static ShardStatus reduce(ShardStatus status, List<LogPosition> outputs, long busyNanos) {
     return new ShardStatus(
         status.stage(),
         status.shard(),
@@ -66,6 +66,8 @@ final class ShardReporter {
         false,
         status.checkpoint(),
         status.rebuildProgress(),
+        busyNanos,
+        status.poisonRecord(),
         status.alarm());
   }
 }

@@ -23,7 +23,6 @@ import io.sealflow.protocol.metadata.ProducerSet;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.ShardPlacement;
 import io.sealflow.protocol.seal.SealMap;
-import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
 import java.util.ArrayList;
 import java.util.List;
@@ -143,7 +142,7 @@ public final class Deployer {
     requireNodeCount(NodeRole.INGEST, ShardPlacement.REPLICA_COUNT);
     requireNodeCount(
         NodeRole.WORKER, topology.stages().isEmpty() ? 0 : ShardPlacement.REPLICA_COUNT);
-    if (topology.stages().stream().anyMatch(stage -> stage.mode() == Stage.Mode.ORDER)) {
+    if (topology.stages().stream().anyMatch(stage -> stage.mode().readsCuts())) {
       requireNodeCount(NodeRole.SEQUENCER, 1);
     }
   }

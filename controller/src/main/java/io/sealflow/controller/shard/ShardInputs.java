@@ -28,7 +28,7 @@ final class ShardInputs {
     Set<LogId> readLogs = new LinkedHashSet<>();
     for (int feed : stage.feeds()) {
       LogGroup origin = topology.feeds().get(feed).origin();
-      if (stage.mode() == Stage.Mode.INHERITED_ORDER) {
+      if (stage.mode().readsOneLog()) {
         readLogs.add(origin.getLog(shard));
       } else {
         IntStream.range(0, locator.getLogCount(origin))
@@ -36,10 +36,10 @@ final class ShardInputs {
             .forEach(readLogs::add);
       }
     }
-    if (stage.mode() == Stage.Mode.ORDER) {
+    if (stage.mode().readsCuts()) {
       readLogs.add(new LogGroup(LogGroup.Kind.CUTS, stageIndex).getLog(0));
     }
-    if (stage.mode() == Stage.Mode.ARRIVAL) {
+    if (stage.mode().hasWrittenOutputs()) {
       for (int output : stage.outputs()) {
         readLogs.add(new LogGroup(LogGroup.Kind.OUTPUT, output).getLog(shard));
       }

@@ -13,7 +13,6 @@ import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.ShardPlacement;
 import io.sealflow.protocol.metadata.Truncation;
 import io.sealflow.protocol.metadata.WrittenLogRecord;
-import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -183,7 +182,7 @@ public final class Truncator {
       groups.add(new LogGroup(LogGroup.Kind.OUTPUT, output));
     }
     for (int stage = 0; stage < topology.stages().size(); stage++) {
-      if (topology.stages().get(stage).mode() == Stage.Mode.ORDER) {
+      if (topology.stages().get(stage).mode().readsCuts()) {
         groups.add(new LogGroup(LogGroup.Kind.CUTS, stage));
       }
     }

@@ -80,8 +80,7 @@ public final class LocalPipeline {
     }
     Stage stage = topology.stages().get(stageIndex);
     shards.add(new Shard(stage, replicas));
-    boolean isOrdered =
-        stage.mode() == Stage.Mode.ORDER || stage.mode() == Stage.Mode.INHERITED_ORDER;
+    boolean isOrdered = stage.mode().isOrdered();
     List<List<LocalReplica>> groups =
         isOrdered ? List.of(replicas) : replicas.stream().map(List::of).toList();
     groups.forEach(
@@ -153,7 +152,7 @@ public final class LocalPipeline {
   public Set<String> findDivergentOutputs() {
     Set<String> names = new LinkedHashSet<>();
     for (Shard shard : shards) {
-      boolean isMultiset = shard.stage().mode() == Stage.Mode.ARRIVAL;
+      boolean isMultiset = shard.stage().mode().hasWrittenOutputs();
       for (int output : shard.stage().outputs()) {
         long versionCount =
             shard.replicas().stream()

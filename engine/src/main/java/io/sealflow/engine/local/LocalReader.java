@@ -51,7 +51,7 @@ final class LocalReader {
       LogGroup origin = topology.feeds().get(feed).origin();
       int logCount = origin.kind() == LogGroup.Kind.SOURCE ? 1 : getWriter(origin).shardCount();
       for (int log = 0; log < logCount; log++) {
-        if (stage.mode() != Stage.Mode.INHERITED_ORDER || log == shard) {
+        if (!stage.mode().readsOneLog() || log == shard) {
           cursors.add(new Cursor(feed, origin.getLog(log)));
         }
       }

@@ -3,6 +3,7 @@ package io.sealflow.protocol.control;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogPosition;
+import io.sealflow.protocol.id.PoisonRecord;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  *     keeps it, or a newer one, for as long as it holds the shard.
  * @param rebuildProgress 0 unless it is being rebuilt from a peer; then a count that rises while
  *     the rebuild advances. A rebuild ends with the replica's first checkpoint of its own.
+ * @param busyNanos the time for which the replica has run since its node started it
+ * @param poisonRecord the record that has stopped the replica, if it may be skipped
  * @param alarm why the replica has stopped; names the component if one is at fault
  */
 public record ShardStatus(
@@ -32,6 +35,8 @@ public record ShardStatus(
     boolean hasPendingWork,
     @Nullable Checkpoint checkpoint,
     long rebuildProgress,
+    long busyNanos,
+    @Nullable PoisonRecord poisonRecord,
     @Nullable String alarm) {
 
   /** Entries and steps that a replica has processed. */

@@ -3,7 +3,6 @@ package io.sealflow.protocol.metadata;
 import io.sealflow.protocol.feed.LogLocator;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
-import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -49,7 +48,7 @@ final class MetadataLogLocator implements LogLocator {
     Topology topology = metadata.getTopology();
     if (topology != null && log.group().kind() == LogGroup.Kind.OUTPUT) {
       int stage = getStage(topology, log.group());
-      if (topology.stages().get(stage).mode() != Stage.Mode.ARRIVAL) {
+      if (!topology.stages().get(stage).mode().hasWrittenOutputs()) {
         return metadata.getShardNodes(stage, log.index());
       }
     }

@@ -29,6 +29,31 @@ public record Stage(
      * The only feed comes from an ordered stage with the same shard count, and shard i reads only
      * log i, in offset order, with steps applied at their markers. Outputs are computed logs.
      */
-    INHERITED_ORDER
+    INHERITED_ORDER;
+
+    /** Returns whether outputs are written logs with one writer; otherwise they are computed. */
+    public boolean hasWrittenOutputs() {
+      return this == ARRIVAL;
+    }
+
+    /** Returns whether all replicas apply rows in one order, so that entry boundaries matter. */
+    public boolean isOrdered() {
+      return this == ORDER || this == INHERITED_ORDER;
+    }
+
+    /** Returns whether the stage has a cut log. */
+    public boolean readsCuts() {
+      return this == ORDER;
+    }
+
+    /** Returns whether shard i reads only log i of its feed; otherwise it reads every log. */
+    public boolean readsOneLog() {
+      return this == INHERITED_ORDER;
+    }
+
+    /** Returns whether rows cause output only when a step closes them. */
+    public boolean emitsOnlyAtSteps() {
+      return this == SEAL;
+    }
   }
 }

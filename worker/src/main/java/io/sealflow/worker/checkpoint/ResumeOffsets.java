@@ -23,15 +23,15 @@ public final class ResumeOffsets {
     List<GroupOffsets> offsets = new ArrayList<>();
     for (GroupPosition feed : frontier.feeds()) {
       offsets.add(
-          mode == Stage.Mode.INHERITED_ORDER
+          mode.readsOneLog()
               ? createShardOffsets(context, feed.group(), feed.getOffset(context.id().shard()))
               : new GroupOffsets(feed.group(), feed.offsets()));
     }
-    if (mode == Stage.Mode.ORDER) {
+    if (mode.readsCuts()) {
       // A new sequencer continues from the last cut, so that one is always retained.
       long cutOffset = Math.max(0, frontier.cutOffset() - 1);
       offsets.add(new GroupOffsets(context.getCutGroup(), new long[] {cutOffset}));
-    } else if (mode == Stage.Mode.ARRIVAL) {
+    } else if (mode.hasWrittenOutputs()) {
       List<LogId> logs = context.getOutputLogs();
       for (int index = 0; index < logs.size(); index++) {
         offsets.add(

@@ -9,7 +9,6 @@ import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.MetadataChange;
 import io.sealflow.protocol.metadata.NodeRecord;
 import io.sealflow.protocol.metadata.RecordKey;
-import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
 import io.sealflow.worker.election.WriterElection;
 import io.sealflow.worker.election.WriterElections;
@@ -73,7 +72,7 @@ public final class SequencerRole {
     }
     isDeployed = true;
     for (int stage = 0; stage < topology.stages().size(); stage++) {
-      if (topology.stages().get(stage).mode() == Stage.Mode.ORDER) {
+      if (topology.stages().get(stage).mode().readsCuts()) {
         elections.joinElection(
             CutWriter.getCutLog(stage), () -> sequencerNodes, new StageListener(stage));
       }
