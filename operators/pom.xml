@@ -9,7 +9,7 @@
   <artifactId>sealflow-operators</artifactId>
   <description>Vectorized expressions, built-in operators and the host of custom components.</description>
   <dependencies>
-    <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-model</artifactId></dependency>
+    <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-analyzer</artifactId></dependency>
     <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-protocol</artifactId></dependency>
     <dependency><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-core</artifactId></dependency>
     <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-api</artifactId></dependency>

@@ -5,6 +5,7 @@ import io.sealflow.model.Component;
 import io.sealflow.model.Diagnostic;
 import io.sealflow.model.Pipeline;
 import io.sealflow.model.Release;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.model.Signature;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -16,12 +17,14 @@ import java.util.Objects;
 /** Derives the properties of streams, places coordination, and validates the resulting plan. */
 public final class Analyzer {
   private final Pipeline pipeline;
+  private final RuleVersion rules;
   private final StreamGraph graph;
   private final ConfluenceRule confluence;
   private final SealPropagation seals;
 
   private Analyzer(Pipeline pipeline) {
     this.pipeline = pipeline;
+    this.rules = pipeline.rules();
     this.graph = new StreamGraph(pipeline);
     this.confluence = new ConfluenceRule(pipeline, graph);
     this.seals = new SealPropagation(pipeline, graph, confluence);
@@ -59,7 +62,7 @@ public final class Analyzer {
     for (Component component : pipeline.components()) {
       ComponentAnalysis result = analyzeComponent(component);
       components.put(component.getName(), result);
-      diagnostics.addAll(new DiagnosticRules(result, streams).findDiagnostics());
+      diagnostics.addAll(new DiagnosticRules(result, streams, rules).findDiagnostics());
     }
     return new Analysis(
         pipeline,
@@ -84,10 +87,10 @@ public final class Analyzer {
         signature.getWriters().stream().map(Signature.Input::name).toList(),
         placement.partitionTerms(),
         placement.prefixTerms(),
-        (byPartition && signature.orderBy().isEmpty())
-            ? CanonicalOrderRule.getDefaultOrder(signature, seals::getTerms)
-            : signature.orderBy(),
-        byPartition && CanonicalOrderRule.canFoldOnArrival(labelling.paths()),
+        placement.orderBy(),
+        CanonicalOrderRule.getTieOrder(component, rules),
+        byPartition && CanonicalOrderRule.canFoldOnArrival(labelling.paths(), rules),
+        TimerRule.getTimerRules(component, placement, seals::getTerms, rules),
         placement.coordination() == Coordination.ORDER
             ? new OrderReuseRule(graph, seals).findReusedOrder(component)
             : null,

@@ -1,6 +1,8 @@
 package io.sealflow.analyzer;
 
+import io.sealflow.model.Component;
 import io.sealflow.model.ComponentPath;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.model.Signature;
 import io.sealflow.model.SortKey;
 import java.util.List;
@@ -46,11 +48,29 @@ final class CanonicalOrderRule {
     return millis;
   }
 
-  /** Returns whether the single writing path is commutative and shows no intermediate state. */
-  static boolean canFoldOnArrival(List<ComponentPath> paths) {
+  /**
+   * Returns the inputs in the order that breaks ties: by position, except that a left record of a
+   * {@code latest} join follows, and so matches, a right record of equal time.
+   */
+  static List<String> getTieOrder(Component component, RuleVersion rules) {
+    List<String> names = component.getInputs().stream().map(Signature.Input::name).toList();
+    return rules != RuleVersion.V1 && LatestJoinRule.isLatestJoin(component)
+        ? names.reversed()
+        : names;
+  }
+
+  /**
+   * Returns whether the single writing path is commutative, and its input shows no intermediate
+   * state. Another path from that input would emit in arrival order.
+   */
+  static boolean canFoldOnArrival(List<ComponentPath> paths, RuleVersion rules) {
     List<ComponentPath> writing = paths.stream().filter(path -> path.label().isWriting()).toList();
-    return writing.size() == 1
-        && writing.getFirst().commutative()
-        && (writing.getFirst().isFinal() || !writing.getFirst().emits());
+    if (writing.size() != 1 || !writing.getFirst().commutative()) {
+      return false;
+    }
+    return (rules == RuleVersion.V1 ? writing : paths)
+        .stream()
+            .filter(path -> path.from().equals(writing.getFirst().from()))
+            .allMatch(path -> path.isFinal() || !path.emits());
   }
 }

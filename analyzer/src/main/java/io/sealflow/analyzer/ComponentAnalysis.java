@@ -5,6 +5,7 @@ import io.sealflow.model.ComponentPath;
 import io.sealflow.model.PathLabel;
 import io.sealflow.model.Release;
 import io.sealflow.model.SortKey;
+import io.sealflow.model.TimerRules;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,10 +24,13 @@ import org.jspecify.annotations.Nullable;
  * @param prefixTerms under release PREFIX, all inputs' terms restricted to the first {@code
  *     orderBy} field: a record is released when all are closed for it. Otherwise empty
  * @param orderBy the leading keys of the canonical order: the explicit {@code order_by}, else the
- *     finest time field that all writers have, else empty. The input's position follows, then all
- *     other fields that the component reads or copies, in schema order
+ *     finest time field that all writers have, else empty. The input follows, then all other fields
+ *     that the component reads or copies, in schema order
+ * @param tieOrder the names of the inputs, in the order in which records with equal {@code orderBy}
+ *     keys are applied
  * @param foldsOnArrival whether the sort is skipped under release PARTITION, because the single
  *     writing path is commutative and is final or non-emitting
+ * @param timerRules what applies if the component uses timers
  * @param reusedOrder the upstream component placed ORDER whose output order this component, also
  *     placed ORDER, can use instead of an order of its own
  * @param onCycle whether an output of the component is on a cycle
@@ -42,7 +46,9 @@ public record ComponentAnalysis(
     List<SealTerm> partitionTerms,
     List<SealTerm> prefixTerms,
     List<SortKey> orderBy,
+    List<String> tieOrder,
     boolean foldsOnArrival,
+    TimerRules timerRules,
     @Nullable String reusedOrder,
     boolean onCycle) {
 

@@ -5,6 +5,7 @@ import io.sealflow.model.ComponentPath;
 import io.sealflow.model.Diagnostic;
 import io.sealflow.model.Durations;
 import io.sealflow.model.Release;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.model.Signature;
 import io.sealflow.model.SortKey;
 import java.util.List;
@@ -14,11 +15,16 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Finds the errors and warnings of one placed component. */
-record DiagnosticRules(ComponentAnalysis component, Map<String, StreamAnalysis> streams) {
+record DiagnosticRules(
+    ComponentAnalysis component, Map<String, StreamAnalysis> streams, RuleVersion rules) {
   private static final long LARGE_BUFFER_MILLIS = 3_600_000;
 
   List<Diagnostic> findDiagnostics() {
-    return Stream.of(checkFinality(), checkRequestedOrder(), checkGate(), checkBuffer())
+    return Stream.of(
+            checkFinality(),
+            checkDefaultOrder().or(this::checkRequestedOrder),
+            checkGate(),
+            checkBuffer())
         .flatMap(Optional::stream)
         .toList();
   }
@@ -49,6 +55,34 @@ record DiagnosticRules(ComponentAnalysis component, Map<String, StreamAnalysis> 
               + "; join on a sealed field, or set `force_order: true` to accept \"no match has arrived yet\"");
     }
     return Optional.empty();
+  }
+
+  /** Arrival order would silently replace the event time by which a latest join is ordered. */
+  private Optional<Diagnostic> checkDefaultOrder() {
+    if (component.coordination() != Coordination.ORDER
+        || !LatestJoinRule.needsDefaultOrder(component.component(), this::getTerms, rules)) {
+      return Optional.empty();
+    }
+    List<String> times =
+        getSignature().inputs().stream()
+            .map(
+                input ->
+                    "`"
+                        + input.stream()
+                        + "` has "
+                        + Phrases.joinNames(
+                            getTerms(input.stream()).stream()
+                                .flatMap(term -> term.timeFields().stream())
+                                .map(SealTerm.TimeField::name)
+                                .distinct()
+                                .toList(),
+                            "and"))
+            .toList();
+    return createError(
+        "AMBIGUOUS_TIME",
+        "matches by event time, but no single field is the sealed time of both inputs ("
+            + String.join("; ", times)
+            + "); give the times one name with a map, name the field in `order_by`, or set `force_order: true` to accept arrival order");
   }
 
   /** Under ORDER, arrival order would silently replace the order that the file asks for. */
@@ -112,8 +146,7 @@ record DiagnosticRules(ComponentAnalysis component, Map<String, StreamAnalysis> 
     SortKey first = component.orderBy().getFirst();
     boolean buffersEvents =
         component.component().signature().getWriters().stream()
-            .flatMap(
-                writer -> Objects.requireNonNull(streams.get(writer.stream())).terms().stream())
+            .flatMap(writer -> getTerms(writer.stream()).stream())
             .anyMatch(
                 term ->
                     term.getGranularityMillis() < LARGE_BUFFER_MILLIS
@@ -129,6 +162,10 @@ record DiagnosticRules(ComponentAnalysis component, Map<String, StreamAnalysis> 
             + " of input before it sorts by `"
             + first
             + "`; filter or aggregate first, or start `order_by` with the sealed time");
+  }
+
+  private List<SealTerm> getTerms(String stream) {
+    return Objects.requireNonNull(streams.get(stream)).terms();
   }
 
   private Signature getSignature() {

@@ -1,6 +1,8 @@
 package io.sealflow.analyzer;
 
+import io.sealflow.model.Component;
 import io.sealflow.model.Release;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.model.Signature;
 import io.sealflow.model.SortKey;
 import java.util.ArrayList;
@@ -19,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  *       Every writer counts: with sealed events and unsealed exemptions, only one replica may have
  *       the exemption when the hour closes. A reader's seal does not protect the state it reads.
  *   <li>{@code order_by} starts with a sealed time of all inputs: seal, by prefix. Readers count,
- *       because a late read would see writes that follow it.
+ *       because a late read would see writes that follow it. A {@code latest} join has a default
+ *       order.
  *   <li>Otherwise: order.
  * </ol>
  */
@@ -34,42 +37,60 @@ final class PlacementRule {
       @Nullable Release release,
       boolean needsOrder,
       List<SealTerm> partitionTerms,
-      List<SealTerm> prefixTerms) {}
+      List<SealTerm> prefixTerms,
+      List<SortKey> orderBy) {}
 
+  private final Component component;
+  private final RuleVersion rules;
   private final Signature signature;
   private final Function<String, List<SealTerm>> streamTerms;
   private final List<String> gate;
 
-  PlacementRule(Signature signature, Function<String, List<SealTerm>> streamTerms) {
-    this.signature = signature;
+  PlacementRule(
+      Component component, Function<String, List<SealTerm>> streamTerms, RuleVersion rules) {
+    this.component = component;
+    this.rules = rules;
+    this.signature = component.signature();
     this.streamTerms = streamTerms;
     this.gate = signature.getEffectiveGate();
   }
 
   Placement placeComponent(boolean confluent) {
     List<SealTerm> partitionTerms = restrictTerms(signature.getWriters(), gate);
-    List<SealTerm> prefixTerms = getPrefixTerms();
+    List<SortKey> orderBy = signature.orderBy();
+    List<SortKey> prefixOrder =
+        LatestJoinRule.needsDefaultOrder(component, streamTerms, rules)
+            ? LatestJoinRule.findDefaultOrder(signature, streamTerms)
+            : orderBy;
+    List<SealTerm> prefixTerms = getPrefixTerms(prefixOrder);
     boolean byPartition = signature.release() != Release.PREFIX && !partitionTerms.isEmpty();
     boolean needsOrder = !confluent && !byPartition && prefixTerms.isEmpty();
     if (signature.forceOrder() || needsOrder) {
-      return new Placement(Coordination.ORDER, null, needsOrder, partitionTerms, List.of());
+      return new Placement(
+          Coordination.ORDER, null, needsOrder, partitionTerms, List.of(), orderBy);
     }
     if (confluent) {
-      return new Placement(Coordination.NONE, null, false, partitionTerms, List.of());
+      return new Placement(Coordination.NONE, null, false, partitionTerms, List.of(), orderBy);
     }
     if (byPartition) {
-      return new Placement(Coordination.SEAL, Release.PARTITION, false, partitionTerms, List.of());
+      return new Placement(
+          Coordination.SEAL,
+          Release.PARTITION,
+          false,
+          partitionTerms,
+          List.of(),
+          orderBy.isEmpty() ? CanonicalOrderRule.getDefaultOrder(signature, streamTerms) : orderBy);
     }
     return new Placement(
         Coordination.SEAL,
         Release.PREFIX,
         false,
         holdBackPartitions(partitionTerms, prefixTerms),
-        prefixTerms);
+        prefixTerms,
+        prefixOrder);
   }
 
-  private List<SealTerm> getPrefixTerms() {
-    List<SortKey> orderBy = signature.orderBy();
+  private List<SealTerm> getPrefixTerms(List<SortKey> orderBy) {
     if (orderBy.isEmpty() || orderBy.getFirst().descending()) {
       return List.of();
     }

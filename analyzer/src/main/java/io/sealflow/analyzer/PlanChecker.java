@@ -71,8 +71,8 @@ final class PlanChecker {
             .anyMatch(path -> path.label() == PathLabel.OR || path.label() == PathLabel.OW);
     boolean partitionsClose = signature.release() != Release.PREFIX && doPartitionsClose(component);
     boolean prefixAdvances =
-        !signature.orderBy().isEmpty()
-            && !signature.orderBy().getFirst().descending()
+        !component.orderBy().isEmpty()
+            && !component.orderBy().getFirst().descending()
             && signature.inputs().stream()
                 .allMatch(
                     input ->
@@ -80,7 +80,7 @@ final class PlanChecker {
                             input,
                             term ->
                                 hasTimeField(
-                                    term, List.of(signature.orderBy().getFirst().field()))));
+                                    term, List.of(component.orderBy().getFirst().field()))));
     boolean automatic = !signature.forceOrder();
     boolean valid =
         switch (component.coordination()) {

@@ -5,6 +5,7 @@ import io.sealflow.model.Component;
 import io.sealflow.model.ComponentPath;
 import io.sealflow.model.Pipeline;
 import io.sealflow.model.Release;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.model.Signature;
 import io.sealflow.model.Source;
 import io.sealflow.model.expression.Expressions.Lineage;
@@ -35,12 +36,14 @@ final class SealPropagation {
   private record SealLoss(String origin, @Nullable String mergingComponent) {}
 
   private final ConfluenceRule confluence;
+  private final RuleVersion rules;
   private final Map<String, List<SealTerm>> termsByStream = new HashMap<>();
   private final Map<String, SealLoss> losses = new HashMap<>();
   private final Map<String, Placement> placements = new HashMap<>();
 
   SealPropagation(Pipeline pipeline, StreamGraph graph, ConfluenceRule confluence) {
     this.confluence = confluence;
+    this.rules = pipeline.rules();
     for (Source source : pipeline.sources()) {
       Source.Seal seal = source.seal();
       if (seal == null) {
@@ -85,7 +88,7 @@ final class SealPropagation {
     return placements.computeIfAbsent(
         component.getName(),
         _ ->
-            new PlacementRule(component.signature(), this::getTerms)
+            new PlacementRule(component, this::getTerms, rules)
                 .placeComponent(
                     ConfluenceRule.isConfluent(confluence.getLabelling(component).paths())));
   }

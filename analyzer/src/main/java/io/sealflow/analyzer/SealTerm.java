@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,6 +96,12 @@ public record SealTerm(String source, List<List<String>> keyCopies, List<TimeFie
       }
     }
     return null;
+  }
+
+  /** Returns the time field {@code name}, or throws if the term has none of that name. */
+  public TimeField getTimeField(String name) {
+    return Objects.requireNonNull(
+        findTimeField(name), () -> "no time field '" + name + "' in " + this);
   }
 
   /** Returns this term restricted to {@code gate}, or null if the gate does not cover it. */

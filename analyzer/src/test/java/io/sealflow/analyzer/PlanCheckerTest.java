@@ -63,7 +63,9 @@ class PlanCheckerTest {
             partitionTerms,
             old.prefixTerms(),
             old.orderBy(),
+            old.tieOrder(),
             old.foldsOnArrival(),
+            old.timerRules(),
             old.reusedOrder(),
             old.onCycle()));
     return new Analysis(

@@ -49,7 +49,8 @@ public final class PipelineCompiler implements CompiledPipeline.Compiler {
   public CompiledPipeline compile(Bundle bundle) {
     PlannerOptions options = PlannerOptions.parse(bundle.options());
     ClassLoader classLoader = ComponentJars.createClassLoader(bundle.jars());
-    PipelineFiles files = new PipelineFiles(FILE_NAME, bundle.pipelineText(), bundle.tables());
+    PipelineFiles files =
+        new PipelineFiles(FILE_NAME, bundle.pipelineText(), bundle.tables(), options.rules());
     Analysis analysis = Bundles.analyzeForDeployment(files, classLoader);
     OperatorCatalog catalog = new OperatorCatalog(classLoader, bundle.options());
     return new Compiled(Planner.createPlan(analysis, catalog, options));

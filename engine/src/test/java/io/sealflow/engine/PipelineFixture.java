@@ -2,11 +2,15 @@ package io.sealflow.engine;
 
 import io.sealflow.api.Schema;
 import io.sealflow.engine.local.LocalPipeline;
+import io.sealflow.model.RuleVersion;
+import io.sealflow.model.load.PipelineFiles;
 import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.engine.CompiledPipeline;
+import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -52,11 +56,33 @@ final class PipelineFixture {
   }
 
   PipelineFixture(String componentsAndSinks, Map<String, String> options, long memoryLimitBytes) {
-    CompiledPipeline compiled =
-        new PipelineCompiler().compile(Bundles.create(getText(componentsAndSinks), options));
+    this(Bundles.create(getText(componentsAndSinks), options), memoryLimitBytes);
+  }
+
+  private PipelineFixture(Bundle bundle, long memoryLimitBytes) {
+    CompiledPipeline compiled = new PipelineCompiler().compile(bundle);
     topology = compiled.getTopology();
     LocalPipeline.Settings settings = new LocalPipeline.Settings(1, 3, memoryLimitBytes, 0.02);
     pipeline = new LocalPipeline(compiled, TestDisks.createDisk(), settings);
+  }
+
+  /** Returns the fixture of a complete pipeline file, which has sources of its own. */
+  static PipelineFixture load(String text, RuleVersion rules) {
+    PipelineFiles files = new PipelineFiles("pipeline.yaml", text, Map.of(), rules);
+    return new PipelineFixture(Bundles.create(files, List.of(), Map.of()), Long.MAX_VALUE);
+  }
+
+  /** Appends one entry with {@code rows}, which have the fields that {@code source} sends. */
+  void appendRows(String source, List<?>... rows) {
+    BatchBuilder builder =
+        new BatchBuilder(
+            topology.sources().stream()
+                .filter(each -> each.name().equals(source))
+                .findFirst()
+                .orElseThrow()
+                .schema());
+    Arrays.stream(rows).forEach(row -> builder.addRow(new ArrayList<>(row)));
+    pipeline.append(source, builder.build());
   }
 
   static String getText(String componentsAndSinks) {

@@ -7,7 +7,11 @@ import java.util.Map;
 
 /** A valid, fully resolved pipeline. All lists have the order of the file. */
 public record Pipeline(
-    String name, List<Source> sources, List<Component> components, List<Sink> sinks) {
+    String name,
+    List<Source> sources,
+    List<Component> components,
+    List<Sink> sinks,
+    RuleVersion rules) {
   /** The name of the implicit sink of records that make a component fail. */
   public static final String ERRORS_SINK = "errors";
 

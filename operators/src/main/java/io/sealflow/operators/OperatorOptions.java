@@ -1,27 +1,37 @@
 package io.sealflow.operators;
 
+import io.sealflow.model.TimerRules;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What the placement of a component means for its operator.
  *
  * @param windowFields the gate fields that are time fields of a seal; state is grouped by them
- * @param isOutputHeld whether the output and errors that {@code process} causes are held in memory
- *     until their partition closes. They are then emitted by partition: output in the order in
- *     which it was caused, errors in canonical order. Set it to fold before the partition closes.
+ * @param heldInputs the indexes of the inputs whose output and errors are held in memory until
+ *     their partition closes. They are then emitted by partition: output in the order in which it
+ *     was caused, errors in canonical order. An input that is folded before its partition closes
+ *     needs this.
  * @param timeField under release {@code prefix} the first {@code order_by} field, which drives
  *     timers and state expiry; null otherwise
+ * @param timerRules what applies to the timers of a custom component
  * @param isSpeculative whether all rows pass through {@link Speculation} first
  * @param sharedTable null unless the operator is one of the two that share this table
  */
 public record OperatorOptions(
     List<String> windowFields,
-    boolean isOutputHeld,
+    Set<Integer> heldInputs,
     @Nullable String timeField,
+    TimerRules timerRules,
     boolean isSpeculative,
     @Nullable SharedTable sharedTable) {
-  /** No windows, no held output and no timers. */
+  /** No windows, no held output and no computed time fields. */
   public static final OperatorOptions DEFAULT =
-      new OperatorOptions(List.of(), false, null, false, null);
+      new OperatorOptions(List.of(), Set.of(), null, TimerRules.DEFAULT, false, null);
+
+  public OperatorOptions withTimerRules(TimerRules newTimerRules) {
+    return new OperatorOptions(
+        windowFields, heldInputs, timeField, newTimerRules, isSpeculative, sharedTable);
+  }
 }

@@ -50,8 +50,13 @@ public interface StatefulOperator {
   /**
    * Under release {@code prefix}: all rows whose time field is less than {@code timeMillis} have
    * been processed. Fires timers and frees expired state. Times never decrease.
+   *
+   * @return false if timers remain after a few milliseconds; the call must then be repeated before
+   *     any other
    */
-  default void advanceTime(long timeMillis) {}
+  default boolean advanceTime(long timeMillis) {
+    return true;
+  }
 
   /** Starts to write the whole state, which must not change until the result is complete. */
   SlicedIo writeSnapshot(DataOutput output) throws IOException;

@@ -3,6 +3,7 @@ package io.sealflow.operators;
 import io.sealflow.api.FieldType;
 import io.sealflow.model.Component;
 import io.sealflow.model.Pipeline;
+import io.sealflow.model.TimerRules;
 import io.sealflow.model.load.PipelineFiles;
 import io.sealflow.model.load.PipelineLoader;
 import io.sealflow.operators.factory.Operators;
@@ -188,7 +189,7 @@ public final class OperatorBenchmark {
     List<String> windows =
         factory.getGateFields().stream().filter(Set.of("minute", "hour", "day")::contains).toList();
     return factory.createOperator(
-        new OperatorOptions(windows, false, null, false, null),
+        new OperatorOptions(windows, Set.of(), null, TimerRules.DEFAULT, false, null),
         new OperatorOutput() {
           @Override
           public void emit(int output, Batch rows) {

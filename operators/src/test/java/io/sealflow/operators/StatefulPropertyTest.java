@@ -3,6 +3,7 @@ package io.sealflow.operators;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.model.Component;
+import io.sealflow.model.TimerRules;
 import io.sealflow.operators.factory.Operators;
 import io.sealflow.operators.row.PartitionSelector;
 import io.sealflow.operators.row.Rows;
@@ -28,9 +29,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StatefulPropertyTest {
   private static final int ROW_COUNT = 6000;
   private static final OperatorOptions WINDOWED =
-      new OperatorOptions(List.of("hour"), false, null, false, null);
+      new OperatorOptions(List.of("hour"), Set.of(), null, TimerRules.DEFAULT, false, null);
   private static final OperatorOptions HELD =
-      new OperatorOptions(List.of("hour"), true, null, false, null);
+      new OperatorOptions(List.of("hour"), Set.of(0, 1), null, TimerRules.DEFAULT, false, null);
   private static final String TOTALS =
       "{type: aggregate, input: events, by: [hour, key], compute: {n: count(*), s: sum(amount) / 8, a: avg(amount), lo: min(name), hi: max(ratio)}}";
 

@@ -48,7 +48,11 @@ public final class Bundles {
   /** Returns the analysis of a bundle's pipeline. */
   public static Analysis analyze(Bundle bundle) {
     PipelineFiles files =
-        new PipelineFiles("pipeline.yaml", bundle.pipelineText(), bundle.tables());
+        new PipelineFiles(
+            "pipeline.yaml",
+            bundle.pipelineText(),
+            bundle.tables(),
+            PlannerOptions.parse(bundle.options()).rules());
     return analyzeForDeployment(files, ComponentJars.createClassLoader(bundle.jars()));
   }
 
@@ -58,6 +62,7 @@ public final class Bundles {
     ClassLoader classLoader = ComponentJars.createClassLoader(jars);
     Analysis analysis = analyzeForDeployment(files, classLoader);
     Map<String, String> allOptions = new TreeMap<>(options);
+    allOptions.put(PlannerOptions.RULES, files.rules().toString());
     allOptions.putAll(
         new OperatorCatalog(classLoader, Map.of())
             .describeCustomReads(analysis.pipeline().components()));

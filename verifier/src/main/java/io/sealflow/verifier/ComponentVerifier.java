@@ -1,9 +1,11 @@
 package io.sealflow.verifier;
 
+import io.sealflow.analyzer.Analysis;
 import io.sealflow.model.Component;
-import io.sealflow.model.Pipeline;
 import io.sealflow.model.Signature;
+import io.sealflow.model.TimerRules;
 import io.sealflow.operators.ErrorReporter;
+import io.sealflow.operators.OperatorOptions;
 import io.sealflow.operators.custom.CustomFactory;
 import io.sealflow.operators.custom.ViolationException;
 import io.sealflow.operators.row.ErrorCode;
@@ -15,7 +17,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs test cases on one custom component until one contradicts its annotations. */
 final class ComponentVerifier {
+  /** Each of the many test cases runs its chains of timers to their end, so they are cut early. */
+  private static final int MAX_TIMER_CHAIN_LENGTH = 100;
+
   private final Signature signature;
+  private final OperatorOptions operatorOptions;
   private final CustomFactory factory;
   private final CaseGenerator generator;
   private final ExperimentPlanner planner;
@@ -26,15 +32,19 @@ final class ComponentVerifier {
   private @Nullable Throwable firstFailure;
 
   ComponentVerifier(
-      Pipeline pipeline,
+      Analysis analysis,
       Component.Custom component,
       ClassLoader classLoader,
       VerificationOptions options) {
     this.options = options;
     signature = component.signature();
+    TimerRules timerRules = analysis.getComponent(component.getName()).timerRules();
+    operatorOptions =
+        OperatorOptions.DEFAULT.withTimerRules(
+            new TimerRules(MAX_TIMER_CHAIN_LENGTH, timerRules.outputTimes()));
     InstrumentingLoader loader = new InstrumentingLoader(classLoader);
     factory = CustomFactory.load(component, loader);
-    generator = new CaseGenerator(pipeline, component, loader.getConstants(), options);
+    generator = new CaseGenerator(analysis.pipeline(), component, loader.getConstants(), options);
     planner = new ExperimentPlanner(signature, factory.isMergeable(), options.seed());
   }
 
@@ -159,6 +169,6 @@ final class ComponentVerifier {
   }
 
   private Outcome execute(Experiment.Run run) {
-    return Outcome.execute(signature, factory, run);
+    return Outcome.execute(signature, factory, operatorOptions, run);
   }
 }

@@ -27,14 +27,14 @@ import java.util.stream.Stream;
  */
 record Outcome(Map<String, List<String>> records, List<Throwable> failures) {
   /** Runs a new instance of the component on {@code run}, and closes all partitions. */
-  static Outcome execute(Signature signature, CustomFactory factory, Experiment.Run run) {
+  static Outcome execute(
+      Signature signature, CustomFactory factory, OperatorOptions options, Experiment.Run run) {
     SimulatedClock.setMillis(run.clockMillis());
     List<Throwable> failures = new ArrayList<>();
     Supplier<ComponentHarness> harnesses =
         () ->
             new ComponentHarness(
-                signature,
-                output -> factory.createOperator(OperatorOptions.DEFAULT, output, failures::add));
+                signature, output -> factory.createOperator(options, output, failures::add));
     List<ComponentHarness> instances = new ArrayList<>(List.of(harnesses.get()));
     Map<String, List<String>> records = new LinkedHashMap<>();
     List<String> errors = new ArrayList<>();

@@ -1,5 +1,7 @@
 package io.sealflow.verifier;
 
+import io.sealflow.analyzer.Analysis;
+import io.sealflow.analyzer.Analyzer;
 import io.sealflow.model.Component;
 import io.sealflow.model.Pipeline;
 import io.sealflow.operators.InvalidComponentException;
@@ -17,17 +19,18 @@ public final class Verifier {
   /** Verifies the components in parallel. Each has its own copy of its classes. */
   public static VerificationReport verifyPipeline(
       Pipeline pipeline, ClassLoader classLoader, VerificationOptions options) {
+    Analysis analysis = Analyzer.analyze(pipeline);
     return new VerificationReport(
         pipeline.components().stream()
             .filter(Component.Custom.class::isInstance)
             .toList()
             .parallelStream()
-            .map(each -> verifyComponent(pipeline, (Component.Custom) each, classLoader, options))
+            .map(each -> verifyComponent(analysis, (Component.Custom) each, classLoader, options))
             .toList());
   }
 
   private static VerificationReport.ComponentResult verifyComponent(
-      Pipeline pipeline,
+      Analysis analysis,
       Component.Custom component,
       ClassLoader classLoader,
       VerificationOptions options) {
@@ -36,7 +39,7 @@ public final class Verifier {
           component.getName(), 0, 0, 0, null, List.of("the component has no class"));
     }
     try {
-      return new ComponentVerifier(pipeline, component, classLoader, options).verifyComponent();
+      return new ComponentVerifier(analysis, component, classLoader, options).verifyComponent();
     } catch (InvalidComponentException exception) {
       Finding finding =
           new Finding(

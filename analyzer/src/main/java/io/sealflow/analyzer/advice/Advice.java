@@ -1,6 +1,7 @@
 package io.sealflow.analyzer.advice;
 
 import io.sealflow.analyzer.Coordination;
+import io.sealflow.model.SortKey;
 import java.util.List;
 
 /**
@@ -14,11 +15,15 @@ public record Advice(List<Proposal> proposals, boolean searched) {
    * Changes that avoid the order if all are made.
    *
    * @param coordination the component's placement in the changed pipeline
+   * @param orderBy its order in the changed pipeline
    * @param freedComponents the components that no longer need an order, this one included
    */
   public record Proposal(
-      List<String> changes, Coordination coordination, List<String> freedComponents) {
-    /** Returns the proposal as two sentences. */
+      List<String> changes,
+      Coordination coordination,
+      List<SortKey> orderBy,
+      List<String> freedComponents) {
+    /** Returns the proposal in sentences. */
     @Override
     public String toString() {
       String steps = String.join("; ", changes);
@@ -28,7 +33,16 @@ public record Advice(List<Proposal> proposals, boolean searched) {
           + coordination
           + "`; this frees "
           + freedComponents.size()
-          + (freedComponents.size() == 1 ? " component." : " components.");
+          + (freedComponents.size() == 1 ? " component." : " components.")
+          + describeEffect();
+    }
+
+    private String describeEffect() {
+      return coordination == Coordination.SEAL
+          ? " The result changes: records are applied in "
+              + (orderBy.isEmpty() ? "canonical" : "`" + orderBy.getFirst() + "`")
+              + " order instead of arrival order."
+          : "";
     }
   }
 }

@@ -142,10 +142,11 @@ public final class Advisor {
         freed.add(before.getName());
       }
     }
+    ComponentAnalysis changed = variant.analysis().getComponent(name);
     return toleratedErrors.containsAll(getErrors(variant.analysis()))
         ? Optional.of(
             new Advice.Proposal(
-                variant.changes(), variant.analysis().getComponent(name).coordination(), freed))
+                variant.changes(), changed.coordination(), changed.orderBy(), freed))
         : Optional.empty();
   }
 

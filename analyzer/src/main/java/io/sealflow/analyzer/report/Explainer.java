@@ -65,7 +65,7 @@ final class Explainer {
     return switch (component.coordination()) {
       case NONE -> describeConfluence();
       case SEAL -> capitalize(describeSensitivity()) + ", so " + describeRelease() + ".";
-      case ORDER -> describeOrder();
+      case ORDER -> describeOrder() + describeArrivalOrder();
     };
   }
 
@@ -167,6 +167,17 @@ final class Explainer {
         + violation
         + reuse
         + ".";
+  }
+
+  private String describeArrivalOrder() {
+    if (component.paths().stream()
+        .noneMatch(path -> path.label().isOrderSensitive() && !path.isFinal())) {
+      return "";
+    }
+    return component.component() instanceof Component.Join join
+            && join.kind() == Component.JoinKind.LATEST
+        ? " Records are applied in arrival order: the newest is the last to arrive, whatever its event time."
+        : " Records are applied in arrival order, not by event time.";
   }
 
   private String describeAnomaly() {

@@ -14,8 +14,12 @@ public record ClosedRegion(List<Part> parts) {
   /** The time column of a bound of an untimed term. */
   static final int NO_COLUMN = -1;
 
-  /** The progress of one term. A row is closed if it has a null key or is below any bound. */
-  record Part(List<Integer> keyColumns, List<Bound> bounds) {}
+  /**
+   * The progress of one term. A row is closed if it has a null key or is below any bound.
+   *
+   * @param hasOptionalKeys whether one of {@code keyColumns} may be null
+   */
+  record Part(List<Integer> keyColumns, boolean hasOptionalKeys, List<Bound> bounds) {}
 
   /** For each key, the least value of {@code timeColumn} that is still open. */
   record Bound(int timeColumn, SealMap times) {}
@@ -30,11 +34,17 @@ public record ClosedRegion(List<Part> parts) {
         .orElseThrow();
   }
 
+  /** Returns whether a row can be closed by a null key, whatever its time. */
+  public boolean hasOptionalKeys() {
+    return parts.stream().anyMatch(Part::hasOptionalKeys);
+  }
+
   /** Returns whether the closed rows are those below some value of {@code column}. */
   public boolean isPrefixOf(int column) {
-    return parts.stream()
-        .flatMap(part -> part.bounds().stream())
-        .allMatch(bound -> bound.timeColumn() == column && bound.times().isUniform());
+    return !hasOptionalKeys()
+        && parts.stream()
+            .flatMap(part -> part.bounds().stream())
+            .allMatch(bound -> bound.timeColumn() == column && bound.times().isUniform());
   }
 
   /** Returns the part of this region whose times are below {@code limit}. */
@@ -46,7 +56,7 @@ public record ClosedRegion(List<Part> parts) {
         bounds.add(
             new Bound(bound.timeColumn(), bound.times().mapTimes(time -> Math.min(time, limit))));
       }
-      limited.add(new Part(part.keyColumns(), bounds));
+      limited.add(new Part(part.keyColumns(), part.hasOptionalKeys(), bounds));
     }
     return new ClosedRegion(limited);
   }
@@ -65,7 +75,7 @@ public record ClosedRegion(List<Part> parts) {
         int newColumn = column == NO_COLUMN ? NO_COLUMN : newColumns.applyAsInt(column);
         bounds.add(new Bound(newColumn, SealMap.ofAllKeys(time)));
       }
-      reduced.add(new Part(List.of(), bounds));
+      reduced.add(new Part(List.of(), false, bounds));
     }
     return new ClosedRegion(reduced);
   }

@@ -1,18 +1,35 @@
 package io.sealflow.engine.progress;
 
 import io.sealflow.analyzer.SealTerm;
+import io.sealflow.api.Field;
+import io.sealflow.api.Schema;
 import io.sealflow.protocol.seal.SealMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The condition that all of {@code terms} are closed for a row.
  *
  * @param layout the names of the row's columns
+ * @param optionalFields the columns that may be null
  */
-public record Wait(List<SealTerm> terms, List<String> layout) {
+public record Wait(List<SealTerm> terms, List<String> layout, Set<String> optionalFields) {
+  /** Returns the wait of rows whose columns {@code layout} are fields of any of {@code schemas}. */
+  public static Wait of(List<SealTerm> terms, List<String> layout, List<Schema> schemas) {
+    return new Wait(
+        terms,
+        layout,
+        schemas.stream()
+            .flatMap(schema -> schema.fields().stream())
+            .filter(Field::optional)
+            .map(Field::name)
+            .collect(Collectors.toUnmodifiableSet()));
+  }
+
   /** Returns the rows that are closed, given the closed region of each source by name. */
   public ClosedRegion resolve(Map<String, SealMap> sources) {
     List<ClosedRegion.Part> parts = new ArrayList<>();
@@ -28,7 +45,8 @@ public record Wait(List<SealTerm> terms, List<String> layout) {
         bounds.add(new ClosedRegion.Bound(ClosedRegion.NO_COLUMN, times));
       }
       List<Integer> keyColumns = term.getKeyFields().stream().map(this::findColumn).toList();
-      parts.add(new ClosedRegion.Part(keyColumns, bounds));
+      boolean hasOptionalKeys = term.getKeyFields().stream().anyMatch(optionalFields::contains);
+      parts.add(new ClosedRegion.Part(keyColumns, hasOptionalKeys, bounds));
     }
     return new ClosedRegion(parts);
   }

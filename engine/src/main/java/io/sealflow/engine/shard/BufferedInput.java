@@ -55,7 +55,9 @@ final class BufferedInput {
     columns = SharedColumns.of(members, shuffleLayout);
     layout = columns.layout();
     List<String> fields = layout.fields();
-    wait = new Wait(first.input().waitTerms(), fields);
+    wait =
+        Wait.of(
+            first.input().waitTerms(), fields, List.of(first.runner().getSchema(first.input())));
     leadingOrder = createLeadingOrder(first, layout);
     // Rows of different keys never interact, so ordering by key only makes ties shorter.
     boolean isShared = members.size() > 1;
@@ -193,16 +195,20 @@ final class BufferedInput {
     }
   }
 
-  /** Tells the members that are released by prefix how far all rows have been delivered. */
-  void advanceTime() {
+  /**
+   * Returns the work of telling the members that are released by prefix how far all rows have been
+   * delivered.
+   */
+  Work advanceTime() {
+    Work work = Work.DONE;
     for (Member member : members) {
       String timeField = TaskRunner.getTimeField(member.runner().getTask());
       if (timeField != null) {
-        member
-            .runner()
-            .advanceTime(buffer.getRegion().getClosedTime(layout.requireColumn(timeField)));
+        long closedTime = buffer.getRegion().getClosedTime(layout.requireColumn(timeField));
+        work = work.andThen(member.runner().advanceTime(closedTime));
       }
     }
+    return work;
   }
 
   SlicedIo writeSnapshot(DataOutput output) throws IOException {

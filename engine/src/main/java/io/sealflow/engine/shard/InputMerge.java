@@ -30,11 +30,11 @@ final class InputMerge implements Work {
           input
               .getLeadingOrder()
               .compare(batch, row, other.input.getLeadingOrder(), other.batch, other.position);
-      return order < 0 || (order == 0 && getIndex() < other.getIndex());
+      return order < 0 || (order == 0 && getTieRank() < other.getTieRank());
     }
 
-    private int getIndex() {
-      return input.getFirstMember().input().index();
+    private int getTieRank() {
+      return input.getFirstMember().input().tieRank();
     }
   }
 

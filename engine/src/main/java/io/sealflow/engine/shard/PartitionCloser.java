@@ -1,6 +1,5 @@
 package io.sealflow.engine.shard;
 
-import io.sealflow.api.Schema;
 import io.sealflow.engine.progress.ClosedRegion;
 import io.sealflow.engine.progress.Wait;
 import io.sealflow.operators.row.PartitionSelector;
@@ -13,23 +12,16 @@ import java.util.Map;
 final class PartitionCloser implements PartitionSelector {
   private final Wait wait;
   private final List<String> windowFields;
-  private final boolean hasOptionalKeys;
+
   private ClosedRegion region;
   private ClosedRegion closedForAllKeys;
   private ClosedRegion closedForAnyKey;
 
   /** Creates a closer; the layout of {@code wait} is the gate. */
-  PartitionCloser(
-      Wait wait, List<String> windowFields, List<Schema> inputs, Map<String, SealMap> sources) {
+  PartitionCloser(Wait wait, List<String> windowFields, Map<String, SealMap> sources) {
     this.wait = wait;
     this.windowFields = windowFields;
-    hasOptionalKeys =
-        wait.terms().stream()
-            .flatMap(term -> term.getKeyFields().stream())
-            .anyMatch(
-                key ->
-                    inputs.stream()
-                        .anyMatch(schema -> schema.getField(schema.requireIndex(key)).optional()));
+
     region = wait.resolve(sources);
     closedForAllKeys = ignoreKeys(false);
     closedForAnyKey = ignoreKeys(true);
@@ -64,7 +56,9 @@ final class PartitionCloser implements PartitionSelector {
       return Match.ALL;
     }
     // A null key is always closed.
-    return hasOptionalKeys || closedForAnyKey.findClosed(window)[0] ? Match.SOME : Match.NONE;
+    return region.hasOptionalKeys() || closedForAnyKey.findClosed(window)[0]
+        ? Match.SOME
+        : Match.NONE;
   }
 
   @Override

@@ -122,7 +122,7 @@ public final class ShardEngine implements StageEngine {
           merged.size() == 1
               ? () -> merged.getFirst().deliverClosedRows(sources)
               : () -> new InputMerge(merged, sources));
-      addAction(merged.getFirst()::advanceTime);
+      phases.add(merged.getFirst()::advanceTime);
     }
     // Output that is released by prefix does not wait for the close of a large window.
     addAction(outputs::flush);

@@ -28,6 +28,8 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -80,26 +82,36 @@ final class TaskRunner {
         task.finishTerms().isEmpty() || task.finishTerms().equals(task.freeTerms())
             ? null
             : new PartitionCloser(
-                new Wait(task.finishTerms(), gate), windowFields, schemas, sources);
+                Wait.of(task.finishTerms(), gate, schemas), windowFields, sources);
     deleter =
         task.freeTerms().isEmpty()
             ? null
-            : new PartitionCloser(new Wait(task.freeTerms(), gate), windowFields, schemas, sources);
+            : new PartitionCloser(Wait.of(task.freeTerms(), gate, schemas), windowFields, sources);
     for (Signature.Output output : task.outputs()) {
       if (!task.holdTerms().isEmpty() && !Task.getWritePaths(task.analysis(), output).isEmpty()) {
-        Wait wait = new Wait(task.holdTerms(), Task.getPreservedLayout(task.analysis(), output));
+        Wait wait =
+            Wait.of(task.holdTerms(), Task.getPreservedLayout(task.analysis(), output), schemas);
         heldOutputs.put(
             output.stream(),
             new HeldOutput(
                 wait, sources, context, rows -> outputs.writeStream(output.stream(), rows)));
       }
     }
-    boolean isFolded = task.inputs().stream().anyMatch(in -> in.handling() == Task.Handling.FOLD);
+    Set<Integer> heldInputs =
+        task.inputs().stream()
+            .filter(Task.Input::isOutputHeld)
+            .map(Task.Input::index)
+            .collect(Collectors.toSet());
     this.sharing = sharing;
     operator =
         factory.createOperator(
             new OperatorOptions(
-                windowFields, isFolded, getTimeField(task), sharing.isSpeculative, sharing.table),
+                windowFields,
+                heldInputs,
+                getTimeField(task),
+                task.analysis().timerRules(),
+                sharing.isSpeculative,
+                sharing.table),
             new Router());
   }
 
@@ -181,8 +193,8 @@ final class TaskRunner {
     operator.mergePartials(Rows.of(partials));
   }
 
-  void advanceTime(long timeMillis) {
-    operator.advanceTime(timeMillis);
+  Work advanceTime(long timeMillis) {
+    return () -> operator.advanceTime(timeMillis);
   }
 
   Collection<HeldOutput> getHeldOutputs() {

@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -246,7 +247,8 @@ class RowBufferTest {
     SealTerm.TimeField field =
         new SealTerm.TimeField("time", TimeMapping.IDENTITY, TimeMapping.IDENTITY);
     Wait wait =
-        new Wait(List.of(new SealTerm("source", List.of(), List.of(field))), List.of("time"));
+        new Wait(
+            List.of(new SealTerm("source", List.of(), List.of(field))), List.of("time"), Set.of());
     return wait.resolve(Map.of("source", SealMap.ofAllKeys(time)));
   }
 

@@ -1,6 +1,7 @@
 package io.sealflow.model.load;
 
 import io.sealflow.model.Pipeline;
+import io.sealflow.model.RuleVersion;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,7 +19,8 @@ public final class PipelineDocument {
       ExpressionParser parser,
       TableReader tables,
       ComponentCache cache,
-      CustomClassResolver resolver) {}
+      CustomClassResolver resolver,
+      RuleVersion rules) {}
 
   private final Node.Mapping root;
   private final Context context;
@@ -44,7 +46,8 @@ public final class PipelineDocument {
           }
           return bytes;
         },
-        resolver);
+        resolver,
+        files.rules());
   }
 
   /**
@@ -57,11 +60,16 @@ public final class PipelineDocument {
         file.toString(),
         PipelineLoader.readText(file),
         table -> PipelineLoader.readTable(file, table),
-        resolver);
+        resolver,
+        RuleVersion.CURRENT);
   }
 
   private static PipelineDocument parseText(
-      String fileName, String text, TableReader.TableSource tables, CustomClassResolver resolver) {
+      String fileName,
+      String text,
+      TableReader.TableSource tables,
+      CustomClassResolver resolver,
+      RuleVersion rules) {
     ErrorCollector errors = new ErrorCollector();
     Node.Mapping root =
         errors.tryGet(() -> YamlReader.readDocument(text, errors).asMapping("the file"));
@@ -76,7 +84,8 @@ public final class PipelineDocument {
             new ExpressionParser(),
             new TableReader(tables),
             new ComponentCache(),
-            resolver));
+            resolver,
+            rules));
   }
 
   /**
@@ -88,7 +97,7 @@ public final class PipelineDocument {
     ErrorCollector errors = context.yamlErrors().copy();
     Pipeline pipeline =
         new PipelineReader(root, new ValueReader(errors, context.parser()))
-            .readPipeline(context.resolver(), context.tables(), context.cache());
+            .readPipeline(context.resolver(), context.tables(), context.cache(), context.rules());
     if (errors.hasErrors()) {
       throw errors.createException(context.fileName());
     }

@@ -1,5 +1,6 @@
 package io.sealflow.model.load;
 
+import io.sealflow.model.RuleVersion;
 import java.util.Map;
 
 /**
@@ -8,4 +9,10 @@ import java.util.Map;
  * @param fileName the name that error messages use
  * @param tables the CSV files of the lookups, by the file name in the pipeline
  */
-public record PipelineFiles(String fileName, String text, Map<String, byte[]> tables) {}
+public record PipelineFiles(
+    String fileName, String text, Map<String, byte[]> tables, RuleVersion rules) {
+  /** Creates files to which the current rules apply. */
+  public PipelineFiles(String fileName, String text, Map<String, byte[]> tables) {
+    this(fileName, text, tables, RuleVersion.CURRENT);
+  }
+}

@@ -3,6 +3,7 @@ package io.sealflow.model.load;
 import io.sealflow.api.Schema;
 import io.sealflow.model.Component;
 import io.sealflow.model.Pipeline;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.model.Signature;
 import io.sealflow.model.Sink;
 import io.sealflow.model.Source;
@@ -40,7 +41,8 @@ final class PipelineReader {
   }
 
   /** Returns the pipeline, which is incomplete if there are errors. */
-  Pipeline readPipeline(CustomClassResolver resolver, TableReader tables, ComponentCache cache) {
+  Pipeline readPipeline(
+      CustomClassResolver resolver, TableReader tables, ComponentCache cache, RuleVersion rules) {
     root.checkKeys(List.of("pipeline", "sources", "components", "sinks"), errors);
     String name =
         errors.getOrDefault(() -> root.require("pipeline").asScalar("pipeline").text(), "");
@@ -61,7 +63,7 @@ final class PipelineReader {
     }
     errors.setComponent(null);
     List<Sink> sinks = readSinks();
-    return new Pipeline(name, sources, readComponents(definitions, tables, cache), sinks);
+    return new Pipeline(name, sources, readComponents(definitions, tables, cache), sinks, rules);
   }
 
   private <T> List<T> readEntries(String key, Function<Node.Entry, T> reader) {

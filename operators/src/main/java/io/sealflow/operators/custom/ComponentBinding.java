@@ -18,6 +18,7 @@ import io.sealflow.model.ComponentPath;
 import io.sealflow.model.PathLabel;
 import io.sealflow.model.Release;
 import io.sealflow.model.Signature;
+import io.sealflow.model.TimerRules;
 import io.sealflow.operators.keyed.Gate;
 import io.sealflow.operators.state.StateLayout;
 import io.sealflow.protocol.bytes.WireReader;
@@ -57,7 +58,7 @@ final class ComponentBinding implements Configuration {
   private boolean hasTimers;
   private boolean isConfigured;
 
-  private ComponentBinding(Custom definition, Component instance) {
+  private ComponentBinding(Custom definition, Component instance, TimerRules timerRules) {
     this.definition = definition;
     this.instance = instance;
     Signature signature = definition.signature();
@@ -74,12 +75,12 @@ final class ComponentBinding implements Configuration {
     }
     invocation = new Invocation(inputs);
     for (int output = 0; output < signature.outputs().size(); output++) {
-      outputs.add(new OutputWriter(signature, output, invocation));
+      outputs.add(new OutputWriter(signature, output, invocation, timerRules));
     }
   }
 
-  static ComponentBinding configure(Custom definition, Component instance) {
-    ComponentBinding binding = new ComponentBinding(definition, instance);
+  static ComponentBinding configure(Custom definition, Component instance, TimerRules timerRules) {
+    ComponentBinding binding = new ComponentBinding(definition, instance, timerRules);
     instance.configure(binding);
     binding.isConfigured = true;
     binding.declaredObjectCount = binding.layout.getObjectCount();

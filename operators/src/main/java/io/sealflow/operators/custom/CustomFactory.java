@@ -3,6 +3,7 @@ package io.sealflow.operators.custom;
 import io.sealflow.api.Component;
 import io.sealflow.api.MergeableComponent;
 import io.sealflow.model.Component.Custom;
+import io.sealflow.model.TimerRules;
 import io.sealflow.operators.InvalidComponentException;
 import io.sealflow.operators.OperatorFactory;
 import io.sealflow.operators.OperatorOptions;
@@ -22,7 +23,7 @@ public final class CustomFactory implements OperatorFactory {
   private CustomFactory(Custom definition, Class<? extends Component> componentClass) {
     this.definition = definition;
     this.componentClass = componentClass;
-    readColumns = configureInstance().getReadColumns();
+    readColumns = configureInstance(TimerRules.DEFAULT).getReadColumns();
   }
 
   /** Loads the class and configures one instance, to learn which columns it reads. */
@@ -68,11 +69,12 @@ public final class CustomFactory implements OperatorFactory {
   public CustomOperator createOperator(
       OperatorOptions options, OperatorOutput output, Consumer<Throwable> failureListener) {
     OperatorContext context = new OperatorContext(definition.signature(), options, output);
-    CustomLogic logic = new CustomLogic(configureInstance(), context, failureListener);
+    CustomLogic logic =
+        new CustomLogic(configureInstance(options.timerRules()), context, failureListener);
     return new CustomOperator(context, readColumns, logic);
   }
 
-  private ComponentBinding configureInstance() {
+  private ComponentBinding configureInstance(TimerRules timerRules) {
     String className = componentClass.getName();
     Component instance;
     try {
@@ -86,7 +88,7 @@ public final class CustomFactory implements OperatorFactory {
           exception);
     }
     try {
-      return ComponentBinding.configure(definition, instance);
+      return ComponentBinding.configure(definition, instance, timerRules);
     } catch (RuntimeException | LinkageError | AssertionError exception) {
       throw new InvalidComponentException(className + ".configure threw " + exception, exception);
     }

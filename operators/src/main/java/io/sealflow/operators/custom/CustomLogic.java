@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Calls a custom component, and turns a failed callback into an error without side effects. */
 final class CustomLogic implements OperatorLogic {
   private static final int RESTORED_PARTITIONS_PER_SLICE = 4096;
+  private static final int TIMERS_PER_SLICE = 4096;
 
   private final OperatorContext context;
   private final ComponentBinding binding;
@@ -47,7 +48,7 @@ final class CustomLogic implements OperatorLogic {
     isWriter = new boolean[signature.inputs().size()];
     signature.getWriters().forEach(input -> isWriter[signature.inputs().indexOf(input)] = true);
     hasState = binding.layout.addFlag();
-    time = new TimeState(binding);
+    time = new TimeState(binding, context.getOptions().timerRules().maxChainLength());
     state = new StateView(binding, hasState, time);
     boolean hasFinalPath = signature.paths().stream().anyMatch(ComponentPath::isFinal);
     table = context.createTable(binding.layout, hasFinalPath ? this::closePartitions : null);
@@ -80,28 +81,41 @@ final class CustomLogic implements OperatorLogic {
   }
 
   @Override
-  public void advanceTime(long timeMillis) {
-    for (TimeState.Entry entry; (entry = time.pollEntry(timeMillis)) != null; ) {
-      Slots slots = table.find(entry.key());
-      state.bindSlots(slots);
-      state.bindRow(0, true);
-      if (!slots.isPresent(0) || !time.isCurrent(entry, state)) {
-        continue;
+  public boolean advanceTime(long timeMillis) {
+    for (int count = 0; count < TIMERS_PER_SLICE; count++) {
+      TimeState.Entry entry = time.pollEntry(timeMillis);
+      if (entry == null) {
+        sweepExpiredPartitions(timeMillis);
+        return true;
       }
-      invocation.key.bindRows(ComponentBinding.KEY_INPUT, Rows.of(entry.key()));
-      invocation.row = 0;
-      time.clearQueuedTime(state);
-      boolean isDue = time.getTimer(state) == entry.timeMillis();
-      if (isDue) {
-        fireTimer();
-      }
-      // At the end of the stream a timer that sets another would never stop.
-      if (!isDue || timeMillis != Long.MAX_VALUE) {
-        time.enqueueTimer(state, invocation.key.getRows(), 0);
-      }
-      removeEmptyPartitions(slots);
-      flushOutputs(false);
+      processQueueEntry(entry, timeMillis == Long.MAX_VALUE);
     }
+    return false;
+  }
+
+  private void processQueueEntry(TimeState.Entry entry, boolean isEndOfStream) {
+    Slots slots = table.find(entry.key());
+    state.bindSlots(slots);
+    state.bindRow(0, true);
+    if (!slots.isPresent(0) || !time.isCurrent(entry, state)) {
+      return;
+    }
+    invocation.key.bindRows(ComponentBinding.KEY_INPUT, Rows.of(entry.key()));
+    invocation.row = 0;
+    time.clearQueuedTime(state);
+    boolean isDue = time.getTimer(state) == entry.timeMillis();
+    if (isDue) {
+      fireTimer();
+    }
+    // At the end of the stream a chain without a limit might never stop.
+    if (!isDue || !isEndOfStream || time.hasChainLimit()) {
+      time.enqueueTimer(state, invocation.key.getRows(), 0);
+    }
+    removeEmptyPartitions(slots);
+    flushOutputs(false);
+  }
+
+  private void sweepExpiredPartitions(long timeMillis) {
     time.advanceSweep(
         timeMillis,
         (from, to) ->
@@ -184,6 +198,7 @@ final class CustomLogic implements OperatorLogic {
         context.reportFailures(input, rows.slice(row, row + 1), createSingleFailure(code));
       } else if (isWriter[input]) {
         time.recordAccess(state, timeMillis);
+        time.setChainLength(state, 0);
       }
       time.enqueueTimer(state, invocation.key.getRows(), row);
     }
@@ -198,9 +213,13 @@ final class CustomLogic implements OperatorLogic {
     invocation.callback = Invocation.Callback.TIMER;
     invocation.timeMillis = timeMillis;
     long lastAccess = time.getLastAccess(state);
-    ErrorCode code = invokeCallback();
-    // A timer is not an access, even if it clears the state and writes it again.
+    long chainLength = time.getChainLength(state) + 1;
+    ErrorCode code =
+        time.exceedsChainLimit(chainLength) ? ErrorCode.TIMER_CHAIN_TOO_LONG : invokeCallback();
+    // A timer is not an access and starts no chain, even if it clears the state and writes it
+    // again.
     time.recordAccess(state, lastAccess);
+    time.setChainLength(state, chainLength);
     if (code != null) {
       Batch key = invocation.key.getRows().slice(invocation.row, invocation.row + 1).toBatch();
       context.reportPartitionFailures(key, createSingleFailure(code));

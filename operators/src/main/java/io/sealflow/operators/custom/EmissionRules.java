@@ -4,8 +4,12 @@ import io.sealflow.api.FieldType;
 import io.sealflow.model.ComponentPath;
 import io.sealflow.model.PathLabel;
 import io.sealflow.model.Signature;
+import io.sealflow.model.TimerRules;
+import io.sealflow.model.expression.TimeMapping;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -14,9 +18,11 @@ import java.util.stream.Stream;
  * Where the declared paths let a component emit on one output, and what they preserve.
  *
  * @param recordRules for each input, the rule of {@code onRecord}
+ * @param timerTimes by column, the function of the timer's time for the source {@link #TIMER_TIME}
  */
-record EmissionRules(List<Rule> recordRules, Rule timerRule, Rule closeRule) {
-  /** The source of a timestamp that must be the timer's time, and is if it is unset. */
+record EmissionRules(
+    List<Rule> recordRules, Rule timerRule, Map<Integer, TimeMapping> timerTimes, Rule closeRule) {
+  /** The source of a timestamp that is computed from the timer's time. */
   static final int TIMER_TIME = -1;
 
   /** The source of a timestamp that must not precede the timer's time, which may be sealed. */
@@ -31,7 +37,7 @@ record EmissionRules(List<Rule> recordRules, Rule timerRule, Rule closeRule) {
   /** What applies to one callback. */
   record Rule(boolean isAllowed, List<Preserved> preserved) {}
 
-  static EmissionRules of(Signature signature, Signature.Output output) {
+  static EmissionRules of(Signature signature, Signature.Output output, TimerRules timerRules) {
     List<ComponentPath> paths =
         signature.paths().stream()
             .filter(path -> path.to().equals(output.name()) && path.emits())
@@ -55,6 +61,7 @@ record EmissionRules(List<Rule> recordRules, Rule timerRule, Rule closeRule) {
                 ? Stream.of(
                     new Preserved(output.schema().requireIndex(target), gate.indexOf(source)))
                 : Stream.empty();
+    Map<Integer, TimeMapping> timerTimes = getTimerTimes(signature, output, paths, timerRules);
     return new EmissionRules(
         recordRules,
         createRule(
@@ -62,19 +69,44 @@ record EmissionRules(List<Rule> recordRules, Rule timerRule, Rule closeRule) {
             path -> path.label() == PathLabel.OW,
             (target, source) ->
                 Stream.concat(
-                    fromKey.apply(target, source), fromTimer(signature, output, target, source))),
+                    fromKey.apply(target, source), fromTimer(output, target, timerTimes))),
+        timerTimes,
         createRule(paths, ComponentPath::isFinal, fromKey));
   }
 
+  /**
+   * A copy of the first {@code order_by} field is the timer's time, unless the rules compute it.
+   */
+  private static Map<Integer, TimeMapping> getTimerTimes(
+      Signature signature,
+      Signature.Output output,
+      List<ComponentPath> paths,
+      TimerRules timerRules) {
+    Map<Integer, TimeMapping> times = new HashMap<>();
+    timerRules
+        .outputTimes()
+        .getOrDefault(output.name(), Map.of())
+        .forEach((field, mapping) -> times.put(output.schema().requireIndex(field), mapping));
+    String timeField =
+        signature.orderBy().isEmpty() ? null : signature.orderBy().getFirst().field();
+    paths.stream()
+        .filter(path -> path.label() == PathLabel.OW)
+        .flatMap(path -> path.preserves().entrySet().stream())
+        .filter(copy -> copy.getValue().equals(timeField))
+        .forEach(
+            copy ->
+                times.putIfAbsent(
+                    output.schema().requireIndex(copy.getKey()), TimeMapping.IDENTITY));
+    return times;
+  }
+
   private static Stream<Preserved> fromTimer(
-      Signature signature, Signature.Output output, String target, String source) {
+      Signature.Output output, String target, Map<Integer, TimeMapping> timerTimes) {
     int column = output.schema().requireIndex(target);
-    if (output.schema().getField(column).type() != FieldType.TIMESTAMP
-        || signature.orderBy().isEmpty()) {
-      return Stream.empty();
-    }
-    boolean isTimeField = signature.orderBy().getFirst().field().equals(source);
-    return Stream.of(new Preserved(column, isTimeField ? TIMER_TIME : NOT_BEFORE_TIMER));
+    return output.schema().getField(column).type() == FieldType.TIMESTAMP
+        ? Stream.of(
+            new Preserved(column, timerTimes.containsKey(column) ? TIMER_TIME : NOT_BEFORE_TIMER))
+        : Stream.empty();
   }
 
   private static Rule createRule(

@@ -6,6 +6,8 @@ import io.sealflow.api.Output;
 import io.sealflow.api.OutputField;
 import io.sealflow.api.Schema;
 import io.sealflow.model.Signature;
+import io.sealflow.model.TimerRules;
+import io.sealflow.model.expression.TimeMapping;
 import io.sealflow.operators.row.ErrorCode;
 import io.sealflow.operators.row.Rows;
 import io.sealflow.protocol.batch.Batch;
@@ -17,6 +19,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Checks the records of one output against the declaration and collects them for a chunk. */
 final class OutputWriter implements Output {
@@ -36,11 +39,11 @@ final class OutputWriter implements Output {
   private int rowCount;
   private int committedRowCount;
 
-  OutputWriter(Signature signature, int position, Invocation invocation) {
+  OutputWriter(Signature signature, int position, Invocation invocation, TimerRules timerRules) {
     this.position = position;
     this.invocation = invocation;
     output = signature.outputs().get(position);
-    rules = EmissionRules.of(signature, output);
+    rules = EmissionRules.of(signature, output, timerRules);
     statuses = new byte[output.schema().size()];
     values = new long[statuses.length];
     strings = new String[statuses.length];
@@ -174,7 +177,8 @@ final class OutputWriter implements Output {
   /** Copies a preserved value into an unset field, and compares it with a set one. */
   private void applyPreserved(int column, int source) {
     if (source < 0) {
-      applyTimerTime(column, source == EmissionRules.TIMER_TIME);
+      applyTimerTime(
+          column, source == EmissionRules.TIMER_TIME ? rules.timerTimes().get(column) : null);
       return;
     }
     ValuesView cause =
@@ -197,20 +201,25 @@ final class OutputWriter implements Output {
     }
   }
 
-  private void applyTimerTime(int column, boolean isExact) {
-    if (isExact && statuses[column] == UNSET) {
+  /**
+   * Applies the value that {@code mapping} computes from the timer's time, or else that time as a
+   * minimum.
+   */
+  private void applyTimerTime(int column, @Nullable TimeMapping mapping) {
+    long expected = mapping == null ? invocation.timeMillis : mapping.apply(invocation.timeMillis);
+    if (mapping != null && statuses[column] == UNSET) {
       statuses[column] = PRESENT;
-      values[column] = invocation.timeMillis;
+      values[column] = expected;
     }
     if (statuses[column] != PRESENT
-        || values[column] < invocation.timeMillis
-        || (isExact && values[column] != invocation.timeMillis)) {
+        || values[column] < expected
+        || (mapping != null && values[column] != expected)) {
       throw createFieldViolation(
           ErrorCode.PRESERVES_VIOLATION,
           column,
-          "is a preserved timestamp, so in onTimer it must "
-              + (isExact ? "equal" : "not precede")
-              + " the timer's time");
+          mapping == null
+              ? "is a preserved timestamp, so in onTimer it must not precede the timer's time"
+              : "is a sealed time, which in onTimer follows from the timer's time; leave it unset");
     }
   }
 

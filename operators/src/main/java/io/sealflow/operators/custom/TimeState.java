@@ -1,5 +1,6 @@
 package io.sealflow.operators.custom;
 
+import io.sealflow.model.TimerRules;
 import io.sealflow.operators.expression.CanonicalOrder;
 import io.sealflow.operators.row.Rows;
 import io.sealflow.protocol.batch.Batch;
@@ -21,6 +22,11 @@ final class TimeState {
   private final long timeToLiveMillis;
   private final int timerWord;
   private final int queuedWord;
+  private final int maxChainLength;
+
+  /** Counts the timers since the last written record, if chains have a limit. */
+  private final int chainWord;
+
   private final @Nullable AccessTime lastRecord;
   private final PriorityQueue<Entry> queue =
       new PriorityQueue<>(
@@ -40,10 +46,15 @@ final class TimeState {
   /** The partition {@code key} may have a timer at {@code timeMillis}. */
   record Entry(long timeMillis, Batch key) {}
 
-  TimeState(ComponentBinding binding) {
+  TimeState(ComponentBinding binding, int maxChainLength) {
+    this.maxChainLength = maxChainLength;
     timeToLiveMillis = binding.getTimeToLiveMillis();
     timerWord = binding.hasTimers() ? binding.layout.addWord() : -1;
     queuedWord = binding.hasTimers() ? binding.layout.addWord() : -1;
+    chainWord =
+        binding.hasTimers() && maxChainLength != TimerRules.UNLIMITED
+            ? binding.layout.addWord()
+            : -1;
     lastRecord = timeToLiveMillis > 0 ? new AccessTime(binding.layout) : null;
   }
 
@@ -66,6 +77,24 @@ final class TimeState {
   /** Returns {@code Long.MAX_VALUE} if the partition has no timer. */
   long getTimer(StateView state) {
     return timerWord < 0 ? Long.MAX_VALUE : encodeTime(state.getWord(timerWord));
+  }
+
+  boolean hasChainLimit() {
+    return chainWord >= 0;
+  }
+
+  boolean exceedsChainLimit(long chainLength) {
+    return hasChainLimit() && chainLength > maxChainLength;
+  }
+
+  long getChainLength(StateView state) {
+    return hasChainLimit() ? state.getWord(chainWord) : 0;
+  }
+
+  void setChainLength(StateView state, long chainLength) {
+    if (hasChainLimit()) {
+      state.putWord(chainWord, chainLength);
+    }
   }
 
   long getLastAccess(StateView state) {

@@ -52,6 +52,7 @@ public class KeyedOperator implements StatefulOperator {
 
   @Override
   public void process(int input, Rows rows) {
+    context.selectInput(input);
     visitChunks(
         rows.retainColumns(readColumns.get(input)), chunk -> logic.processChunk(input, chunk));
   }
@@ -63,6 +64,7 @@ public class KeyedOperator implements StatefulOperator {
 
   @Override
   public void mergePartials(Rows partials) {
+    context.selectInput(0);
     visitChunks(partials, logic::mergeChunk);
   }
 
@@ -90,8 +92,8 @@ public class KeyedOperator implements StatefulOperator {
   }
 
   @Override
-  public void advanceTime(long timeMillis) {
-    logic.advanceTime(timeMillis);
+  public boolean advanceTime(long timeMillis) {
+    return logic.advanceTime(timeMillis);
   }
 
   @Override

@@ -27,6 +27,9 @@ public final class OperatorContext {
   private final List<RegisteredTable> tables = new ArrayList<>();
   private final @Nullable HeldOutput heldOutput;
 
+  /** The destination of what the current input causes, or null if that is emitted at once. */
+  private @Nullable HeldOutput currentHold;
+
   /** A table, and the code that emits its final output, if it has any. */
   record RegisteredTable(PartitionTable table, PartitionCloser.@Nullable Finisher finisher) {}
 
@@ -36,7 +39,12 @@ public final class OperatorContext {
     this.output = output;
     gate = Gate.of(signature);
     reporter = new ErrorReporter(signature.name());
-    heldOutput = options.isOutputHeld() ? new HeldOutput(this, output) : null;
+    heldOutput = options.heldInputs().isEmpty() ? null : new HeldOutput(this, output);
+  }
+
+  /** Declares that the following rows belong to {@code input}. */
+  void selectInput(int input) {
+    currentHold = options.heldInputs().contains(input) ? heldOutput : null;
   }
 
   public Signature getSignature() {
@@ -69,8 +77,8 @@ public final class OperatorContext {
 
   /** Emits rows that records caused; {@code keys} has the gate values of each row. */
   public void emitRows(int outputIndex, Batch rows, Rows keys) {
-    if (rows.rowCount() > 0 && heldOutput != null) {
-      heldOutput.holdRows(outputIndex, rows, keys.toBatch());
+    if (rows.rowCount() > 0 && currentHold != null) {
+      currentHold.holdRows(outputIndex, rows, keys.toBatch());
     } else {
       emitFinalRows(outputIndex, rows);
     }
@@ -85,10 +93,10 @@ public final class OperatorContext {
 
   /** Reports the failed records of a chunk. Call it once per chunk, so that they stay in order. */
   public void reportFailures(int input, Rows rows, Failures failures) {
-    if (heldOutput == null) {
+    if (currentHold == null) {
       reporter.reportFailures(getInputSchema(input), rows, failures, output);
     } else if (!failures.isEmpty()) {
-      heldOutput.holdErrors(
+      currentHold.holdErrors(
           reporter.createErrors(getInputSchema(input), rows, failures),
           gate.getKeys(input, rows).filter(failures.getFailedRows()).toBatch());
     }

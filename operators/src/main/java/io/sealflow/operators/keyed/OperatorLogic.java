@@ -18,7 +18,10 @@ public interface OperatorLogic {
     throw new UnsupportedOperationException(getClass().getSimpleName() + " cannot speculate");
   }
 
-  default void advanceTime(long timeMillis) {}
+  /** See {@link io.sealflow.operators.StatefulOperator#advanceTime}. */
+  default boolean advanceTime(long timeMillis) {
+    return true;
+  }
 
   /** Rebuilds what derives from the tables, after a snapshot has been read into them. */
   default SlicedIo onRestore() {

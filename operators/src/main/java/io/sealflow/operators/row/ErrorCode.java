@@ -15,5 +15,7 @@ public enum ErrorCode {
   /** An output record lacks a required field or has a value outside the field's bounds. */
   INVALID_OUTPUT,
   /** The strings of a record that would be stored in an output log exceed the limit. */
-  RECORD_TOO_LARGE
+  RECORD_TOO_LARGE,
+  /** A partition's timers kept setting further timers, up to the limit of such a chain. */
+  TIMER_CHAIN_TOO_LONG
 }

@@ -1,11 +1,13 @@
 package io.sealflow.operators.testing;
 
+import io.sealflow.analyzer.Analyzer;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.model.Component;
 import io.sealflow.model.Pipeline;
 import io.sealflow.model.Signature;
+import io.sealflow.model.TimerRules;
 import io.sealflow.model.load.AnnotationResolver;
 import io.sealflow.model.load.PipelineLoader;
 import io.sealflow.operators.OperatorFactory;
@@ -60,7 +62,9 @@ public final class ComponentHarness {
   public static ComponentHarness load(Path pipelineFile, String componentName) {
     ClassLoader loader = Thread.currentThread().getContextClassLoader();
     Pipeline pipeline = PipelineLoader.loadFile(pipelineFile, new AnnotationResolver(loader));
-    return create(pipeline.getComponent(componentName), OperatorOptions.DEFAULT);
+    TimerRules timerRules = Analyzer.analyze(pipeline).getComponent(componentName).timerRules();
+    return create(
+        pipeline.getComponent(componentName), OperatorOptions.DEFAULT.withTimerRules(timerRules));
   }
 
   public static ComponentHarness create(Component component, OperatorOptions options) {
@@ -94,11 +98,13 @@ public final class ComponentHarness {
 
   /** Declares all records before {@code timeMillis} sent: fires timers and expires state. */
   public ComponentHarness advanceTime(long timeMillis) {
-    operator.advanceTime(timeMillis);
+    for (boolean isComplete = false; !isComplete; ) {
+      isComplete = operator.advanceTime(timeMillis);
+    }
     return this;
   }
 
-  /** Ends the stream: fires the pending timers and closes all partitions. */
+  /** Ends the stream: runs each chain of timers to its end and closes all partitions. */
   public ComponentHarness closePartitions() {
     return advanceTime(Long.MAX_VALUE).closePartitions(PartitionSelector.ALL, false);
   }

@@ -49,9 +49,17 @@ public record Task(
    *
    * @param index the position among the component's inputs
    * @param fields what the operator, the wait and the sort read, in schema order
+   * @param tieRank of SORT rows with equal {@code order_by} keys, those of the lower rank go first
+   * @param isOutputHeld whether the output and errors that its rows cause wait for their partition
    */
   public record Input(
-      int index, String stream, Handling handling, List<SealTerm> waitTerms, List<String> fields) {}
+      int index,
+      String stream,
+      Handling handling,
+      List<SealTerm> waitTerms,
+      List<String> fields,
+      int tieRank,
+      boolean isOutputHeld) {}
 
   public String getName() {
     return analysis.getName();

@@ -6,6 +6,7 @@ import io.sealflow.analyzer.SealTerm;
 import io.sealflow.model.Component;
 import io.sealflow.model.ComponentPath;
 import io.sealflow.model.Release;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.model.Signature;
 import io.sealflow.model.SortKey;
 import io.sealflow.planner.plan.Task.Handling;
@@ -22,6 +23,7 @@ final class TaskPlanner {
   private final PlannerOptions options;
   private final ComponentAnalysis analysis;
   private final Signature signature;
+  private final RuleVersion rules;
   private final boolean waitsForSeals;
 
   TaskPlanner(
@@ -34,6 +36,7 @@ final class TaskPlanner {
     this.options = options;
     this.analysis = analysis;
     signature = analysis.component().signature();
+    rules = graph.getAnalysis().pipeline().rules();
     waitsForSeals =
         analysis.coordination() == Coordination.SEAL
             && options.coordination() != PlannerOptions.CoordinationMode.NONE;
@@ -95,7 +98,20 @@ final class TaskPlanner {
             .filter(field -> isRecorded || fields.contains(field))
             .toList();
     return new Task.Input(
-        index, graph.getShippedStream(signature, input), handling, waitTerms, orderedFields);
+        index,
+        graph.getShippedStream(signature, input),
+        handling,
+        waitTerms,
+        orderedFields,
+        analysis.tieOrder().indexOf(input.name()),
+        isOutputHeld(handling));
+  }
+
+  /** A read follows the close of its partition, so nothing would release its output. */
+  private boolean isOutputHeld(Handling handling) {
+    // Under V1, the held output of a sealed reader determined the committed order.
+    return handling == Handling.FOLD
+        || (rules == RuleVersion.V1 && handling == Handling.READ && foldsOnArrival());
   }
 
   private Set<String> getOperatorFields(int index) {
@@ -147,12 +163,25 @@ final class TaskPlanner {
     List<SealTerm> terms = getTerms(inputs);
     List<String> fields = new ArrayList<>(analysis.gate());
     // Without redundant fields, components with different windows have equal terms and one sort.
-    fields.removeIf(field -> terms.stream().allMatch(term -> closesLater(term, field, orderField)));
+    fields.removeIf(field -> isRedundant(terms, field, orderField));
     fields.add(orderField);
     return terms.stream()
         .map(term -> Objects.requireNonNull(term.restrictTo(fields)))
         .distinct()
         .toList();
+  }
+
+  /**
+   * Returns whether {@code field} closes no row before {@code timestampField} does. Each term
+   * applies to the rows of all others too, so all must derive the field in the same way.
+   * Counterexample: if one source sends {@code day} itself, its seal at 23:59:55 closes that day,
+   * but not another source's row of 23:59:58.
+   */
+  private boolean isRedundant(List<SealTerm> terms, String field, String timestampField) {
+    return terms.stream().allMatch(term -> closesLater(term, field, timestampField))
+        && (rules == RuleVersion.V1
+            || terms.stream().map(term -> term.getTimeField(field).window()).distinct().count()
+                == 1);
   }
 
   /** Returns whether {@code field} is a window that never closes before {@code timestampField}. */

@@ -34,11 +34,14 @@ final class CanonicalOrder {
   }
 
   /**
-   * Orders by {@code orderBy}, then the input's position, then the fields in schema order for which
-   * {@code isFieldUsed} holds.
+   * Orders by {@code orderBy}, then the input's index in {@code tieOrder}, then the fields in
+   * schema order for which {@code isFieldUsed} holds.
    */
   static Comparator<InputRecord> createComparator(
-      Signature signature, List<SortKey> orderBy, BiPredicate<Integer, String> isFieldUsed) {
+      Signature signature,
+      List<SortKey> orderBy,
+      List<String> tieOrder,
+      BiPredicate<Integer, String> isFieldUsed) {
     List<int[]> keyIndexes = new ArrayList<>();
     List<int[]> usedIndexes = new ArrayList<>();
     for (Signature.Input input : signature.inputs()) {
@@ -51,6 +54,11 @@ final class CanonicalOrder {
               .mapToInt(schema::indexOf)
               .toArray());
     }
+    int[] ranks =
+        signature.inputs().stream()
+            .map(Signature.Input::name)
+            .mapToInt(tieOrder::indexOf)
+            .toArray();
     return (left, right) -> {
       for (int key = 0; key < orderBy.size(); key++) {
         int order =
@@ -62,7 +70,7 @@ final class CanonicalOrder {
         }
       }
       return left.input() != right.input()
-          ? Integer.compare(left.input(), right.input())
+          ? Integer.compare(ranks[left.input()], ranks[right.input()])
           : compareFields(left.values(), right.values(), usedIndexes.get(left.input()));
     };
   }

@@ -26,7 +26,7 @@ final class ComponentRun implements Processor.Emitter {
     signature = placement.component().signature();
     consumedCounts = new int[signature.inputs().size()];
     isReleased = placement.coordination() == Coordination.NONE;
-    processor = Processors.createProcessor(placement.component(), classLoader, this);
+    processor = Processors.createProcessor(placement, classLoader, this);
   }
 
   ComponentAnalysis getPlacement() {
@@ -48,7 +48,8 @@ final class ComponentRun implements Processor.Emitter {
   /** Applies the complete awaited inputs in canonical order, then the reads, and closes. */
   void releaseSealedInputs() {
     Comparator<InputRecord> order =
-        CanonicalOrder.createComparator(signature, placement.orderBy(), processor::isFieldUsed);
+        CanonicalOrder.createComparator(
+            signature, placement.orderBy(), placement.tieOrder(), processor::isFieldUsed);
     for (List<Signature.Input> inputs : List.of(getAwaitedInputs(), signature.inputs())) {
       List<InputRecord> records = takeRecords(inputs);
       records.sort(order);

@@ -8,12 +8,13 @@ import io.sealflow.model.Component;
 import io.sealflow.model.ComponentPath;
 import io.sealflow.model.PathLabel;
 import io.sealflow.model.Signature;
+import io.sealflow.model.TimerRules;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,12 +23,18 @@ import org.jspecify.annotations.Nullable;
 final class CustomProcessor implements Processor {
   private final Signature signature;
   private final List<String> gate;
+  private final TimerRules timerRules;
   private final Emitter emitter;
   private final io.sealflow.api.Component instance;
   private final CustomConfiguration configuration;
   private final Map<Tuple, CustomState> states = new LinkedHashMap<>();
 
-  CustomProcessor(Component.Custom custom, ClassLoader classLoader, Emitter emitter) {
+  /** For each partition, the timers since its last written record. */
+  private final Map<Tuple, Integer> chainLengths = new HashMap<>();
+
+  CustomProcessor(
+      Component.Custom custom, TimerRules timerRules, ClassLoader classLoader, Emitter emitter) {
+    this.timerRules = timerRules;
     this.emitter = emitter;
     signature = custom.signature();
     gate = signature.getEffectiveGate();
@@ -61,8 +68,10 @@ final class CustomProcessor implements Processor {
         isFromInput.and(path -> !path.isFinal()),
         schema.getNames(),
         row,
+        _ -> Map.of(),
         () -> instance.onRecord(new CustomRow(configuration.getInputs().get(input), row), state));
     if (isWriter) {
+      chainLengths.remove(key);
       state.setLastRecordMillis(timeMillis == null ? 0 : timeMillis);
       storeState(key, state);
     }
@@ -77,7 +86,11 @@ final class CustomProcessor implements Processor {
             key,
             () ->
                 runCallback(
-                    ComponentPath::isFinal, gate, key, () -> instance.onClose(copyState(key))));
+                    ComponentPath::isFinal,
+                    gate,
+                    key,
+                    _ -> Map.of(),
+                    () -> instance.onClose(copyState(key))));
       }
     }
   }
@@ -100,10 +113,7 @@ final class CustomProcessor implements Processor {
     return schema.getField(index).type() == FieldType.TIMESTAMP ? (Long) row.get(index) : null;
   }
 
-  /**
-   * Fires the partition's timers before {@code timeMillis}, then discards it if it has expired. At
-   * the end of the stream, {@link Long#MAX_VALUE}, only the pending timer fires.
-   */
+  /** Fires the partition's timers before {@code timeMillis}, then discards it if it has expired. */
   private void advanceTime(Tuple key, long timeMillis) {
     Duration timeToLive = configuration.getTimeToLive();
     for (CustomState state = states.get(key); state != null; state = states.get(key)) {
@@ -113,9 +123,7 @@ final class CustomProcessor implements Processor {
       if (timerMillis != null && timerMillis < timeMillis && timerMillis < expiryMillis) {
         state.cancelTimer();
         emitter.runGuarded(key, () -> fireTimer(key, timerMillis));
-        if (timeMillis == Long.MAX_VALUE) {
-          return;
-        }
+
       } else if (timeToLive != null && expiryMillis <= timeMillis) {
         states.remove(key);
       } else {
@@ -125,25 +133,47 @@ final class CustomProcessor implements Processor {
   }
 
   private void fireTimer(Tuple key, long timerMillis) {
+    if (chainLengths.merge(key, 1, Integer::sum) > timerRules.maxChainLength()) {
+      throw new IllegalStateException("the chain of timers is too long");
+    }
     CustomState state = copyState(key);
-    List<String> causeFields = new ArrayList<>(gate);
-    causeFields.add(signature.orderBy().getFirst().field());
     runCallback(
         path -> path.label() == PathLabel.OW,
-        causeFields,
-        key.concatenate(Tuple.of(timerMillis)),
+        gate,
+        key,
+        output -> computeTimes(output, timerMillis),
         () -> instance.onTimer(timerMillis, state));
     storeState(key, state);
   }
 
-  /** Runs {@code callback}, whose output is caused by {@code cause} along the matching paths. */
+  private Map<String, Long> computeTimes(String output, long timerMillis) {
+    Map<String, Long> times = new HashMap<>();
+    timerRules
+        .outputTimes()
+        .getOrDefault(output, Map.of())
+        .forEach((field, mapping) -> times.put(field, mapping.apply(timerMillis)));
+    return times;
+  }
+
+  /**
+   * Runs {@code callback}, whose output is caused by {@code cause} along the matching paths.
+   *
+   * @param computedFields returns the further fixed fields of an output
+   */
   private void runCallback(
-      Predicate<ComponentPath> isActive, List<String> causeFields, Tuple cause, Runnable callback) {
+      Predicate<ComponentPath> isActive,
+      List<String> causeFields,
+      Tuple cause,
+      Function<String, Map<String, Long>> computedFields,
+      Runnable callback) {
     for (CustomOutput output : configuration.getOutputs()) {
       Map<String, @Nullable Object> preserved = null;
       for (ComponentPath path : findPaths(isActive).toList()) {
         if (path.emits() && path.to().equals(output.getName())) {
-          preserved = preserved == null ? new HashMap<String, @Nullable Object>() : preserved;
+          preserved =
+              preserved == null
+                  ? new HashMap<String, @Nullable Object>(computedFields.apply(path.to()))
+                  : preserved;
           for (Map.Entry<String, String> entry : path.preserves().entrySet()) {
             if (causeFields.contains(entry.getValue())) {
               preserved.put(entry.getKey(), cause.get(causeFields.indexOf(entry.getValue())));

@@ -1,5 +1,6 @@
 package io.sealflow.testkit.oracle;
 
+import io.sealflow.analyzer.ComponentAnalysis;
 import io.sealflow.api.Schema;
 import io.sealflow.model.Component;
 import io.sealflow.model.Signature;
@@ -19,7 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class Processors {
   private Processors() {}
 
-  static Processor createProcessor(Component component, ClassLoader classLoader, Emitter emitter) {
+  static Processor createProcessor(
+      ComponentAnalysis placement, ClassLoader classLoader, Emitter emitter) {
+    Component component = placement.component();
     Schema schema = component.getInputs().getFirst().schema();
     return switch (component) {
       case Component.Filter filter ->
@@ -50,7 +53,8 @@ final class Processors {
       case Component.Join join -> new JoinProcessor(join, emitter);
       case Component.Aggregate aggregate -> GroupProcessor.createAggregate(aggregate, emitter);
       case Component.Threshold threshold -> GroupProcessor.createThreshold(threshold, emitter);
-      case Component.Custom custom -> new CustomProcessor(custom, classLoader, emitter);
+      case Component.Custom custom ->
+          new CustomProcessor(custom, placement.timerRules(), classLoader, emitter);
     };
   }
 
@@ -89,7 +93,7 @@ final class Processors {
   private static Processor createTop(Component.Top top, int[] key, Emitter emitter) {
     Signature signature = top.signature();
     Comparator<InputRecord> order =
-        CanonicalOrder.createComparator(signature, signature.orderBy(), (_, _) -> true);
+        CanonicalOrder.createComparator(signature, signature.orderBy(), List.of(), (_, _) -> true);
     Map<Tuple, List<InputRecord>> groups = new LinkedHashMap<>();
     return new Processor() {
       @Override

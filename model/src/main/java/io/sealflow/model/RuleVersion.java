@@ -1,0 +1,14 @@
+package io.sealflow.model;
+
+/**
+ * The version of the rules by which a pipeline is loaded, analyzed and planned. Replicas must
+ * reproduce a deployment's committed output, so a deployment keeps the rules of its release until
+ * it is replaced. Everything else uses {@link #CURRENT}.
+ */
+public enum RuleVersion {
+  /** The rules of release c5113af. */
+  V1,
+  V2;
+
+  public static final RuleVersion CURRENT = V2;
+}
