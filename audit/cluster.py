@@ -21,7 +21,7 @@ from product import Product
 PORT_RANGE = range(24_000, 32_000, 2)
 RECOVERY_TIMEOUT_SECONDS = 120
 RECOVERY_METRICS = re.compile(
-    r"^(sealflow_ingest_repairing_logs|sealflow_shard_restoring|sealflow_shard_stopped)\S* [1-9]"
+    r"^(sealflow_node_repairing|sealflow_shard_restoring|sealflow_shard_stopped)\S* [1-9]"
     r"|^(sealflow_controller_voter|sealflow_node_ready|sealflow_leader_reachable)\S* 0",
     re.MULTILINE,
 )

@@ -35,6 +35,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
@@ -47,6 +48,7 @@ import org.jspecify.annotations.Nullable;
 public final class AdminClient {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final Duration NODE_POLL_TIMEOUT = Duration.ofMillis(500);
 
   private final EventLoop loop;
   private final Supplier<ControllerClient> controllers;
@@ -91,6 +93,21 @@ public final class AdminClient {
 
   public CompletableFuture<ClusterStatus> getStatus() {
     return sendCall(new GetClusterStatus());
+  }
+
+  /** Fails with UNAVAILABLE if no controller leader answers within {@code timeout}. */
+  public CompletableFuture<ClusterStatus> getStatus(Duration timeout) {
+    return sendCall(new GetClusterStatus(), timeout);
+  }
+
+  /**
+   * Asks {@code nodeIds} directly, so it needs no controller leader. Returns, by node id, the
+   * statuses that arrive within {@code timeout}.
+   */
+  public CompletableFuture<Map<Integer, AdminRequests.NodeStatus>> getNodeStatuses(
+      Set<Integer> nodeIds, Duration timeout) {
+    return CompletableFuture.completedFuture(nodeIds)
+        .thenComposeAsync(ids -> nodeQueries.queryNodes(ids, timeout), loop);
   }
 
   /** Waits until all declared nodes are live and, if a pipeline is deployed, it has been placed. */
@@ -224,7 +241,7 @@ public final class AdminClient {
                 .thenCompose(
                     cluster ->
                         nodeQueries
-                            .queryNodes(DrainCheck.getQueriedNodes(cluster))
+                            .queryNodes(DrainCheck.getQueriedNodes(cluster), NODE_POLL_TIMEOUT)
                             .thenApply(nodes -> examine.apply(cluster, nodes))));
   }
 

@@ -14,7 +14,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** Asks nodes directly for their status. */
 final class NodeStatusQueries {
-  private static final Duration TIMEOUT = Duration.ofMillis(500);
 
   private record Query(
       Set<Integer> nodeIds,
@@ -31,8 +30,8 @@ final class NodeStatusQueries {
     this.network = network;
   }
 
-  /** Returns, by node id, the statuses that arrive before the timeout. */
-  CompletableFuture<Map<Integer, NodeStatus>> queryNodes(Set<Integer> nodeIds) {
+  /** Returns, by node id, the statuses that arrive within {@code timeout}. */
+  CompletableFuture<Map<Integer, NodeStatus>> queryNodes(Set<Integer> nodeIds, Duration timeout) {
     if (!hasHandler) {
       hasHandler = true;
       network.setHandler(NodeStatus.class, this::handleReply);
@@ -41,7 +40,7 @@ final class NodeStatusQueries {
     Query query = new Query(nodeIds, new TreeMap<>(), new CompletableFuture<>());
     queries.put(queryId, query);
     nodeIds.forEach(nodeId -> network.getPeer(nodeId).send(new GetNodeStatus(queryId)));
-    loop.schedule(TIMEOUT, () -> finishQuery(queryId));
+    loop.schedule(nodeIds.isEmpty() ? Duration.ZERO : timeout, () -> finishQuery(queryId));
     return query.result();
   }
 

@@ -4,6 +4,7 @@ import io.sealflow.controller.ControllerRole;
 import io.sealflow.controller.agent.NodeAgent;
 import io.sealflow.controller.consensus.Consensus;
 import io.sealflow.controller.log.LogCoordinator;
+import io.sealflow.controller.shard.ShardRepairCheck;
 import io.sealflow.logclient.feed.FeedClient;
 import io.sealflow.logclient.feed.Feeds;
 import io.sealflow.logclient.writer.LogWriters;
@@ -52,6 +53,7 @@ public final class NodeAssembly {
   private final NodeAgent agent;
   private @Nullable ControllerRole controller;
   private @Nullable FileJournal journal;
+  private @Nullable IngestRole ingest;
   private @Nullable WorkerRole worker;
   private @Nullable CompiledPipeline pipeline;
   private boolean hasCompilationStarted;
@@ -66,6 +68,7 @@ public final class NodeAssembly {
             .map(NodeSpec::id)
             .toList();
     agent = new NodeAgent(context, controllerIds);
+    agent.setRepairCheck(this::isRepairing);
     startDataRoles();
     if (hasRole(NodeRole.CONTROLLER)) {
       Consensus consensus = configuration.consensusFactory().apply(context);
@@ -92,8 +95,15 @@ public final class NodeAssembly {
     return agent.isReady() && (controller == null || controller.isVoter());
   }
 
+  /** A node that is not ready does not know what it should hold. */
+  private boolean isRepairing() {
+    return !isReady()
+        || (ingest != null && ingest.getRepairingLogCount() > 0)
+        || !ShardRepairCheck.isRepaired(getMetadata(), context.node().id(), getShardStatuses());
+  }
+
   private void startDataRoles() {
-    IngestRole ingest = null;
+
     if (hasRole(NodeRole.INGEST) || hasRole(NodeRole.WORKER)) {
       journal = FileJournal.open(context.loop(), context.disk(), configuration.journalSettings());
       context.metrics().addCollector(journal::collectMetrics);

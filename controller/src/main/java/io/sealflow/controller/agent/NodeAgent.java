@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,7 @@ public final class NodeAgent {
   private ProgressReporter progressReporter;
   private ShardReporter shardReporter;
   private @Nullable Consumer<NodeReport> localLeader;
+  private BooleanSupplier isRepairing = () -> !isReady();
 
   public NodeAgent(NodeContext context, List<Integer> controllerIds) {
     this.context = context;
@@ -107,6 +109,11 @@ public final class NodeAgent {
         .loop()
         .scheduleRepeating(
             SHARD_PERIOD, () -> sendChanges(List.of(), shardReporter.createReports()));
+  }
+
+  /** Sets the check of whether the node may lack data of one of its roles. */
+  public void setRepairCheck(BooleanSupplier check) {
+    isRepairing = check;
   }
 
   /** Makes this node the root of the tree: its metadata is now written by the local leader. */
@@ -197,7 +204,10 @@ public final class NodeAgent {
   private void handleStatusQuery(Peer peer, GetNodeStatus query) {
     peer.send(
         new NodeStatus(
-            query.queryId(), shardReporter.getShardStatuses(), progressReporter.getLogStatuses()));
+            query.queryId(),
+            shardReporter.getShardStatuses(),
+            progressReporter.getLogStatuses(),
+            isRepairing.getAsBoolean()));
   }
 
   private void collectMetrics(Metrics.Samples samples) {
@@ -206,6 +216,7 @@ public final class NodeAgent {
     samples.add("sealflow_seal_step", Map.of(), (double) getMetadata().getLastStep());
     samples.add(
         "sealflow_retained_step_bytes", Map.of(), (double) getMetadata().getRetainedStepBytes());
+    samples.add("sealflow_node_repairing", Map.of(), isRepairing.getAsBoolean() ? 1 : 0);
     samples.add("sealflow_leader_reachable", Map.of(), follower.isConnected() ? 1 : 0);
   }
 }

@@ -69,6 +69,7 @@ final class GapReports {
         : new LogRecovery.Blockage(
             "the entries %d to %d can only be on the nodes %s, which do not answer"
                 .formatted(fromOffset, toOffset - 1, absentNodes),
+            absentNodes,
             null);
   }
 

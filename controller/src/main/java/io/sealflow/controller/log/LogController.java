@@ -7,6 +7,7 @@ import io.sealflow.controller.leader.LeaderContext.IncomingCall;
 import io.sealflow.controller.store.Transaction;
 import io.sealflow.protocol.call.Done;
 import io.sealflow.protocol.control.ControlException;
+import io.sealflow.protocol.control.RestartAdvice;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogMessages;
@@ -110,7 +111,13 @@ final class LogController {
       return null;
     }
     ProducerRecord producer = context.getMetadata().getProducer(id);
-    return blockage.reason() + (producer == null ? "" : " (producer '" + producer.name() + "')");
+    return blockage.reason()
+        + (producer == null ? "" : " (producer '" + producer.name() + "')")
+        + blockage.absentNodes().stream()
+            .map(nodeId -> requireNonNull(context.getMetadata().getNode(nodeId)).spec().name())
+            .map(name -> ". It waits for " + name + ". " + RestartAdvice.describeRestart(name))
+            .findFirst()
+            .orElse("");
   }
 
   /** Answers {@code call} once empty entries stand for those that no replica holds. */

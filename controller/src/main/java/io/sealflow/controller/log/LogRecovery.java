@@ -45,11 +45,12 @@ final class LogRecovery {
    *
    * @param loss null unless all replicas have answered and hold the same entries
    */
-  record Blockage(String reason, @Nullable Loss loss) {
+  record Blockage(String reason, List<Integer> absentNodes, @Nullable Loss loss) {
     static Blockage ofLoss(Loss loss, Collection<Integer> nodeIds) {
       return new Blockage(
           "data loss: the committed entries %d to %d cannot be recovered from the nodes %s"
               .formatted(loss.startOffset(), loss.endOffset() - 1, nodeIds),
+          List.of(),
           loss);
     }
   }
@@ -158,7 +159,7 @@ final class LogRecovery {
     List<Integer> absentNodes =
         segment.getNodeIds().stream().filter(id -> !reports.containsKey(id)).sorted().toList();
     if (!absentNodes.isEmpty()) {
-      return new Blockage("the nodes " + absentNodes + " do not answer", null);
+      return new Blockage("the nodes " + absentNodes + " do not answer", absentNodes, null);
     }
     List<Long> tailOffsets = reports.values().stream().map(TailReport::tailOffset).toList();
     TailReport report = reports.values().iterator().next();
@@ -167,6 +168,7 @@ final class LogRecovery {
       return new Blockage(
           "the nodes %s end at the offsets %s and are copying entries up to %d"
               .formatted(reports.keySet(), tailOffsets, targetOffset),
+          List.of(),
           null);
     }
     return Blockage.ofLoss(

@@ -7,6 +7,7 @@ import io.sealflow.protocol.control.CallMessages;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.log.LogMessages;
 import io.sealflow.protocol.log.WrittenLog;
+import io.sealflow.simulator.SimulatedDisk;
 import io.sealflow.simulator.SimulatedNetwork;
 import io.sealflow.simulator.SimulatedNode;
 import java.time.Duration;
@@ -199,6 +200,37 @@ class LogRecoveryTest {
 
     cluster.runUntil(() -> getNode(2).getMetric("sealflow_ingest_repairing_logs") == 0);
     assertThat(cluster.isFullyReplicated(CUT_LOG, entryCount)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsARepairWhileTheEndOfItsOpenSegmentIsUnknown(boolean hasOldDisk) {
+    commitEntries(3);
+    SimulatedDisk.Snapshot oldDisk = getNode(1).getDisk().takeSnapshot();
+    network.isolate(2);
+    commitEntries(3);
+    writer.process.crash();
+    if (hasOldDisk) {
+      getNode(1).getDisk().restore(oldDisk);
+    } else {
+      getNode(1).getDisk().wipe();
+    }
+    getNode(1).restart();
+    for (int step = 0; step < 2000; step++) {
+      cluster.runFor(10);
+      assertThat(getNode(1).getMetric("sealflow_ingest_repairing_logs")).isPositive();
+    }
+    assertThat(cluster.await(cluster.createAdmin().getBlockedLogs()).logs().getFirst().reason())
+        .contains("'sealflow cluster start --node node-2'");
+
+    network.heal();
+    cluster.simulation.runUntil(
+        () -> getNode(1).getMetric("sealflow_ingest_repairing_logs") == 0, LogCluster.TIMEOUT);
+    getNode(1).loseUnsyncedData();
+    getNode(0).getDisk().wipe();
+    getNode(0).restart();
+    getNode(1).restart();
+    cluster.runUntil(() -> cluster.isFullyReplicated(CUT_LOG, 6));
   }
 
   @Test

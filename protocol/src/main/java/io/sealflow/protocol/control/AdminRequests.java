@@ -115,9 +115,14 @@ public final class AdminRequests implements MessageCatalog {
   @MessageType(id = 238, senders = Role.CONSUMER)
   public record GetNodeStatus(long queryId) implements Message {}
 
-  /** The shard replicas and producer logs of one node. */
+  /**
+   * The shard replicas and producer logs of one node.
+   *
+   * @param isRepairing whether the node may lack data of one of its roles
+   */
   @MessageType(id = 239)
-  public record NodeStatus(long queryId, List<ShardStatus> shards, List<SourceLogStatus> sourceLogs)
+  public record NodeStatus(
+      long queryId, List<ShardStatus> shards, List<SourceLogStatus> sourceLogs, boolean isRepairing)
       implements Message {}
 
   /**

@@ -124,6 +124,18 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
     return progress;
   }
 
+  /**
+   * Returns the number of logs of which this node may lack entries. It is at least 1 until the node
+   * is registered, because only then does it know its logs.
+   */
+  public long getRepairingLogCount() {
+    return registered
+        ? sortedReplicas.stream()
+            .filter(replica -> !replica.isRepaired(context.incarnation()))
+            .count()
+        : Math.max(1, journal.getLogs().size());
+  }
+
   private void handleMetadataChange(MetadataChange change) {
     if (!registered) {
       NodeRecord node = metadata.getNode(context.node().id());
@@ -274,10 +286,7 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
   private void collectMetrics(Metrics.Samples samples) {
     samples.add("sealflow_ingest_logs", Map.of(), sortedReplicas.size());
     appendHandler.collectMetrics(samples);
-    samples.add(
-        "sealflow_ingest_repairing_logs",
-        Map.of(),
-        (double) sortedReplicas.stream().filter(replica -> replica.findGap() != null).count());
+    samples.add("sealflow_ingest_repairing_logs", Map.of(), (double) getRepairingLogCount());
     samples.add(
         "sealflow_ingest_repaired_entries_total",
         Map.of(),

@@ -61,6 +61,7 @@ final class LogReplica {
   private long savedCheckpointOffset;
   private int checkpointIntervalEntries = MIN_CHECKPOINT_INTERVAL_ENTRIES;
   private long recoveryTarget;
+  private int unsyncedFetchCount;
 
   /** The longest tail of this epoch before a roll or the loss of an entry, or 0. */
   private long longestTailOffset;
@@ -189,6 +190,17 @@ final class LogReplica {
     return null;
   }
 
+  /**
+   * Returns whether this node durably holds every entry that it may have acknowledged or knows to
+   * be committed. In an open segment that lists an earlier start, it cannot know what it has
+   * acknowledged until a roll or a recovery records the segment's end.
+   */
+  boolean isRepaired(long incarnation) {
+    return (tail == null || (tail.incarnation == incarnation && !hasShortenedTail()))
+        && unsyncedFetchCount == 0
+        && findGap() == null;
+  }
+
   /** Returns the first run of entries that this node lacks in a closed segment, or null. */
   LogMessages.@Nullable Gap findClosedGap() {
     for (Segment segment : isComplete ? List.<Segment>of() : record.segments()) {
@@ -278,6 +290,10 @@ final class LogReplica {
       progressed |= storeFetchedEntry(reply.request().epoch(), offset++, entry);
     }
     commitEntries(committedOffset);
+    if (progressed) {
+      unsyncedFetchCount++;
+      journal.sync(() -> unsyncedFetchCount--);
+    }
     return progressed;
   }
 
