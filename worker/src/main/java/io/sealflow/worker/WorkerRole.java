@@ -29,15 +29,20 @@ import io.sealflow.worker.checkpoint.CheckpointMessages.ChunkRequest;
 import io.sealflow.worker.checkpoint.CheckpointMessages.ManifestReply;
 import io.sealflow.worker.checkpoint.CheckpointMessages.ManifestRequest;
 import io.sealflow.worker.computed.ComputedLogs;
+import io.sealflow.worker.progress.ProgressMessages.ProgressReport;
+import io.sealflow.worker.progress.ProgressMessages.ReplicaProgress;
 import io.sealflow.worker.shard.ShardContext;
 import io.sealflow.worker.shard.ShardId;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +50,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
   private static final Duration TICK = Duration.ofMillis(160);
+  private static final int PROGRESS_TICKS = 2;
 
   /** The time for which a shard's files outlive its placement, so that pending syncs can finish. */
   private static final Duration DELETION_DELAY = Duration.ofSeconds(10);
@@ -57,6 +63,7 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
   private final WorkerResources resources;
   private final Map<ShardId, ShardHost> shards = new LinkedHashMap<>();
   private EventLoop.@Nullable Timer deletionTimer;
+  private long tickCount;
   private boolean hasPlacementChanged = true;
   private boolean hasSpillSpace = true;
 
@@ -87,13 +94,12 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
             new MemoryBudget(settings.memoryBudgetBytes(), this::getSpillSpaceBytes),
             () -> hasSpillSpace,
             new ShardScheduler(node.loop()));
+    setHandler(ManifestRequest.class, ManifestRequest::shard, StateTransfer::onManifestRequest);
+    setHandler(ManifestReply.class, ManifestReply::shard, StateTransfer::onManifestReply);
+    setHandler(ChunkRequest.class, ChunkRequest::shard, StateTransfer::onChunkRequest);
     setHandler(
-        ManifestRequest.class,
-        ManifestRequest::shard,
-        (shard, peer, _) -> shard.onManifestRequest(peer));
-    setHandler(ManifestReply.class, ManifestReply::shard, ShardHost::onManifestReply);
-    setHandler(ChunkRequest.class, ChunkRequest::shard, ShardHost::onChunkRequest);
-    setHandler(ChunkReply.class, ChunkReply::shard, ShardHost::onChunkReply);
+        ChunkReply.class, ChunkReply::shard, (transfer, _, reply) -> transfer.onChunkReply(reply));
+    node.network().setHandler(ProgressReport.class, this::onProgressReport);
     node.metrics().addCollector(this::collectMetrics);
     metadata.addListener(this::onMetadataChange);
     node.loop().scheduleRepeating(TICK, this::onTick);
@@ -128,7 +134,7 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
 
   @Override
   public List<ShardStatus> getShardStatuses() {
-    return shards.values().stream().map(ShardHost::getStatus).toList();
+    return getReports().map(ShardReport::getStatus).toList();
   }
 
   private void onMetadataChange(MetadataChange change) {
@@ -147,13 +153,44 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
       return;
     }
     hasSpillSpace = getSpillSpaceBytes() > resources.settings().diskReserveBytes() / 2;
-    long checkpointNanos = shards.values().stream().mapToLong(ShardHost::getCheckpointNanos).sum();
+    long checkpointNanos = getReports().mapToLong(ShardReport::getCheckpointNanos).sum();
     shards.values().forEach(shard -> shard.onTick(checkpointNanos));
+    if (++tickCount % PROGRESS_TICKS == 0) {
+      sendProgress();
+    }
+  }
+
+  private Stream<ShardReport> getReports() {
+    return shards.values().stream().map(ShardHost::getReport);
+  }
+
+  private void sendProgress() {
+    Map<Integer, List<ReplicaProgress>> progressByPeer = new TreeMap<>();
+    shards.forEach(
+        (id, shard) -> {
+          ReplicaProgress progress = shard.getTransfer().getProgress();
+          for (int nodeId : metadata.getShardNodes(id.stage(), id.shard())) {
+            if (progress != null && nodeId != node.node().id()) {
+              progressByPeer.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(progress);
+            }
+          }
+        });
+    progressByPeer.forEach(
+        (nodeId, replicas) -> node.network().getPeer(nodeId).send(new ProgressReport(replicas)));
+  }
+
+  private void onProgressReport(Peer peer, ProgressReport report) {
+    for (ReplicaProgress progress : report.replicas()) {
+      ShardHost shard = shards.get(progress.shard());
+      if (shard != null) {
+        shard.getTransfer().onProgress(peer.getNodeId(), progress);
+      }
+    }
   }
 
   /** Leaves room for a checkpoint, without which no spill file can be deleted. */
   private long getSpillSpaceBytes() {
-    long stateBytes = shards.values().stream().mapToLong(ShardHost::getStateBytes).max().orElse(0);
+    long stateBytes = getReports().mapToLong(ShardReport::getStateBytes).max().orElse(0);
     return shardsDirectory.getFreeBytes() - resources.settings().diskReserveBytes() - stateBytes;
   }
 
@@ -216,7 +253,7 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
   }
 
   private void collectMetrics(Metrics.Samples samples) {
-    shards.values().forEach(shard -> shard.collectMetrics(samples));
+    getReports().forEach(report -> report.collectMetrics(samples));
     long mismatchCount =
         resources.computedLogs().getMismatchCount() + resources.arrivalLogs().getMismatchCount();
     long takeoverCount = resources.arrivalLogs().getElections().getOpenCount();
@@ -227,7 +264,7 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
   }
 
   private interface Handler<M> {
-    void handleMessage(ShardHost shard, Peer peer, M message);
+    void handleMessage(StateTransfer transfer, Peer peer, M message);
   }
 
   private <M extends Message> void setHandler(
@@ -238,7 +275,7 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
             (peer, message) -> {
               ShardHost shard = shards.get(getShard.apply(message));
               if (shard != null) {
-                handler.handleMessage(shard, peer, message);
+                handler.handleMessage(shard.getTransfer(), peer, message);
               }
             });
   }

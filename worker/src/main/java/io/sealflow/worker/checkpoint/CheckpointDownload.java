@@ -1,157 +1,220 @@
 package io.sealflow.worker.checkpoint;
 
 import io.sealflow.protocol.env.DiskFile;
+import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.worker.checkpoint.CheckpointMessages.ChunkReply;
 import io.sealflow.worker.checkpoint.CheckpointMessages.ChunkRequest;
-import io.sealflow.worker.checkpoint.CheckpointMessages.ManifestReply;
 import io.sealflow.worker.checkpoint.CheckpointMessages.ManifestRequest;
 import io.sealflow.worker.checkpoint.Manifest.StoredFile;
-import io.sealflow.worker.shard.ShardContext;
+import io.sealflow.worker.shard.ShardId;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Copies a peer's checkpoint into an empty store. It asks the peers in turn until one has a
- * checkpoint whose input is still retained, and keeps a bounded window of chunks requested.
+ * Downloads another node's checkpoint into the staged files of a store, whose own checkpoint stays
+ * intact. It asks the nodes in turn until one offers a usable checkpoint, and keeps a bounded
+ * window of chunks requested. The sizes of the staged files are its only progress, so it resumes
+ * after silence and after a restart, and keeps the files that a later checkpoint shares.
  */
 public final class CheckpointDownload {
   private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointDownload.class);
   private static final long WINDOW_BYTES = 8L * CheckpointMessages.CHUNK_BYTES;
-  private static final int TIMEOUT_TICKS = 12;
 
-  /** The replica that is being restored. */
+  /** The least silence after which another node is asked; about 2 s. */
+  private static final int MIN_TIMEOUT_TICKS = 12;
+
+  /** The user of the checkpoint. */
   public interface Listener {
-    /** Durably removes what contradicts {@code manifest}, then runs {@code onPrepared}. */
-    void prepareOutputs(Manifest manifest, Runnable onPrepared);
+    /** Returns the nodes that may hold a usable checkpoint, the best first. */
+    List<Integer> getSourceNodes();
 
-    /** The store holds the checkpoint. */
-    void onInstalled();
+    /** Returns whether to start or continue the download of {@code manifest}. */
+    boolean isUsable(Manifest manifest);
+
+    /** The staged files of {@code manifest} are complete, verified and durable. */
+    void onDownloaded(Manifest manifest);
+
+    /** The disk has no space for an offered checkpoint. */
+    default void onDiskFull() {}
   }
 
-  private final ShardContext context;
+  private final NodeContext node;
+  private final ShardId shard;
   private final CheckpointStore store;
   private final Listener listener;
-  private final CRC32C checksum = new CRC32C();
   private @Nullable Manifest manifest;
-  private int peerIndex;
-  private int peerNode;
+  private int sourceNode;
+  private int requestCount;
   private int fileIndex;
   private long receivedPosition;
   private long requestedPosition;
+  private int activeTickCount;
   private int silentTickCount;
+  private int otherReplyCount;
 
-  public CheckpointDownload(ShardContext context, CheckpointStore store, Listener listener) {
-    this.context = context;
+  /** Starts to download a checkpoint of {@code shard} into {@code store}. */
+  public CheckpointDownload(
+      NodeContext node, ShardId shard, CheckpointStore store, Listener listener) {
+    this.node = node;
+    this.shard = shard;
     this.store = store;
     this.listener = listener;
     requestManifest();
   }
 
   public void onTick() {
+    if (manifest != null && !isVerifying() && !listener.isUsable(manifest)) {
+      manifest = null;
+    }
     if (manifest == null) {
       requestManifest();
-    } else if (fileIndex < manifest.files().size() && silentTickCount++ > 0) {
-      if (silentTickCount > TIMEOUT_TICKS) {
-        abandonCopy("the node does not send it");
-      } else {
-        requestedPosition = receivedPosition;
-        requestChunks(manifest);
+    } else if (!isVerifying()) {
+      if (silentTickCount++ == 0) {
+        activeTickCount++;
+        return;
+      }
+      requestedPosition = receivedPosition;
+      requestChunks(manifest);
+      if (hasTimedOut()) {
+        requestManifest();
       }
     }
   }
 
-  public void onManifestReply(int nodeId, ManifestReply reply) {
-    Manifest offered = reply.manifest();
-    if (manifest != null
-        && nodeId == peerNode
-        && !offered.getStateFile().equals(manifest.getStateFile())) {
-      discardCopy();
+  public void onManifestReply(int nodeId, Manifest offered) {
+    if (manifest != null) {
+      if (isVerifying() || !isSourceLost(manifest, nodeId, offered)) {
+        return;
+      }
+      manifest = nodeId == sourceNode ? null : manifest;
     }
-    if (manifest != null
-        || ResumeOffsets.isExpired(context, offered.frontier(), offered.outputs())
-        || offered.files().stream().mapToLong(StoredFile::sizeBytes).sum()
-            >= store.getUsableBytes()) {
+    if (!listener.isUsable(offered)) {
+      return;
+    }
+    manifest = null;
+    if (store.stageFiles(offered.files()) >= store.getUsableBytes()) {
+      listener.onDiskFull();
       return;
     }
     manifest = offered;
-    peerNode = nodeId;
+    sourceNode = nodeId;
+    activeTickCount = 0;
+    otherReplyCount = 0;
     silentTickCount = 0;
-    startFile(offered, 0);
+    continueAtFile(offered, 0);
   }
 
-  public void onChunkReply(int nodeId, ChunkReply reply) {
-    if (manifest == null || nodeId != peerNode || fileIndex == manifest.files().size()) {
-      return;
+  /** Returns whether the chunk advanced the download. */
+  public boolean onChunkReply(ChunkReply reply) {
+    Manifest copied = manifest;
+    if (copied == null
+        || isVerifying()
+        || !reply.file().equals(copied.files().get(fileIndex))
+        || reply.position() != receivedPosition) {
+      return false;
     }
-    StoredFile expected = manifest.files().get(fileIndex);
-    if (!reply.fileName().equals(expected.name()) || reply.position() != receivedPosition) {
-      return;
+    if (reply.bytes().length == 0) {
+      abandonManifest("the file " + reply.file().name() + " is too short");
+      return false;
     }
     if (reply.bytes().length > store.getUsableBytes()) {
-      abandonCopy("the disk has no space for it");
-      return;
+      abandonManifest("the disk has no space for it");
+      store.stageFiles(List.of());
+      return false;
     }
-    try (DiskFile file = store.getDirectory().openFile(expected.name())) {
+    try (DiskFile file = store.openStagedFile(reply.file())) {
       file.write(receivedPosition, ByteBuffer.wrap(reply.bytes()));
     }
-    checksum.update(reply.bytes());
     receivedPosition += reply.bytes().length;
+    otherReplyCount = 0;
     silentTickCount = 0;
-    if (receivedPosition < expected.sizeBytes() && reply.bytes().length > 0) {
-      requestChunks(manifest);
-    } else if (receivedPosition == expected.sizeBytes()
-        && (int) checksum.getValue() == expected.checksum()) {
-      startFile(manifest, fileIndex + 1);
+    if (receivedPosition < reply.file().sizeBytes()) {
+      requestChunks(copied);
     } else {
-      abandonCopy("the file " + expected.name() + " is corrupt");
+      continueAtFile(copied, fileIndex + 1);
     }
+    return true;
+  }
+
+  /** Returns whether a usable checkpoint has been chosen. */
+  public boolean hasSource() {
+    return manifest != null;
+  }
+
+  /** Deletes the files. No operation of the store may be verifying them. */
+  public void cancel() {
+    store.stageFiles(List.of());
+  }
+
+  private boolean isVerifying() {
+    return manifest != null && fileIndex == manifest.files().size();
+  }
+
+  /** Starting over costs the time spent so far, so the source is awaited for as long. */
+  private boolean hasTimedOut() {
+    return silentTickCount > Math.max(MIN_TIMEOUT_TICKS, activeTickCount);
+  }
+
+  /**
+   * Returns whether the source has replaced {@code copied}, or is silent while another node keeps
+   * answering. One answer proves nothing, because this node may be the one that was cut off.
+   */
+  private boolean isSourceLost(Manifest copied, int nodeId, Manifest offered) {
+    if (nodeId == sourceNode) {
+      otherReplyCount = 0;
+      return !offered.getStateFile().equals(copied.getStateFile());
+    }
+    otherReplyCount = hasTimedOut() ? otherReplyCount + 1 : 0;
+    return otherReplyCount > listener.getSourceNodes().size();
   }
 
   private void requestManifest() {
-    List<Integer> peers = context.getPeerNodes();
-    context.sendMessage(
-        peers.get(Math.floorMod(peerIndex++, peers.size())), new ManifestRequest(context.id()));
+    List<Integer> nodes = listener.getSourceNodes();
+    if (!nodes.isEmpty()) {
+      int nodeId = nodes.get(Math.floorMod(requestCount++, nodes.size()));
+      node.network().getPeer(nodeId).send(new ManifestRequest(shard));
+    }
   }
 
-  private void startFile(Manifest copied, int index) {
-    fileIndex = index;
-    receivedPosition = 0;
-    requestedPosition = 0;
-    checksum.reset();
-    if (fileIndex < copied.files().size()) {
-      requestChunks(copied);
-      return;
+  private void continueAtFile(Manifest copied, int firstIndex) {
+    for (fileIndex = firstIndex; fileIndex < copied.files().size(); fileIndex++) {
+      StoredFile expected = copied.files().get(fileIndex);
+      try (DiskFile file = store.openStagedFile(expected)) {
+        receivedPosition = file.getSize();
+      }
+      if (receivedPosition < expected.sizeBytes()) {
+        requestedPosition = receivedPosition;
+        requestChunks(copied);
+        return;
+      }
     }
-    LOGGER.info("{}: copied the checkpoint of node {}", context.getDescription(), peerNode);
-    Runnable install =
-        store.guardCallback(() -> store.installManifest(copied, listener::onInstalled));
-    store.syncFiles(copied.getFileNames(), () -> listener.prepareOutputs(copied, install));
+    store.verifyStagedFiles(isIntact -> onVerified(copied, isIntact));
+  }
+
+  private void onVerified(Manifest copied, boolean isIntact) {
+    if (!isIntact) {
+      abandonManifest("a file is corrupt");
+    } else if (listener.isUsable(copied)) {
+      LOGGER.info("Copied the checkpoint of {} from node {}", shard, sourceNode);
+      listener.onDownloaded(copied);
+    } else {
+      manifest = null;
+    }
   }
 
   private void requestChunks(Manifest copied) {
     StoredFile file = copied.files().get(fileIndex);
-    // An empty file is requested once, like any other.
-    long endPosition = Math.min(Math.max(file.sizeBytes(), 1), receivedPosition + WINDOW_BYTES);
+    long endPosition = Math.min(file.sizeBytes(), receivedPosition + WINDOW_BYTES);
     for (; requestedPosition < endPosition; requestedPosition += CheckpointMessages.CHUNK_BYTES) {
-      context.sendMessage(peerNode, new ChunkRequest(context.id(), file.name(), requestedPosition));
+      node.network().getPeer(sourceNode).send(new ChunkRequest(shard, file, requestedPosition));
     }
   }
 
-  private void abandonCopy(String reason) {
-    LOGGER.warn(
-        "{}: cannot copy the checkpoint of node {}: {}",
-        context.getDescription(),
-        peerNode,
-        reason);
-    discardCopy();
-  }
-
-  private void discardCopy() {
+  private void abandonManifest(String reason) {
+    LOGGER.warn("Cannot copy the checkpoint of {} from node {}: {}", shard, sourceNode, reason);
     manifest = null;
-    store.deleteAllFiles();
   }
 }

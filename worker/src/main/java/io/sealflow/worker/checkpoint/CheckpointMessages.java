@@ -3,6 +3,7 @@ package io.sealflow.worker.checkpoint;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCatalog;
 import io.sealflow.protocol.wire.MessageType;
+import io.sealflow.worker.checkpoint.Manifest.StoredFile;
 import io.sealflow.worker.shard.ShardId;
 
 /** The messages by which a replica copies a peer's checkpoint. */
@@ -17,9 +18,13 @@ public final class CheckpointMessages implements MessageCatalog {
 
   /** Asks for {@link #CHUNK_BYTES} of a file. The peer keeps its checkpoint while these arrive. */
   @MessageType(id = 422)
-  public record ChunkRequest(ShardId shard, String fileName, long position) implements Message {}
+  public record ChunkRequest(ShardId shard, StoredFile file, long position) implements Message {
+    boolean belongsTo(Manifest manifest) {
+      return manifest.files().contains(file);
+    }
+  }
 
   @MessageType(id = 423)
-  public record ChunkReply(ShardId shard, String fileName, long position, byte[] bytes)
+  public record ChunkReply(ShardId shard, StoredFile file, long position, byte[] bytes)
       implements Message {}
 }

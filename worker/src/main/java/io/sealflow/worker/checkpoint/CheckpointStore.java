@@ -3,23 +3,20 @@ package io.sealflow.worker.checkpoint;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.DiskFile;
+import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.wire.Checksums;
 import io.sealflow.protocol.wire.RecordCodec;
 import io.sealflow.worker.checkpoint.Manifest.StoredFile;
-import io.sealflow.worker.shard.ShardContext;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +25,10 @@ import org.slf4j.LoggerFactory;
  * The directory of one shard replica: spill files, state files and the manifest of the current
  * checkpoint. Replacing the manifest by a rename is the atomic step of a checkpoint.
  *
+ * <p>A downloaded checkpoint may use the names of local spill files, so its files are staged under
+ * other names. Creating the staged manifest is its atomic step; the renames that follow are
+ * repeated after a crash.
+ *
  * <pre>manifest: checksum(4) version(4) record</pre>
  */
 public final class CheckpointStore {
@@ -35,23 +36,30 @@ public final class CheckpointStore {
   private static final int FORMAT_VERSION = 3;
   private static final int HEADER_BYTES = 8;
   private static final int MAX_MANIFEST_BYTES = 64 << 20;
-  private static final int BLOCK_BYTES = 1 << 18;
-  private static final int BLOCKS_PER_TASK = 16;
-  private static final Duration TASK_DELAY = Duration.ofMillis(1);
+  private static final Duration SCAN_DELAY = Duration.ofMillis(1);
   private static final String MANIFEST_NAME = "manifest";
   private static final String TEMPORARY_NAME = "manifest.tmp";
+  private static final String STAGED_MANIFEST_NAME = "manifest.staged";
+  private static final String STAGED_PREFIX = "staged-";
 
-  private final ShardContext context;
+  private final EventLoop loop;
+  private final String description;
   private final Disk directory;
   private final long reserveBytes;
   private @Nullable Manifest manifest;
+  private List<StoredFile> stagedFiles = List.of();
   private long generation;
 
-  /** Creates a store whose checkpoints leave {@code reserveBytes} of the disk free. */
-  public CheckpointStore(ShardContext context, Disk directory, long reserveBytes) {
-    this.reserveBytes = reserveBytes;
-    this.context = context;
+  /**
+   * Creates a store whose checkpoints leave {@code reserveBytes} of the disk free.
+   *
+   * @param description names the shard in log messages
+   */
+  public CheckpointStore(EventLoop loop, String description, Disk directory, long reserveBytes) {
+    this.loop = loop;
+    this.description = description;
     this.directory = directory;
+    this.reserveBytes = reserveBytes;
   }
 
   public Disk getDirectory() {
@@ -67,33 +75,23 @@ public final class CheckpointStore {
     return directory.getFreeBytes() - reserveBytes;
   }
 
-  String getFingerprint() {
-    return Objects.requireNonNull(context.metadata().getDeployment()).fingerprint();
-  }
-
   /**
    * Finds the stored checkpoint and verifies its files, then runs {@code onLoaded}. A corrupt
    * checkpoint counts as none.
    *
-   * @throws IllegalStateException if it has an unknown format or belongs to another pipeline
+   * @throws IllegalStateException if it has an unknown format
    */
   public void loadManifest(Runnable onLoaded) {
-    Manifest stored = directory.listNames().contains(MANIFEST_NAME) ? readManifest() : null;
+    Manifest staged = readManifest(STAGED_MANIFEST_NAME);
+    Manifest stored = staged == null ? readManifest(MANIFEST_NAME) : staged;
     if (stored == null) {
       onLoaded.run();
-      return;
+    } else if (staged == null) {
+      verifyManifest(stored, onLoaded);
+    } else {
+      directory.syncDirectory(
+          guardCallback(() -> renameStagedFiles(staged, () -> verifyManifest(staged, onLoaded))));
     }
-    describeFiles(
-        stored.getFileNames(),
-        files -> {
-          if (files.equals(stored.files())) {
-            manifest = stored;
-          } else {
-            LOGGER.warn("{}: a checkpoint file is corrupt", context.getDescription());
-          }
-          // The previous process may have stopped between the rename and its sync.
-          directory.syncDirectory(guardCallback(onLoaded));
-        });
   }
 
   /** Drops the callbacks of all running operations, so that none affects a later run. */
@@ -101,19 +99,34 @@ public final class CheckpointStore {
     generation++;
   }
 
-  public void deleteAllFiles() {
-    cancelOperations();
-    manifest = null;
-    directory.delete(MANIFEST_NAME);
-    directory.listNames().forEach(directory::delete);
+  /** Returns a callback that does nothing after {@link #cancelOperations}. */
+  public Runnable guardCallback(Runnable callback) {
+    long startGeneration = generation;
+    return () -> {
+      if (generation == startGeneration) {
+        callback.run();
+      }
+    };
   }
 
-  /** Deletes the files that belong neither to the current checkpoint nor to {@code usedNames}. */
+  /** Deletes the current checkpoint and the spill files, but not the staged files. */
+  public void deleteCheckpoint() {
+    cancelOperations();
+    manifest = null;
+    directory.delete(STAGED_MANIFEST_NAME);
+    directory.delete(MANIFEST_NAME);
+    directory.listNames().stream()
+        .filter(name -> !name.startsWith(STAGED_PREFIX))
+        .forEach(directory::delete);
+  }
+
+  /** Deletes all files but those of the current checkpoint, a download and {@code usedNames}. */
   public void deleteUnusedFiles(Collection<String> usedNames) {
     Set<String> names = new TreeSet<>(directory.listNames());
     names.remove(MANIFEST_NAME);
     names.remove(TEMPORARY_NAME);
     usedNames.forEach(names::remove);
+    getStagedNames().forEach(names::remove);
     if (manifest != null) {
       manifest.getFileNames().forEach(names::remove);
     }
@@ -125,14 +138,30 @@ public final class CheckpointStore {
     return StateFileReader.readFile(directory, stateFile, decoder);
   }
 
+  /** Makes {@code downloaded}, whose staged files are durable, the current checkpoint. */
+  public void installStagedFiles(Manifest downloaded, Runnable onInstalled) {
+    manifest = null;
+    writeManifest(
+        STAGED_MANIFEST_NAME,
+        downloaded,
+        () ->
+            renameStagedFiles(
+                downloaded,
+                () -> {
+                  manifest = downloaded;
+                  stagedFiles = List.of();
+                  onInstalled.run();
+                }));
+  }
+
   StateFileWriter createStateFile(SlicedIo.ItemPart<DataOutput> encoder) {
-    String name = "state-" + Long.toHexString(context.node().loop().getRandom().nextLong());
+    String name = "state-" + Long.toHexString(loop.getRandom().nextLong());
     return new StateFileWriter(directory, name, this::getUsableBytes, encoder);
   }
 
   /** Computes sizes and checksums, a few megabytes for each task of the event loop. */
   void describeFiles(List<String> names, Consumer<List<StoredFile>> onDescribed) {
-    new FileScan(names, onDescribed).scanBlocks();
+    continueScan(new FileScan(directory, names), onDescribed);
   }
 
   /** Makes the contents and the names of files durable. */
@@ -148,45 +177,129 @@ public final class CheckpointStore {
 
   /** Makes {@code newManifest}, whose files are durable, the current checkpoint. */
   void installManifest(Manifest newManifest, Runnable onInstalled) {
-    byte[] record = RecordCodec.of(Manifest.class).encode(newManifest);
-    ByteBuffer bytes = ByteBuffer.allocate(HEADER_BYTES + record.length);
-    bytes.putInt(0).putInt(FORMAT_VERSION).put(record).flip();
-    bytes.putInt(0, computeChecksum(bytes));
-    Runnable onRenamed =
+    writeManifest(
+        MANIFEST_NAME,
+        newManifest,
         () -> {
           manifest = newManifest;
           onInstalled.run();
-        };
+        });
+  }
+
+  /** Deletes the staged files that are not among {@code files}; returns the bytes still missing. */
+  long stageFiles(List<StoredFile> files) {
+    stagedFiles = files;
+    Set<String> names = Set.copyOf(getStagedNames());
+    long missingBytes = files.stream().mapToLong(StoredFile::sizeBytes).sum();
+    for (String name : directory.listNames()) {
+      if (names.contains(name)) {
+        try (DiskFile file = directory.openFile(name)) {
+          missingBytes -= file.getSize();
+        }
+      } else if (name.startsWith(STAGED_PREFIX)) {
+        directory.delete(name);
+      }
+    }
+    return missingBytes;
+  }
+
+  DiskFile openStagedFile(StoredFile file) {
+    return directory.openFile(getStagedName(file));
+  }
+
+  /** Deletes the corrupt staged files, syncs the others, and reports whether all were intact. */
+  void verifyStagedFiles(Consumer<Boolean> onVerified) {
+    List<StoredFile> expectedFiles = stagedFiles;
+    List<String> names = getStagedNames();
+    describeFiles(
+        names,
+        files -> {
+          boolean isIntact = true;
+          for (int index = 0; index < files.size(); index++) {
+            if (!files.get(index).hasSameContents(expectedFiles.get(index))) {
+              directory.delete(names.get(index));
+              isIntact = false;
+            }
+          }
+          if (isIntact) {
+            syncFiles(names, () -> onVerified.accept(true));
+          } else {
+            onVerified.accept(false);
+          }
+        });
+  }
+
+  private List<String> getStagedNames() {
+    return stagedFiles.stream().map(CheckpointStore::getStagedName).toList();
+  }
+
+  private static String getStagedName(StoredFile file) {
+    return "%s%08x-%s".formatted(STAGED_PREFIX, file.checksum(), file.name());
+  }
+
+  private void renameStagedFiles(Manifest staged, Runnable onRenamed) {
+    Set<String> names = Set.copyOf(directory.listNames());
+    staged.files().stream()
+        .filter(file -> names.contains(getStagedName(file)))
+        .forEach(file -> directory.rename(getStagedName(file), file.name()));
+    directory.syncDirectory(
+        guardCallback(
+            () -> {
+              directory.rename(STAGED_MANIFEST_NAME, MANIFEST_NAME);
+              directory.syncDirectory(guardCallback(onRenamed));
+            }));
+  }
+
+  private void verifyManifest(Manifest stored, Runnable onVerified) {
+    describeFiles(
+        stored.getFileNames(),
+        files -> {
+          if (files.equals(stored.files())) {
+            manifest = stored;
+          } else {
+            LOGGER.warn("{}: a checkpoint file is corrupt", description);
+          }
+          // The previous process may have stopped between the rename and its sync.
+          directory.syncDirectory(guardCallback(onVerified));
+        });
+  }
+
+  private void continueScan(FileScan scan, Consumer<List<StoredFile>> onDescribed) {
+    if (scan.scanSlice()) {
+      onDescribed.accept(scan.getFiles());
+    } else {
+      loop.schedule(SCAN_DELAY, guardCallback(() -> continueScan(scan, onDescribed)));
+    }
+  }
+
+  private void writeManifest(String name, Manifest written, Runnable onDurable) {
+    byte[] record = RecordCodec.of(Manifest.class).encode(written);
+    ByteBuffer bytes = ByteBuffer.allocate(HEADER_BYTES + record.length);
+    bytes.putInt(0).putInt(FORMAT_VERSION).put(record).flip();
+    bytes.putInt(0, computeChecksum(bytes));
     try (DiskFile file = directory.openFile(TEMPORARY_NAME)) {
       file.truncate(0);
       file.write(0, bytes);
       file.sync(
           guardCallback(
               () -> {
-                directory.rename(TEMPORARY_NAME, MANIFEST_NAME);
-                directory.syncDirectory(guardCallback(onRenamed));
+                directory.rename(TEMPORARY_NAME, name);
+                directory.syncDirectory(guardCallback(onDurable));
               }));
     }
   }
 
-  /** Returns a callback that does nothing after {@link #cancelOperations}. */
-  Runnable guardCallback(Runnable callback) {
-    long startGeneration = generation;
-    return () -> {
-      if (generation == startGeneration) {
-        callback.run();
-      }
-    };
-  }
-
-  private @Nullable Manifest readManifest() {
+  private @Nullable Manifest readManifest(String name) {
+    if (!directory.listNames().contains(name)) {
+      return null;
+    }
     ByteBuffer bytes;
-    try (DiskFile file = directory.openFile(MANIFEST_NAME)) {
+    try (DiskFile file = directory.openFile(name)) {
       bytes = ByteBuffer.allocate((int) Math.min(file.getSize(), MAX_MANIFEST_BYTES));
       file.read(0, bytes);
     }
     if (bytes.capacity() < HEADER_BYTES || bytes.getInt(0) != computeChecksum(bytes)) {
-      LOGGER.warn("{}: the checkpoint manifest is corrupt", context.getDescription());
+      LOGGER.warn("{}: the checkpoint manifest is corrupt", description);
       return null;
     }
     int version = bytes.getInt(Integer.BYTES);
@@ -195,57 +308,12 @@ public final class CheckpointStore {
           "the checkpoint has format version %d, but this release reads only version %d"
               .formatted(version, FORMAT_VERSION));
     }
-    Manifest stored =
-        RecordCodec.of(Manifest.class)
-            .decode(Arrays.copyOfRange(bytes.array(), HEADER_BYTES, bytes.capacity()));
-    if (!stored.fingerprint().equals(getFingerprint())) {
-      throw new IllegalStateException(
-          "the checkpoint belongs to pipeline %s, but pipeline %s is deployed"
-              .formatted(stored.fingerprint(), getFingerprint()));
-    }
-    return stored;
+    return RecordCodec.of(Manifest.class)
+        .decode(Arrays.copyOfRange(bytes.array(), HEADER_BYTES, bytes.capacity()));
   }
 
   private static int computeChecksum(ByteBuffer manifestBytes) {
     return Checksums.computeCrc32c(
         manifestBytes.duplicate().clear(), Integer.BYTES, manifestBytes.capacity() - Integer.BYTES);
-  }
-
-  private final class FileScan {
-    private final List<String> names;
-    private final Consumer<List<StoredFile>> onDescribed;
-    private final List<StoredFile> files = new ArrayList<>();
-    private final CRC32C checksum = new CRC32C();
-    private long position;
-
-    FileScan(List<String> names, Consumer<List<StoredFile>> onDescribed) {
-      this.names = names;
-      this.onDescribed = onDescribed;
-    }
-
-    void scanBlocks() {
-      for (int count = 0; files.size() < names.size(); count++) {
-        if (count == BLOCKS_PER_TASK) {
-          context.node().loop().schedule(TASK_DELAY, guardCallback(this::scanBlocks));
-          return;
-        }
-        scanBlock(names.get(files.size()));
-      }
-      onDescribed.accept(files);
-    }
-
-    private void scanBlock(String name) {
-      try (DiskFile file = directory.openFile(name)) {
-        ByteBuffer block = ByteBuffer.allocate((int) Math.min(BLOCK_BYTES, file.getSize()));
-        file.read(position, block);
-        position += block.position();
-        checksum.update(block.flip());
-        if (position >= file.getSize()) {
-          files.add(new StoredFile(name, position, (int) checksum.getValue()));
-          checksum.reset();
-          position = 0;
-        }
-      }
-    }
   }
 }

@@ -1,18 +1,12 @@
 package io.sealflow.worker.checkpoint;
 
 import io.sealflow.protocol.engine.SlicedIo;
-import io.sealflow.protocol.env.DiskFile;
-import io.sealflow.protocol.env.Peer;
-import io.sealflow.worker.checkpoint.CheckpointMessages.ChunkReply;
-import io.sealflow.worker.checkpoint.CheckpointMessages.ChunkRequest;
-import io.sealflow.worker.checkpoint.CheckpointMessages.ManifestReply;
 import io.sealflow.worker.checkpoint.Manifest.StoredFile;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.OutputPosition;
 import io.sealflow.worker.shard.ShardContext;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -25,14 +19,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes the checkpoints of one running replica and serves them to peers. A checkpoint is written,
- * made durable, and installed only once the output up to it is committed.
+ * Takes the checkpoints of one running replica. A checkpoint is written, made durable, and
+ * installed only once the output up to it is committed.
  */
 public final class Checkpointer {
   private static final Logger LOGGER = LoggerFactory.getLogger(Checkpointer.class);
-
-  /** After a peer's request, the checkpoint and the input behind it are kept for this long. */
-  private static final int PIN_TICKS = 12;
 
   private static final int IDLE_TICKS = 5;
   private static final int CLEANUP_TICKS = 6;
@@ -65,6 +56,7 @@ public final class Checkpointer {
 
   private final ShardContext context;
   private final CheckpointStore store;
+  private final CheckpointServer server;
   private final Target target;
   private final CheckpointSchedule schedule;
 
@@ -78,14 +70,18 @@ public final class Checkpointer {
   private Frontier checkpointedFrontier;
   private long lastReceivedBytes;
   private int idleTickCount;
-  private int pinnedTickCount;
   private int ticksSinceCleanup;
   private boolean isDue;
   private boolean hasInstalledCheckpoint;
   private boolean hasReportedFullDisk;
 
   public Checkpointer(
-      ShardContext context, CheckpointStore store, Target target, Duration interval) {
+      ShardContext context,
+      CheckpointStore store,
+      CheckpointServer server,
+      Target target,
+      Duration interval) {
+    this.server = server;
     this.context = context;
     this.store = store;
     this.target = target;
@@ -113,10 +109,9 @@ public final class Checkpointer {
     long receivedBytes = target.getReceivedBytes();
     idleTickCount = receivedBytes == lastReceivedBytes ? idleTickCount + 1 : 0;
     lastReceivedBytes = receivedBytes;
-    pinnedTickCount = Math.max(0, pinnedTickCount - 1);
     ticksSinceCleanup++;
     Candidate candidate = durableCandidate;
-    if (candidate != null && pinnedTickCount == 0 && candidate.commitBarrier.getAsBoolean()) {
+    if (candidate != null && !server.isPinned() && candidate.commitBarrier.getAsBoolean()) {
       durableCandidate = null;
       store.installManifest(
           candidate.manifest,
@@ -140,7 +135,9 @@ public final class Checkpointer {
     if (snapshot == null && (isDue || ticksSinceCleanup >= CLEANUP_TICKS)) {
       ticksSinceCleanup = 0;
       store.deleteUnusedFiles(
-          Stream.concat(pendingNames.stream(), target.getSpillFiles().stream()).toList());
+          Stream.of(pendingNames, target.getSpillFiles(), server.getLeasedFileNames())
+              .flatMap(List::stream)
+              .toList());
     }
     if (isDue) {
       isDue = false;
@@ -158,26 +155,6 @@ public final class Checkpointer {
     }
     writeSlice(snapshot);
     return true;
-  }
-
-  public void onChunkRequest(Peer peer, ChunkRequest request) {
-    Manifest manifest = store.getManifest();
-    if (manifest == null || !peer.isWritable()) {
-      return;
-    }
-    if (!manifest.getFileNames().contains(request.fileName())) {
-      // The checkpoint was replaced before the peer's first request arrived.
-      peer.send(new ManifestReply(request.shard(), manifest));
-      return;
-    }
-    pinnedTickCount = PIN_TICKS;
-    try (DiskFile file = store.getDirectory().openFile(request.fileName())) {
-      byte[] bytes =
-          new byte
-              [Math.clamp(file.getSize() - request.position(), 0, CheckpointMessages.CHUNK_BYTES)];
-      file.read(request.position(), ByteBuffer.wrap(bytes));
-      peer.send(new ChunkReply(request.shard(), request.fileName(), request.position(), bytes));
-    }
   }
 
   private boolean hasChanged() {
@@ -231,7 +208,7 @@ public final class Checkpointer {
           files.addAll(spillFiles);
           Manifest manifest =
               new Manifest(
-                  store.getFingerprint(), checkpointedFrontier, checkpointedOutputs, files);
+                  context.getFingerprint(), checkpointedFrontier, checkpointedOutputs, files);
           store.syncFiles(
               unsyncedNames,
               () -> durableCandidate = new Candidate(manifest, written.commitBarrier));

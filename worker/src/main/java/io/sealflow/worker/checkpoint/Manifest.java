@@ -3,6 +3,7 @@ package io.sealflow.worker.checkpoint;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.OutputPosition;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The description of a checkpoint. A stored manifest implies that its files are durable and that
@@ -15,7 +16,11 @@ import java.util.List;
 public record Manifest(
     String fingerprint, Frontier frontier, List<OutputPosition> outputs, List<StoredFile> files) {
   /** An immutable file with its CRC-32C. */
-  public record StoredFile(String name, long sizeBytes, int checksum) {}
+  public record StoredFile(String name, long sizeBytes, int checksum) {
+    boolean hasSameContents(StoredFile other) {
+      return sizeBytes == other.sizeBytes && checksum == other.checksum;
+    }
+  }
 
   public StoredFile getStateFile() {
     return files.getFirst();
@@ -23,5 +28,16 @@ public record Manifest(
 
   public List<String> getFileNames() {
     return files.stream().map(StoredFile::name).toList();
+  }
+
+  public long getSizeBytes() {
+    return files.stream().mapToLong(StoredFile::sizeBytes).sum();
+  }
+
+  /** Returns whether this checkpoint resumes at or after {@code other} in every log. */
+  public boolean hasReached(Manifest other) {
+    return frontier.hasReached(other.frontier)
+        && IntStream.range(0, outputs.size())
+            .allMatch(index -> outputs.get(index).offset() >= other.outputs.get(index).offset());
   }
 }

@@ -10,6 +10,7 @@ import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
 import io.sealflow.protocol.wire.Message;
 import java.util.List;
+import java.util.Objects;
 
 /** The environment of one shard replica. */
 public record ShardContext(
@@ -30,6 +31,11 @@ public record ShardContext(
 
   public Stage getStage() {
     return topology.stages().get(id.stage());
+  }
+
+  /** Identifies the pipeline to which the shard's checkpoints belong. */
+  public String getFingerprint() {
+    return Objects.requireNonNull(metadata.getDeployment()).fingerprint();
   }
 
   public LogId getOutputLog(int output) {

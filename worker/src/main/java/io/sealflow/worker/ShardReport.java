@@ -1,0 +1,205 @@
+package io.sealflow.worker;
+
+import io.sealflow.protocol.control.ShardStatus;
+import io.sealflow.protocol.control.ShardStatus.GroupOffsets;
+import io.sealflow.protocol.env.Metrics;
+import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.id.LogPosition;
+import io.sealflow.worker.ShardState.Running;
+import io.sealflow.worker.ShardState.Stopped;
+import io.sealflow.worker.checkpoint.CheckpointStore;
+import io.sealflow.worker.checkpoint.Manifest;
+import io.sealflow.worker.checkpoint.ResumeOffsets;
+import io.sealflow.worker.shard.Frontier;
+import io.sealflow.worker.shard.ShardContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The status and the metrics of one shard replica, in every state. */
+final class ShardReport {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ShardReport.class);
+
+  /** The wait for spill space after which the replica reports an alarm; about 5 s. */
+  private static final int DISK_ALARM_TICKS = 32;
+
+  private final ShardContext context;
+  private final CheckpointStore store;
+  private final ShardScheduler.Task task;
+  private final Supplier<ShardState> states;
+  private int diskWaitTickCount;
+  private long downloadCount;
+
+  /** Counts the copied chunks and the turns of a rebuild; 0 if there is no rebuild. */
+  private long rebuildWorkCount;
+
+  /** While there is no replica, the offsets below which the local output is committed. */
+  private long[] committedOffsets;
+
+  ShardReport(
+      ShardContext context,
+      CheckpointStore store,
+      ShardScheduler.Task task,
+      Supplier<ShardState> states) {
+    this.context = context;
+    this.store = store;
+    this.task = task;
+    this.states = states;
+    committedOffsets = new long[context.getStage().outputs().size()];
+  }
+
+  void onTick() {
+    boolean isWaiting =
+        states.get() instanceof Running running && running.replica().isOutOfSpillSpace();
+    diskWaitTickCount = isWaiting ? diskWaitTickCount + 1 : 0;
+    if (diskWaitTickCount == DISK_ALARM_TICKS) {
+      LOGGER.error("{}", getDiskAlarm());
+    }
+  }
+
+  /** Advances a rebuild, which ends with the replica's first checkpoint of its own. */
+  void onTurn(Running running, boolean hasWorked) {
+    if (rebuildWorkCount == 0 || running.download() != null) {
+      return;
+    }
+    if (running.replica().isOutputComplete()) {
+      if (running.checkpointer().hasInstalledCheckpoint()) {
+        rebuildWorkCount = 0;
+      } else if (hasWorked && !running.checkpointer().isDiskFull()) {
+        rebuildWorkCount++;
+      }
+    }
+  }
+
+  void recordDownload() {
+    downloadCount++;
+    rebuildWorkCount++;
+  }
+
+  void recordRebuildWork() {
+    rebuildWorkCount += rebuildWorkCount > 0 ? 1 : 0;
+  }
+
+  void setCommittedOffsets(long[] offsets) {
+    committedOffsets = offsets;
+  }
+
+  long[] getCommittedOffsets() {
+    ShardReplica replica = states.get().replica();
+    return replica == null ? committedOffsets : replica.getCommittedOffsets();
+  }
+
+  Frontier getFrontier() {
+    ShardReplica replica = states.get().replica();
+    return replica == null ? context.getInitialFrontier() : replica.getFrontier();
+  }
+
+  long getCheckpointNanos() {
+    return states.get() instanceof Running running ? running.checkpointer().getCostNanos() : 0;
+  }
+
+  /** Returns the size of the current checkpoint without its spill files. */
+  long getStateBytes() {
+    Manifest manifest = store.getManifest();
+    return manifest == null ? 0 : manifest.getStateFile().sizeBytes();
+  }
+
+  ShardStatus getStatus() {
+    ShardState state = states.get();
+    Frontier frontier = getFrontier();
+    Frontier committed =
+        state instanceof Running running ? running.replica().pollCommittedInput() : null;
+    long[] offsets = getCommittedOffsets();
+    List<LogPosition> outputs = new ArrayList<>();
+    for (LogId log : context.getOutputLogs()) {
+      outputs.add(new LogPosition(log, offsets[outputs.size()]));
+    }
+    return new ShardStatus(
+        context.id().stage(),
+        context.id().shard(),
+        getInputOffsets(frontier),
+        getReportedStep(frontier),
+        outputs,
+        committed == null
+            ? null
+            : new ShardStatus.Progress(getInputOffsets(committed), committed.step()),
+        !(state instanceof Running running) || running.replica().hasPendingWork(),
+        getReportedCheckpoint(state.replica()),
+        getRebuildProgress(state.replica()),
+        task.getBusyNanos(),
+        null,
+        getAlarm(state));
+  }
+
+  void collectMetrics(Metrics.Samples samples) {
+    ShardState state = states.get();
+    ShardReplica replica = state.replica();
+    Map<String, Number> values = new TreeMap<>();
+    values.put("lag_steps", context.metadata().getLastStep() - getReportedStep(getFrontier()));
+    values.put("stopped", state instanceof Stopped ? 1 : 0);
+    values.put("restoring", state instanceof Running || state instanceof Stopped ? 0 : 1);
+    values.put("background", task.isBackground() ? 1 : 0);
+    values.put("mismatch", replica != null && replica.hasUnresolvedMismatch() ? 1 : 0);
+    values.put("checkpoint_downloads_total", downloadCount);
+    values.put("checkpoint_pause_seconds", (double) getCheckpointNanos() / 1e9);
+    values.put("checkpoint_state_bytes", getStateBytes());
+    values.put("partitions", replica == null ? 0 : replica.getPartitionCount());
+    values.put("input_bytes_total", replica == null ? 0 : replica.getReceivedBytes());
+    values.put("output_rows_total", replica == null ? 0 : replica.getEmittedRowCount());
+    Map<String, String> labels =
+        Map.of("stage", context.getStage().name(), "shard", String.valueOf(context.id().shard()));
+    values.forEach(
+        (name, value) -> samples.add("sealflow_shard_" + name, labels, value.doubleValue()));
+  }
+
+  List<GroupOffsets> getInputOffsets(Frontier frontier) {
+    List<GroupOffsets> inputs = new ArrayList<>();
+    frontier.feeds().forEach(feed -> inputs.add(new GroupOffsets(feed.group(), feed.offsets())));
+    if (context.getStage().mode().readsCuts()) {
+      inputs.add(new GroupOffsets(context.getCutGroup(), new long[] {frontier.cutOffset()}));
+    }
+    return inputs;
+  }
+
+  private long getRebuildProgress(@Nullable ShardReplica replica) {
+    return rebuildWorkCount == 0 || replica == null
+        ? rebuildWorkCount
+        : rebuildWorkCount + replica.getRepairedEntryCount();
+  }
+
+  private @Nullable String getAlarm(ShardState state) {
+    if (state instanceof Stopped stopped) {
+      return stopped.alarm();
+    }
+    return diskWaitTickCount >= DISK_ALARM_TICKS ? getDiskAlarm() : null;
+  }
+
+  private String getDiskAlarm() {
+    return context.getDescription()
+        + " waits for disk space: its unsealed rows exceed the memory and the disk of node "
+        + context.node().node().name()
+        + ". It continues when space is freed or the disk is enlarged";
+  }
+
+  private long getReportedStep(Frontier frontier) {
+    return context.readsSteps() ? frontier.step() : context.metadata().getLastStep();
+  }
+
+  /**
+   * A checkpoint allows input to be truncated only if this node also holds the output before it.
+   */
+  private ShardStatus.@Nullable Checkpoint getReportedCheckpoint(@Nullable ShardReplica replica) {
+    Manifest manifest = store.getManifest();
+    if (manifest == null || replica == null || !replica.isOutputComplete()) {
+      return null;
+    }
+    return new ShardStatus.Checkpoint(
+        ResumeOffsets.getOffsets(context, manifest.frontier(), manifest.outputs()),
+        getReportedStep(manifest.frontier()));
+  }
+}

@@ -1,0 +1,196 @@
+package io.sealflow.worker;
+
+import io.sealflow.protocol.env.Peer;
+import io.sealflow.worker.ShardState.Running;
+import io.sealflow.worker.checkpoint.CheckpointDownload;
+import io.sealflow.worker.checkpoint.CheckpointMessages.ChunkReply;
+import io.sealflow.worker.checkpoint.CheckpointMessages.ChunkRequest;
+import io.sealflow.worker.checkpoint.CheckpointMessages.ManifestReply;
+import io.sealflow.worker.checkpoint.CheckpointMessages.ManifestRequest;
+import io.sealflow.worker.checkpoint.CheckpointServer;
+import io.sealflow.worker.checkpoint.CheckpointStore;
+import io.sealflow.worker.checkpoint.Manifest;
+import io.sealflow.worker.checkpoint.ResumeOffsets;
+import io.sealflow.worker.progress.InputPosition;
+import io.sealflow.worker.progress.ProgressMessages.CheckpointOffer;
+import io.sealflow.worker.progress.ProgressMessages.ReplicaProgress;
+import io.sealflow.worker.progress.ReplicaLag;
+import io.sealflow.worker.shard.ShardContext;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One replica's part in copying checkpoints. It serves its own in the background, compares its
+ * progress with that of its peers, and decides when to download which of theirs.
+ */
+final class StateTransfer implements CheckpointDownload.Listener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StateTransfer.class);
+
+  /** The host of the replica. */
+  interface Owner {
+    ShardState getState();
+
+    /** The store has the staged files of {@code manifest}. */
+    void onDownloaded(Manifest manifest);
+  }
+
+  private final ShardContext context;
+  private final CheckpointStore store;
+  private final ShardReport report;
+  private final Owner owner;
+  private final CheckpointServer server;
+  private final ShardScheduler.Task servingTask;
+  private final ReplicaLag lag = new ReplicaLag();
+
+  StateTransfer(
+      ShardContext context,
+      CheckpointStore store,
+      ShardScheduler scheduler,
+      ShardReport report,
+      Owner owner) {
+    this.context = context;
+    this.store = store;
+    this.report = report;
+    this.owner = owner;
+    server = new CheckpointServer(context.node(), store);
+    servingTask = scheduler.createTask(server::serveChunk);
+    servingTask.setBackground(true);
+  }
+
+  CheckpointServer getServer() {
+    return server;
+  }
+
+  void onTick(boolean isDiskShort) {
+    server.onTick(isDiskShort);
+    lag.removeStalePeers(context.getPeerNodes(), getNowNanos());
+    CheckpointDownload download = owner.getState().download();
+    if (download != null) {
+      download.onTick();
+    }
+  }
+
+  boolean isNeededForQuorum() {
+    return lag.isNeededForQuorum(getPosition());
+  }
+
+  /** Returns null unless the replica runs and can vote. */
+  @Nullable ReplicaProgress getProgress() {
+    if (!(owner.getState() instanceof Running running) || !running.replica().isOutputComplete()) {
+      return null;
+    }
+    Manifest manifest = store.getManifest();
+    return new ReplicaProgress(
+        context.id(),
+        getPosition(),
+        manifest == null
+            ? null
+            : new CheckpointOffer(InputPosition.of(manifest.frontier()), manifest.getSizeBytes()),
+        running.download() != null);
+  }
+
+  /** Returns the download that is to run beside the replay of {@code running}, or null. */
+  @Nullable CheckpointDownload updateDownload(Running running) {
+    CheckpointDownload download = running.download();
+    if (download == null) {
+      return running.replica().isOutputComplete() && lag.isCopyFaster(getPosition(), getNowNanos())
+          ? startDownload("that is faster than replaying its backlog")
+          : null;
+    }
+    if (download.hasSource() || !getSourceNodes().isEmpty()) {
+      return download;
+    }
+    download.cancel();
+    return null;
+  }
+
+  CheckpointDownload startDownload(String reason) {
+    LOGGER.info("{} restores from a peer: {}", context.getDescription(), reason);
+    lag.resetMeasurement();
+    report.recordDownload();
+    return new CheckpointDownload(context.node(), context.id(), store, this);
+  }
+
+  /** Stops serving the files of earlier checkpoints. */
+  void releaseFiles() {
+    server.releaseFiles();
+  }
+
+  void deleteOwnCheckpoint() {
+    releaseFiles();
+    store.deleteCheckpoint();
+  }
+
+  void onProgress(int nodeId, ReplicaProgress progress) {
+    lag.onProgress(nodeId, progress, getNowNanos());
+    if (!progress.isDownloading()) {
+      server.endLease(nodeId);
+    }
+  }
+
+  void onManifestRequest(Peer peer, ManifestRequest request) {
+    server.onManifestRequest(peer, request);
+  }
+
+  void onChunkRequest(Peer peer, ChunkRequest request) {
+    server.onChunkRequest(peer, request);
+    servingTask.schedule();
+  }
+
+  void onManifestReply(Peer peer, ManifestReply reply) {
+    CheckpointDownload download = owner.getState().download();
+    if (download != null) {
+      download.onManifestReply(peer.getNodeId(), reply.manifest());
+    }
+  }
+
+  void onChunkReply(ChunkReply reply) {
+    CheckpointDownload download = owner.getState().download();
+    if (download != null && download.onChunkReply(reply)) {
+      report.recordRebuildWork();
+    }
+  }
+
+  @Override
+  public List<Integer> getSourceNodes() {
+    return owner.getState() instanceof Running
+        ? lag.findNodesWithLaterCheckpoint(getPosition())
+        : context.getPeerNodes();
+  }
+
+  /**
+   * A running replica has reported its own checkpoint, and truncation may count on that one, so it
+   * accepts only a checkpoint that needs no earlier input.
+   */
+  @Override
+  public boolean isUsable(Manifest offered) {
+    Manifest own = store.getManifest();
+    return offered.fingerprint().equals(context.getFingerprint())
+        && !ResumeOffsets.isExpired(context, offered.frontier(), offered.outputs())
+        && (!(owner.getState() instanceof Running)
+            || (InputPosition.of(offered.frontier()).isAheadOf(getPosition())
+                && (own == null || offered.hasReached(own))));
+  }
+
+  @Override
+  public void onDownloaded(Manifest manifest) {
+    owner.onDownloaded(manifest);
+  }
+
+  @Override
+  public void onDiskFull() {
+    if (owner.getState() instanceof ShardState.Downloading) {
+      deleteOwnCheckpoint();
+    }
+  }
+
+  private InputPosition getPosition() {
+    return InputPosition.of(report.getFrontier());
+  }
+
+  private long getNowNanos() {
+    return context.node().loop().getMonotonicNanos();
+  }
+}

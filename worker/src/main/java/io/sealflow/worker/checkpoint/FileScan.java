@@ -1,0 +1,52 @@
+package io.sealflow.worker.checkpoint;
+
+import io.sealflow.protocol.env.Disk;
+import io.sealflow.protocol.env.DiskFile;
+import io.sealflow.worker.checkpoint.Manifest.StoredFile;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/** Computes the sizes and checksums of files, a few megabytes at a time. */
+final class FileScan {
+  private static final int BLOCK_BYTES = 1 << 18;
+  private static final int BLOCKS_PER_SLICE = 16;
+
+  private final Disk directory;
+  private final List<String> names;
+  private final List<StoredFile> files = new ArrayList<>();
+  private final CRC32C checksum = new CRC32C();
+  private long position;
+
+  FileScan(Disk directory, List<String> names) {
+    this.directory = directory;
+    this.names = names;
+  }
+
+  /** Returns true when {@link #getFiles} is complete. */
+  boolean scanSlice() {
+    for (int count = 0; count < BLOCKS_PER_SLICE && files.size() < names.size(); count++) {
+      scanBlock(names.get(files.size()));
+    }
+    return files.size() == names.size();
+  }
+
+  List<StoredFile> getFiles() {
+    return files;
+  }
+
+  private void scanBlock(String name) {
+    try (DiskFile file = directory.openFile(name)) {
+      ByteBuffer block = ByteBuffer.allocate((int) Math.min(BLOCK_BYTES, file.getSize()));
+      file.read(position, block);
+      position += block.position();
+      checksum.update(block.flip());
+      if (position >= file.getSize()) {
+        files.add(new StoredFile(name, position, (int) checksum.getValue()));
+        checksum.reset();
+        position = 0;
+      }
+    }
+  }
+}

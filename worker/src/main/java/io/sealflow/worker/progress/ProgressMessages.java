@@ -1,0 +1,25 @@
+package io.sealflow.worker.progress;
+
+import io.sealflow.protocol.wire.Message;
+import io.sealflow.protocol.wire.MessageCatalog;
+import io.sealflow.protocol.wire.MessageType;
+import io.sealflow.worker.shard.ShardId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The messages by which the replicas of a shard compare their progress. They are only hints. */
+public final class ProgressMessages implements MessageCatalog {
+  /** A committed checkpoint that a peer can copy. */
+  public record CheckpointOffer(InputPosition position, long sizeBytes) {}
+
+  /** The progress of a replica that runs and can vote. */
+  public record ReplicaProgress(
+      ShardId shard,
+      InputPosition position,
+      @Nullable CheckpointOffer checkpoint,
+      boolean isDownloading) {}
+
+  /** The sender's replicas of the shards that the receiver also runs. */
+  @MessageType(id = 440)
+  public record ProgressReport(List<ReplicaProgress> replicas) implements Message {}
+}
