@@ -18,8 +18,10 @@
     <module>storage</module>
     <module>operators</module>
     <module>verifier</module>
+    <module>plan</module>
     <module>planner</module>
     <module>engine</module>
+    <module>migration</module>
     <module>controller</module>
     <module>worker</module>
     <module>gateway</module>
@@ -60,8 +62,10 @@
       <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-storage</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-operators</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-verifier</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-plan</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-planner</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-engine</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-migration</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-controller</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-worker</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-gateway</artifactId><version>${project.version}</version></dependency>

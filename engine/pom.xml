@@ -9,7 +9,8 @@
   <artifactId>sealflow-engine</artifactId>
   <description>Stage engines, row buffers and feed evaluation.</description>
   <dependencies>
-    <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-planner</artifactId></dependency>
+    <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-plan</artifactId></dependency>
+    <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-planner</artifactId><scope>test</scope></dependency>
     <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-simulator</artifactId><scope>test</scope></dependency>
   </dependencies>
 </project>

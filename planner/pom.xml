@@ -10,6 +10,7 @@
   <description>Divides an analyzed pipeline into stages and feeds.</description>
   <dependencies>
     <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-analyzer</artifactId></dependency>
-    <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-operators</artifactId></dependency>
+    <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-plan</artifactId></dependency>
+    <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-examples</artifactId><scope>test</scope></dependency>
   </dependencies>
 </project>

@@ -4,6 +4,7 @@ import io.sealflow.model.Component;
 import io.sealflow.model.ComponentPath;
 import io.sealflow.model.PathLabel;
 import io.sealflow.model.Release;
+import io.sealflow.model.SealTerm;
 import io.sealflow.model.SortKey;
 import io.sealflow.model.TimerRules;
 import java.util.List;

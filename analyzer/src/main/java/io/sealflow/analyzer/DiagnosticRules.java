@@ -6,6 +6,7 @@ import io.sealflow.model.Diagnostic;
 import io.sealflow.model.Durations;
 import io.sealflow.model.Release;
 import io.sealflow.model.RuleVersion;
+import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
 import io.sealflow.model.SortKey;
 import java.util.List;

@@ -1,5 +1,6 @@
 package io.sealflow.analyzer;
 
+import io.sealflow.model.SealTerm;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Collectors;

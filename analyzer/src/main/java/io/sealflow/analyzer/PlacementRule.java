@@ -3,6 +3,7 @@ package io.sealflow.analyzer;
 import io.sealflow.model.Component;
 import io.sealflow.model.Release;
 import io.sealflow.model.RuleVersion;
+import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
 import io.sealflow.model.SortKey;
 import java.util.ArrayList;

@@ -4,6 +4,7 @@ import io.sealflow.api.FieldType;
 import io.sealflow.model.ComponentPath;
 import io.sealflow.model.PathLabel;
 import io.sealflow.model.Release;
+import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,5 +1,6 @@
 package io.sealflow.analyzer;
 
+import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
 import io.sealflow.model.SortKey;
 import java.util.Map;

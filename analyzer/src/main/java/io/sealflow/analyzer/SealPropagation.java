@@ -6,6 +6,7 @@ import io.sealflow.model.ComponentPath;
 import io.sealflow.model.Pipeline;
 import io.sealflow.model.Release;
 import io.sealflow.model.RuleVersion;
+import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
 import io.sealflow.model.Source;
 import io.sealflow.model.expression.Expressions.Lineage;

@@ -1,8 +1,9 @@
 package io.sealflow.analyzer;
 
-import io.sealflow.analyzer.SealTerm.TimeField;
 import io.sealflow.model.Component;
 import io.sealflow.model.ComponentPath;
+import io.sealflow.model.SealTerm;
+import io.sealflow.model.SealTerm.TimeField;
 import io.sealflow.model.Source;
 import io.sealflow.model.expression.Expressions;
 import io.sealflow.model.expression.Expressions.Lineage;

@@ -1,6 +1,7 @@
 package io.sealflow.analyzer;
 
 import io.sealflow.api.Schema;
+import io.sealflow.model.SealTerm;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

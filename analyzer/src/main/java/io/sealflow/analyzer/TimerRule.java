@@ -5,6 +5,7 @@ import io.sealflow.model.ComponentPath;
 import io.sealflow.model.PathLabel;
 import io.sealflow.model.Release;
 import io.sealflow.model.RuleVersion;
+import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
 import io.sealflow.model.TimerRules;
 import io.sealflow.model.expression.TimeMapping;

@@ -3,6 +3,7 @@ package io.sealflow.analyzer;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealflow.model.Release;
+import io.sealflow.model.SealTerm;
 import io.sealflow.model.load.PipelineLoader;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.model.Diagnostic;
 import io.sealflow.model.Release;
+import io.sealflow.model.SealTerm;
 import io.sealflow.model.SortKey;
 import java.util.List;
 import java.util.Map;

@@ -2,11 +2,12 @@ package io.sealflow.cli;
 
 import io.sealflow.analyzer.Analysis;
 import io.sealflow.analyzer.ComponentAnalysis;
-import io.sealflow.analyzer.SealTerm;
 import io.sealflow.analyzer.StreamAnalysis;
 import io.sealflow.api.Schema;
 import io.sealflow.client.AdminClient;
 import io.sealflow.client.SealflowClient;
+import io.sealflow.migration.ReleasedBundles;
+import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
 import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.control.ClusterStatus;
@@ -64,7 +65,8 @@ final class ExplainCommand implements Callable<Integer> {
       AdminClient admin = client.getAdminClient();
       ClusterStatus status = admin.getStatus().join();
       Deployment deployment = status.requireDeployment();
-      Analysis analysis = Bundles.analyze(admin.downloadBundle(deployment).join());
+      Analysis analysis =
+          Bundles.analyze(ReleasedBundles.addMissingPlan(admin.downloadBundle(deployment).join()));
       List<SealTerm> terms = findAwaitedTerms(analysis);
       if (terms.isEmpty()) {
         output.printf("%s waits for no seal.%n", name);

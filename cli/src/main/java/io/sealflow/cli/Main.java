@@ -15,7 +15,7 @@ import picocli.CommandLine.ScopeType;
     name = "sealflow",
     description = "Analyzes and runs replicated stream pipelines with minimal coordination.",
     mixinStandardHelpOptions = true,
-    version = "sealflow 0.1.0",
+    versionProvider = BuildVersion.class,
     scope = ScopeType.INHERIT)
 public final class Main {
   private Main() {}

@@ -1,8 +1,8 @@
 package io.sealflow.cli;
 
-import io.sealflow.analyzer.SealTerm;
-import io.sealflow.analyzer.SealTerm.TimeField;
 import io.sealflow.api.Schema;
+import io.sealflow.model.SealTerm;
+import io.sealflow.model.SealTerm.TimeField;
 import io.sealflow.model.ValueText;
 import io.sealflow.protocol.seal.SealKey;
 import io.sealflow.protocol.seal.SealMap;

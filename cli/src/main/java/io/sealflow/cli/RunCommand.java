@@ -6,8 +6,10 @@ import io.sealflow.cli.run.InputSender;
 import io.sealflow.cli.run.RejectionFile;
 import io.sealflow.cli.run.RunLayout;
 import io.sealflow.engine.PipelineCompiler;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.node.LocalCluster;
 import io.sealflow.node.TemporaryDirectory;
+import io.sealflow.planner.Bundles;
 import io.sealflow.planner.plan.PlannerOptions;
 import io.sealflow.protocol.env.DurableFiles;
 import io.sealflow.protocol.topology.Bundle;
@@ -111,7 +113,9 @@ final class RunCommand implements Callable<Integer> {
   private static Bundle setShardCount(Bundle bundle, int shardCount) {
     Map<String, String> options = new TreeMap<>(bundle.options());
     options.put(PlannerOptions.SHARDS, Integer.toString(shardCount));
-    return new Bundle(bundle.pipelineText(), bundle.tables(), bundle.jars(), options);
+    return Bundles.planBundle(
+        new Bundle(bundle.pipelineText(), bundle.tables(), bundle.jars(), options),
+        RuleVersion.CURRENT);
   }
 
   /** A path without {@code SOURCE=} belongs to the source before it, as after a shell glob. */

@@ -5,6 +5,7 @@ import io.sealflow.controller.ratis.RatisConsensus;
 import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.gateway.http.GatewayHandler;
 import io.sealflow.logclient.writer.FailoverWarmUp;
+import io.sealflow.migration.ReleasedBundles;
 import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.EventLoop;
@@ -102,7 +103,7 @@ public final class NodeServer {
                     context,
                     cluster.getNodeIds(NodeRole.CONTROLLER),
                     directory.getPath().resolve("raft")),
-            new PipelineCompiler(),
+            bundle -> new PipelineCompiler().compile(ReleasedBundles.addMissingPlan(bundle)),
             backgroundThreads,
             JournalSettings.DEFAULT.withBudgetBytes(settings.diskBudgetBytes()),
             WorkerSettings.DEFAULT);
@@ -111,7 +112,9 @@ public final class NodeServer {
     if (node.roles().contains(NodeRole.GATEWAY)) {
       httpServer.createContext(
           "/",
-          new GatewayHandler(() -> SealflowClient.connect(cluster, credential), Bundles::analyze));
+          new GatewayHandler(
+              () -> SealflowClient.connect(cluster, credential),
+              bundle -> Bundles.analyze(ReleasedBundles.addMissingPlan(bundle))));
     }
     if (node.roles().contains(NodeRole.WORKER)) {
       HeapPrefaulter.startThread();

@@ -5,12 +5,15 @@ import io.sealflow.analyzer.Analyzer;
 import io.sealflow.model.Component;
 import io.sealflow.model.Diagnostic;
 import io.sealflow.model.Pipeline;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.model.load.AnnotationResolver;
 import io.sealflow.model.load.InvalidPipelineException;
 import io.sealflow.model.load.PipelineFiles;
 import io.sealflow.model.load.PipelineLoader;
 import io.sealflow.operators.custom.ComponentJars;
-import io.sealflow.planner.plan.OperatorCatalog;
+import io.sealflow.plan.OperatorCatalog;
+import io.sealflow.plan.StoredPlans;
+import io.sealflow.planner.plan.Planner;
 import io.sealflow.planner.plan.PlannerOptions;
 import io.sealflow.protocol.topology.Bundle;
 import java.io.IOException;
@@ -22,8 +25,8 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Builds bundles that are known to compile. Custom classes are configured here, so that the nodes
- * that store logs can prune columns without running custom code.
+ * Builds and plans bundles. Custom classes are configured here, so that the nodes that store logs
+ * can prune columns without running custom code.
  */
 public final class Bundles {
   private static final int REPLICA_COUNT = 3;
@@ -45,28 +48,39 @@ public final class Bundles {
     return create(new PipelineFiles("pipeline.yaml", pipelineText, Map.of()), List.of(), options);
   }
 
-  /** Returns the analysis of a bundle's pipeline. */
+  /** Returns the analysis of a planned bundle's pipeline, by the rules that planned it. */
   public static Analysis analyze(Bundle bundle) {
-    PipelineFiles files =
-        new PipelineFiles(
-            "pipeline.yaml",
-            bundle.pipelineText(),
-            bundle.tables(),
-            PlannerOptions.parse(bundle.options()).rules());
-    return analyzeForDeployment(files, ComponentJars.createClassLoader(bundle.jars()));
+    return analyzeForDeployment(
+        StoredPlans.getFiles(bundle, StoredPlans.readRules(bundle)),
+        ComponentJars.createClassLoader(bundle.jars()));
   }
 
-  /** Returns a bundle, or throws as {@link #analyzeForDeployment} does. */
+  /** Returns a planned bundle, or throws as {@link #analyzeForDeployment} does. */
   public static Bundle create(PipelineFiles files, List<byte[]> jars, Map<String, String> options) {
     PlannerOptions.parse(options);
     ClassLoader classLoader = ComponentJars.createClassLoader(jars);
     Analysis analysis = analyzeForDeployment(files, classLoader);
     Map<String, String> allOptions = new TreeMap<>(options);
-    allOptions.put(PlannerOptions.RULES, files.rules().toString());
     allOptions.putAll(
         new OperatorCatalog(classLoader, Map.of())
             .describeCustomReads(analysis.pipeline().components()));
-    return new Bundle(files.text(), files.tables(), jars, allOptions);
+    return addPlan(
+        new Bundle(files.text(), files.tables(), jars, allOptions), analysis, classLoader);
+  }
+
+  /** Plans {@code bundle} anew, with its options and by {@code rules}. Runs no custom code. */
+  public static Bundle planBundle(Bundle bundle, RuleVersion rules) {
+    ClassLoader classLoader = ComponentJars.createClassLoader(bundle.jars());
+    return addPlan(
+        bundle,
+        analyzeForDeployment(StoredPlans.getFiles(bundle, rules), classLoader),
+        classLoader);
+  }
+
+  private static Bundle addPlan(Bundle bundle, Analysis analysis, ClassLoader classLoader) {
+    OperatorCatalog catalog = new OperatorCatalog(classLoader, bundle.options());
+    return StoredPlans.attach(
+        bundle, Planner.createPlan(analysis, catalog, PlannerOptions.parse(bundle.options())));
   }
 
   /**

@@ -3,15 +3,15 @@ package io.sealflow.planner;
 import static java.util.Objects.requireNonNull;
 
 import io.sealflow.analyzer.Analysis;
-import io.sealflow.analyzer.SealTerm;
+import io.sealflow.model.SealTerm;
 import io.sealflow.model.Source;
-import io.sealflow.planner.plan.OperatorCatalog;
-import io.sealflow.planner.plan.Plan;
+import io.sealflow.plan.OperatorCatalog;
+import io.sealflow.plan.Plan;
+import io.sealflow.plan.Shuffle;
+import io.sealflow.plan.StagePlan;
+import io.sealflow.plan.Task;
 import io.sealflow.planner.plan.Planner;
 import io.sealflow.planner.plan.PlannerOptions;
-import io.sealflow.planner.plan.Shuffle;
-import io.sealflow.planner.plan.StagePlan;
-import io.sealflow.planner.plan.Task;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
 import java.time.Duration;
@@ -26,10 +26,12 @@ public final class StageReport {
   /** A longer wait for a seal gets a warning, because its rows may exceed the memory budget. */
   private static final long WARNING_WAIT_MILLIS = Duration.ofMinutes(1).toMillis();
 
+  private final Analysis analysis;
   private final Plan plan;
   private final StringBuilder text = new StringBuilder();
 
-  private StageReport(Plan plan) {
+  private StageReport(Analysis analysis, Plan plan) {
+    this.analysis = analysis;
     this.plan = plan;
   }
 
@@ -37,7 +39,7 @@ public final class StageReport {
   public static String render(Analysis analysis, Map<String, String> options) {
     OperatorCatalog catalog = new OperatorCatalog(StageReport.class.getClassLoader(), options);
     Plan plan = Planner.createPlan(analysis, catalog, PlannerOptions.parse(options));
-    StageReport report = new StageReport(plan);
+    StageReport report = new StageReport(analysis, plan);
     Topology topology = plan.topology();
     report.addLine(
         "Stages: %d. Feeds: %d. Outputs: %d.",
@@ -87,7 +89,7 @@ public final class StageReport {
     };
   }
 
-  private static String describeTask(Task task) {
+  private String describeTask(Task task) {
     List<String> parts = new ArrayList<>();
     for (Task.Input input : task.inputs()) {
       parts.add(
@@ -101,7 +103,7 @@ public final class StageReport {
     if (!task.holdTerms().isEmpty()) {
       parts.add("holds output until its partition closes");
     }
-    if (!task.analysis().isStateless()) {
+    if (!analysis.getComponent(task.getName()).isStateless()) {
       parts.add(task.freeTerms().isEmpty() ? "keeps state" : "frees state at the close");
     }
     return String.join("; ", parts);
@@ -125,7 +127,7 @@ public final class StageReport {
       if (!term.isTimed()) {
         return Long.MAX_VALUE;
       }
-      Source source = plan.graph().getAnalysis().pipeline().getSource(term.source());
+      Source source = analysis.pipeline().getSource(term.source());
       long sealMillis = requireNonNull(requireNonNull(source.seal()).time()).getGranularityMillis();
       long windowMillis = term.timeFields().getFirst().closing().getGranularityMillis();
       longest = Math.max(longest, Math.max(sealMillis, windowMillis));

@@ -44,6 +44,11 @@ class ArchitectureTest {
   }
 
   @Test
+  void engineExecutesThePlanWithoutAnalyzingOrPlanning() {
+    checkIndependence(new String[] {"plan", "engine"}, "analyzer", "planner", "migration");
+  }
+
+  @Test
   void oracleSharesNoCodeWithTheOperators() {
     checkIndependence(new String[] {"testkit.oracle"}, "operators", "planner", "engine", "worker");
   }

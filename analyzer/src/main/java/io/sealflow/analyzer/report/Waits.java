@@ -2,10 +2,10 @@ package io.sealflow.analyzer.report;
 
 import io.sealflow.analyzer.Analysis;
 import io.sealflow.analyzer.ComponentAnalysis;
-import io.sealflow.analyzer.SealTerm;
 import io.sealflow.analyzer.StreamAnalysis;
 import io.sealflow.model.ComponentPath;
 import io.sealflow.model.PathLabel;
+import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
 import io.sealflow.model.Source;
 import java.util.HashMap;

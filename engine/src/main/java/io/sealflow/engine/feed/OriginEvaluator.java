@@ -7,10 +7,10 @@ import io.sealflow.model.Component;
 import io.sealflow.operators.Combiner;
 import io.sealflow.operators.row.ErrorSink;
 import io.sealflow.operators.row.Rows;
-import io.sealflow.planner.plan.Plan;
-import io.sealflow.planner.plan.Shuffle;
-import io.sealflow.planner.plan.StagePlan;
-import io.sealflow.planner.plan.Task;
+import io.sealflow.plan.Plan;
+import io.sealflow.plan.Shuffle;
+import io.sealflow.plan.StagePlan;
+import io.sealflow.plan.Task;
 import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
@@ -111,7 +111,7 @@ public final class OriginEvaluator implements FeedEvaluator {
   private FeedProgram compilePartials(Shuffle.Partials partials, Task task, Stage stage) {
     Shuffle.Records records = partials.records();
     FeedProgram uncombined = compileRecords(records, stage);
-    Component component = task.analysis().component();
+    Component component = task.component();
     Combiner combiner = plan.catalog().createFactory(component).createCombiner().orElseThrow();
     AdaptiveCombiner adaptive = new AdaptiveCombiner(combiner, records.fields().size());
     int[] shardColumns =

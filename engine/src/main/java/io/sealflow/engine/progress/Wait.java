@@ -1,8 +1,8 @@
 package io.sealflow.engine.progress;
 
-import io.sealflow.analyzer.SealTerm;
 import io.sealflow.api.Field;
 import io.sealflow.api.Schema;
+import io.sealflow.model.SealTerm;
 import io.sealflow.protocol.seal.SealMap;
 import java.util.ArrayList;
 import java.util.List;

@@ -10,7 +10,7 @@ import io.sealflow.model.SortKey;
 import io.sealflow.operators.Speculation;
 import io.sealflow.operators.expression.RadixSorter;
 import io.sealflow.operators.expression.RowOrder;
-import io.sealflow.planner.plan.Task;
+import io.sealflow.plan.Task;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.engine.SlicedIo;
@@ -62,7 +62,7 @@ final class BufferedInput {
     // Rows of different keys never interact, so ordering by key only makes ties shorter.
     boolean isShared = members.size() > 1;
     List<String> commonGate = new ArrayList<>(fields);
-    members.forEach(member -> commonGate.retainAll(member.runner().getTask().analysis().gate()));
+    members.forEach(member -> commonGate.retainAll(member.runner().getTask().gate()));
     Speculation speculation = first.runner().getSpeculation();
     boolean hasLanes = speculation == null && canUseLanes(members);
     List<RowOrder.Key> keys = new ArrayList<>(leadingOrder.keys());
@@ -106,7 +106,7 @@ final class BufferedInput {
 
   /** Returns whether the order starts with a sealed timestamp, on which few rows tie. */
   private static boolean startsWithTimestamp(Member member) {
-    List<SortKey> orderBy = member.runner().getTask().analysis().orderBy();
+    List<SortKey> orderBy = member.runner().getTask().orderBy();
     return !orderBy.isEmpty()
         && member.input().waitTerms().stream()
             .map(term -> term.findTimeField(orderBy.getFirst().field()))
@@ -117,7 +117,7 @@ final class BufferedInput {
   private static RowOrder createLeadingOrder(Member member, Layout layout) {
     Schema schema = member.runner().getSchema(member.input());
     List<RowOrder.Key> keys = new ArrayList<>();
-    for (SortKey key : member.runner().getTask().analysis().orderBy()) {
+    for (SortKey key : member.runner().getTask().orderBy()) {
       if (schema.indexOf(key.field()) >= 0) {
         keys.add(new RowOrder.Key(layout.requireColumn(key.field()), key.descending()));
       }
@@ -202,7 +202,7 @@ final class BufferedInput {
   Work advanceTime() {
     Work work = Work.DONE;
     for (Member member : members) {
-      String timeField = TaskRunner.getTimeField(member.runner().getTask());
+      String timeField = member.runner().getTask().timeField();
       if (timeField != null) {
         long closedTime = buffer.getRegion().getClosedTime(layout.requireColumn(timeField));
         work = work.andThen(member.runner().advanceTime(closedTime));

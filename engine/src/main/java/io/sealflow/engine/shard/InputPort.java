@@ -2,7 +2,7 @@ package io.sealflow.engine.shard;
 
 import io.sealflow.api.Schema;
 import io.sealflow.operators.row.Rows;
-import io.sealflow.planner.plan.Task;
+import io.sealflow.plan.Task;
 import io.sealflow.protocol.batch.Batch;
 import java.util.BitSet;
 import java.util.List;

@@ -2,15 +2,15 @@ package io.sealflow.engine.shard;
 
 import io.sealflow.api.Schema;
 import io.sealflow.engine.batch.Batches;
+import io.sealflow.model.Component;
 import io.sealflow.operators.ErrorReporter;
 import io.sealflow.operators.expression.Failures;
 import io.sealflow.operators.row.ErrorCode;
 import io.sealflow.operators.row.ErrorSink;
 import io.sealflow.operators.row.Rows;
-import io.sealflow.planner.plan.StreamGraph;
+import io.sealflow.plan.StreamGraph;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchSizes;
-import java.util.Objects;
 
 /** Sends the rows of one stream that are too large for an output log to {@code errors}. */
 final class RowSizeFilter {
@@ -21,9 +21,8 @@ final class RowSizeFilter {
   RowSizeFilter(StreamGraph graph, String stream, ErrorSink errors) {
     this.errors = errors;
     schema = graph.getSchema(stream);
-    reporter =
-        new ErrorReporter(
-            Objects.requireNonNullElse(graph.getAnalysis().getStream(stream).component(), stream));
+    Component producer = graph.findProducer(stream);
+    reporter = new ErrorReporter(producer == null ? stream : producer.getName());
   }
 
   /** Returns the rows within {@link BatchSizes#MAX_ROW_CHARACTERS}, and reports the others. */

@@ -4,9 +4,9 @@ import io.sealflow.engine.batch.Batches;
 import io.sealflow.engine.buffer.RowBuffer;
 import io.sealflow.operators.OperatorFactory;
 import io.sealflow.operators.SharedTable;
-import io.sealflow.planner.plan.Plan;
-import io.sealflow.planner.plan.StagePlan;
-import io.sealflow.planner.plan.Task;
+import io.sealflow.plan.Plan;
+import io.sealflow.plan.StagePlan;
+import io.sealflow.plan.Task;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.StageEngine;
@@ -73,9 +73,7 @@ public final class ShardEngine implements StageEngine {
   private List<TaskRunner> createRunners(StagePlan stagePlan, Context context) {
     List<Task> tasks = stagePlan.tasks();
     List<OperatorFactory> factories =
-        tasks.stream()
-            .map(task -> plan.catalog().createFactory(task.analysis().component()))
-            .toList();
+        tasks.stream().map(task -> plan.catalog().createFactory(task.component())).toList();
     Speculations speculations = Speculations.choose(stagePlan, factories);
     Map<Integer, TaskRunner> created = new TreeMap<>();
     BiConsumer<Integer, TaskRunner.Sharing> create =

@@ -2,9 +2,9 @@ package io.sealflow.engine.shard;
 
 import io.sealflow.model.Component;
 import io.sealflow.operators.OperatorFactory;
-import io.sealflow.planner.plan.Shuffle;
-import io.sealflow.planner.plan.StagePlan;
-import io.sealflow.planner.plan.Task;
+import io.sealflow.plan.Shuffle;
+import io.sealflow.plan.StagePlan;
+import io.sealflow.plan.Task;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -58,7 +58,7 @@ record Speculations(Set<Integer> tasks, Map<Integer, Integer> tableOwners) {
       List<Task> tasks, List<OperatorFactory> factories, int ownerIndex, int index) {
     Task owner = tasks.get(ownerIndex);
     Task task = tasks.get(index);
-    return owner.analysis().component() instanceof Component.Aggregate
+    return owner.component() instanceof Component.Aggregate
         && owner.inputs().getFirst().handling() == Task.Handling.FOLD
         && factories.get(ownerIndex).createCombiner().isPresent()
         && owner.inputs().getFirst().stream().equals(task.inputs().getFirst().stream())

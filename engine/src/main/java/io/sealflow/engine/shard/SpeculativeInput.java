@@ -64,7 +64,7 @@ final class SpeculativeInput implements SortFront {
             rows ->
                 Batches.select(rows, speculation.findRelevantRows(bufferedPort.selectRows(rows))),
             budget);
-    Layout gate = new Layout(runner.getTask().analysis().gate(), List.of());
+    Layout gate = new Layout(runner.getTask().gate(), List.of());
     appliedRows = new SpeculativeRows(bufferLayout.getColumns(gate), budget);
   }
 

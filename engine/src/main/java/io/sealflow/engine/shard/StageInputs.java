@@ -2,8 +2,8 @@ package io.sealflow.engine.shard;
 
 import io.sealflow.api.Field;
 import io.sealflow.engine.shard.BufferedInput.Member;
-import io.sealflow.planner.plan.Shuffle;
-import io.sealflow.planner.plan.Task;
+import io.sealflow.plan.Shuffle;
+import io.sealflow.plan.Task;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.seal.SealMap;

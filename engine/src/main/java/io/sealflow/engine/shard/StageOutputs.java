@@ -2,9 +2,9 @@ package io.sealflow.engine.shard;
 
 import io.sealflow.engine.feed.InlineProgram;
 import io.sealflow.operators.row.Rows;
-import io.sealflow.planner.plan.Shuffle;
-import io.sealflow.planner.plan.StagePlan;
-import io.sealflow.planner.plan.StreamGraph;
+import io.sealflow.plan.Shuffle;
+import io.sealflow.plan.StagePlan;
+import io.sealflow.plan.StreamGraph;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.engine.StageEngine;
 import java.util.BitSet;

@@ -1,11 +1,10 @@
 package io.sealflow.engine.shard;
 
-import io.sealflow.analyzer.SealTerm;
 import io.sealflow.api.Schema;
 import io.sealflow.engine.batch.Batches;
 import io.sealflow.engine.progress.Wait;
 import io.sealflow.model.Component;
-import io.sealflow.model.Release;
+import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
 import io.sealflow.operators.OperatorFactory;
 import io.sealflow.operators.OperatorOptions;
@@ -14,9 +13,9 @@ import io.sealflow.operators.SharedTable;
 import io.sealflow.operators.Speculation;
 import io.sealflow.operators.StatefulOperator;
 import io.sealflow.operators.row.Rows;
-import io.sealflow.planner.plan.OperatorCatalog;
-import io.sealflow.planner.plan.RecordedOrder;
-import io.sealflow.planner.plan.Task;
+import io.sealflow.plan.OperatorCatalog;
+import io.sealflow.plan.RecordedOrder;
+import io.sealflow.plan.Task;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.StageEngine;
@@ -71,7 +70,7 @@ final class TaskRunner {
     this.outputs = outputs;
     this.orderOutput = orderOutput;
     this.sources = sources;
-    component = task.analysis().component();
+    component = task.component();
     List<String> gate = factory.getGateFields();
     List<String> windowFields = gate.stream().filter(field -> isWindow(task, field)).toList();
     List<Schema> schemas = component.getInputs().stream().map(Signature.Input::schema).toList();
@@ -88,9 +87,9 @@ final class TaskRunner {
             ? null
             : new PartitionCloser(Wait.of(task.freeTerms(), gate, schemas), windowFields, sources);
     for (Signature.Output output : task.outputs()) {
-      if (!task.holdTerms().isEmpty() && !Task.getWritePaths(task.analysis(), output).isEmpty()) {
-        Wait wait =
-            Wait.of(task.holdTerms(), Task.getPreservedLayout(task.analysis(), output), schemas);
+      List<String> heldLayout = task.heldOutputs().get(output.stream());
+      if (heldLayout != null) {
+        Wait wait = Wait.of(task.holdTerms(), heldLayout, schemas);
         heldOutputs.put(
             output.stream(),
             new HeldOutput(
@@ -108,8 +107,8 @@ final class TaskRunner {
             new OperatorOptions(
                 windowFields,
                 heldInputs,
-                getTimeField(task),
-                task.analysis().timerRules(),
+                task.timeField(),
+                task.timerRules(),
                 sharing.isSpeculative,
                 sharing.table),
             new Router());
@@ -118,13 +117,6 @@ final class TaskRunner {
   private static boolean isWindow(Task task, String field) {
     Stream<SealTerm> terms = Stream.concat(task.finishTerms().stream(), task.freeTerms().stream());
     return terms.anyMatch(term -> term.findTimeField(field) != null);
-  }
-
-  /** Returns the field that drives timers, or null unless rows are released by prefix. */
-  static @Nullable String getTimeField(Task task) {
-    return task.analysis().release() == Release.PREFIX
-        ? task.analysis().orderBy().getFirst().field()
-        : null;
   }
 
   Task getTask() {
@@ -154,9 +146,7 @@ final class TaskRunner {
     return input.fields().stream()
         .filter(
             field ->
-                orderOutput != null
-                    || readFields.contains(field)
-                    || field.equals(getTimeField(task)))
+                orderOutput != null || readFields.contains(field) || field.equals(task.timeField()))
         .toList();
   }
 

@@ -3,11 +3,11 @@ package io.sealflow.engine.buffer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.sealflow.analyzer.SealTerm;
 import io.sealflow.api.FieldType;
 import io.sealflow.engine.TestDisks;
 import io.sealflow.engine.progress.ClosedRegion;
 import io.sealflow.engine.progress.Wait;
+import io.sealflow.model.SealTerm;
 import io.sealflow.model.expression.TimeMapping;
 import io.sealflow.operators.expression.RowOrder;
 import io.sealflow.protocol.batch.Batch;

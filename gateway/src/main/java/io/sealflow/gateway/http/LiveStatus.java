@@ -4,7 +4,7 @@ import static io.sealflow.gateway.http.ProducerEndpoints.formatSealedTime;
 
 import io.sealflow.analyzer.Analysis;
 import io.sealflow.analyzer.ComponentAnalysis;
-import io.sealflow.analyzer.SealTerm;
+import io.sealflow.model.SealTerm;
 import io.sealflow.protocol.control.ClusterStatus;
 import io.sealflow.protocol.control.SealExplanation;
 import io.sealflow.protocol.control.SealExplanation.ProducerStatus;

@@ -4,6 +4,8 @@ import io.sealflow.api.Schema;
 import io.sealflow.model.Component;
 import io.sealflow.model.Signature;
 import io.sealflow.operators.StatelessOperator;
+import io.sealflow.plan.OperatorCatalog;
+import io.sealflow.plan.StreamGraph;
 import java.util.BitSet;
 import java.util.List;
 
@@ -22,13 +24,11 @@ final class FieldDemand {
   private static BitSet findUsedColumns(StreamGraph graph, String stream) {
     BitSet allColumns = new BitSet();
     allColumns.set(0, graph.getSchema(stream).size());
-    if (graph.getAnalysis().pipeline().sinks().stream()
-        .anyMatch(sink -> sink.stream().equals(stream))) {
+    if (graph.getPipeline().sinks().stream().anyMatch(sink -> sink.stream().equals(stream))) {
       return allColumns;
     }
     BitSet columns = new BitSet();
-    for (var analysis : graph.getAnalysis().components().values()) {
-      Component reader = analysis.component();
+    for (Component reader : graph.getPipeline().components()) {
       List<Signature.Input> inputs = reader.getInputs();
       for (int input = 0; input < inputs.size(); input++) {
         if (!inputs.get(input).stream().equals(stream)) {

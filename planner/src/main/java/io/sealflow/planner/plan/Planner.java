@@ -3,12 +3,18 @@ package io.sealflow.planner.plan;
 import io.sealflow.analyzer.Analysis;
 import io.sealflow.analyzer.ComponentAnalysis;
 import io.sealflow.analyzer.Coordination;
-import io.sealflow.analyzer.SealTerm;
 import io.sealflow.api.Schema;
 import io.sealflow.model.Pipeline;
+import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
 import io.sealflow.operators.row.ErrorSink;
-import io.sealflow.planner.plan.StagePlan.EmittedStream;
+import io.sealflow.plan.OperatorCatalog;
+import io.sealflow.plan.Plan;
+import io.sealflow.plan.RecordedOrder;
+import io.sealflow.plan.Shuffle;
+import io.sealflow.plan.StagePlan;
+import io.sealflow.plan.StagePlan.EmittedStream;
+import io.sealflow.plan.Task;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.topology.Feed;
 import io.sealflow.protocol.topology.Output;
@@ -31,7 +37,7 @@ import java.util.stream.IntStream;
 /** Builds the stages, feeds, outputs and sinks of an analyzed pipeline. */
 public final class Planner {
   private final Pipeline pipeline;
-  private final StreamGraph graph;
+  private final AnalyzedGraph graph;
   private final OperatorCatalog catalog;
   private final PlannerOptions options;
   private final List<Task> tasks = new ArrayList<>();
@@ -51,14 +57,14 @@ public final class Planner {
     this.catalog = catalog;
     this.options = options;
     pipeline = analysis.pipeline();
-    graph = new StreamGraph(analysis);
+    graph = new AnalyzedGraph(analysis);
     for (ComponentAnalysis component : analysis.components().values()) {
-      if (graph.findInline(component.getName()) == null) {
+      if (graph.getStreams().findInline(component.getName()) == null) {
         tasks.addAll(new TaskPlanner(graph, catalog, options, component).planTasks());
         component
             .component()
             .getInputs()
-            .forEach(input -> readOrigins.addAll(graph.getOrigins(input.stream())));
+            .forEach(input -> readOrigins.addAll(graph.getStreams().getOrigins(input.stream())));
       }
     }
     demand = new StepDemand(graph, tasks);
@@ -73,7 +79,7 @@ public final class Planner {
   private Plan build() {
     for (io.sealflow.model.Sink sink : pipeline.sinks()) {
       long retention = sink.retention() == null ? Sink.UNTIL_CONSUMED : sink.retention().toMillis();
-      addSink(sink.stream(), graph.getSchema(sink.stream()), retention);
+      addSink(sink.stream(), graph.getStreams().getSchema(sink.stream()), retention);
     }
     addSink(Sink.ERRORS, ErrorSink.SCHEMA, Sink.UNTIL_CONSUMED);
     List<Source> sources = pipeline.sources().stream().map(this::createSource).toList();
@@ -90,7 +96,11 @@ public final class Planner {
         new Topology(
             pipeline.name(), sources, stages, topologyFeeds, outputs, List.copyOf(sinks.values()));
     return new Plan(
-        graph, catalog, topology, stagePlans, feeds.stream().map(PendingFeed::plan).toList());
+        graph.getStreams(),
+        catalog,
+        topology,
+        stagePlans,
+        feeds.stream().map(PendingFeed::plan).toList());
   }
 
   private Source createSource(io.sealflow.model.Source source) {
@@ -133,15 +143,15 @@ public final class Planner {
     Map<String, Integer> orderOutputs = new LinkedHashMap<>();
     Map<String, Integer> errorOutputs = new LinkedHashMap<>();
     for (Task task : group.tasks()) {
-      if (task.isPrimary() && catalog.canFail(task.analysis().component())) {
+      if (task.isPrimary() && catalog.canFail(task.component())) {
         errorOutputs.put(task.getName(), addSinkOutput(Sink.ERRORS, task.getName()));
       }
       for (Signature.Output output : task.outputs()) {
         streams.put(output.stream(), addOutputs(output.stream()));
       }
-      if (options.recordsOrder() && task.analysis().coordination() == Coordination.ORDER) {
+      if (options.recordsOrder() && graph.getAnalysis(task).coordination() == Coordination.ORDER) {
         String sink = task.getName() + RecordedOrder.SINK_SUFFIX;
-        addSink(sink, RecordedOrder.getSchema(task.analysis().component()), Sink.UNTIL_CONSUMED);
+        addSink(sink, RecordedOrder.getSchema(task.component()), Sink.UNTIL_CONSUMED);
         orderOutputs.put(task.getName(), addSinkOutput(sink, task.getName()));
       }
     }
@@ -171,7 +181,7 @@ public final class Planner {
       boolean awaited =
           ports.stream()
               .anyMatch(port -> demand.isAwaited(stageTasks.get(port.task()), port.input()));
-      for (String origin : graph.getOrigins(stream)) {
+      for (String origin : graph.getStreams().getOrigins(stream)) {
         feeds.add(new PendingFeed(new Plan.FeedPlan(origin, index), stages.size(), awaited));
       }
       for (SealTerm term : awaited ? graph.getTerms(stream) : List.<SealTerm>of()) {
@@ -187,11 +197,15 @@ public final class Planner {
     if (readOrigins.contains(origin) || isSink(origin)) {
       output = outputs.size();
       outputs.add(
-          new Output(origin, stages.size(), graph.getSchema(origin), demand.isMarked(origin)));
+          new Output(
+              origin,
+              stages.size(),
+              graph.getStreams().getSchema(origin),
+              demand.isMarked(origin)));
       logGroups.put(origin, new LogGroup(LogGroup.Kind.OUTPUT, output));
     }
     Map<String, Integer> sinkOutputs = new LinkedHashMap<>();
-    for (String stream : graph.getDerivedStreams(origin)) {
+    for (String stream : graph.getStreams().getDerivedStreams(origin)) {
       if (stream.equals(origin) && isSink(stream)) {
         getSink(stream).outputs().add(output);
       } else if (isSink(stream)) {
@@ -210,7 +224,7 @@ public final class Planner {
     int firstOutput = outputs.size();
     int firstFeed = feeds.size();
     List<Shuffle> shuffles = new ArrayList<>();
-    for (String stream : graph.getDerivedStreams(source)) {
+    for (String stream : graph.getStreams().getDerivedStreams(source)) {
       if (isSink(stream)) {
         shuffles.add(new Shuffle.SinkRecords(stream, addSinkOutput(stream, source)));
       }
@@ -239,12 +253,12 @@ public final class Planner {
 
   /** Returns whether an inline component can fail, or a row can be too large for its output log. */
   private boolean needsErrorOutput(String origin, boolean isOriginWritten) {
-    return graph.getDerivedStreams(origin).stream()
+    return graph.getStreams().getDerivedStreams(origin).stream()
         .anyMatch(
             stream ->
-                OperatorCatalog.canInlineFail(graph, stream)
+                OperatorCatalog.canInlineFail(graph.getStreams(), stream)
                     || ((isSink(stream) || (isOriginWritten && stream.equals(origin)))
-                        && StringGrowth.canExceedRowLimit(graph, stream)));
+                        && StringGrowth.canExceedRowLimit(graph.getStreams(), stream)));
   }
 
   private void addSink(String name, Schema schema, long retentionMillis) {

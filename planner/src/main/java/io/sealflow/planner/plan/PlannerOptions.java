@@ -1,6 +1,6 @@
 package io.sealflow.planner.plan;
 
-import io.sealflow.model.RuleVersion;
+import io.sealflow.plan.OperatorCatalog;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -13,24 +13,13 @@ import java.util.Map;
  * @param combines whether commutative aggregates may combine rows before the shuffle
  * @param recordsOrder whether each ordered component gets a sink of its inputs in processing order.
  *     Off by default, because it doubles the component's output; an oracle needs it.
- * @param rules the rules that planned the bundle; one without that option is of release c5113af
  */
 public record PlannerOptions(
-    int shardCount,
-    CoordinationMode coordination,
-    boolean combines,
-    boolean recordsOrder,
-    RuleVersion rules) {
+    int shardCount, CoordinationMode coordination, boolean combines, boolean recordsOrder) {
   public static final String SHARDS = "shards";
   public static final String COORDINATION = "coordination";
   public static final String COMBINE = "combine";
   public static final String RECORD_ORDER = "record_order";
-
-  /** The option that {@link Bundles} sets to the current rules. */
-  public static final String RULES = "rules";
-
-  /** Starts the options in which {@link Bundles} lists the fields that custom classes read. */
-  public static final String READS_PREFIX = "reads.";
 
   private static final List<String> NAMES = List.of(SHARDS, COORDINATION, COMBINE, RECORD_ORDER);
   private static final int MAX_SHARD_COUNT = 4096;
@@ -53,7 +42,7 @@ public record PlannerOptions(
   /** Parses {@code options}, or throws an {@link IllegalArgumentException} that names the fault. */
   public static PlannerOptions parse(Map<String, String> options) {
     for (String name : options.keySet()) {
-      if (!NAMES.contains(name) && !name.equals(RULES) && !name.startsWith(READS_PREFIX)) {
+      if (!NAMES.contains(name) && !name.startsWith(OperatorCatalog.READS_PREFIX)) {
         throw new IllegalArgumentException(
             "unknown planner option '" + name + "'; the options are " + NAMES);
       }
@@ -67,8 +56,7 @@ public record PlannerOptions(
         Integer.parseInt(shards),
         parseChoice(options, COORDINATION, Arrays.asList(CoordinationMode.values())),
         parseChoice(options, COMBINE, List.of(true, false)),
-        parseChoice(options, RECORD_ORDER, List.of(false, true)),
-        parseChoice(options, RULES, List.of(RuleVersion.values())));
+        parseChoice(options, RECORD_ORDER, List.of(false, true)));
   }
 
   /** Returns the choice that the option names; the first one is the default. */

@@ -1,7 +1,8 @@
 package io.sealflow.planner.plan;
 
-import io.sealflow.analyzer.SealTerm;
+import io.sealflow.model.SealTerm;
 import io.sealflow.model.expression.TimeMapping;
+import io.sealflow.plan.Task;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;

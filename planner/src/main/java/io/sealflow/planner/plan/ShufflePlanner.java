@@ -1,6 +1,9 @@
 package io.sealflow.planner.plan;
 
-import io.sealflow.planner.plan.Shuffle.Port;
+import io.sealflow.plan.OperatorCatalog;
+import io.sealflow.plan.Shuffle;
+import io.sealflow.plan.Shuffle.Port;
+import io.sealflow.plan.Task;
 import io.sealflow.protocol.topology.Stage;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -16,13 +19,13 @@ final class ShufflePlanner {
   /** The bits of a mask column. */
   private static final int MAX_PORT_COUNT = Long.SIZE;
 
-  private final StreamGraph graph;
+  private final AnalyzedGraph graph;
   private final OperatorCatalog catalog;
   private final StageGrouper.Group group;
   private final boolean mayCombine;
 
   ShufflePlanner(
-      StreamGraph graph, OperatorCatalog catalog, StageGrouper.Group group, boolean combines) {
+      AnalyzedGraph graph, OperatorCatalog catalog, StageGrouper.Group group, boolean combines) {
     this.graph = graph;
     this.catalog = catalog;
     this.group = group;
@@ -67,7 +70,7 @@ final class ShufflePlanner {
   private boolean canCombine(Port port) {
     return mayCombine
         && getInput(port).handling() == Task.Handling.FOLD
-        && catalog.canCombine(group.tasks().get(port.task()).analysis().component());
+        && catalog.canCombine(group.tasks().get(port.task()).component());
   }
 
   private Shuffle.Records createRecords(List<Port> ports) {
@@ -76,7 +79,7 @@ final class ShufflePlanner {
     ports.forEach(port -> fields.addAll(getInput(port).fields()));
     return new Shuffle.Records(
         stream,
-        graph.getSchema(stream).getNames().stream().filter(fields::contains).toList(),
+        graph.getStreams().getSchema(stream).getNames().stream().filter(fields::contains).toList(),
         ports.stream()
             .map(port -> getInput(port).stream())
             .filter(subset -> !subset.equals(stream))
@@ -87,11 +90,11 @@ final class ShufflePlanner {
   }
 
   private List<String> getShardFields(Port port) {
-    return StageGrouper.getShardFields(group.tasks().get(port.task()), getInput(port));
+    return StageGrouper.getShardFields(graph, group.tasks().get(port.task()), getInput(port));
   }
 
   private List<String> getAncestors(Port port) {
-    return graph.getFilterAncestors(getInput(port).stream());
+    return graph.getStreams().getFilterAncestors(getInput(port).stream());
   }
 
   private Task.Input getInput(Port port) {

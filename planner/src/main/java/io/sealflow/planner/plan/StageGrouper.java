@@ -4,6 +4,7 @@ import io.sealflow.analyzer.Coordination;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.model.Release;
+import io.sealflow.plan.Task;
 import io.sealflow.protocol.topology.Stage.Mode;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,27 +30,27 @@ final class StageGrouper {
   /** The key of a stage whose output must not wait for the close of a window. */
   private record PrefixKey(FusionKey key) {}
 
-  private final StreamGraph graph;
+  private final AnalyzedGraph graph;
   private final PlannerOptions options;
   private final StepDemand demand;
   private final Map<String, Task> producers = new HashMap<>();
   private final Map<Task, Task> orderSources = new HashMap<>();
   private final Map<Task, Integer> levels = new HashMap<>();
 
-  StageGrouper(StreamGraph graph, PlannerOptions options, StepDemand demand) {
+  StageGrouper(AnalyzedGraph graph, PlannerOptions options, StepDemand demand) {
     this.graph = graph;
     this.options = options;
     this.demand = demand;
   }
 
   /** Returns the fields whose hash selects the shard of a row of {@code task}. */
-  static List<String> getShardFields(Task task, Task.Input input) {
-    if (task.analysis().isStateless()) {
+  static List<String> getShardFields(AnalyzedGraph graph, Task task, Task.Input input) {
+    if (graph.getAnalysis(task).isStateless()) {
       return input.fields();
     }
     // Without windows, the hourly and the minutely state of one key are in the same shard.
-    Schema schema = task.analysis().component().getInputs().getFirst().schema();
-    List<String> gate = task.analysis().gate().stream().sorted().toList();
+    Schema schema = task.component().getInputs().getFirst().schema();
+    List<String> gate = task.gate().stream().sorted().toList();
     List<String> keys =
         gate.stream()
             .filter(name -> schema.getField(schema.indexOf(name)).type() != FieldType.TIMESTAMP)
@@ -74,20 +75,20 @@ final class StageGrouper {
 
   /** Links the task, and the stateless tasks before it, to the task whose order they reuse. */
   private void inheritOrder(Task task) {
-    String reused = task.analysis().reusedOrder();
+    String reused = graph.getAnalysis(task).reusedOrder();
     if (reused == null || options.coordination() != PlannerOptions.CoordinationMode.PLANNED) {
       return;
     }
     Task reader = task;
     do {
-      String origin = graph.getOrigins(reader.inputs().getFirst().stream()).getFirst();
+      String origin = graph.getStreams().getOrigins(reader.inputs().getFirst().stream()).getFirst();
       Task upstream = producers.get(origin);
       if (upstream == null || getOrderOwner(upstream).equals(reader)) {
         return;
       }
       orderSources.put(reader, upstream);
       reader = upstream;
-    } while (reader.analysis().coordination() != Coordination.ORDER);
+    } while (graph.getAnalysis(reader).coordination() != Coordination.ORDER);
   }
 
   private Task getOrderOwner(Task task) {
@@ -101,7 +102,7 @@ final class StageGrouper {
             && tasks.stream()
                 .anyMatch(
                     other ->
-                        other.analysis().release() == Release.PREFIX
+                        graph.getAnalysis(other).release() == Release.PREFIX
                             && getFusionKey(other).equals(key)
                             && sharesSort(task, other))
         ? new PrefixKey(fusionKey)
@@ -120,15 +121,15 @@ final class StageGrouper {
     }
     Mode mode = getMode(task);
     if (task.inputs().size() > 1
-        || task.analysis().isStateless()
+        || graph.getAnalysis(task).isStateless()
         || (mode != Mode.SEAL && mode != Mode.ARRIVAL)) {
       return task;
     }
     Task.Input input = task.inputs().getFirst();
     return new FusionKey(
-        task.analysis().coordination(),
-        graph.getFilterAncestors(input.stream()).getLast(),
-        new HashSet<>(getShardFields(task, input)));
+        graph.getAnalysis(task).coordination(),
+        graph.getStreams().getFilterAncestors(input.stream()).getLast(),
+        new HashSet<>(getShardFields(graph, task, input)));
   }
 
   /** A stage cannot await its own step markers, so one global stage is split at each such input. */
@@ -139,7 +140,7 @@ final class StageGrouper {
     }
     int level = 0;
     for (Task.Input input : task.inputs()) {
-      for (String origin : graph.getOrigins(input.stream())) {
+      for (String origin : graph.getStreams().getOrigins(input.stream())) {
         Task upstream = producers.get(origin);
         if (upstream != null && demand.isAwaited(task, input.index())) {
           level = Math.max(level, getLevel(upstream) + 1);
@@ -158,8 +159,8 @@ final class StageGrouper {
     };
   }
 
-  private static Mode getOwnMode(Task task) {
-    return switch (task.analysis().coordination()) {
+  private Mode getOwnMode(Task task) {
+    return switch (graph.getAnalysis(task).coordination()) {
       case NONE -> Mode.ARRIVAL;
       case ORDER -> Mode.ORDER;
       case SEAL ->
@@ -172,11 +173,12 @@ final class StageGrouper {
   private int getShardCount(Task task) {
     Task owner = getOrderOwner(task);
     boolean isIndependentPerRow =
-        owner.analysis().isStateless() && owner.analysis().coordination() == Coordination.NONE;
+        graph.getAnalysis(owner).isStateless()
+            && graph.getAnalysis(owner).coordination() == Coordination.NONE;
     boolean isGlobal =
         options.coordination() == PlannerOptions.CoordinationMode.GLOBAL_ORDER
             || (!isIndependentPerRow
-                && (owner.analysis().isStateless() || owner.analysis().gate().isEmpty()));
+                && (graph.getAnalysis(owner).isStateless() || owner.gate().isEmpty()));
     return isGlobal ? 1 : options.shardCount();
   }
 }

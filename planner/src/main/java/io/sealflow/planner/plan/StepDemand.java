@@ -1,6 +1,7 @@
 package io.sealflow.planner.plan;
 
 import io.sealflow.model.Signature;
+import io.sealflow.plan.Task;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -16,12 +17,12 @@ import java.util.Set;
 final class StepDemand {
   private record AwaitedInput(Task task, int input) {}
 
-  private final StreamGraph graph;
+  private final AnalyzedGraph graph;
   private final Set<AwaitedInput> awaitedInputs = new HashSet<>();
   private final Set<String> markedStreams = new HashSet<>();
   private final Deque<String> pendingStreams = new ArrayDeque<>();
 
-  StepDemand(StreamGraph graph, List<Task> tasks) {
+  StepDemand(AnalyzedGraph graph, List<Task> tasks) {
     this.graph = graph;
     Map<String, Task> producers = new HashMap<>();
     for (Task task : tasks) {
@@ -52,14 +53,14 @@ final class StepDemand {
   private void await(Task task, Task.Input input) {
     if (!graph.getTerms(input.stream()).isEmpty()
         && awaitedInputs.add(new AwaitedInput(task, input.index()))) {
-      graph.getOrigins(input.stream()).stream()
+      graph.getStreams().getOrigins(input.stream()).stream()
           .filter(markedStreams::add)
           .forEach(pendingStreams::add);
     }
   }
 
-  private static boolean isNeededByTask(Task task, Task.Input input) {
-    boolean isWriter = task.analysis().writers().contains(getName(task, input));
+  private boolean isNeededByTask(Task task, Task.Input input) {
+    boolean isWriter = graph.getAnalysis(task).writers().contains(getName(task, input));
     return switch (input.handling()) {
       case FOLD, SORT, READ -> true;
       case IMMEDIATE, UNSEALED_READ ->
@@ -67,18 +68,18 @@ final class StepDemand {
     };
   }
 
-  private static boolean emitsInto(Task task, Task.Input input, String stream) {
+  private boolean emitsInto(Task task, Task.Input input, String stream) {
     Signature.Output output =
         task.outputs().stream()
             .filter(each -> each.stream().equals(stream))
             .findAny()
             .orElseThrow();
-    return task.analysis().paths().stream()
+    return graph.getAnalysis(task).paths().stream()
         .filter(path -> path.from().equals(getName(task, input)))
         .anyMatch(path -> path.emits() && path.to().equals(output.name()));
   }
 
   private static String getName(Task task, Task.Input input) {
-    return task.analysis().component().getInputs().get(input.index()).name();
+    return task.component().getInputs().get(input.index()).name();
   }
 }

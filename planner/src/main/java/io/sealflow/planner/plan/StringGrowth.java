@@ -5,6 +5,7 @@ import io.sealflow.model.Component;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.NamedExpression;
 import io.sealflow.model.expression.ScalarFunction;
+import io.sealflow.plan.StreamGraph;
 import io.sealflow.protocol.batch.BatchSizes;
 import java.util.List;
 import java.util.Set;
@@ -34,10 +35,9 @@ final class StringGrowth {
 
   /** Sources and custom components give no string above {@link BatchSizes#MAX_EVENT_CHARACTERS}. */
   private static boolean canHaveLongString(StreamGraph graph, String stream) {
-    return graph.getAnalysis().pipeline().sources().stream()
-            .anyMatch(source -> canGrow(source.derived()))
+    return graph.getPipeline().sources().stream().anyMatch(source -> canGrow(source.derived()))
         || graph.findUpstreamComponents(stream).stream()
-            .anyMatch(name -> canGrow(graph.getAnalysis().getComponent(name).component()));
+            .anyMatch(name -> canGrow(graph.getPipeline().getComponent(name)));
   }
 
   private static boolean canGrow(Component component) {

@@ -2,23 +2,27 @@ package io.sealflow.planner.plan;
 
 import io.sealflow.analyzer.ComponentAnalysis;
 import io.sealflow.analyzer.Coordination;
-import io.sealflow.analyzer.SealTerm;
 import io.sealflow.model.Component;
 import io.sealflow.model.ComponentPath;
 import io.sealflow.model.Release;
 import io.sealflow.model.RuleVersion;
+import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
 import io.sealflow.model.SortKey;
-import io.sealflow.planner.plan.Task.Handling;
+import io.sealflow.plan.OperatorCatalog;
+import io.sealflow.plan.Task;
+import io.sealflow.plan.Task.Handling;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 
 /** Translates the placement of one component into the waits of its task. */
 final class TaskPlanner {
-  private final StreamGraph graph;
+  private final AnalyzedGraph graph;
   private final OperatorCatalog catalog;
   private final PlannerOptions options;
   private final ComponentAnalysis analysis;
@@ -27,7 +31,7 @@ final class TaskPlanner {
   private final boolean waitsForSeals;
 
   TaskPlanner(
-      StreamGraph graph,
+      AnalyzedGraph graph,
       OperatorCatalog catalog,
       PlannerOptions options,
       ComponentAnalysis analysis) {
@@ -36,7 +40,7 @@ final class TaskPlanner {
     this.options = options;
     this.analysis = analysis;
     signature = analysis.component().signature();
-    rules = graph.getAnalysis().pipeline().rules();
+    rules = graph.getPipeline().rules();
     waitsForSeals =
         analysis.coordination() == Coordination.SEAL
             && options.coordination() != PlannerOptions.CoordinationMode.NONE;
@@ -44,28 +48,50 @@ final class TaskPlanner {
 
   List<Task> planTasks() {
     List<Task.Input> inputs = signature.inputs().stream().map(this::planInput).toList();
+    List<Signature.Output> outputs = signature.outputs();
     if (feedsOwnSealedInput()) {
       // One task would await its own step marker, so each output gets a copy of the component.
-      List<Signature.Output> outputs = signature.outputs();
       return outputs.stream()
-          .map(
-              output -> {
-                boolean isPrimary = output.equals(outputs.getFirst());
-                List<SealTerm> never = List.of();
-                return new Task(analysis, inputs, List.of(output), isPrimary, never, never, never);
-              })
+          .map(output -> createTask(inputs, List.of(output), List.of(), List.of(), List.of()))
           .toList();
     }
     boolean hasFinalPath = analysis.paths().stream().anyMatch(ComponentPath::isFinal);
     return List.of(
-        new Task(
-            analysis,
+        createTask(
             inputs,
-            signature.outputs(),
-            true,
+            outputs,
             hasFinalPath || foldsOnArrival() ? analysis.partitionTerms() : List.of(),
             foldsEarly() ? analysis.partitionTerms() : List.of(),
             getFreeTerms()));
+  }
+
+  private Task createTask(
+      List<Task.Input> inputs,
+      List<Signature.Output> outputs,
+      List<SealTerm> finishTerms,
+      List<SealTerm> holdTerms,
+      List<SealTerm> freeTerms) {
+    Map<String, List<String>> heldOutputs = new LinkedHashMap<>();
+    for (Signature.Output output : outputs) {
+      if (!holdTerms.isEmpty() && !getWritePaths(output).isEmpty()) {
+        heldOutputs.put(output.stream(), getPreservedLayout(output));
+      }
+    }
+    return new Task(
+        analysis.component(),
+        analysis.gate(),
+        analysis.orderBy(),
+        // The default order is a window, in which all rows would tie.
+        inputs.size() == 1 && !signature.orderBy().isEmpty(),
+        analysis.release() == Release.PREFIX ? analysis.orderBy().getFirst().field() : null,
+        analysis.timerRules(),
+        inputs,
+        outputs,
+        outputs.isEmpty() || outputs.getFirst().equals(signature.outputs().getFirst()),
+        finishTerms,
+        holdTerms,
+        heldOutputs,
+        freeTerms);
   }
 
   private Task.Input planInput(Signature.Input input) {
@@ -99,7 +125,7 @@ final class TaskPlanner {
             .toList();
     return new Task.Input(
         index,
-        graph.getShippedStream(signature, input),
+        graph.getShippedStream(signature.name(), input),
         handling,
         waitTerms,
         orderedFields,
@@ -119,7 +145,8 @@ final class TaskPlanner {
     if (analysis.component() instanceof Component.Sequence
         && analysis.coordination() == Coordination.ORDER) {
       // No sort compares the fields, so the sequence only copies them.
-      fields.retainAll(FieldDemand.findUsedFields(graph, signature.outputs().getFirst().stream()));
+      fields.retainAll(
+          FieldDemand.findUsedFields(graph.getStreams(), signature.outputs().getFirst().stream()));
     }
     return fields;
   }
@@ -149,9 +176,8 @@ final class TaskPlanner {
         && getTerms(signature.getWriters()).stream()
             .allMatch(term -> term.findTimeField(first.field()) != null)
         && signature.outputs().stream()
-            .filter(output -> !Task.getWritePaths(analysis, output).isEmpty())
-            .allMatch(
-                output -> Task.getPreservedLayout(analysis, output).containsAll(awaitedFields));
+            .filter(output -> !getWritePaths(output).isEmpty())
+            .allMatch(output -> getPreservedLayout(output).containsAll(awaitedFields));
   }
 
   /**
@@ -219,7 +245,11 @@ final class TaskPlanner {
         && signature.inputs().stream()
             .filter(input -> !graph.getTerms(input.stream()).isEmpty())
             .anyMatch(
-                input -> graph.findUpstreamComponents(input.stream()).contains(signature.name()));
+                input ->
+                    graph
+                        .getStreams()
+                        .findUpstreamComponents(input.stream())
+                        .contains(signature.name()));
   }
 
   private boolean isWriter(Signature.Input input) {
@@ -234,5 +264,27 @@ final class TaskPlanner {
     List<SealTerm> terms = new ArrayList<>(first);
     terms.addAll(second);
     return terms.stream().distinct().toList();
+  }
+
+  /** Returns the paths into {@code output} that emit when a writer's record is applied. */
+  private List<ComponentPath> getWritePaths(Signature.Output output) {
+    return analysis.paths().stream()
+        .filter(path -> path.to().equals(output.name()) && path.emits() && !path.isFinal())
+        .filter(path -> analysis.writers().contains(path.from()))
+        .toList();
+  }
+
+  /** Names each field of {@code output} after the input field that all write paths copy, or "". */
+  private List<String> getPreservedLayout(Signature.Output output) {
+    List<String> layout = new ArrayList<>();
+    for (String field : output.schema().getNames()) {
+      List<String> copied =
+          getWritePaths(output).stream()
+              .map(path -> path.preserves().getOrDefault(field, ""))
+              .distinct()
+              .toList();
+      layout.add(copied.size() == 1 ? copied.getFirst() : "");
+    }
+    return layout;
   }
 }

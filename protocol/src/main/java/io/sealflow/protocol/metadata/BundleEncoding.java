@@ -1,5 +1,7 @@
 package io.sealflow.protocol.metadata;
 
+import io.sealflow.protocol.bytes.WireReader;
+import io.sealflow.protocol.bytes.WireWriter;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.protocol.wire.RecordCodec;
 import java.io.ByteArrayOutputStream;
@@ -9,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 
 /** The form in which a {@link Bundle} is stored in the metadata. */
@@ -16,20 +19,32 @@ public final class BundleEncoding {
   /** Every node holds the bundle in memory. */
   public static final int MAX_CHUNK_COUNT = 256;
 
+  /** The start of the encoding. The plan follows, if the bundle has one. */
+  public record Inputs(
+      String pipelineText,
+      Map<String, byte[]> tables,
+      List<byte[]> jars,
+      Map<String, String> options) {}
+
   private BundleEncoding() {}
 
   /** Splits the encoding of {@code bundle}, which does not depend on the order of its maps. */
   public static List<BundleChunk> createChunks(Bundle bundle) {
-    Bundle sorted =
-        new Bundle(
+    Inputs inputs =
+        new Inputs(
             bundle.pipelineText(),
             new TreeMap<>(bundle.tables()),
             bundle.jars(),
             new TreeMap<>(bundle.options()));
-    byte[] bytes = RecordCodec.of(Bundle.class).encode(sorted);
+    WireWriter writer = new WireWriter();
+    RecordCodec.of(Inputs.class).encode(inputs, writer);
+    if (bundle.plan() != null) {
+      writer.writeString(bundle.plan());
+    }
+    byte[] bytes = writer.toByteArray();
     if (bytes.length > MAX_CHUNK_COUNT * BundleChunk.MAX_BYTES) {
       throw new IllegalArgumentException(
-          "the pipeline file, tables and jars have %d bytes; the limit is %d"
+          "the pipeline file, tables, jars and plan have %d bytes; the limit is %d"
               .formatted(bytes.length, MAX_CHUNK_COUNT * BundleChunk.MAX_BYTES));
     }
     String fingerprint = computeFingerprint(bytes);
@@ -50,7 +65,10 @@ public final class BundleEncoding {
   }
 
   public static Bundle decodeChunks(List<BundleChunk> chunks) {
-    return RecordCodec.of(Bundle.class).decode(joinChunks(chunks));
+    WireReader reader = new WireReader(joinChunks(chunks));
+    Inputs inputs = RecordCodec.of(Inputs.class).decode(reader);
+    String plan = reader.hasRemaining() ? reader.readString() : null;
+    return new Bundle(inputs.pipelineText, inputs.tables, inputs.jars, inputs.options, plan);
   }
 
   public static String computeFingerprint(byte[] bytes) {

@@ -8,10 +8,14 @@ import io.sealflow.controller.store.Command;
 import io.sealflow.controller.store.MetadataStateMachine;
 import io.sealflow.engine.buffer.SpilledRun;
 import io.sealflow.engine.shard.ShardEngine;
+import io.sealflow.plan.Plan;
+import io.sealflow.plan.StoredPlans;
+import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.call.ControlRequest;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.log.LogMessages;
+import io.sealflow.protocol.metadata.BundleEncoding;
 import io.sealflow.protocol.metadata.MetadataDelta;
 import io.sealflow.protocol.metadata.MetadataSnapshot;
 import io.sealflow.protocol.topology.Bundle;
@@ -28,6 +32,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -44,8 +49,8 @@ class FormatTest {
         describeLayouts(
             Class.forName(connection.getName() + "$Hello"),
             MetadataDelta.class,
-            MetadataSnapshot.class,
-            Bundle.class);
+            MetadataSnapshot.class);
+    lines.add(describeBundle());
     MessageCodec.getMessageClasses()
         .forEach((id, type) -> lines.add(id + " " + getLayout(type) + describeReply(type)));
     lines.addAll(EncodingSamples.describeValues());
@@ -70,7 +75,8 @@ class FormatTest {
 
   @Test
   void metadataFormatMatchesItsVersion() throws Exception {
-    List<String> lines = describeLayouts(Command.class, MetadataSnapshot.class, Bundle.class);
+    List<String> lines = describeLayouts(Command.class, MetadataSnapshot.class);
+    lines.add(describeBundle());
     lines.addAll(EncodingSamples.describeValues());
     checkGoldenFile("metadata-" + readVersion(MetadataStateMachine.class, "FORMAT_VERSION"), lines);
   }
@@ -107,10 +113,21 @@ class FormatTest {
   }
 
   @Test
-  void planMatchesTheVersionOfTheDataDirectory() throws Exception {
-    Class<?> dataDirectory = Class.forName("io.sealflow.node.DataDirectory");
-    checkGoldenFile(
-        "plan-" + readVersion(dataDirectory, "FORMAT_VERSION"), new PivaraSample().describePlan());
+  void derivedPlanMatchesThatOfTheFirstRelease() throws Exception {
+    checkGoldenFile("plan-3", new PivaraSample().describePlan());
+  }
+
+  /** The planner may change, so the golden plan must be readable, not equal to today's. */
+  @Test
+  void storedPlanOfThisVersionIsReadWhole() throws Exception {
+    Path file = GOLDEN_DIRECTORY.resolve("stored-plan-" + StoredPlans.FORMAT_VERSION + ".json");
+    Bundle bundle = Bundles.load(Path.of("../examples/pivara/pipeline.yaml"), List.of(), Map.of());
+    if (Boolean.getBoolean("sealflow.recordFormats") && Files.notExists(file)) {
+      Files.writeString(file, bundle.plan() + "\n");
+    }
+    Plan plan = StoredPlans.read(bundle.withPlan(Files.readString(file)));
+
+    assertThat(plan.stages()).hasSameSizeAs(plan.topology().stages()).isNotEmpty();
   }
 
   @Test
@@ -148,6 +165,10 @@ class FormatTest {
   private static List<String> describeLayouts(Class<?>... types) {
     return new ArrayList<>(
         Arrays.stream(types).map(type -> type.getSimpleName() + " " + getLayout(type)).toList());
+  }
+
+  private static String describeBundle() {
+    return "Bundle " + getLayout(BundleEncoding.Inputs.class);
   }
 
   private static String describeReply(Class<?> messageClass) {

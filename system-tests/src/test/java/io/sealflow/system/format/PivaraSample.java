@@ -2,6 +2,7 @@ package io.sealflow.system.format;
 
 import io.sealflow.api.Field;
 import io.sealflow.engine.PipelineCompiler;
+import io.sealflow.migration.ReleasedBundles;
 import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
@@ -33,7 +34,10 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
 
-/** Plans the Pivara example, and runs the first shard of each stage on fixed source events. */
+/**
+ * Plans the Pivara example as release c5113af did, and runs the first shard of each stage on fixed
+ * source events.
+ */
 final class PivaraSample {
   private static final long START_MILLIS = 1_767_225_600_000L;
   private static final int SPAN_MILLIS = 3 * 3_600_000;
@@ -58,7 +62,9 @@ final class PivaraSample {
   PivaraSample() throws IOException {
     Bundle bundle =
         Bundles.load(Path.of("../examples/pivara/pipeline.yaml"), List.of(), Map.of("shards", "2"));
-    pipeline = new PipelineCompiler().compile(bundle);
+    Bundle released =
+        new Bundle(bundle.pipelineText(), bundle.tables(), bundle.jars(), bundle.options());
+    pipeline = new PipelineCompiler().compile(ReleasedBundles.addMissingPlan(released));
     topology = pipeline.getTopology();
     for (int stage = 0; stage < topology.stages().size(); stage++) {
       runStage(stage);

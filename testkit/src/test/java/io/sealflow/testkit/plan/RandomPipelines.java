@@ -2,11 +2,11 @@ package io.sealflow.testkit.plan;
 
 import io.sealflow.analyzer.Analysis;
 import io.sealflow.analyzer.Analyzer;
-import io.sealflow.analyzer.SealTerm;
 import io.sealflow.analyzer.StreamAnalysis;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
+import io.sealflow.model.SealTerm;
 import io.sealflow.model.load.InvalidPipelineException;
 import io.sealflow.model.load.PipelineLoader;
 import java.util.ArrayList;

@@ -1,4 +1,4 @@
-package io.sealflow.planner.plan;
+package io.sealflow.plan;
 
 import io.sealflow.api.Schema;
 import io.sealflow.model.Component;
@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates operators, and answers the planner's questions without running custom code. */
 public final class OperatorCatalog {
+  /** Starts the options of a bundle that list the fields that custom classes read. */
+  public static final String READS_PREFIX = "reads.";
+
   private final ClassLoader classLoader;
   private final Map<String, String> options;
 
@@ -59,20 +62,20 @@ public final class OperatorCatalog {
     if (component != null) {
       return Operators.createStateless(component);
     }
-    if (graph.getAnalysis().getStream(stream).component() != null) {
+    if (graph.findProducer(stream) != null) {
       return null;
     }
-    Source source = graph.getAnalysis().pipeline().getSource(stream);
+    Source source = graph.getPipeline().getSource(stream);
     return Operators.createDerivedFields(source);
   }
 
-  static boolean canInlineFail(StreamGraph graph, String stream) {
+  public static boolean canInlineFail(StreamGraph graph, String stream) {
     StatelessOperator operator = createInline(graph, stream);
     return operator != null && operator.canFail();
   }
 
   /** Returns at least the fields that the operator reads. */
-  List<String> getShippedFields(Component component, int input) {
+  public List<String> getShippedFields(Component component, int input) {
     if (!(component instanceof Component.Custom)) {
       return getReadFields(component, createFactory(component), input);
     }
@@ -82,16 +85,16 @@ public final class OperatorCatalog {
         : List.of(reads.split(",", -1));
   }
 
-  boolean canFail(Component component) {
+  public boolean canFail(Component component) {
     return component instanceof Component.Custom || createFactory(component).canFail();
   }
 
-  boolean canCombine(Component component) {
+  public boolean canCombine(Component component) {
     return !(component instanceof Component.Custom)
         && createFactory(component).createCombiner().isPresent();
   }
 
   private static String getReadsOption(Component component, int input) {
-    return PlannerOptions.READS_PREFIX + component.getName() + "." + input;
+    return READS_PREFIX + component.getName() + "." + input;
   }
 }

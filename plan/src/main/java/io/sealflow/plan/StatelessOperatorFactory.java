@@ -1,4 +1,4 @@
-package io.sealflow.planner.plan;
+package io.sealflow.plan;
 
 import io.sealflow.model.Component;
 import io.sealflow.operators.OperatorFactory;

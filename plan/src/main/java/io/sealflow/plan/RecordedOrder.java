@@ -1,4 +1,4 @@
-package io.sealflow.planner.plan;
+package io.sealflow.plan;
 
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
@@ -20,7 +20,7 @@ public final class RecordedOrder {
 
   private RecordedOrder() {}
 
-  static Schema getSchema(Component component) {
+  public static Schema getSchema(Component component) {
     List<Field> fields = new ArrayList<>(List.of(Field.of("$input", FieldType.INT64)));
     for (int input = 0; input < component.getInputs().size(); input++) {
       for (Field field : component.getInputs().get(input).schema().fields()) {

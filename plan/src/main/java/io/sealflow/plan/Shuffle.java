@@ -1,4 +1,4 @@
-package io.sealflow.planner.plan;
+package io.sealflow.plan;
 
 import java.util.List;
 

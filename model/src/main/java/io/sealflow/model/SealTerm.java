@@ -1,4 +1,4 @@
-package io.sealflow.analyzer;
+package io.sealflow.model;
 
 import io.sealflow.model.expression.TimeMapping;
 import java.util.ArrayList;

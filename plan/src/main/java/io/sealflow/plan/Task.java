@@ -1,29 +1,42 @@
-package io.sealflow.planner.plan;
+package io.sealflow.plan;
 
-import io.sealflow.analyzer.ComponentAnalysis;
-import io.sealflow.analyzer.SealTerm;
-import io.sealflow.model.ComponentPath;
+import io.sealflow.model.Component;
+import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
-import java.util.ArrayList;
+import io.sealflow.model.SortKey;
+import io.sealflow.model.TimerRules;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A component that runs in a stage, and what each of its actions waits for.
  *
+ * @param gate the fields that divide the component's state
+ * @param orderBy the leading keys of the canonical order
+ * @param timeField the field that drives timers and expiry; null unless rows are released by prefix
  * @param outputs the outputs that this task emits; all of the component's unless it was split
  * @param isPrimary false for the further parts of a split component, which report no errors
  * @param finishTerms when a partition's final paths and held failures are emitted; may be empty
  * @param holdTerms if not empty, writes are applied before their partition closes, and their output
  *     is held back until these terms are closed
+ * @param heldOutputs the streams that are held back. For each of its fields, a stream lists the
+ *     input field that it copies, or ""
  * @param freeTerms when a partition's state is deleted; empty if it never is
  */
 public record Task(
-    ComponentAnalysis analysis,
+    Component component,
+    List<String> gate,
+    List<SortKey> orderBy,
+    boolean canShareSort,
+    @Nullable String timeField,
+    TimerRules timerRules,
     List<Input> inputs,
     List<Signature.Output> outputs,
     boolean isPrimary,
     List<SealTerm> finishTerms,
     List<SealTerm> holdTerms,
+    Map<String, List<String>> heldOutputs,
     List<SealTerm> freeTerms) {
   /** When the rows of an input reach the operator. */
   public enum Handling {
@@ -62,39 +75,13 @@ public record Task(
       boolean isOutputHeld) {}
 
   public String getName() {
-    return analysis.getName();
+    return component.getName();
   }
 
   /** Returns a value that is equal for those inputs of a shuffle that can share a sorted buffer. */
   public Object getSortIdentity(Input input) {
-    // The default order is a window, in which all rows would tie.
-    boolean hasExplicitOrder = !analysis.component().signature().orderBy().isEmpty();
-    return inputs.size() == 1 && hasExplicitOrder
-        ? List.of(input.waitTerms(), analysis.orderBy())
+    return canShareSort
+        ? List.of(input.waitTerms(), orderBy)
         : List.of(getName(), outputs, input.index());
-  }
-
-  /** Returns the paths into {@code output} that emit when a writer's record is applied. */
-  public static List<ComponentPath> getWritePaths(
-      ComponentAnalysis analysis, Signature.Output output) {
-    return analysis.paths().stream()
-        .filter(path -> path.to().equals(output.name()) && path.emits() && !path.isFinal())
-        .filter(path -> analysis.writers().contains(path.from()))
-        .toList();
-  }
-
-  /** Names each field of {@code output} after the input field that all write paths copy, or "". */
-  public static List<String> getPreservedLayout(
-      ComponentAnalysis analysis, Signature.Output output) {
-    List<String> layout = new ArrayList<>();
-    for (String field : output.schema().getNames()) {
-      List<String> copied =
-          getWritePaths(analysis, output).stream()
-              .map(path -> path.preserves().getOrDefault(field, ""))
-              .distinct()
-              .toList();
-      layout.add(copied.size() == 1 ? copied.getFirst() : "");
-    }
-    return layout;
   }
 }

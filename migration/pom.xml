@@ -1,0 +1,16 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.sealflow</groupId>
+    <artifactId>sealflow-parent</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+  </parent>
+  <artifactId>sealflow-migration</artifactId>
+  <description>Reads the deployments and snapshots of earlier releases.</description>
+  <dependencies>
+    <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-planner</artifactId></dependency>
+    <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-engine</artifactId></dependency>
+    <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-examples</artifactId><scope>test</scope></dependency>
+  </dependencies>
+</project>

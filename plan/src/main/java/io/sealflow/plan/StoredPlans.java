@@ -1,0 +1,111 @@
+package io.sealflow.plan;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.sealflow.model.Pipeline;
+import io.sealflow.model.RuleVersion;
+import io.sealflow.model.load.AnnotationResolver;
+import io.sealflow.model.load.PipelineFiles;
+import io.sealflow.model.load.PipelineLoader;
+import io.sealflow.operators.custom.ComponentJars;
+import io.sealflow.protocol.topology.Bundle;
+import io.sealflow.protocol.topology.Topology;
+import java.util.List;
+
+/**
+ * The form in which a {@link Bundle} holds its plan: JSON, with the names of the records'
+ * components. The pipeline file holds the logic of the components, and the plan names them.
+ */
+public final class StoredPlans {
+  /** A field that reads as null, 0 or false if it is absent can be added within a version. */
+  public static final int FORMAT_VERSION = 1;
+
+  private static final String FILE_NAME = "pipeline.yaml";
+  private static final ObjectMapper MAPPER = PlanJson.createMapper();
+
+  private record Document(
+      int version,
+      RuleVersion rules,
+      StreamGraph.Definition graph,
+      Topology topology,
+      List<StagePlan> stages,
+      List<Plan.FeedPlan> feeds) {}
+
+  private StoredPlans() {}
+
+  /** Returns {@code bundle} with {@code plan}. Equal plans give equal text. */
+  public static Bundle attach(Bundle bundle, Plan plan) {
+    Document document =
+        new Document(
+            FORMAT_VERSION,
+            plan.graph().getPipeline().rules(),
+            plan.graph().getDefinition(),
+            plan.topology(),
+            plan.stages(),
+            plan.feeds());
+    try {
+      return bundle.withPlan(MAPPER.writeValueAsString(document));
+    } catch (JacksonException exception) {
+      throw new IllegalStateException("the plan cannot be stored", exception);
+    }
+  }
+
+  /**
+   * Returns the plan of {@code bundle}. Runs no custom code.
+   *
+   * @throws IllegalArgumentException if the bundle has no plan, or one of a later release
+   */
+  public static Plan read(Bundle bundle) {
+    JsonNode json = parsePlan(bundle);
+    ClassLoader classLoader = ComponentJars.createClassLoader(bundle.jars());
+    try {
+      RuleVersion rules = MAPPER.treeToValue(json.get("rules"), RuleVersion.class);
+      Pipeline pipeline =
+          PipelineLoader.load(getFiles(bundle, rules), new AnnotationResolver(classLoader));
+      Document document =
+          MAPPER.reader().withAttribute(Pipeline.class, pipeline).treeToValue(json, Document.class);
+      return new Plan(
+          new StreamGraph(pipeline, document.graph()),
+          new OperatorCatalog(classLoader, bundle.options()),
+          document.topology(),
+          document.stages(),
+          document.feeds());
+    } catch (JacksonException exception) {
+      throw createReadError(exception.getOriginalMessage());
+    }
+  }
+
+  /** Returns the rules by which the pipeline file of {@code bundle} was loaded and planned. */
+  public static RuleVersion readRules(Bundle bundle) {
+    return MAPPER.convertValue(parsePlan(bundle).get("rules"), RuleVersion.class);
+  }
+
+  /** Returns the files of {@code bundle}, to be loaded by {@code rules}. */
+  public static PipelineFiles getFiles(Bundle bundle, RuleVersion rules) {
+    return new PipelineFiles(FILE_NAME, bundle.pipelineText(), bundle.tables(), rules);
+  }
+
+  private static JsonNode parsePlan(Bundle bundle) {
+    if (bundle.plan() == null) {
+      throw new IllegalArgumentException("the bundle has no plan");
+    }
+    try {
+      JsonNode json = MAPPER.readTree(bundle.plan());
+      int version = json.path("version").asInt();
+      if (version != FORMAT_VERSION) {
+        throw createReadError("it has version " + version + " instead of " + FORMAT_VERSION);
+      }
+      return json;
+    } catch (JacksonException exception) {
+      throw createReadError(exception.getOriginalMessage());
+    }
+  }
+
+  private static IllegalArgumentException createReadError(String cause) {
+    return new IllegalArgumentException(
+        "this release cannot read the deployed plan; run the release that deployed it, or a later"
+            + " one. Cause: "
+            + cause);
+  }
+}

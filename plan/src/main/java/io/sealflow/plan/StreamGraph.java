@@ -1,0 +1,149 @@
+package io.sealflow.plan;
+
+import io.sealflow.api.Schema;
+import io.sealflow.model.Component;
+import io.sealflow.model.Pipeline;
+import io.sealflow.model.Signature;
+import io.sealflow.model.expression.Expression;
+import io.sealflow.operators.aggregate.RelevantRows;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Divides the streams into origins, which are stored in logs, and the streams of inline components,
+ * which are computed from origins wherever those are read.
+ */
+public final class StreamGraph {
+  /**
+   * The planner's decisions about the streams.
+   *
+   * @param streams those of the pipeline, in topological order; the streams of a cycle are adjacent
+   * @param inlineComponents stateless built-ins, which form no cycle
+   * @param addedFilters each follows the filter that it reads, if any
+   */
+  public record Definition(
+      List<String> streams, List<String> inlineComponents, List<AddedFilter> addedFilters) {}
+
+  private final Pipeline pipeline;
+  private final Definition definition;
+  private final Map<String, Schema> schemas;
+  private final List<String> streams;
+  private final Map<String, Component> producers = new HashMap<>();
+  private final Map<String, Component> inlineComponents = new HashMap<>();
+  private final Map<String, List<String>> origins = new HashMap<>();
+
+  public StreamGraph(Pipeline pipeline, Definition definition) {
+    this.pipeline = pipeline;
+    this.definition = definition;
+    schemas = new HashMap<>(pipeline.getStreamSchemas());
+    streams = new ArrayList<>(definition.streams());
+    for (Component component : pipeline.components()) {
+      component.getOutputs().forEach(output -> producers.put(output.stream(), component));
+    }
+    definition.inlineComponents().forEach(name -> inlineComponents.put(name, getProducer(name)));
+    definition.addedFilters().forEach(this::addFilter);
+    streams.forEach(this::getOrigins);
+  }
+
+  private void addFilter(AddedFilter filter) {
+    Component reader = pipeline.getComponent(filter.component());
+    Schema schema = getSchema(filter.input());
+    Signature signature =
+        new Signature(
+            filter.name(),
+            reader.signature().position(),
+            List.of(new Signature.Input("input", filter.input(), schema)),
+            List.of(new Signature.Output("output", filter.name(), schema)),
+            List.of(),
+            List.of(),
+            null,
+            false,
+            reader.signature().replicas());
+    Expression condition =
+        switch (filter) {
+          case AddedFilter.Relevance _ ->
+              Objects.requireNonNull(RelevantRows.findCondition((Component.Threshold) reader));
+        };
+    inlineComponents.put(filter.name(), new Component.Filter(signature, condition));
+    schemas.put(filter.name(), schema);
+    streams.add(filter.name());
+  }
+
+  public Pipeline getPipeline() {
+    return pipeline;
+  }
+
+  public Definition getDefinition() {
+    return definition;
+  }
+
+  public Schema getSchema(String stream) {
+    return Objects.requireNonNull(schemas.get(stream), () -> "no stream '" + stream + "'");
+  }
+
+  /** Returns the component of the pipeline that emits {@code stream}, or null if none does. */
+  public @Nullable Component findProducer(String stream) {
+    return producers.get(stream);
+  }
+
+  private Component getProducer(String stream) {
+    return Objects.requireNonNull(findProducer(stream), () -> "no component '" + stream + "'");
+  }
+
+  /** Returns the inline component that computes {@code stream}, or null for an origin. */
+  public @Nullable Component findInline(String stream) {
+    return inlineComponents.get(stream);
+  }
+
+  /** Returns the origins from which the rows of {@code stream} come. */
+  public List<String> getOrigins(String stream) {
+    List<String> result = origins.get(stream);
+    if (result == null) {
+      Component component = findInline(stream);
+      result =
+          component == null
+              ? List.of(stream)
+              : component.getInputs().stream()
+                  .flatMap(input -> getOrigins(input.stream()).stream())
+                  .distinct()
+                  .toList();
+      origins.put(stream, result);
+    }
+    return result;
+  }
+
+  /** Returns {@code origin} and the inline streams that have rows of it, in topological order. */
+  public List<String> getDerivedStreams(String origin) {
+    return streams.stream().filter(stream -> getOrigins(stream).contains(origin)).toList();
+  }
+
+  /** Returns {@code stream}, then each stream of which it is a subset through inline filters. */
+  public List<String> getFilterAncestors(String stream) {
+    List<String> ancestors = new ArrayList<>(List.of(stream));
+    while (findInline(ancestors.getLast()) instanceof Component.Filter filter) {
+      ancestors.add(filter.getInputs().getFirst().stream());
+    }
+    return ancestors;
+  }
+
+  /** Returns the names of all components of the pipeline upstream of {@code stream}. */
+  public Set<String> findUpstreamComponents(String stream) {
+    Set<String> components = new LinkedHashSet<>();
+    Deque<String> pending = new ArrayDeque<>(List.of(stream));
+    while (!pending.isEmpty()) {
+      Component component = findProducer(pending.remove());
+      if (component != null && components.add(component.getName())) {
+        component.getInputs().forEach(input -> pending.add(input.stream()));
+      }
+    }
+    return components;
+  }
+}
