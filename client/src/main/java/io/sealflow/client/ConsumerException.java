@@ -5,7 +5,7 @@ public final class ConsumerException extends RuntimeException {
   /** The cause. */
   public enum Code {
     UNKNOWN_SINK,
-    /** The cursor is damaged, or belongs to another sink or cluster. */
+    /** The cursor is damaged, or belongs to another sink, cluster or history. */
     INVALID_CURSOR,
     /** Records after the cursor have been deleted. */
     CURSOR_EXPIRED,

@@ -1,101 +1,161 @@
 package io.sealflow.client;
 
 import io.sealflow.protocol.bytes.WireFormatException;
+import io.sealflow.protocol.bytes.WireReader;
+import io.sealflow.protocol.metadata.HistoryPosition;
 import io.sealflow.protocol.wire.Checksums;
 import io.sealflow.protocol.wire.RecordCodec;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A position between two records of a sink. It is valid on every replica and across restarts. Its
- * text is opaque and safe in a URL.
+ * A position between two records of a sink. It is valid on every replica, across restarts and
+ * across replacements of the pipeline. Its text is opaque and safe in a URL.
  */
 public final class Cursor {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+  private static final int RELEASED_FORMAT_VERSION = 1;
   private static final RecordCodec<Encoded> CODEC = RecordCodec.of(Encoded.class);
+  private static final RecordCodec<Released> RELEASED_CODEC = RecordCodec.of(Released.class);
 
   private record Encoded(
+      int version,
+      long sinkId,
+      HistoryPosition history,
+      int pipelineVersion,
+      List<LogCursor> logs,
+      long checksum) {}
+
+  /** The layout of release c5113af, which identifies no history. */
+  private record Released(
       int version, long sinkId, long[] offsets, int[] rowCounts, long checksum) {}
 
   private final long sinkId;
-  // For each log of the sink: the next entry, and how many of its rows precede the cursor.
-  private final long[] offsets;
-  private final int[] rowCounts;
+  private final HistoryPosition history;
+  private final int pipelineVersion;
+  private final List<LogCursor> logs;
 
-  Cursor(long sinkId, long[] offsets, int[] rowCounts) {
+  /** {@code logs} has one element for each log that the sink has in {@code pipelineVersion}. */
+  Cursor(long sinkId, HistoryPosition history, int pipelineVersion, List<LogCursor> logs) {
     this.sinkId = sinkId;
-    this.offsets = offsets;
-    this.rowCounts = rowCounts;
+    this.history = history;
+    this.pipelineVersion = pipelineVersion;
+    this.logs = logs;
   }
 
   /** Parses the result of {@link #toString}; throws INVALID_CURSOR for any other text. */
   public static Cursor parse(String text) {
-    Encoded encoded;
+    Cursor cursor;
     try {
-      encoded = CODEC.decode(Base64.getUrlDecoder().decode(text));
-    } catch (IllegalArgumentException | WireFormatException exception) {
-      throw createInvalidError(text, "it is damaged");
+      byte[] bytes = Base64.getUrlDecoder().decode(text);
+      int version = Math.toIntExact(new WireReader(bytes).readSigned());
+      cursor =
+          switch (version) {
+            case FORMAT_VERSION -> decode(bytes);
+            case RELEASED_FORMAT_VERSION -> decodeReleased(bytes);
+            default ->
+                throw createInvalidError(
+                    text, "it is damaged, or has the unknown format version " + version);
+          };
+    } catch (IllegalArgumentException | ArithmeticException | WireFormatException exception) {
+      cursor = null;
     }
-    if (encoded.version != FORMAT_VERSION) {
-      throw createInvalidError(text, "it has the unknown format version " + encoded.version);
-    }
-    Cursor cursor = new Cursor(encoded.sinkId, encoded.offsets, encoded.rowCounts);
-    if (cursor.computeChecksum() != encoded.checksum
-        || encoded.offsets.length != encoded.rowCounts.length
-        || Arrays.stream(encoded.offsets).anyMatch(offset -> offset < 0)
-        || Arrays.stream(encoded.rowCounts).anyMatch(rowCount -> rowCount < 0)) {
+    if (cursor == null
+        || cursor.pipelineVersion < 1
+        || !cursor.logs.stream().allMatch(LogCursor::isValid)) {
       throw createInvalidError(text, "it is damaged");
     }
     return cursor;
+  }
+
+  private static @Nullable Cursor decode(byte[] bytes) {
+    Encoded encoded = CODEC.decode(bytes);
+    Cursor cursor =
+        new Cursor(encoded.sinkId, encoded.history, encoded.pipelineVersion, encoded.logs);
+    return computeChecksum(cursor.encode(0)) == encoded.checksum ? cursor : null;
+  }
+
+  private static @Nullable Cursor decodeReleased(byte[] bytes) {
+    Released encoded = RELEASED_CODEC.decode(bytes);
+    Released unchecked =
+        new Released(encoded.version, encoded.sinkId, encoded.offsets, encoded.rowCounts, 0);
+    if (computeChecksum(RELEASED_CODEC.encode(unchecked)) != encoded.checksum
+        || encoded.offsets.length != encoded.rowCounts.length) {
+      return null;
+    }
+    List<LogCursor> logs =
+        IntStream.range(0, encoded.offsets.length)
+            .mapToObj(slot -> new LogCursor(encoded.offsets[slot], encoded.rowCounts[slot], 0, 0))
+            .toList();
+    return new Cursor(encoded.sinkId, HistoryPosition.UNKNOWN, 1, logs);
   }
 
   long getSinkId() {
     return sinkId;
   }
 
+  /** Returns a position that the cluster's history had reached when the records were read. */
+  HistoryPosition getHistory() {
+    return history;
+  }
+
+  /** Returns the version whose logs are being read. Those of earlier versions have been read. */
+  int getPipelineVersion() {
+    return pipelineVersion;
+  }
+
   int getLogCount() {
-    return offsets.length;
+    return logs.size();
   }
 
-  long getOffset(int slot) {
-    return offsets[slot];
+  LogCursor getLog(int slot) {
+    return logs.get(slot);
   }
 
-  int getRowCount(int slot) {
-    return rowCounts[slot];
+  Cursor withLog(int slot, LogCursor position) {
+    List<LogCursor> moved = new ArrayList<>(logs);
+    moved.set(slot, position);
+    return new Cursor(sinkId, history, pipelineVersion, moved);
   }
 
-  Cursor withPosition(int slot, long offset, int rowCount) {
-    Cursor moved = new Cursor(sinkId, offsets.clone(), rowCounts.clone());
-    moved.offsets[slot] = offset;
-    moved.rowCounts[slot] = rowCount;
-    return moved;
+  Cursor withHistory(HistoryPosition newHistory) {
+    return new Cursor(sinkId, newHistory, pipelineVersion, logs);
   }
 
+  /** Cursors are equal if they follow the same entries and rows; their texts may still differ. */
   @Override
   public boolean equals(Object other) {
     return other instanceof Cursor cursor
         && sinkId == cursor.sinkId
-        && Arrays.equals(offsets, cursor.offsets)
-        && Arrays.equals(rowCounts, cursor.rowCounts);
+        && pipelineVersion == cursor.pipelineVersion
+        && getPositions().equals(cursor.getPositions());
   }
 
   @Override
   public int hashCode() {
-    return Arrays.hashCode(offsets) * 31 + Arrays.hashCode(rowCounts);
+    return getPositions().hashCode();
   }
 
   @Override
   public String toString() {
-    return Base64.getUrlEncoder().withoutPadding().encodeToString(encode(computeChecksum()));
+    byte[] bytes = encode(computeChecksum(encode(0)));
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
+  }
+
+  private List<LogCursor> getPositions() {
+    return logs.stream().map(log -> new LogCursor(log.offset(), log.rowCount(), 0, 0)).toList();
   }
 
   private byte[] encode(long checksum) {
-    return CODEC.encode(new Encoded(FORMAT_VERSION, sinkId, offsets, rowCounts, checksum));
+    return CODEC.encode(
+        new Encoded(FORMAT_VERSION, sinkId, history, pipelineVersion, logs, checksum));
   }
 
-  private long computeChecksum() {
-    return Integer.toUnsignedLong(Checksums.computeCrc32c(encode(0)));
+  private static long computeChecksum(byte[] bytes) {
+    return Integer.toUnsignedLong(Checksums.computeCrc32c(bytes));
   }
 
   private static ConsumerException createInvalidError(String text, String reason) {

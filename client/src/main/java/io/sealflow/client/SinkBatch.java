@@ -16,13 +16,15 @@ public final class SinkBatch {
   private final LogPosition entry;
   private final Cursor start;
   private final int slot;
+  private final long checksum;
 
-  SinkBatch(Schema schema, Batch rows, LogPosition entry, Cursor start, int slot) {
+  SinkBatch(Schema schema, Batch rows, LogPosition entry, Cursor start, int slot, long checksum) {
     this.schema = schema;
     this.rows = rows;
     this.entry = entry;
     this.start = start;
     this.slot = slot;
+    this.checksum = checksum;
   }
 
   public Schema getSchema() {
@@ -59,13 +61,13 @@ public final class SinkBatch {
 
   /** Returns the cursor after the last record. */
   public Cursor getCursor() {
-    return start.withPosition(slot, entry.offset() + 1, 0);
+    return start.withLog(slot, start.getLog(slot).skipEntry(checksum));
   }
 
   /** Returns the cursor after the record {@code row}. */
   public Cursor getCursorAfter(int row) {
     return Objects.checkIndex(row, rows.rowCount()) == rows.rowCount() - 1
         ? getCursor()
-        : start.withPosition(slot, entry.offset(), start.getRowCount(slot) + row + 1);
+        : start.withLog(slot, start.getLog(slot).skipRows(row + 1, checksum));
   }
 }

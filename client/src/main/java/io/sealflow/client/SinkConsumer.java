@@ -1,25 +1,15 @@
 package io.sealflow.client;
 
 import io.sealflow.api.Schema;
-import io.sealflow.logclient.feed.Feeds;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchCodec;
 import io.sealflow.protocol.env.EventLoop;
-import io.sealflow.protocol.feed.FeedChunk;
-import io.sealflow.protocol.feed.FeedView;
-import io.sealflow.protocol.id.LogGroup;
-import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.log.LogEntry;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,93 +18,60 @@ import org.jspecify.annotations.Nullable;
  * once. One thread at a time may use a consumer.
  */
 public final class SinkConsumer implements AutoCloseable {
-  private static final long MAX_QUEUED_BYTES = 16 << 20;
-  private static final Duration CHECK_PERIOD = Duration.ofMillis(80);
-
-  private sealed interface Item {}
-
-  private record Entry(int slot, long offset, LogEntry content) implements Item {}
-
-  private record Expiry() implements Item {}
-
-  private record CaughtUp() implements Item {}
-
   private final EventLoop loop;
-  private final SinkLogs sinkLogs;
+  private final SinkFetcher fetcher;
   private final @Nullable SubscriptionCommitter committer;
-  private final BlockingQueue<Item> queue = new LinkedBlockingQueue<>();
-  private final AtomicLong queuedBytes = new AtomicLong();
-
-  // Owned by the event loop.
-  private final List<Feeds.Subscription> subscriptions = new ArrayList<>();
-  private final EventLoop.Timer checkTimer;
-  private boolean isCaughtUpQueued;
-
-  // Owned by the caller's thread.
+  private SinkLogs sinkLogs;
+  private Schema schema;
   private Cursor cursor;
-  private boolean isExpired;
+  private SinkFetcher.@Nullable Failure failure;
   private boolean hasCaughtUp;
 
-  /** Called on the event loop. */
+  /** {@code sinkLogs} are those of the version of {@code start}. */
   SinkConsumer(
       EventLoop loop,
-      Feeds feeds,
+      SinkFetcher fetcher,
       SinkLogs sinkLogs,
       Cursor start,
       @Nullable SubscriptionCommitter committer) {
     this.loop = loop;
+    this.fetcher = fetcher;
     this.sinkLogs = sinkLogs;
     this.committer = committer;
+    schema = sinkLogs.getSchema();
     cursor = start;
-    List<LogPosition> positions = sinkLogs.getPositions(start);
-    for (LogGroup group : sinkLogs.logs().stream().map(LogId::group).distinct().toList()) {
-      int firstSlot = sinkLogs.logs().indexOf(group.getLog(0));
-      long[] offsets =
-          positions.stream()
-              .filter(position -> position.log().group().equals(group))
-              .mapToLong(LogPosition::offset)
-              .toArray();
-      subscriptions.add(
-          feeds.subscribe(
-              group,
-              Feeds.ALL_LOGS,
-              new FeedView.Entries(),
-              offsets,
-              chunk -> enqueueChunk(firstSlot, chunk)));
-    }
-    checkTimer = loop.scheduleRepeating(CHECK_PERIOD, this::checkPosition);
-    for (int millis = 2; millis < CHECK_PERIOD.toMillis(); millis *= 2) {
-      loop.schedule(Duration.ofMillis(millis), this::checkCaughtUp);
-    }
   }
 
+  /** Returns the schema at the cursor. A replacement of the pipeline can change it. */
   public Schema getSchema() {
-    return sinkLogs.sink().schema();
+    return schema;
   }
 
   /**
    * Returns the next records, or null if none arrive within {@code timeout}. With a timeout of zero
    * it never blocks.
    *
-   * @throws ConsumerException CURSOR_EXPIRED if the next records have been deleted
+   * @throws ConsumerException CURSOR_EXPIRED if the next records have been deleted, and
+   *     INVALID_CURSOR if the cluster has been restored to an earlier state
    */
   public @Nullable SinkBatch poll(Duration timeout) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    while (!isExpired) {
-      Item item = queue.poll(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+    while (failure == null) {
+      SinkFetcher.Item item = fetcher.takeItem(deadlineNanos - System.nanoTime());
       if (item == null) {
         return null;
       }
-      isExpired = item instanceof Expiry;
-      hasCaughtUp |= item instanceof CaughtUp;
-      SinkBatch batch = item instanceof Entry entry ? consumeEntry(entry) : null;
+      SinkBatch batch = consumeItem(item);
       if (batch != null) {
         return batch;
       }
     }
+    if (failure == SinkFetcher.Failure.LOST_HISTORY) {
+      throw sinkLogs.createLostHistoryError(cursor);
+    }
     throw new ConsumerException(
         ConsumerException.Code.CURSOR_EXPIRED,
-        "the sink '" + sinkLogs.sink().name() + "' no longer holds the records after " + cursor);
+        "the sink '" + sinkLogs.name() + "' no longer holds the records after " + cursor);
   }
 
   /** Returns the cursor after all records that {@link #poll} has returned. */
@@ -129,12 +86,7 @@ public final class SinkConsumer implements AutoCloseable {
 
   /** Returns whether all records before {@code ends} have been returned; ignores other logs. */
   public boolean hasReached(Collection<LogPosition> ends) {
-    return ends.stream()
-        .allMatch(
-            end -> {
-              int slot = sinkLogs.logs().indexOf(end.log());
-              return slot < 0 || cursor.getOffset(slot) >= end.offset();
-            });
+    return ends.stream().allMatch(end -> sinkLogs.hasReached(cursor, end));
   }
 
   /** Stores {@code committed} in the subscription; the sink may then delete earlier records. */
@@ -143,75 +95,51 @@ public final class SinkConsumer implements AutoCloseable {
     if (target == null) {
       throw new IllegalStateException("commit needs a consumer that has a subscription");
     }
-    sinkLogs.checkCursor(committed);
+    List<LogPosition> positions = sinkLogs.getPositions(committed);
     CompletableFuture<Void> result = new CompletableFuture<>();
-    loop.execute(() -> target.commit(committed, result));
+    loop.execute(() -> target.commit(committed, positions, result));
     return result;
   }
 
   @Override
   public void close() {
-    loop.execute(this::stopReading);
+    fetcher.close();
   }
 
-  private @Nullable SinkBatch consumeEntry(Entry entry) {
-    int sizeBytes = FeedChunk.getSizeBytes(entry.content);
-    long remainingBytes = queuedBytes.addAndGet(-sizeBytes);
-    if (remainingBytes < MAX_QUEUED_BYTES && remainingBytes + sizeBytes >= MAX_QUEUED_BYTES) {
-      loop.execute(this::updatePause);
+  private @Nullable SinkBatch consumeItem(SinkFetcher.Item item) {
+    if (item instanceof SinkFetcher.Entry entry) {
+      return consumeEntry(entry);
     }
-    Cursor start = cursor;
-    cursor = start.withPosition(entry.slot, entry.offset + 1, 0);
-    if (!(entry.content instanceof LogEntry.Rows encoded)) {
+    if (item instanceof SinkFetcher.NextVersion next) {
+      sinkLogs = next.logs();
+      schema = sinkLogs.getSchema();
+      cursor = sinkLogs.createCursor(next.history(), log -> 0);
+    } else if (item instanceof SinkFetcher.Failure cause) {
+      failure = cause;
+    } else {
+      hasCaughtUp = true;
+    }
+    return null;
+  }
+
+  private @Nullable SinkBatch consumeEntry(SinkFetcher.Entry entry) {
+    Cursor start = cursor.withHistory(entry.history());
+    LogCursor position = start.getLog(entry.slot());
+    long checksum = LogCursor.computeChecksum(entry.content());
+    cursor = start.withLog(entry.slot(), position.skipEntry(checksum));
+    if (!(entry.content() instanceof LogEntry.Rows encoded)) {
       return null;
     }
     Batch rows = BatchCodec.decode(encoded.batch());
-    int firstRow = start.getRowCount(entry.slot);
-    if (firstRow >= rows.rowCount()) {
+    if (position.rowCount() >= rows.rowCount()) {
       return null;
     }
-    LogPosition position = new LogPosition(sinkLogs.logs().get(entry.slot), entry.offset);
     return new SinkBatch(
-        getSchema(), rows.slice(firstRow, rows.rowCount()), position, start, entry.slot);
-  }
-
-  private void enqueueChunk(int firstSlot, FeedChunk chunk) {
-    int next = 0;
-    for (FeedChunk.Range range : chunk.ranges()) {
-      for (long offset = range.fromOffset(); offset < range.toOffset(); offset++) {
-        LogEntry content = chunk.entries().get(next++);
-        queuedBytes.addAndGet(FeedChunk.getSizeBytes(content));
-        queue.add(new Entry(firstSlot + range.logIndex(), offset, content));
-      }
-    }
-    updatePause();
-  }
-
-  private void updatePause() {
-    boolean isFull = queuedBytes.get() >= MAX_QUEUED_BYTES;
-    subscriptions.forEach(subscription -> subscription.setPaused(isFull));
-  }
-
-  private void checkPosition() {
-    if (subscriptions.stream().anyMatch(Feeds.Subscription::isExpired)) {
-      stopReading();
-      queue.add(new Expiry());
-    }
-    checkCaughtUp();
-  }
-
-  private void checkCaughtUp() {
-    if (!isCaughtUpQueued
-        && !subscriptions.isEmpty()
-        && subscriptions.stream().allMatch(Feeds.Subscription::isCaughtUp)) {
-      isCaughtUpQueued = true;
-      queue.add(new CaughtUp());
-    }
-  }
-
-  private void stopReading() {
-    checkTimer.cancel();
-    subscriptions.forEach(Feeds.Subscription::close);
-    subscriptions.clear();
+        schema,
+        rows.slice(position.rowCount(), rows.rowCount()),
+        new LogPosition(sinkLogs.logs().get(entry.slot()), position.offset()),
+        start,
+        entry.slot(),
+        checksum);
   }
 }

@@ -2,17 +2,27 @@ package io.sealflow.client;
 
 import io.sealflow.logclient.control.ControllerClient;
 import io.sealflow.logclient.feed.Feeds;
+import io.sealflow.protocol.control.SubscriptionRequests;
 import io.sealflow.protocol.control.SubscriptionRequests.GetSubscription;
 import io.sealflow.protocol.env.EventLoop;
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.metadata.ClusterMetadata;
-import io.sealflow.protocol.topology.Topology;
+import io.sealflow.protocol.metadata.HistoryPosition;
+import io.sealflow.protocol.metadata.PipelineVersion;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Opens the consumers of one connection. Its methods may be called from any thread. */
+/** Opens the consumers of one connection. {@link #open} may be called from any thread. */
 public final class SinkConsumers {
-  private static final Duration METADATA_POLL_DELAY = Duration.ofMillis(10);
+  private static final Duration POLL_DELAY = Duration.ofMillis(10);
+  private static final Duration HISTORY_CHECK_PERIOD = Duration.ofSeconds(1);
 
   private final EventLoop loop;
   private final Feeds feeds;
@@ -20,6 +30,10 @@ public final class SinkConsumers {
   private final ControllerClient controllers;
   private final String clusterId;
 
+  /** Whether the cluster has been restored to a state before {@link #metadata}. */
+  private boolean isHistoryLost;
+
+  /** Called on the event loop. */
   public SinkConsumers(
       EventLoop loop,
       Feeds feeds,
@@ -31,60 +45,198 @@ public final class SinkConsumers {
     this.metadata = metadata;
     this.controllers = controllers;
     this.clusterId = clusterId;
+    loop.schedule(HISTORY_CHECK_PERIOD, this::monitorHistory);
   }
 
+  /** Opens a consumer. Fails with INVALID_CURSOR unless the cluster has the cursor's history. */
   public CompletableFuture<SinkConsumer> open(ConsumerOptions options) {
-    CompletableFuture<Topology> topology = new CompletableFuture<>();
+    CompletableFuture<Void> start = new CompletableFuture<>();
     CompletableFuture<SinkConsumer> consumer =
-        topology
-            .thenApply(deployed -> SinkLogs.resolve(deployed, clusterId, options.sink()))
-            .thenCompose(sinkLogs -> openSink(sinkLogs, options));
+        start
+            .thenCompose(done -> waitUntil(options, this::describeMissingDeployment))
+            .thenCompose(done -> openSubscription(options))
+            .thenCompose(committer -> openSink(options, committer));
     // The chain is complete before this, so all of it runs on the event loop.
-    loop.execute(() -> awaitTopology(options.timeout(), loop.getMonotonicNanos(), topology));
+    loop.execute(() -> start.complete(null));
     return consumer;
   }
 
-  private void awaitTopology(
-      Duration timeout, long startNanos, CompletableFuture<Topology> result) {
-    Topology topology = metadata.getTopology();
-    if (topology != null) {
-      result.complete(topology);
-    } else if (loop.getMonotonicNanos() - startNanos < timeout.toNanos()) {
-      loop.schedule(METADATA_POLL_DELAY, () -> awaitTopology(timeout, startNanos, result));
-    } else {
-      String cause =
-          metadata.getVersion() == 0 ? "the cluster did not answer" : "no pipeline was deployed";
-      result.completeExceptionally(
-          new ConsumerException(
-              ConsumerException.Code.UNAVAILABLE, cause + " within " + timeout.toMillis() + " ms"));
+  private @Nullable String describeMissingDeployment() {
+    if (isHistoryLost) {
+      throw new ConsumerException(
+          ConsumerException.Code.UNAVAILABLE,
+          "the cluster has been restored to an earlier state since this client connected; connect"
+              + " again");
     }
+    if (metadata.getDeployment() != null) {
+      return null;
+    }
+    return metadata.getVersion() == 0 ? "the cluster did not answer" : "no pipeline was deployed";
   }
 
-  private CompletableFuture<SinkConsumer> openSink(SinkLogs sinkLogs, ConsumerOptions options) {
+  private SinkLogs resolveSink(ConsumerOptions options) {
+    return SinkLogs.resolve(metadata.getVersions(), clusterId, options.sink());
+  }
+
+  private CompletableFuture<@Nullable SubscriptionCommitter> openSubscription(
+      ConsumerOptions options) {
+    String sink = resolveSink(options).name();
     String name = options.subscription();
+    CompletableFuture<@Nullable SubscriptionCommitter> committer = new CompletableFuture<>();
     if (name == null) {
-      return CompletableFuture.completedFuture(createConsumer(sinkLogs, options, null));
+      committer.complete(null);
+    } else {
+      controllers.call(
+          new GetSubscription(sink, name, true),
+          options.timeout(),
+          subscription ->
+              committer.complete(
+                  new SubscriptionCommitter(controllers, subscription, options.timeout())),
+          committer::completeExceptionally);
     }
-    CompletableFuture<SubscriptionCommitter> committer = new CompletableFuture<>();
-    controllers.call(
-        new GetSubscription(options.sink(), name, true),
-        options.timeout(),
-        subscription ->
-            committer.complete(
-                new SubscriptionCommitter(controllers, sinkLogs, subscription, options.timeout())),
-        committer::completeExceptionally);
-    return committer.thenApply(opened -> createConsumer(sinkLogs, options, opened));
+    return committer;
   }
 
-  private SinkConsumer createConsumer(
-      SinkLogs sinkLogs, ConsumerOptions options, @Nullable SubscriptionCommitter committer) {
-    Cursor start = options.cursor();
-    if (start == null) {
-      start =
-          committer == null
-              ? sinkLogs.createCursor(metadata::getTruncationOffset)
-              : committer.getOpenedCursor();
+  private CompletableFuture<SinkConsumer> openSink(
+      ConsumerOptions options, @Nullable SubscriptionCommitter committer) {
+    Cursor cursor =
+        options.cursor() != null || committer == null
+            ? options.cursor()
+            : committer.getOpenedCursor();
+    CompletableFuture<Cursor> start =
+        cursor == null ? createCursor(options, committer) : validateCursor(options, cursor);
+    return start.thenApply(
+        valid -> {
+          SinkLogs logs = resolveSink(options).getLogsOf(valid);
+          SinkFetcher fetcher =
+              new SinkFetcher(loop, feeds, metadata, () -> isHistoryLost, logs, valid);
+          return new SinkConsumer(loop, fetcher, logs, valid, committer);
+        });
+  }
+
+  /** Returns the start of a subscription without a commit, or else the oldest retained record. */
+  private CompletableFuture<Cursor> createCursor(
+      ConsumerOptions options, @Nullable SubscriptionCommitter committer) {
+    Map<LogId, Long> offsets = new HashMap<>();
+    if (committer != null) {
+      committer.getOpenedPositions().forEach(start -> offsets.put(start.log(), start.offset()));
     }
-    return new SinkConsumer(loop, feeds, sinkLogs, start, committer);
+    int lastOutput =
+        offsets.keySet().stream().mapToInt(log -> log.group().index()).max().orElse(-1);
+    ToLongFunction<LogId> getOffset =
+        committer == null ? metadata::getTruncationOffset : log -> offsets.getOrDefault(log, 0L);
+    return waitForVersion(options, version -> lastOutput < version.outputs().end())
+        .thenApply(
+            done ->
+                resolveSink(options)
+                    .createCursorInAnyVersion(HistoryPosition.getLatest(metadata), getOffset));
+  }
+
+  private CompletableFuture<Cursor> validateCursor(ConsumerOptions options, Cursor cursor) {
+    SinkLogs logs = resolveSink(options);
+    if (cursor.getSinkId() != logs.id()) {
+      return CompletableFuture.failedFuture(logs.createForeignCursorError(cursor));
+    }
+    HistoryPosition history = cursor.getHistory();
+    // The local copy may lag, so only the leader can tell that a position is lost.
+    CompletableFuture<Boolean> isContained =
+        history.isContainedIn(metadata)
+            ? CompletableFuture.completedFuture(true)
+            : checkHistory(history, options.timeout());
+    return isContained
+        .thenCompose(
+            contained ->
+                contained
+                    ? waitForVersion(
+                        options, version -> version.number() >= cursor.getPipelineVersion())
+                    : CompletableFuture.failedFuture(logs.createLostHistoryError(cursor)))
+        .thenCompose(done -> checkSuffixes(options, cursor));
+  }
+
+  /** A restore starts a timeline, so a cursor of the latest one needs no comparison. */
+  private CompletableFuture<Cursor> checkSuffixes(ConsumerOptions options, Cursor cursor) {
+    HistoryPosition latest = HistoryPosition.getLatest(metadata);
+    if (cursor.getHistory().timeline().number() >= latest.timeline().number()) {
+      return CompletableFuture.completedFuture(cursor);
+    }
+    SinkLogs logs = resolveSink(options).getLogsOf(cursor);
+    SuffixCheck check = new SuffixCheck(feeds, metadata, logs, cursor);
+    return waitUntil(
+            options,
+            () -> {
+              if (check.hasMismatch()) {
+                throw logs.createLostHistoryError(cursor);
+              }
+              List<LogId> pending = check.getPendingLogs();
+              return pending.isEmpty()
+                  ? null
+                  : ("the log %s is unreachable or, as after a restore from older disks, ends"
+                          + " before the cursor; it did not confirm the cursor")
+                      .formatted(pending.get(0));
+            })
+        .whenComplete((done, failure) -> check.close())
+        .thenApply(done -> cursor.withHistory(latest));
+  }
+
+  private CompletableFuture<Void> waitForVersion(
+      ConsumerOptions options, Predicate<PipelineVersion> isRecent) {
+    return waitUntil(
+        options,
+        () ->
+            isRecent.test(metadata.getVersions().getActive())
+                ? null
+                : "the cursor's pipeline version did not become known");
+  }
+
+  private CompletableFuture<Boolean> checkHistory(HistoryPosition position, Duration timeout) {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    controllers.call(
+        new SubscriptionRequests.CheckHistory(position),
+        timeout,
+        reply -> result.complete(reply.isContained()),
+        result::completeExceptionally);
+    return result;
+  }
+
+  /** Detects a restore of the cluster while this client stays connected. */
+  private void monitorHistory() {
+    var unused =
+        checkHistory(HistoryPosition.getLatest(metadata), HISTORY_CHECK_PERIOD)
+            .whenComplete(
+                (isContained, failure) -> {
+                  isHistoryLost = failure == null && !isContained;
+                  if (!isHistoryLost) {
+                    loop.schedule(HISTORY_CHECK_PERIOD, this::monitorHistory);
+                  }
+                });
+  }
+
+  /** Completes when {@code describeAwaited} returns null, or with what it throws. */
+  private CompletableFuture<Void> waitUntil(
+      ConsumerOptions options, Supplier<@Nullable String> describeAwaited) {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    pollCondition(options.timeout(), loop.getMonotonicNanos(), describeAwaited, result);
+    return result;
+  }
+
+  private void pollCondition(
+      Duration timeout,
+      long startNanos,
+      Supplier<@Nullable String> describeAwaited,
+      CompletableFuture<Void> result) {
+    try {
+      String awaited = describeAwaited.get();
+      if (awaited == null) {
+        result.complete(null);
+      } else if (loop.getMonotonicNanos() - startNanos < timeout.toNanos()) {
+        loop.schedule(
+            POLL_DELAY, () -> pollCondition(timeout, startNanos, describeAwaited, result));
+      } else {
+        throw new ConsumerException(
+            ConsumerException.Code.UNAVAILABLE, awaited + " within " + timeout.toMillis() + " ms");
+      }
+    } catch (ConsumerException failure) {
+      result.completeExceptionally(failure);
+    }
   }
 }

@@ -1,59 +1,121 @@
 package io.sealflow.client;
 
+import io.sealflow.api.Schema;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogPosition;
+import io.sealflow.protocol.metadata.HistoryPosition;
+import io.sealflow.protocol.metadata.PipelineVersion;
+import io.sealflow.protocol.metadata.PipelineVersions;
 import io.sealflow.protocol.topology.Sink;
-import io.sealflow.protocol.topology.Topology;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * The logs of a sink, in the order of a cursor's slots.
+ * The logs of a sink in one pipeline version, in the order of a cursor's slots.
  *
  * @param id distinguishes the cursors of this sink from those of other sinks and clusters
  */
-record SinkLogs(Sink sink, long id, List<LogId> logs) {
-  static SinkLogs resolve(Topology topology, String clusterId, String name) {
-    List<String> names = topology.sinks().stream().map(Sink::name).toList();
-    if (!names.contains(name)) {
+record SinkLogs(
+    String name, long id, PipelineVersions versions, PipelineVersion version, List<LogId> logs) {
+  /** Returns the logs of the active version. */
+  static SinkLogs resolve(PipelineVersions versions, String clusterId, String name) {
+    if (versions.topology().sinks().stream().noneMatch(sink -> sink.name().equals(name))) {
+      List<String> names = versions.getActive().sinks().stream().map(Sink::name).toList();
       throw new ConsumerException(
           ConsumerException.Code.UNKNOWN_SINK,
           "the pipeline has no sink '" + name + "'; its sinks are " + String.join(", ", names));
     }
-    Sink sink = topology.sinks().get(names.indexOf(name));
-    List<LogId> logs = new ArrayList<>();
-    for (int output : sink.outputs()) {
-      int shardCount = topology.stages().get(topology.outputs().get(output).stage()).shardCount();
-      for (int shard = 0; shard < shardCount; shard++) {
-        logs.add(new LogGroup(LogGroup.Kind.OUTPUT, output).getLog(shard));
+    UUID id = UUID.nameUUIDFromBytes((clusterId + "/" + name).getBytes(StandardCharsets.UTF_8));
+    PipelineVersion active = versions.getActive();
+    return new SinkLogs(
+        name, id.getLeastSignificantBits(), versions, active, versions.getSinkLogs(active, name));
+  }
+
+  /** Returns the logs of the same sink in the version {@code number} of {@code allVersions}. */
+  SinkLogs inVersion(PipelineVersions allVersions, int number) {
+    PipelineVersion other = allVersions.getVersion(number);
+    return new SinkLogs(name, id, allVersions, other, allVersions.getSinkLogs(other, name));
+  }
+
+  /** Returns the schema in this version, or the latest one if this version lacks the sink. */
+  Schema getSchema() {
+    return Stream.concat(version.sinks().stream(), versions.topology().sinks().stream())
+        .filter(sink -> sink.name().equals(name))
+        .findFirst()
+        .orElseThrow()
+        .schema();
+  }
+
+  /** Returns a cursor in this version. */
+  Cursor createCursor(HistoryPosition history, ToLongFunction<LogId> getOffset) {
+    List<LogCursor> positions =
+        logs.stream().map(log -> LogCursor.atOffset(getOffset.applyAsLong(log))).toList();
+    return new Cursor(id, history, version.number(), positions);
+  }
+
+  /** Returns a cursor in the last version in which {@code getOffset} is not 0, or in the first. */
+  Cursor createCursorInAnyVersion(HistoryPosition history, ToLongFunction<LogId> getOffset) {
+    SinkLogs candidate = inVersion(versions, versions.getActive().number());
+    while (candidate.version.number() > 1
+        && candidate.logs.stream().mapToLong(getOffset).allMatch(offset -> offset == 0)) {
+      candidate = inVersion(versions, candidate.version.number() - 1);
+    }
+    return candidate.createCursor(history, getOffset);
+  }
+
+  /** Returns the logs of the version of {@code cursor}, or throws INVALID_CURSOR. */
+  SinkLogs getLogsOf(Cursor cursor) {
+    if (cursor.getSinkId() == id && cursor.getPipelineVersion() <= versions.getActive().number()) {
+      SinkLogs result = inVersion(versions, cursor.getPipelineVersion());
+      if (result.logs.size() == cursor.getLogCount()) {
+        return result;
       }
     }
-    UUID id = UUID.nameUUIDFromBytes((clusterId + "/" + name).getBytes(StandardCharsets.UTF_8));
-    return new SinkLogs(sink, id.getLeastSignificantBits(), logs);
+    throw createForeignCursorError(cursor);
   }
 
-  Cursor createCursor(ToLongFunction<LogId> getOffset) {
-    return new Cursor(id, logs.stream().mapToLong(getOffset).toArray(), new int[logs.size()]);
-  }
-
-  /** Returns the positions from which {@code cursor} needs the logs. */
+  /** Returns the positions from which {@code cursor} needs the logs up to its version. */
   List<LogPosition> getPositions(Cursor cursor) {
-    checkCursor(cursor);
-    return IntStream.range(0, logs.size())
-        .mapToObj(slot -> new LogPosition(logs.get(slot), cursor.getOffset(slot)))
-        .toList();
+    List<LogId> cursorLogs = getLogsOf(cursor).logs;
+    List<LogPosition> positions = new ArrayList<>();
+    for (PipelineVersion ended : versions.versions().subList(0, cursor.getPipelineVersion() - 1)) {
+      Set<LogId> endedLogs = Set.copyOf(versions.getSinkLogs(ended, name));
+      ended.outputEnds().stream()
+          .filter(end -> endedLogs.contains(end.log()))
+          .forEach(end -> positions.add(new LogPosition(end.log(), end.offset())));
+    }
+    for (int slot = 0; slot < cursorLogs.size(); slot++) {
+      positions.add(new LogPosition(cursorLogs.get(slot), cursor.getLog(slot).offset()));
+    }
+    return positions;
   }
 
-  void checkCursor(Cursor cursor) {
-    if (cursor.getSinkId() != id || cursor.getLogCount() != logs.size()) {
-      throw new ConsumerException(
-          ConsumerException.Code.INVALID_CURSOR,
-          "the cursor " + cursor + " is not from the sink '" + sink.name() + "' of this cluster");
-    }
+  /** Returns whether {@code cursor}, which is in this version, lies at or after {@code end}. */
+  boolean hasReached(Cursor cursor, LogPosition end) {
+    int slot = logs.indexOf(end.log());
+    LogGroup group = end.log().group();
+    return slot >= 0
+        ? cursor.getLog(slot).offset() >= end.offset()
+        : group.kind() != LogGroup.Kind.OUTPUT || group.index() < version.outputs().end();
+  }
+
+  ConsumerException createForeignCursorError(Cursor cursor) {
+    return new ConsumerException(
+        ConsumerException.Code.INVALID_CURSOR,
+        "the cursor " + cursor + " is not from the sink '" + name + "' of this cluster");
+  }
+
+  ConsumerException createLostHistoryError(Cursor cursor) {
+    return new ConsumerException(
+        ConsumerException.Code.INVALID_CURSOR,
+        ("the cursor %s of the sink '%s' is from a history that this cluster does not have, as"
+                + " after a restore from older disks; continuing from it could skip records")
+            .formatted(cursor, name));
   }
 }

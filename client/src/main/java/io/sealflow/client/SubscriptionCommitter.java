@@ -7,45 +7,45 @@ import io.sealflow.protocol.metadata.SinkSubscription;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Stores a consumer's cursors in its named subscription. Runs on the event loop. */
 final class SubscriptionCommitter {
   private final ControllerClient controllers;
-  private final SinkLogs sinkLogs;
+
   private final SinkSubscription opened;
   private final Duration timeout;
   private long lastRevision;
 
-  SubscriptionCommitter(
-      ControllerClient controllers, SinkLogs sinkLogs, SinkSubscription opened, Duration timeout) {
+  SubscriptionCommitter(ControllerClient controllers, SinkSubscription opened, Duration timeout) {
     this.controllers = controllers;
-    this.sinkLogs = sinkLogs;
+
     this.opened = opened;
     this.timeout = timeout;
     lastRevision = opened.revision();
   }
 
-  /** Returns the cursor that the subscription held when it was opened. */
-  Cursor getOpenedCursor() {
-    if (opened.consumerState().length > 0) {
-      return Cursor.parse(new String(opened.consumerState(), StandardCharsets.UTF_8));
-    }
-    return sinkLogs.createCursor(
-        log ->
-            opened.positions().stream()
-                .filter(position -> position.log().equals(log))
-                .mapToLong(LogPosition::offset)
-                .sum());
+  /** Returns the cursor that the subscription held when it was opened; null before any commit. */
+  @Nullable Cursor getOpenedCursor() {
+    return opened.consumerState().length == 0
+        ? null
+        : Cursor.parse(new String(opened.consumerState(), StandardCharsets.UTF_8));
   }
 
-  void commit(Cursor cursor, CompletableFuture<Void> result) {
+  /** Returns the positions that the subscription held when it was opened. */
+  List<LogPosition> getOpenedPositions() {
+    return opened.positions();
+  }
+
+  void commit(Cursor cursor, List<LogPosition> positions, CompletableFuture<Void> result) {
     SinkSubscription proposed =
         new SinkSubscription(
             opened.sink(),
             opened.name(),
             ++lastRevision,
-            sinkLogs.getPositions(cursor),
+            positions,
             cursor.toString().getBytes(StandardCharsets.UTF_8));
     controllers.call(
         new CommitSubscription(proposed),

@@ -5,6 +5,7 @@ import io.sealflow.controller.agent.NodeMessages;
 import io.sealflow.controller.cluster.Deployer;
 import io.sealflow.controller.cluster.NodeRegistry;
 import io.sealflow.controller.cluster.StatusService;
+import io.sealflow.controller.cluster.TimelineService;
 import io.sealflow.controller.consensus.Consensus;
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.leader.LeaderNetwork;
@@ -102,6 +103,7 @@ public final class ControllerRole implements AutoCloseable {
 
   /** Starts the leader's services, and returns the handler of the nodes' reports. */
   private Consumer<NodeMessages.NodeReport> startServices(LeaderContext leader) {
+    new TimelineService(leader);
     NodeRegistry registry = new NodeRegistry(leader);
     SealProgress progress = new SealProgress(leader);
     ProducerMembership membership = new ProducerMembership(leader, progress, logCloserFactory);

@@ -6,6 +6,8 @@ import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.simulator.SimulatedClient;
+import io.sealflow.simulator.SimulatedDisk;
+import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.Simulation;
 import io.sealflow.storage.journal.JournalSettings;
 import io.sealflow.worker.WorkerSettings;
@@ -17,6 +19,7 @@ import java.util.stream.IntStream;
 final class AssembledCluster {
   private final Simulation simulation;
   private final List<NodeSpec> nodes;
+  private InMemoryConsensusGroup consensus = new InMemoryConsensusGroup(3);
 
   AssembledCluster(Simulation simulation, List<NodeSpec> nodes) {
     this(simulation, nodes, WorkerSettings.DEFAULT);
@@ -33,7 +36,7 @@ final class AssembledCluster {
       JournalSettings journalSettings) {
     this.simulation = simulation;
     this.nodes = nodes;
-    InMemoryConsensusGroup consensus = new InMemoryConsensusGroup(3);
+
     for (NodeSpec node : nodes) {
       simulation.addNode(
           node,
@@ -57,6 +60,20 @@ final class AssembledCluster {
         IntStream.range(0, 3)
             .mapToObj(id -> Simulation.createNodeSpec(id, NodeRole.values()))
             .toList());
+  }
+
+  /** Copies all disks, and returns the action that restarts every node from the copy. */
+  Runnable takeBackup() {
+    InMemoryConsensusGroup savedLog = consensus.copyLog();
+    List<SimulatedDisk.Snapshot> disks =
+        simulation.getNodes().stream().map(node -> node.getDisk().takeSnapshot()).toList();
+    return () -> {
+      consensus = savedLog.copyLog();
+      for (int index = 0; index < disks.size(); index++) {
+        simulation.getNodes().get(index).getDisk().restore(disks.get(index));
+      }
+      simulation.getNodes().forEach(SimulatedNode::restart);
+    };
   }
 
   SealflowClient connect(SimulatedClient process) {

@@ -38,6 +38,16 @@ public final class InMemoryConsensusGroup {
     this.memberCount = memberCount;
   }
 
+  /** Returns a group without members that holds the commands committed so far, like a backup. */
+  public InMemoryConsensusGroup copyLog() {
+    InMemoryConsensusGroup copy = new InMemoryConsensusGroup(memberCount);
+    copy.commands.addAll(commands);
+    copy.snapshot = snapshot;
+    copy.snapshotIndex = snapshotIndex;
+    copy.term = term;
+    return copy;
+  }
+
   /** Returns the member for one start of a controller; it replaces that node's earlier member. */
   public Consensus createMember(NodeContext context) {
     Member member = new Member(context.node().id(), context.loop());

@@ -11,7 +11,10 @@ import io.sealflow.protocol.wire.RecordCodec;
 /** Applies committed commands to a controller's copy of the metadata. */
 public final class MetadataStateMachine {
   /** The first byte of every command and snapshot. */
-  public static final int FORMAT_VERSION = 3;
+  public static final int FORMAT_VERSION = 4;
+
+  /** The version of release c5113af, which has only fewer record types. */
+  private static final int RELEASED_FORMAT_VERSION = 3;
 
   /** The result of the command {@code commandId}. */
   public record Outcome(long commandId, boolean applied) {}
@@ -53,10 +56,10 @@ public final class MetadataStateMachine {
   private static <T> T decode(Class<T> type, byte[] bytes) {
     WireReader reader = new WireReader(bytes);
     int version = reader.readByte();
-    if (version != FORMAT_VERSION) {
+    if (version != FORMAT_VERSION && version != RELEASED_FORMAT_VERSION) {
       throw new WireFormatException(
-          "the controller data has format version %d, but this release reads only version %d"
-              .formatted(version, FORMAT_VERSION));
+          "the controller data has format version %d, but this release reads only versions %d and %d"
+              .formatted(version, RELEASED_FORMAT_VERSION, FORMAT_VERSION));
     }
     return RecordCodec.of(type).decode(reader);
   }

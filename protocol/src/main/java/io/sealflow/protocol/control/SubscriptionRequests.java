@@ -2,6 +2,7 @@ package io.sealflow.protocol.control;
 
 import io.sealflow.protocol.call.ControlRequest;
 import io.sealflow.protocol.call.Done;
+import io.sealflow.protocol.metadata.HistoryPosition;
 import io.sealflow.protocol.metadata.SinkSubscription;
 import io.sealflow.protocol.wire.MessageCatalog;
 import io.sealflow.protocol.wire.MessageType;
@@ -42,4 +43,16 @@ public final class SubscriptionRequests implements MessageCatalog {
       return Done.class;
     }
   }
+
+  /** Asks whether the cluster's history contains {@code position}. */
+  @MessageType(id = 214, senders = Role.CONSUMER)
+  public record CheckHistory(HistoryPosition position) implements ControlRequest<HistoryCheck> {
+    @Override
+    public Class<HistoryCheck> getReplyType() {
+      return HistoryCheck.class;
+    }
+  }
+
+  /** The answer to {@link CheckHistory}. */
+  public record HistoryCheck(boolean isContained) {}
 }

@@ -5,4 +5,9 @@ import java.util.List;
 /** What the control plane reads from a worker: about once a second, and for status queries. */
 public interface WorkerStatusSource {
   List<ShardStatus> getShardStatuses();
+
+  /** Returns the replicas of the active version that have paused for the current replacement. */
+  default List<BarrierStatus> getBarrierStatuses() {
+    return List.of();
+  }
 }

@@ -13,6 +13,11 @@ public interface CompiledPipeline {
 
   Topology getTopology();
 
+  /** Returns whether this pipeline evaluates {@code feed}, which another version's does not. */
+  default boolean hasFeed(int feed) {
+    return feed >= 0 && feed < getTopology().feeds().size();
+  }
+
   FeedEvaluator createEvaluator(LogGroup origin);
 
   StageEngine createEngine(int stage, int shard, StageEngine.Context context);

@@ -33,6 +33,7 @@ public final class ClusterMetadata {
   private final RetainedSteps steps = new RetainedSteps();
   private final Map<Integer, SourceClosure> closures = new TreeMap<>();
   private List<Consumer<MetadataChange>> listeners = List.of();
+  private @Nullable PipelineVersions cachedVersions;
   private long version;
   private long lastStep;
 
@@ -73,6 +74,14 @@ public final class ClusterMetadata {
     return getRange(kind, first, first + 1, type);
   }
 
+  /** Returns the record of {@code kind} with the greatest key, or null if there is none. */
+  public <R extends MetadataRecord> @Nullable R getLastRecord(Kind kind, Class<R> type) {
+    var last = sortedEntries.floorEntry(RecordKey.of(kind, Integer.MAX_VALUE, 0));
+    return last == null || last.getKey().kind() != kind
+        ? null
+        : type.cast(last.getValue().record());
+  }
+
   private <R> List<R> getRange(Kind kind, int fromFirst, int toFirst, Class<R> type) {
     return sortedEntries
         .subMap(RecordKey.of(kind, fromFirst, 0), RecordKey.of(kind, toFirst, 0))
@@ -110,6 +119,34 @@ public final class ClusterMetadata {
   public @Nullable Topology getTopology() {
     Deployment deployment = getDeployment();
     return deployment == null ? null : deployment.topology();
+  }
+
+  /** Returns the versions of the deployed pipeline. Throws before deployment. */
+  public PipelineVersions getVersions() {
+    if (cachedVersions == null) {
+      Deployment deployment = Objects.requireNonNull(getDeployment(), "no pipeline is deployed");
+      List<PipelineVersion> stored = getRecords(Kind.PIPELINE_VERSION, PipelineVersion.class);
+      cachedVersions =
+          stored.isEmpty()
+              ? PipelineVersions.createInitial(deployment)
+              : new PipelineVersions(deployment.topology(), stored);
+    }
+    return cachedVersions;
+  }
+
+  /** Returns the latest replacement, finished or not, or null if there has been none. */
+  public @Nullable Replacement getReplacement() {
+    return getRecord(Replacement.KEY, Replacement.class);
+  }
+
+  /** Returns whether the active version is stopping at a barrier. */
+  public boolean isSwitching() {
+    Replacement replacement = getReplacement();
+    return replacement != null && replacement.phase().isSwitching();
+  }
+
+  public @Nullable Handover getHandover() {
+    return getRecord(Handover.KEY, Handover.class);
   }
 
   /** Decodes the deployed bundle. It is available on nodes as soon as the topology is. */
@@ -266,6 +303,9 @@ public final class ClusterMetadata {
     RecordKey key = entry.record().getKey();
     entries.put(key, entry);
     sortedEntries.put(key, entry);
+    if (key.kind() == Kind.DEPLOYMENT || key.kind() == Kind.PIPELINE_VERSION) {
+      cachedVersions = null;
+    }
   }
 
   private void removeEntry(RecordKey key) {

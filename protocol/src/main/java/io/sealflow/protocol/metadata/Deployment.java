@@ -1,10 +1,12 @@
 package io.sealflow.protocol.metadata;
 
+import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.protocol.topology.Topology;
 
 /**
- * The deployed pipeline. It never changes.
+ * The bundle of the active pipeline version.
  *
+ * @param topology that of all versions; see {@link PipelineVersion}
  * @param fingerprint the SHA-256 of the encoded {@link Bundle}, in hexadecimal
  * @param chunkCount the number of {@link BundleChunk} records
  */

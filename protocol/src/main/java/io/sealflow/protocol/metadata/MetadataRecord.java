@@ -19,6 +19,10 @@ public sealed interface MetadataRecord
         ProducerInputs,
         RetentionSample,
         RetiredProducer,
-        RetentionClock {
+        RetentionClock,
+        Timeline,
+        PipelineVersion,
+        Replacement,
+        Handover {
   RecordKey getKey();
 }

@@ -12,7 +12,8 @@ public enum MetadataScope {
   public boolean includes(RecordKey.Kind kind) {
     return switch (kind) {
       case NODE, DEPLOYMENT, CLUSTER_IDENTITY -> true;
-      case PRODUCER_SET, WRITTEN_LOG, SHARD_PLACEMENT, TRUNCATION -> this != WRITER;
+      case PRODUCER_SET, WRITTEN_LOG, SHARD_PLACEMENT, TRUNCATION, TIMELINE, PIPELINE_VERSION ->
+          this != WRITER;
       case BUNDLE_CHUNK,
           PRODUCER,
           MEMBERSHIP_CHANGE,
@@ -20,7 +21,9 @@ public enum MetadataScope {
           PRODUCER_INPUTS,
           RETENTION_SAMPLE,
           RETENTION_CLOCK,
-          RETIRED_PRODUCER ->
+          RETIRED_PRODUCER,
+          REPLACEMENT,
+          HANDOVER ->
           this == NODE;
     };
   }

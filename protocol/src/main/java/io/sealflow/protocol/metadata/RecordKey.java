@@ -23,7 +23,11 @@ public record RecordKey(Kind kind, int first, int second, String name)
     PRODUCER_INPUTS,
     RETENTION_SAMPLE,
     RETIRED_PRODUCER,
-    RETENTION_CLOCK
+    RETENTION_CLOCK,
+    TIMELINE,
+    PIPELINE_VERSION,
+    REPLACEMENT,
+    HANDOVER
   }
 
   private static final Comparator<RecordKey> ORDER =

@@ -1,0 +1,50 @@
+package io.sealflow.client;
+
+import io.sealflow.protocol.log.LogEntry;
+import io.sealflow.protocol.wire.Checksums;
+
+/**
+ * A cursor's position in one log, and the evidence of what was read last: the <em>suffix</em>,
+ * which is the last entry with rows and the entries without rows after it.
+ *
+ * @param offset the next entry
+ * @param rowCount the rows of that entry that precede the position
+ * @param suffixLength the entries of the suffix, a partly read one included
+ * @param suffixChecksum the {@link #computeChecksum checksum} of the suffix's first entry
+ */
+record LogCursor(long offset, int rowCount, long suffixLength, long suffixChecksum) {
+  static LogCursor atOffset(long offset) {
+    return new LogCursor(offset, 0, 0, 0);
+  }
+
+  /** Returns a checksum of the rows of {@code entry}, which is 0 exactly if it has none. */
+  static long computeChecksum(LogEntry entry) {
+    return entry instanceof LogEntry.Rows rows
+        ? Integer.toUnsignedLong(Checksums.computeCrc32c(rows.batch())) + 1
+        : 0;
+  }
+
+  /** Returns the position after the next entry, whose checksum is {@code checksum}. */
+  LogCursor skipEntry(long checksum) {
+    return checksum == 0
+        ? new LogCursor(offset + 1, 0, suffixLength + 1, suffixChecksum)
+        : new LogCursor(offset + 1, 0, 1, checksum);
+  }
+
+  /** Returns the position after {@code count} further rows, but not all, of the next entry. */
+  LogCursor skipRows(int count, long checksum) {
+    return new LogCursor(offset, rowCount + count, 1, checksum);
+  }
+
+  long getSuffixEnd() {
+    return rowCount > 0 ? offset + 1 : offset;
+  }
+
+  long getSuffixStart() {
+    return getSuffixEnd() - suffixLength;
+  }
+
+  boolean isValid() {
+    return offset >= 0 && rowCount >= 0 && suffixLength >= 0 && getSuffixStart() >= 0;
+  }
+}

@@ -1,0 +1,201 @@
+package io.sealflow.client;
+
+import static java.util.Objects.requireNonNull;
+
+import io.sealflow.logclient.feed.Feeds;
+import io.sealflow.protocol.env.EventLoop;
+import io.sealflow.protocol.feed.FeedChunk;
+import io.sealflow.protocol.feed.FeedView;
+import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.log.LogEntry;
+import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.HistoryPosition;
+import io.sealflow.protocol.metadata.PipelineVersion;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches the entries of a sink into a bounded queue, one pipeline version after the other. It runs
+ * on the event loop, apart from {@link #takeItem} and {@link #close}.
+ */
+final class SinkFetcher {
+  private static final long MAX_QUEUED_BYTES = 16 << 20;
+  private static final Duration CHECK_PERIOD = Duration.ofMillis(80);
+
+  /** An element of the queue. */
+  sealed interface Item {}
+
+  /** The next entry of the log in {@code slot}. */
+  record Entry(int slot, LogEntry content, HistoryPosition history) implements Item {}
+
+  /** All entries of the previous version precede this item. */
+  record NextVersion(SinkLogs logs, HistoryPosition history) implements Item {}
+
+  /** All entries that the sink held at the opening precede this item. */
+  record CaughtUp() implements Item {}
+
+  /** The last item. */
+  enum Failure implements Item {
+    EXPIRED,
+    LOST_HISTORY
+  }
+
+  private final EventLoop loop;
+  private final Feeds feeds;
+  private final ClusterMetadata metadata;
+  private final BooleanSupplier isHistoryLost;
+  private final BlockingQueue<Item> queue = new LinkedBlockingQueue<>();
+  private final AtomicLong queuedBytes = new AtomicLong();
+  private final List<Feeds.Subscription> subscriptions = new ArrayList<>();
+  private final EventLoop.Timer checkTimer;
+  private SinkLogs sinkLogs;
+
+  /** By slot, the offset after the last queued entry. */
+  private long[] offsets;
+
+  private boolean isCaughtUpQueued;
+  private boolean isStopped;
+
+  SinkFetcher(
+      EventLoop loop,
+      Feeds feeds,
+      ClusterMetadata metadata,
+      BooleanSupplier isHistoryLost,
+      SinkLogs sinkLogs,
+      Cursor start) {
+    this.loop = loop;
+    this.feeds = feeds;
+    this.metadata = metadata;
+    this.isHistoryLost = isHistoryLost;
+    this.sinkLogs = sinkLogs;
+    checkTimer = loop.scheduleRepeating(CHECK_PERIOD, this::checkPosition);
+    offsets =
+        IntStream.range(0, start.getLogCount())
+            .mapToLong(slot -> start.getLog(slot).offset())
+            .toArray();
+    skipFinishedVersions();
+    subscribeToLogs();
+    for (int millis = 2; millis < CHECK_PERIOD.toMillis(); millis *= 2) {
+      loop.schedule(Duration.ofMillis(millis), this::checkPosition);
+    }
+  }
+
+  /** Returns the next item, or null if none arrives within {@code timeoutNanos}. */
+  @Nullable Item takeItem(long timeoutNanos) throws InterruptedException {
+    Item item = queue.poll(timeoutNanos, TimeUnit.NANOSECONDS);
+    if (item instanceof Entry entry) {
+      int sizeBytes = FeedChunk.getSizeBytes(entry.content);
+      long remainingBytes = queuedBytes.addAndGet(-sizeBytes);
+      if (remainingBytes < MAX_QUEUED_BYTES && remainingBytes + sizeBytes >= MAX_QUEUED_BYTES) {
+        loop.execute(this::updatePause);
+      }
+    }
+    return item;
+  }
+
+  void close() {
+    loop.execute(this::stopReading);
+  }
+
+  private void subscribeToLogs() {
+    List<LogId> logs = sinkLogs.logs();
+    for (LogGroup group : logs.stream().map(LogId::group).distinct().toList()) {
+      int firstSlot = logs.indexOf(group.getLog(0));
+      int logCount = (int) logs.stream().filter(log -> log.group().equals(group)).count();
+      subscriptions.add(
+          feeds.subscribe(
+              group,
+              Feeds.ALL_LOGS,
+              new FeedView.Entries(),
+              Arrays.copyOfRange(offsets, firstSlot, firstSlot + logCount),
+              chunk -> enqueueChunk(firstSlot, chunk)));
+    }
+    updatePause();
+  }
+
+  private void enqueueChunk(int firstSlot, FeedChunk chunk) {
+    HistoryPosition history = HistoryPosition.getLatest(metadata);
+    int next = 0;
+    for (FeedChunk.Range range : chunk.ranges()) {
+      int slot = firstSlot + range.logIndex();
+      for (; offsets[slot] < range.toOffset(); offsets[slot]++) {
+        LogEntry content = chunk.entries().get(next++);
+        queuedBytes.addAndGet(FeedChunk.getSizeBytes(content));
+        queue.add(new Entry(slot, content, history));
+      }
+    }
+    updatePause();
+  }
+
+  private void updatePause() {
+    boolean isFull = queuedBytes.get() >= MAX_QUEUED_BYTES;
+    subscriptions.forEach(subscription -> subscription.setPaused(isFull));
+  }
+
+  private void checkPosition() {
+    if (isStopped) {
+      return;
+    }
+    if (skipFinishedVersions()) {
+      closeSubscriptions();
+      subscribeToLogs();
+    }
+    if (isHistoryLost.getAsBoolean()) {
+      stopReading();
+      queue.add(Failure.LOST_HISTORY);
+    } else if (subscriptions.stream().anyMatch(Feeds.Subscription::isExpired)) {
+      stopReading();
+      queue.add(Failure.EXPIRED);
+    } else if (!isCaughtUpQueued
+        && getCurrentVersion().isActive()
+        && subscriptions.stream().allMatch(Feeds.Subscription::isCaughtUp)) {
+      isCaughtUpQueued = true;
+      queue.add(new CaughtUp());
+    }
+  }
+
+  /** Moves past each version whose logs are queued to their ends; returns whether it has moved. */
+  private boolean skipFinishedVersions() {
+    int firstNumber = sinkLogs.version().number();
+    while (isVersionFinished()) {
+      sinkLogs = sinkLogs.inVersion(metadata.getVersions(), sinkLogs.version().number() + 1);
+      offsets = new long[sinkLogs.logs().size()];
+      queue.add(new NextVersion(sinkLogs, HistoryPosition.getLatest(metadata)));
+    }
+    return sinkLogs.version().number() > firstNumber;
+  }
+
+  private boolean isVersionFinished() {
+    PipelineVersion version = getCurrentVersion();
+    Map<LogId, Long> ends = version.getEndOffsets();
+    return !version.isActive()
+        && IntStream.range(0, offsets.length)
+            .allMatch(slot -> offsets[slot] >= requireNonNull(ends.get(sinkLogs.logs().get(slot))));
+  }
+
+  private PipelineVersion getCurrentVersion() {
+    return metadata.getVersions().getVersion(sinkLogs.version().number());
+  }
+
+  private void stopReading() {
+    isStopped = true;
+    checkTimer.cancel();
+    closeSubscriptions();
+  }
+
+  private void closeSubscriptions() {
+    subscriptions.forEach(Feeds.Subscription::close);
+    subscriptions.clear();
+  }
+}

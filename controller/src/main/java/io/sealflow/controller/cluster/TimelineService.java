@@ -1,0 +1,56 @@
+package io.sealflow.controller.cluster;
+
+import io.sealflow.controller.leader.CallTransactions;
+import io.sealflow.controller.leader.LeaderContext;
+import io.sealflow.controller.store.Transaction;
+import io.sealflow.protocol.control.SubscriptionRequests;
+import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.HistoryPosition;
+import io.sealflow.protocol.metadata.Timeline;
+
+/** Starts the {@link Timeline} of a term, and tells consumers whether their history is lost. */
+public final class TimelineService {
+  private static final int MAX_TIMELINE_COUNT = 4096;
+
+  private final LeaderContext context;
+  private final ClusterMetadata metadata;
+
+  /** Must be the first service of a term, so that the timeline precedes its other changes. */
+  public TimelineService(LeaderContext context) {
+    this.context = context;
+    metadata = context.getMetadata();
+    context.setCallHandler(SubscriptionRequests.CheckHistory.class, this::checkHistory);
+    startTimeline();
+  }
+
+  private void startTimeline() {
+    int number = HistoryPosition.getLatest(metadata).timeline().number() + 1;
+    Transaction transaction = context.getStore().beginTransaction();
+    transaction.put(new Timeline(number, context.getLoop().getRandom().nextLong()));
+    if (number > MAX_TIMELINE_COUNT) {
+      transaction.delete(Timeline.getKey(number - MAX_TIMELINE_COUNT));
+    }
+    context
+        .getStore()
+        .commit(
+            transaction,
+            isApplied -> {
+              if (!isApplied) {
+                startTimeline();
+              }
+            });
+  }
+
+  /** A deposed leader lacks later timelines, so only a commit can confirm that one is lost. */
+  private void checkHistory(
+      SubscriptionRequests.CheckHistory request,
+      LeaderContext.IncomingCall<SubscriptionRequests.HistoryCheck> call) {
+    SubscriptionRequests.HistoryCheck result =
+        new SubscriptionRequests.HistoryCheck(request.position().isContainedIn(metadata));
+    if (result.isContained()) {
+      call.reply(result);
+    } else {
+      CallTransactions.commitAndReply(context.getStore(), call, _ -> result);
+    }
+  }
+}

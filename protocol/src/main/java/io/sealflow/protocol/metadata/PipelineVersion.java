@@ -1,0 +1,74 @@
+package io.sealflow.protocol.metadata;
+
+import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.topology.Sink;
+import io.sealflow.protocol.topology.Topology;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One deployed bundle, and its part of the cluster's {@link Topology}. Each version appends its own
+ * stages, feeds and outputs, so no id is reused. Sources and sinks keep their id by name.
+ *
+ * @param number rises by one with each replacement, from 1
+ * @param fingerprint that of the version's bundle
+ * @param sources the id of each source of the version's plan
+ * @param sinks the version's sinks, with the ids of its outputs
+ * @param outputEnds the end of each of the version's output logs; empty while it is active
+ */
+public record PipelineVersion(
+    int number,
+    String fingerprint,
+    State state,
+    IdRange stages,
+    IdRange feeds,
+    IdRange outputs,
+    List<Integer> sources,
+    List<Sink> sinks,
+    Barrier start,
+    List<LogEnd> outputEnds)
+    implements MetadataRecord {
+  /** A version passes through the states in this order. */
+  public enum State {
+    /** Its shards process the input. */
+    ACTIVE,
+    /** Its shards have ended at a barrier, and the next version restores their checkpoints. */
+    HANDOVER,
+    /** Its shards only store their output logs, until those are truncated. */
+    RETIRED
+  }
+
+  public static RecordKey getKey(int number) {
+    return RecordKey.of(RecordKey.Kind.PIPELINE_VERSION, 0, number);
+  }
+
+  @Override
+  public RecordKey getKey() {
+    return getKey(number);
+  }
+
+  public boolean isActive() {
+    return state == State.ACTIVE;
+  }
+
+  public @Nullable Sink findSink(String name) {
+    return sinks.stream().filter(sink -> sink.name().equals(name)).findFirst().orElse(null);
+  }
+
+  /** Returns the end offset of each output log; empty while the version is active. */
+  public Map<LogId, Long> getEndOffsets() {
+    return outputEnds.stream().collect(Collectors.toMap(LogEnd::log, LogEnd::offset));
+  }
+
+  public PipelineVersion withStart(Barrier barrier) {
+    return new PipelineVersion(
+        number, fingerprint, state, stages, feeds, outputs, sources, sinks, barrier, outputEnds);
+  }
+
+  public PipelineVersion withState(State newState, List<LogEnd> ends) {
+    return new PipelineVersion(
+        number, fingerprint, newState, stages, feeds, outputs, sources, sinks, start, ends);
+  }
+}

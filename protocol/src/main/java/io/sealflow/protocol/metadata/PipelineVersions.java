@@ -1,0 +1,70 @@
+package io.sealflow.protocol.metadata;
+
+import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.topology.Sink;
+import io.sealflow.protocol.topology.Topology;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The versions of the deployed pipeline, oldest first. The last one is active.
+ *
+ * @param topology the sources, stages, feeds, outputs and sinks of all versions
+ */
+public record PipelineVersions(Topology topology, List<PipelineVersion> versions) {
+  /** Returns the only version of a pipeline that has not been replaced, which has no record. */
+  public static PipelineVersions createInitial(Deployment deployment) {
+    Topology topology = deployment.topology();
+    return new PipelineVersions(
+        topology,
+        List.of(
+            new PipelineVersion(
+                1,
+                deployment.fingerprint(),
+                PipelineVersion.State.ACTIVE,
+                new IdRange(0, topology.stages().size()),
+                new IdRange(0, topology.feeds().size()),
+                new IdRange(0, topology.outputs().size()),
+                IntStream.range(0, topology.sources().size()).boxed().toList(),
+                topology.sinks(),
+                Barrier.ORIGIN,
+                List.of())));
+  }
+
+  public PipelineVersion getActive() {
+    return versions.get(versions.size() - 1);
+  }
+
+  public PipelineVersion getVersion(int number) {
+    return versions.get(number - 1);
+  }
+
+  public PipelineVersion getVersionOfStage(int stage) {
+    for (int number = versions.size(); number > 0; number--) {
+      if (getVersion(number).stages().contains(stage)) {
+        return getVersion(number);
+      }
+    }
+    throw new IllegalArgumentException("no pipeline version has the stage " + stage);
+  }
+
+  /** Returns the logs of a sink in {@code version}, by output and shard; empty if it has none. */
+  public List<LogId> getSinkLogs(PipelineVersion version, String sinkName) {
+    Sink sink = version.findSink(sinkName);
+    List<LogId> logs = new ArrayList<>();
+    for (int output : sink == null ? List.<Integer>of() : sink.outputs()) {
+      int shardCount = topology.stages().get(topology.outputs().get(output).stage()).shardCount();
+      for (int shard = 0; shard < shardCount; shard++) {
+        logs.add(new LogGroup(LogGroup.Kind.OUTPUT, output).getLog(shard));
+      }
+    }
+    return logs;
+  }
+
+  /** Returns the logs of a sink in all versions, in the order in which consumers read them. */
+  public List<LogId> getSinkLogs(String sinkName) {
+    return versions.stream().flatMap(version -> getSinkLogs(version, sinkName).stream()).toList();
+  }
+}

@@ -1,0 +1,77 @@
+package io.sealflow.protocol.metadata;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The latest attempt to replace the active pipeline version.
+ *
+ * @param id chosen by the client
+ * @param deployment the cluster's deployment after the activation
+ * @param version the version to activate
+ * @param components by name, how the components of {@code version} start
+ * @param barrier {@link Barrier#ORIGIN} before the phase DRAINING
+ * @param outputEnds the end of each output log of the active version; empty before the phase
+ *     CHECKPOINTING
+ * @param cancelReason empty unless the phase is CANCELLED
+ */
+public record Replacement(
+    long id,
+    Phase phase,
+    Deployment deployment,
+    PipelineVersion version,
+    Map<String, ComponentStart> components,
+    Barrier barrier,
+    List<LogEnd> outputEnds,
+    String cancelReason)
+    implements MetadataRecord {
+  public static final RecordKey KEY = RecordKey.of(RecordKey.Kind.REPLACEMENT, 0, 0);
+
+  /** The phases in their order. CANCELLED can follow any phase before ACTIVATED. */
+  public enum Phase {
+    /** Nodes compile the new bundle while the active version runs. */
+    COMPILING,
+    /** Steps, cuts and truncation pause, and shards report the source offsets where they pause. */
+    PAUSING,
+    /** Shards read the sources exactly to the barrier, and other stages' outputs to their ends. */
+    DRAINING,
+    /** Shards write a checkpoint, and the controllers close the version's written logs. */
+    CHECKPOINTING,
+    ACTIVATED,
+    CANCELLED;
+
+    /** Returns whether the active version is stopping at a barrier. */
+    public boolean isSwitching() {
+      return this == PAUSING || this == DRAINING || this == CHECKPOINTING;
+    }
+
+    public boolean isFinished() {
+      return this == ACTIVATED || this == CANCELLED;
+    }
+  }
+
+  @Override
+  public RecordKey getKey() {
+    return KEY;
+  }
+
+  public Replacement withPhase(Phase newPhase) {
+    return new Replacement(
+        id, newPhase, deployment, version, components, barrier, outputEnds, cancelReason);
+  }
+
+  public Replacement withBarrier(Barrier newBarrier) {
+    return new Replacement(
+        id, Phase.DRAINING, deployment, version, components, newBarrier, outputEnds, cancelReason);
+  }
+
+  public Replacement withOutputEnds(List<LogEnd> ends) {
+    return new Replacement(
+        id, Phase.CHECKPOINTING, deployment, version, components, barrier, ends, cancelReason);
+  }
+
+  public Replacement withCancelReason(String reason) {
+    return new Replacement(
+        id, Phase.CANCELLED, deployment, version, components, barrier, outputEnds, reason);
+  }
+}
