@@ -13,7 +13,7 @@ import picocli.CommandLine.IVersionProvider;
 
 /** The text of {@code --version}. Two builds have the same id if they have the same classes. */
 final class BuildVersion implements IVersionProvider {
-  private static final String RELEASE = "0.2.0";
+  private static final String RELEASE = "0.1.0";
 
   @Override
   public String[] getVersion() throws IOException {

@@ -10,6 +10,7 @@ import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.protocol.topology.Topology;
+import java.util.Map;
 
 /** Makes the stored plan of a bundle executable. */
 public final class PipelineCompiler implements CompiledPipeline.Compiler {
@@ -20,7 +21,15 @@ public final class PipelineCompiler implements CompiledPipeline.Compiler {
     }
 
     @Override
+    public CompiledPipeline startAfter(Map<String, Long> lastEventTimes) {
+      return new Compiled(plan.startAfter(lastEventTimes));
+    }
+
+    @Override
     public FeedEvaluator createEvaluator(LogGroup origin) {
+      if (plan.graph().awaitsBarrier()) {
+        throw new IllegalStateException("the plan's first windows need startAfter");
+      }
       return new OriginEvaluator(plan, origin);
     }
 

@@ -60,7 +60,10 @@ final class PipelineFixture {
   }
 
   private PipelineFixture(Bundle bundle, long memoryLimitBytes) {
-    CompiledPipeline compiled = new PipelineCompiler().compile(bundle);
+    this(new PipelineCompiler().compile(bundle), memoryLimitBytes);
+  }
+
+  PipelineFixture(CompiledPipeline compiled, long memoryLimitBytes) {
     topology = compiled.getTopology();
     LocalPipeline.Settings settings = new LocalPipeline.Settings(1, 3, memoryLimitBytes, 0.02);
     pipeline = new LocalPipeline(compiled, TestDisks.createDisk(), settings);

@@ -13,4 +13,7 @@ public sealed interface AddedFilter {
 
   /** Drops the rows that cannot affect a threshold. */
   record Relevance(String name, String input, String component) implements AddedFilter {}
+
+  /** Drops the rows of the windows that precede the component's {@link WindowStart}. */
+  record CompleteWindows(String name, String input, String component) implements AddedFilter {}
 }

@@ -89,6 +89,10 @@ public final class OperatorCatalog {
     return component instanceof Component.Custom || createFactory(component).canFail();
   }
 
+  public boolean canSpeculate(Component component) {
+    return !(component instanceof Component.Custom) && createFactory(component).canSpeculate();
+  }
+
   public boolean canCombine(Component component) {
     return !(component instanceof Component.Custom)
         && createFactory(component).createCombiner().isPresent();

@@ -2,6 +2,7 @@ package io.sealflow.plan;
 
 import io.sealflow.protocol.topology.Topology;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The topology, and for each of its stages and feeds the details that the runtime need not know.
@@ -19,4 +20,9 @@ public record Plan(
    * @param shuffle an index into the shuffles of the feed's stage
    */
   public record FeedPlan(String origin, int shuffle) {}
+
+  /** Returns this plan with the graph of {@link StreamGraph#startAfter}. */
+  public Plan startAfter(Map<String, Long> lastEventTimes) {
+    return new Plan(graph.startAfter(lastEventTimes), catalog, topology, stages, feeds);
+  }
 }

@@ -14,6 +14,7 @@ import java.util.Map;
 public record StagePlan(
     List<Task> tasks,
     List<Shuffle> shuffles,
+    Speculations speculations,
     Map<String, EmittedStream> streams,
     Map<String, Integer> orderOutputs,
     Map<String, Integer> errorOutputs) {

@@ -1,8 +1,10 @@
 package io.sealflow.plan;
 
+import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.model.Component;
 import io.sealflow.model.Pipeline;
+import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.operators.aggregate.RelevantRows;
@@ -10,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -28,9 +31,13 @@ public final class StreamGraph {
    * @param streams those of the pipeline, in topological order; the streams of a cycle are adjacent
    * @param inlineComponents stateless built-ins, which form no cycle
    * @param addedFilters each follows the filter that it reads, if any
+   * @param windowStarts in topological order
    */
   public record Definition(
-      List<String> streams, List<String> inlineComponents, List<AddedFilter> addedFilters) {}
+      List<String> streams,
+      List<String> inlineComponents,
+      List<AddedFilter> addedFilters,
+      List<WindowStart> windowStarts) {}
 
   private final Pipeline pipeline;
   private final Definition definition;
@@ -71,10 +78,74 @@ public final class StreamGraph {
         switch (filter) {
           case AddedFilter.Relevance _ ->
               Objects.requireNonNull(RelevantRows.findCondition((Component.Threshold) reader));
+          case AddedFilter.CompleteWindows _ ->
+              createCondition(Objects.requireNonNull(findWindowStart(reader.getName())), schema);
         };
     inlineComponents.put(filter.name(), new Component.Filter(signature, condition));
     schemas.put(filter.name(), schema);
     streams.add(filter.name());
+  }
+
+  /** A row without a window passes, because ignoring it would never end. */
+  private static Expression createCondition(WindowStart start, Schema schema) {
+    int index = schema.requireIndex(start.field());
+    Expression field = new Expression.FieldReference(schema.getField(index), index);
+    long bound = Objects.requireNonNullElse(start.lastPartialValue(), Long.MAX_VALUE);
+    if (bound == WindowStart.NONE) {
+      return new Expression.Literal(FieldType.BOOL, true);
+    }
+    Expression isLater =
+        new Expression.Comparison(
+            Expression.ComparisonOperator.GREATER,
+            field,
+            new Expression.Literal(FieldType.TIMESTAMP, bound));
+    return new Expression.Or(List.of(isLater, new Expression.IsNull(field)));
+  }
+
+  public @Nullable WindowStart findWindowStart(String component) {
+    return definition.windowStarts().stream()
+        .filter(start -> start.component().equals(component))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns whether a window start still needs {@link #startAfter}. */
+  public boolean awaitsBarrier() {
+    return definition.windowStarts().stream().anyMatch(start -> start.lastPartialValue() == null);
+  }
+
+  /**
+   * Returns this graph with all window starts fixed. A component also ignores the windows that
+   * overlap one that is ignored upstream.
+   *
+   * @param lastEventTimes by source name, a time that no event or timer before the barrier exceeds;
+   *     absent if the source had no event
+   */
+  public StreamGraph startAfter(Map<String, Long> lastEventTimes) {
+    List<WindowStart> starts = new ArrayList<>();
+    for (WindowStart start : definition.windowStarts()) {
+      Set<String> upstream = new HashSet<>();
+      for (Signature.Input input : pipeline.getComponent(start.component()).getInputs()) {
+        upstream.addAll(findUpstreamComponents(input.stream()));
+      }
+      long time = WindowStart.NONE;
+      for (SealTerm term : start.terms()) {
+        time = Math.max(time, lastEventTimes.getOrDefault(term.source(), WindowStart.NONE));
+      }
+      for (WindowStart earlier : starts) {
+        if (upstream.contains(earlier.component())) {
+          time = Math.max(time, earlier.findLastIgnoredTime());
+        }
+      }
+      starts.add(start.lastPartialValue() == null ? start.startAfter(time) : start);
+    }
+    return new StreamGraph(
+        pipeline,
+        new Definition(
+            definition.streams(),
+            definition.inlineComponents(),
+            definition.addedFilters(),
+            starts));
   }
 
   public Pipeline getPipeline() {

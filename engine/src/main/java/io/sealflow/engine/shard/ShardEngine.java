@@ -5,6 +5,7 @@ import io.sealflow.engine.buffer.RowBuffer;
 import io.sealflow.operators.OperatorFactory;
 import io.sealflow.operators.SharedTable;
 import io.sealflow.plan.Plan;
+import io.sealflow.plan.Speculations;
 import io.sealflow.plan.StagePlan;
 import io.sealflow.plan.Task;
 import io.sealflow.protocol.batch.Batch;
@@ -74,7 +75,7 @@ public final class ShardEngine implements StageEngine {
     List<Task> tasks = stagePlan.tasks();
     List<OperatorFactory> factories =
         tasks.stream().map(task -> plan.catalog().createFactory(task.component())).toList();
-    Speculations speculations = Speculations.choose(stagePlan, factories);
+    Speculations speculations = stagePlan.speculations();
     Map<Integer, TaskRunner> created = new TreeMap<>();
     BiConsumer<Integer, TaskRunner.Sharing> create =
         (index, sharing) -> {

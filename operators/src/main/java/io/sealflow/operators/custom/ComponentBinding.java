@@ -48,6 +48,9 @@ final class ComponentBinding implements Configuration {
   /** By object index: where a string is stored as a code of the {@link StringPool}, if it is. */
   final Map<Integer, StateLayout.BitField> stringCodes = new HashMap<>();
 
+  /** The type of each declared slot, in the order of declaration. */
+  final List<String> slotTypes = new ArrayList<>();
+
   final Invocation invocation;
 
   private final Custom definition;
@@ -134,12 +137,14 @@ final class ComponentBinding implements Configuration {
   @Override
   public LongSlot declareLong() {
     requireConfiguring("declareLong");
+    slotTypes.add("long");
     return new LongSlot(layout.addWord());
   }
 
   @Override
   public DoubleSlot declareDouble() {
     requireConfiguring("declareDouble");
+    slotTypes.add("double");
     return new DoubleSlot(layout.addWord());
   }
 
@@ -149,6 +154,7 @@ final class ComponentBinding implements Configuration {
     if (length <= 0) {
       throw new IllegalArgumentException("the array length " + length + " is not positive");
     }
+    slotTypes.add("long[" + length + "]");
     return new LongArraySlot(
         length <= StateView.MAX_INLINE_ARRAY_LENGTH
             ? layout.addWords(length)
@@ -159,6 +165,7 @@ final class ComponentBinding implements Configuration {
   @Override
   public <T> ObjectSlot<T> declareObject(Codec<T> codec) {
     requireConfiguring("declareObject");
+    slotTypes.add(codec.equals(Codec.STRING) ? "string" : "object");
     int index = layout.addObject(codec);
     if (codec.equals(Codec.STRING)) {
       stringCodes.put(index, layout.addBitField(StringPool.CODE_BITS));

@@ -56,6 +56,16 @@ public final class CustomFactory implements OperatorFactory {
     return (BitSet) readColumns.get(input).clone();
   }
 
+  /** What a class declares about its state in {@code configure}. */
+  public record DeclaredState(List<String> slotTypes, boolean hasTimers, boolean hasExpiry) {}
+
+  /** Configures an instance, and returns its declarations. */
+  public DeclaredState describeState() {
+    ComponentBinding binding = configureInstance(TimerRules.DEFAULT);
+    return new DeclaredState(
+        binding.slotTypes, binding.hasTimers(), binding.getTimeToLiveMillis() > 0);
+  }
+
   public boolean isMergeable() {
     return MergeableComponent.class.isAssignableFrom(componentClass);
   }

@@ -12,6 +12,7 @@ import io.sealflow.operators.factory.Operators;
 import io.sealflow.plan.AddedFilter;
 import io.sealflow.plan.StreamGraph;
 import io.sealflow.plan.Task;
+import io.sealflow.plan.WindowStart;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -26,6 +27,7 @@ import java.util.Set;
  */
 final class AnalyzedGraph {
   private static final String RELEVANT_SUFFIX = ".$relevant";
+  private static final String COMPLETE_SUFFIX = ".$complete";
 
   private final Analysis analysis;
   private final Map<String, Component> inlineComponents = new LinkedHashMap<>();
@@ -35,7 +37,7 @@ final class AnalyzedGraph {
 
   private record Port(String component, String input) {}
 
-  AnalyzedGraph(Analysis analysis) {
+  AnalyzedGraph(Analysis analysis, List<WindowStart> windowStarts) {
     this.analysis = analysis;
     for (ComponentAnalysis component : analysis.components().values()) {
       if (Operators.isStateless(component.component())
@@ -45,6 +47,7 @@ final class AnalyzedGraph {
     }
     Set<String> visited = new HashSet<>();
     analysis.streams().keySet().forEach(stream -> breakCycles(stream, visited, new HashSet<>()));
+    windowStarts.forEach(start -> addWindowFilters(start.component()));
     analysis.components().values().forEach(this::addRelevanceFilter);
     streams =
         new StreamGraph(
@@ -52,7 +55,15 @@ final class AnalyzedGraph {
             new StreamGraph.Definition(
                 List.copyOf(analysis.streams().keySet()),
                 List.copyOf(inlineComponents.keySet()),
-                List.copyOf(addedFilters.values())));
+                List.copyOf(addedFilters.values()),
+                windowStarts));
+  }
+
+  private void addWindowFilters(String component) {
+    for (Signature.Input input : getPipeline().getComponent(component).getInputs()) {
+      String name = component + "." + input.name() + COMPLETE_SUFFIX;
+      addFilter(input, new AddedFilter.CompleteWindows(name, input.stream(), component));
+    }
   }
 
   /** A component placed {@code order} receives all rows, because their order can be recorded. */

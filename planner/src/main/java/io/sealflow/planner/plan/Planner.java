@@ -12,9 +12,11 @@ import io.sealflow.plan.OperatorCatalog;
 import io.sealflow.plan.Plan;
 import io.sealflow.plan.RecordedOrder;
 import io.sealflow.plan.Shuffle;
+import io.sealflow.plan.Speculations;
 import io.sealflow.plan.StagePlan;
 import io.sealflow.plan.StagePlan.EmittedStream;
 import io.sealflow.plan.Task;
+import io.sealflow.plan.WindowStart;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.topology.Feed;
 import io.sealflow.protocol.topology.Output;
@@ -53,11 +55,15 @@ public final class Planner {
   /** A feed whose origin may be the output of a later stage. */
   private record PendingFeed(Plan.FeedPlan plan, int stage, boolean awaited) {}
 
-  private Planner(Analysis analysis, OperatorCatalog catalog, PlannerOptions options) {
+  private Planner(
+      Analysis analysis,
+      OperatorCatalog catalog,
+      PlannerOptions options,
+      List<WindowStart> windowStarts) {
     this.catalog = catalog;
     this.options = options;
     pipeline = analysis.pipeline();
-    graph = new AnalyzedGraph(analysis);
+    graph = new AnalyzedGraph(analysis, windowStarts);
     for (ComponentAnalysis component : analysis.components().values()) {
       if (graph.getStreams().findInline(component.getName()) == null) {
         tasks.addAll(new TaskPlanner(graph, catalog, options, component).planTasks());
@@ -73,7 +79,16 @@ public final class Planner {
   /** Plans an analysis that has no errors. Equal arguments give equal plans. */
   public static Plan createPlan(
       Analysis analysis, OperatorCatalog catalog, PlannerOptions options) {
-    return new Planner(analysis, catalog, options).build();
+    return createPlan(analysis, catalog, options, List.of());
+  }
+
+  /** Plans a replacement, in which some components ignore the windows before their start. */
+  public static Plan createPlan(
+      Analysis analysis,
+      OperatorCatalog catalog,
+      PlannerOptions options,
+      List<WindowStart> windowStarts) {
+    return new Planner(analysis, catalog, options, windowStarts).build();
   }
 
   private Plan build() {
@@ -158,7 +173,10 @@ public final class Planner {
     List<Shuffle> shuffles =
         new ShufflePlanner(graph, catalog, group, options.combines()).planShuffles();
     List<Integer> stepSources = addFeeds(group.tasks(), shuffles);
-    stagePlans.add(new StagePlan(group.tasks(), shuffles, streams, orderOutputs, errorOutputs));
+    Speculations speculations =
+        new SpeculationPlanner(catalog, group.tasks()).planSpeculations(shuffles);
+    stagePlans.add(
+        new StagePlan(group.tasks(), shuffles, speculations, streams, orderOutputs, errorOutputs));
     Task first = group.tasks().getFirst();
     stages.add(
         new Stage(
@@ -239,7 +257,8 @@ public final class Planner {
     for (int index = 0; index < shuffles.size(); index++) {
       feeds.add(new PendingFeed(new Plan.FeedPlan(source, index), stages.size(), false));
     }
-    stagePlans.add(new StagePlan(List.of(), shuffles, Map.of(), Map.of(), Map.of()));
+    stagePlans.add(
+        new StagePlan(List.of(), shuffles, Speculations.NONE, Map.of(), Map.of(), Map.of()));
     stages.add(
         new Stage(
             source,

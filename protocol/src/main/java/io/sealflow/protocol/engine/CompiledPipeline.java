@@ -3,6 +3,7 @@ package io.sealflow.protocol.engine;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.protocol.topology.Topology;
+import java.util.Map;
 
 /** The code of a planned pipeline. The planner implements it and the runtime calls it. */
 public interface CompiledPipeline {
@@ -16,6 +17,17 @@ public interface CompiledPipeline {
   /** Returns whether this pipeline evaluates {@code feed}, which another version's does not. */
   default boolean hasFeed(int feed) {
     return feed >= 0 && feed < getTopology().feeds().size();
+  }
+
+  /**
+   * Returns this pipeline as it runs after a replacement's barrier, which fixes the first complete
+   * window of each component that starts there.
+   *
+   * @param lastEventTimes by source name, a time that no event before the barrier exceeds, and that
+   *     is not below the times that are closed for all keys; absent if there is no such time
+   */
+  default CompiledPipeline startAfter(Map<String, Long> lastEventTimes) {
+    return this;
   }
 
   FeedEvaluator createEvaluator(LogGroup origin);

@@ -1,0 +1,221 @@
+package io.sealflow.planner.change;
+
+import io.sealflow.analyzer.ComponentAnalysis;
+import io.sealflow.analyzer.SealTerms;
+import io.sealflow.model.SealTerm;
+import io.sealflow.plan.Plan;
+import io.sealflow.plan.StoredPlans;
+import io.sealflow.plan.StreamGraph;
+import io.sealflow.plan.WindowStart;
+import io.sealflow.planner.change.ComponentChange.Kind;
+import io.sealflow.planner.change.ComponentChange.Risk;
+import io.sealflow.planner.plan.Planner;
+import io.sealflow.planner.plan.PlannerOptions;
+import io.sealflow.protocol.metadata.ComponentStart;
+import io.sealflow.protocol.topology.Bundle;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides with what state each component starts when a pipeline is replaced. A change that loses
+ * state, or lets a partial result look complete, is refused unless the operator names the
+ * component. Components of the same name are the same component.
+ */
+public final class ChangeAnalyzer {
+  /**
+   * The active version of the pipeline.
+   *
+   * @param bundle has a plan
+   * @param lastEventTimes those of the barrier at which it started; see {@link
+   *     StreamGraph#startAfter}
+   */
+  public record Running(Bundle bundle, Map<String, Long> lastEventTimes) {}
+
+  private final PlannedVersion before;
+  private final PlannedVersion after;
+  private final StreamGraph runningGraph;
+  private final Set<String> acceptedNames;
+  private final Set<String> resetNames;
+  private final ChangeDetails details;
+  private final Map<String, StateComparison> comparisons = new HashMap<>();
+
+  private ChangeAnalyzer(
+      Running running, Bundle bundle, Set<String> acceptedNames, Set<String> resetNames) {
+    this.acceptedNames = acceptedNames;
+    this.resetNames = resetNames;
+    Map<Object, Integer> definitionIds = new HashMap<>();
+    before = PlannedVersion.read(running.bundle(), definitionIds);
+    after = PlannedVersion.read(bundle, definitionIds);
+    runningGraph = before.plan().graph().startAfter(running.lastEventTimes());
+    details = new ChangeDetails(before, after);
+    for (String name : after.analysis().components().keySet()) {
+      if (before.hasState(name)) {
+        comparisons.put(name, new StateComparison(before, after, name));
+      }
+    }
+  }
+
+  /**
+   * Compares the planned {@code bundle} with the running one. Configures their custom classes.
+   *
+   * @param acceptedNames the components whose risks the operator accepts; they keep their state if
+   *     they can use it
+   * @param resetNames the components that discard their state
+   * @throws IllegalArgumentException if a name is in both sets, or in neither pipeline
+   */
+  public static ChangeReport analyze(
+      Running running, Bundle bundle, Set<String> acceptedNames, Set<String> resetNames) {
+    return new ChangeAnalyzer(running, bundle, acceptedNames, resetNames).createReport();
+  }
+
+  private ChangeReport createReport() {
+    Stream.concat(acceptedNames.stream(), resetNames.stream()).forEach(this::checkName);
+    Map<String, ComponentChange> changes = new LinkedHashMap<>();
+    for (String name : after.analysis().components().keySet()) {
+      changes.put(name, before.hasComponent(name) ? analyzeExisting(name) : analyzeNew(name));
+    }
+    for (String name : before.analysis().components().keySet()) {
+      changes.computeIfAbsent(name, this::analyzeDropped);
+    }
+    List<WindowStart> windowStarts =
+        after.analysis().streams().values().stream()
+            .flatMap(stream -> Stream.ofNullable(stream.component()))
+            .distinct()
+            .map(name -> findWindowStart(Objects.requireNonNull(changes.get(name))))
+            .flatMap(Stream::ofNullable)
+            .toList();
+    Plan plan =
+        Planner.createPlan(
+            after.analysis(),
+            after.plan().catalog(),
+            PlannerOptions.parse(after.bundle().options()),
+            windowStarts);
+    return new ChangeReport(
+        List.copyOf(changes.values()), StoredPlans.attach(after.bundle(), plan), plan.graph());
+  }
+
+  private void checkName(String name) {
+    if (!before.hasComponent(name) && !after.hasComponent(name)) {
+      throw new IllegalArgumentException(
+          "neither the running nor the new pipeline has a component '" + name + "'");
+    }
+    if (acceptedNames.contains(name) && resetNames.contains(name)) {
+      throw new IllegalArgumentException("'" + name + "' has both --accept and --reset");
+    }
+  }
+
+  private ComponentChange analyzeDropped(String name) {
+    Risk risk =
+        before.hasState(name)
+            ? new Risk(
+                "it is removed or renamed, so its state and its pending output are lost",
+                "--accept " + name + " discards them")
+            : null;
+    return new ComponentChange(name, Kind.DROPPED, null, List.of(), risk, isNamed(name));
+  }
+
+  private ComponentChange analyzeNew(String name) {
+    return new ComponentChange(
+        name,
+        Kind.NEW,
+        chooseFirstStart(name),
+        details.describePlacement(name),
+        findStartRisk(name),
+        isNamed(name));
+  }
+
+  private ComponentChange analyzeExisting(String name) {
+    List<String> differences = new ArrayList<>(details.compareDefinitions(name));
+    StateComparison comparison = comparisons.get(name);
+    Risk risk = comparison == null ? findStartRisk(name) : findStateRisk(name, comparison);
+    Kind kind = differences.isEmpty() && risk == null ? Kind.KEPT : Kind.CHANGED;
+    differences.addAll(details.compareExecution(name));
+    ComponentStart start =
+        comparison == null || losesState(name) ? chooseFirstStart(name) : ComponentStart.RESTORED;
+    return new ComponentChange(name, kind, start, differences, risk, isNamed(name));
+  }
+
+  private @Nullable Risk findStateRisk(String name, StateComparison comparison) {
+    String restart =
+        chooseFirstStart(name) == ComponentStart.COMPLETE_WINDOWS
+            ? " discards the open windows, and resumes with the first complete one"
+            : " discards the state";
+    if (!comparison.getConflicts().isEmpty()) {
+      return new Risk(
+          "its state is lost, because " + String.join("; ", comparison.getConflicts()),
+          "--accept " + name + restart);
+    }
+    if (resetNames.contains(name)) {
+      return new Risk("its state is reset", "--reset " + name + restart);
+    }
+    List<String> reasons = new ArrayList<>(comparison.getMeaningChanges());
+    after.findUpstream(name, upstream -> !after.hasState(upstream)).stream()
+        .filter(this::losesState)
+        .forEach(upstream -> reasons.add("'" + upstream + "' loses its state and pending output"));
+    return reasons.isEmpty()
+        ? null
+        : new Risk(
+            "its results would cover only part of their input, because "
+                + String.join("; ", reasons),
+            "--accept " + name + " keeps the state as it is; --reset " + name + restart);
+  }
+
+  private @Nullable Risk findStartRisk(String name) {
+    return needsEarlierInput(name) && findWindowField(name) == null
+        ? new Risk(
+            "it would miss the input before the switch, and its key has no sealed window in which"
+                + " that input ends",
+            "--accept " + name + " starts it with empty state")
+        : null;
+  }
+
+  private boolean losesState(String name) {
+    StateComparison comparison = comparisons.get(name);
+    return comparison != null
+        && (resetNames.contains(name) || !comparison.getConflicts().isEmpty());
+  }
+
+  private ComponentStart chooseFirstStart(String name) {
+    return needsEarlierInput(name) && findWindowField(name) != null
+        ? ComponentStart.COMPLETE_WINDOWS
+        : ComponentStart.EMPTY;
+  }
+
+  private boolean needsEarlierInput(String name) {
+    return after.hasState(name)
+        && after.findUpstream(name, _ -> true).stream().anyMatch(before::hasSource);
+  }
+
+  /** Returns the finest field of the gate that every awaited term closes, or null. */
+  private @Nullable String findWindowField(String name) {
+    ComponentAnalysis component = after.analysis().getComponent(name);
+    return SealTerms.getCommonTimeFields(component.partitionTerms()).stream()
+        .filter(
+            field ->
+                component.component().getInputs().stream()
+                    .allMatch(input -> input.schema().indexOf(field) >= 0))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** A restored component goes on ignoring the windows that it missed at an earlier barrier. */
+  private @Nullable WindowStart findWindowStart(ComponentChange change) {
+    String name = change.name();
+    if (change.start() == ComponentStart.COMPLETE_WINDOWS) {
+      List<SealTerm> terms = after.analysis().getComponent(name).partitionTerms();
+      return new WindowStart(name, Objects.requireNonNull(findWindowField(name)), terms, null);
+    }
+    return change.start() == ComponentStart.RESTORED ? runningGraph.findWindowStart(name) : null;
+  }
+
+  private boolean isNamed(String name) {
+    return acceptedNames.contains(name) || resetNames.contains(name);
+  }
+}

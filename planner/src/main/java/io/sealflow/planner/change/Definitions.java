@@ -1,0 +1,219 @@
+package io.sealflow.planner.change;
+
+import io.sealflow.analyzer.Analysis;
+import io.sealflow.model.Component;
+import io.sealflow.model.ComponentPath;
+import io.sealflow.model.Signature;
+import io.sealflow.model.Source;
+import io.sealflow.model.expression.Expression;
+import io.sealflow.model.expression.NamedExpression;
+import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Describes what the streams of a pipeline mean, by values that are equal across pipelines if the
+ * meaning is. The names of stateless components do not count. The output of a stateful component is
+ * described by its name, because a change of that component is judged by itself.
+ */
+final class Definitions {
+  /** Whether the constants of expressions are part of a definition. */
+  enum Constants {
+    COMPARED,
+    IGNORED
+  }
+
+  /** The definition of a field that producers send. */
+  record SentField(String source, String name) {}
+
+  private record FieldKey(String stream, String field, Constants constants) {}
+
+  private final Analysis analysis;
+  private final Map<Object, Integer> ids;
+  private final Map<Object, Object> definitions = new HashMap<>();
+
+  /**
+   * Creates the definitions of one pipeline.
+   *
+   * @param ids shared by the compared pipelines. It numbers the definitions, which would otherwise
+   *     grow exponentially along a chain of components.
+   */
+  Definitions(Analysis analysis, Map<Object, Integer> ids) {
+    this.analysis = analysis;
+    this.ids = ids;
+  }
+
+  /** Returns the definition of the set of rows that {@code stream} has. */
+  Object describeRows(String stream) {
+    return getDefinition(stream, () -> computeRows(stream));
+  }
+
+  /** Returns the definition of the value of {@code field} in the rows of {@code stream}. */
+  Object describeField(String stream, String field, Constants constants) {
+    return getDefinition(
+        new FieldKey(stream, field, constants), () -> computeField(stream, field, constants));
+  }
+
+  /** Returns the form of a part of a component, in which each field is its name. */
+  static Object describeSyntax(@Nullable Object value) {
+    return describeValue(value, Constants.COMPARED, name -> name);
+  }
+
+  /** Returns the form of {@code value} without the record components {@code ignoredNames}. */
+  static Object describeSyntax(Record value, Set<String> ignoredNames) {
+    return describeRecord(value, ignoredNames, Definitions::describeSyntax);
+  }
+
+  private Object getDefinition(Object key, Supplier<Object> computeDefinition) {
+    // On a cycle, the key stands for its own definition.
+    Object known = definitions.putIfAbsent(key, key);
+    if (known != null) {
+      return known;
+    }
+    Object definition = computeDefinition.get();
+    if (definition instanceof Collection || definition instanceof Map) {
+      definition = ids.computeIfAbsent(definition, _ -> ids.size());
+    }
+    definitions.put(key, definition);
+    return definition;
+  }
+
+  private Object computeRows(String stream) {
+    Component component = findStatelessProducer(stream);
+    if (component == null) {
+      return stream;
+    }
+    String input = component.getInputs().getFirst().stream();
+    return switch (component) {
+      case Component.Filter filter ->
+          List.of(
+              describeRows(input),
+              describeValue(
+                  filter.where(),
+                  Constants.COMPARED,
+                  field -> describeField(input, field, Constants.IGNORED)));
+      case Component.Mapping _, Component.Lookup _ -> describeRows(input);
+      case Component.Union _ -> countInputRows(component);
+      default -> List.of(stream, countInputRows(component));
+    };
+  }
+
+  private Map<Object, Long> countInputRows(Component component) {
+    return component.getInputs().stream()
+        .map(input -> describeRows(input.stream()))
+        .collect(Collectors.groupingBy(rows -> rows, Collectors.counting()));
+  }
+
+  private Object computeField(String stream, String field, Constants constants) {
+    String producer = analysis.getStream(stream).component();
+    if (producer == null) {
+      Source source = analysis.pipeline().getSource(stream);
+      Expression derived = findExpression(source.derived(), field);
+      return derived == null
+          ? new SentField(stream, field)
+          : describeValue(derived, constants, name -> describeField(stream, name, constants));
+    }
+    Component component = analysis.getComponent(producer).component();
+    Signature.Input first = component.getInputs().getFirst();
+    Function<String, Object> describeInput = name -> describeField(first.stream(), name, constants);
+    return switch (component) {
+      case Component.Mapping mapping ->
+          describeValue(findExpression(mapping.fields(), field), constants, describeInput);
+      case Component.Lookup lookup when first.schema().indexOf(field) < 0 ->
+          List.of(field, lookup.on().stream().map(describeInput).toList());
+      case Component.Filter _, Component.Lookup _ -> describeInput.apply(field);
+      case Component.Union _ -> describeUnionField(component, field, constants);
+      case Component.Aggregate aggregate -> describeResult(stream, field, aggregate.compute());
+      case Component.Threshold threshold -> describeResult(stream, field, threshold.select());
+      default -> describeCopy(component, stream, field, constants);
+    };
+  }
+
+  private Object describeUnionField(Component union, String field, Constants constants) {
+    Set<Object> branches = new HashSet<>();
+    union
+        .getInputs()
+        .forEach(input -> branches.add(describeField(input.stream(), field, constants)));
+    return branches.size() == 1 ? branches.iterator().next() : branches;
+  }
+
+  private static Object describeResult(String stream, String field, List<NamedExpression> results) {
+    return List.of(
+        stream,
+        field,
+        describeValue(findExpression(results, field), Constants.IGNORED, name -> name));
+  }
+
+  /** A field that all emitting paths copy has the meaning of the originals. */
+  private Object describeCopy(
+      Component component, String stream, String field, Constants constants) {
+    Set<Object> originals = new HashSet<>();
+    for (ComponentPath path : component.signature().paths()) {
+      String original = path.preserves().get(field);
+      boolean isOfStream =
+          component.getOutputs().stream()
+              .anyMatch(
+                  output -> output.name().equals(path.to()) && output.stream().equals(stream));
+      if (isOfStream && original != null) {
+        String input = component.signature().getInput(path.from()).stream();
+        originals.add(describeField(input, original, constants));
+      }
+    }
+    return originals.size() == 1 ? originals.iterator().next() : List.of(stream, field);
+  }
+
+  private @Nullable Component findStatelessProducer(String stream) {
+    String producer = analysis.getStream(stream).component();
+    return producer != null && analysis.getComponent(producer).isStateless()
+        ? analysis.getComponent(producer).component()
+        : null;
+  }
+
+  private static @Nullable Expression findExpression(List<NamedExpression> fields, String name) {
+    return fields.stream()
+        .filter(field -> field.name().equals(name))
+        .map(NamedExpression::expression)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static Object describeValue(
+      @Nullable Object value, Constants constants, Function<String, Object> describeField) {
+    Function<@Nullable Object, Object> describePart =
+        part -> describeValue(part, constants, describeField);
+    return switch (value) {
+      case null -> Optional.empty();
+      case Expression.FieldReference reference -> describeField.apply(reference.field().name());
+      case Expression.Literal literal when constants == Constants.IGNORED -> literal.type();
+      case Record record -> describeRecord(record, Set.of(), describePart);
+      case List<?> list -> list.stream().map(describePart).toList();
+      default -> value;
+    };
+  }
+
+  /** Reflection makes every component of a record count, also one that is added later. */
+  private static Object describeRecord(
+      Record value, Set<String> ignoredNames, Function<@Nullable Object, Object> describePart) {
+    List<Object> parts = new ArrayList<>(List.of(value.getClass()));
+    for (RecordComponent part : value.getClass().getRecordComponents()) {
+      try {
+        if (!ignoredNames.contains(part.getName())) {
+          parts.add(describePart.apply(part.getAccessor().invoke(value)));
+        }
+      } catch (ReflectiveOperationException exception) {
+        throw new IllegalStateException(exception);
+      }
+    }
+    return parts;
+  }
+}

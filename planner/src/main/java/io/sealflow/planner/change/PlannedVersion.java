@@ -1,0 +1,82 @@
+package io.sealflow.planner.change;
+
+import io.sealflow.analyzer.Analysis;
+import io.sealflow.model.Component;
+import io.sealflow.model.Signature;
+import io.sealflow.plan.Plan;
+import io.sealflow.plan.StoredPlans;
+import io.sealflow.plan.Task;
+import io.sealflow.planner.Bundles;
+import io.sealflow.protocol.topology.Bundle;
+import io.sealflow.protocol.topology.Stage;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** One of the two compared pipelines. */
+record PlannedVersion(Bundle bundle, Analysis analysis, Plan plan, Definitions definitions) {
+  /** Reads a planned bundle; see {@link Definitions} for {@code definitionIds}. */
+  static PlannedVersion read(Bundle bundle, Map<Object, Integer> definitionIds) {
+    Analysis analysis = Bundles.analyze(bundle);
+    return new PlannedVersion(
+        bundle, analysis, StoredPlans.read(bundle), new Definitions(analysis, definitionIds));
+  }
+
+  boolean hasComponent(String name) {
+    return analysis.components().containsKey(name);
+  }
+
+  boolean hasState(String name) {
+    return hasComponent(name) && !analysis.getComponent(name).isStateless();
+  }
+
+  boolean hasSource(String name) {
+    return analysis.pipeline().sources().stream().anyMatch(source -> source.name().equals(name));
+  }
+
+  Component getComponent(String name) {
+    return analysis.getComponent(name).component();
+  }
+
+  /** Returns the first task of a component that has state. */
+  Task getTask(String name) {
+    return plan.stages().stream()
+        .flatMap(stage -> stage.tasks().stream())
+        .filter(task -> task.getName().equals(name))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Returns the shard count of the component's stage, or 0 if it runs in feeds. */
+  int getShardCount(String name) {
+    return plan.topology().stages().stream()
+        .filter(stage -> stage.components().contains(name))
+        .mapToInt(Stage::shardCount)
+        .findFirst()
+        .orElse(0);
+  }
+
+  /**
+   * Returns the sources and components whose rows reach {@code component}, directly or through the
+   * components that {@code isTraversed} selects.
+   */
+  Set<String> findUpstream(String component, Predicate<String> isTraversed) {
+    Set<String> names = new LinkedHashSet<>();
+    Deque<String> pending = new ArrayDeque<>(List.of(component));
+    while (!pending.isEmpty()) {
+      for (Signature.Input input : getComponent(pending.remove()).getInputs()) {
+        String producer = analysis.getStream(input.stream()).component();
+        if (producer == null) {
+          names.add(input.stream());
+        } else if (names.add(producer) && isTraversed.test(producer)) {
+          pending.add(producer);
+        }
+      }
+    }
+    return names;
+  }
+}

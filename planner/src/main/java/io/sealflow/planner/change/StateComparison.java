@@ -1,0 +1,282 @@
+package io.sealflow.planner.change;
+
+import io.sealflow.api.Field;
+import io.sealflow.api.FieldType;
+import io.sealflow.api.Schema;
+import io.sealflow.model.Component;
+import io.sealflow.model.SealTerm;
+import io.sealflow.model.Signature;
+import io.sealflow.model.expression.Expression;
+import io.sealflow.model.expression.Expressions;
+import io.sealflow.model.expression.NamedExpression;
+import io.sealflow.operators.aggregate.RelevantRows;
+import io.sealflow.operators.custom.CustomFactory;
+import io.sealflow.plan.AddedFilter;
+import io.sealflow.plan.Task;
+import io.sealflow.plan.Task.Handling;
+import io.sealflow.planner.change.Definitions.Constants;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Decides whether the state of a component fits the component of that name in a new pipeline. */
+final class StateComparison {
+  /** The parts of a component that its state does not depend on, or that are compared below. */
+  private static final Set<String> REPLACEABLE_PARTS =
+      Set.of("signature", "compute", "having", "when", "select", "className", "parameters");
+
+  private final PlannedVersion before;
+  private final PlannedVersion after;
+  private final String name;
+  private final Set<String> conflicts = new LinkedHashSet<>();
+  private final Set<String> meaningChanges = new LinkedHashSet<>();
+
+  /** Compares the component {@code name}, which has state in {@code before}. */
+  StateComparison(PlannedVersion before, PlannedVersion after, String name) {
+    this.before = before;
+    this.after = after;
+    this.name = name;
+    Component previous = before.getComponent(name);
+    Component next = after.getComponent(name);
+    if (previous.getClass() != next.getClass()) {
+      conflicts.add(
+          "its type changes from " + previous.getTypeName() + " to " + next.getTypeName());
+    } else if (!after.hasState(name)) {
+      conflicts.add("it no longer has state");
+    } else if (!before.getTask(name).gate().equals(after.getTask(name).gate())) {
+      conflicts.add(
+          "its key changes from %s to %s"
+              .formatted(before.getTask(name).gate(), after.getTask(name).gate()));
+    } else if (!describeFixedParts(previous).equals(describeFixedParts(next))) {
+      conflicts.add("a setting changes on which the contents of its state depend");
+    } else {
+      compareTasks(before.getTask(name), after.getTask(name));
+    }
+  }
+
+  /** Returns the reasons for which the new component cannot use the state. */
+  List<String> getConflicts() {
+    return List.copyOf(conflicts);
+  }
+
+  /** Returns the reasons for which the state is not what the new component would have computed. */
+  List<String> getMeaningChanges() {
+    return List.copyOf(meaningChanges);
+  }
+
+  private static Object describeFixedParts(Component component) {
+    return Definitions.describeSyntax((Record) component, REPLACEABLE_PARTS);
+  }
+
+  private void compareTasks(Task previous, Task next) {
+    List<String> previousInputs = getInputNames(previous);
+    List<String> nextInputs = getInputNames(next);
+    if (!Set.copyOf(previousInputs).equals(Set.copyOf(nextInputs))) {
+      meaningChanges.add("its inputs change from " + previousInputs + " to " + nextInputs);
+    }
+    for (Task.Input input : previous.inputs()) {
+      String inputName = previousInputs.get(input.index());
+      int index = nextInputs.indexOf(inputName);
+      if (index != input.index() && input.handling() != Handling.IMMEDIATE) {
+        conflicts.add("rows wait at its input '" + inputName + "', which is removed or moved");
+      } else if (index >= 0) {
+        compareHandling(previous, input, next, next.inputs().get(index));
+        compareRows(previous, input, next, next.inputs().get(index));
+      }
+    }
+    Set<String> previousSources = getAwaitedSources(previous);
+    if (!previousSources.isEmpty() && !previousSources.equals(getAwaitedSources(next))) {
+      conflicts.add(
+          "the sources that close its windows change from %s to %s"
+              .formatted(previousSources, getAwaitedSources(next)));
+    }
+    compareHeldOutput(previous, next);
+    compareAggregates(previous.component(), next.component());
+    if (previous.component() instanceof Component.Custom) {
+      compareCustomState();
+    }
+  }
+
+  /** Rows that were applied on arrival leave nothing behind that depends on the placement. */
+  private void compareHandling(Task previous, Task.Input input, Task next, Task.Input nextInput) {
+    if (input.handling() == Handling.IMMEDIATE) {
+      return;
+    }
+    if (input.handling() != nextInput.handling()
+        || !Objects.equals(previous.timeField(), next.timeField())) {
+      conflicts.add("its placement changes, and it has rows or output that wait for a seal");
+    } else if (input.handling().isBuffered() && !previous.orderBy().equals(next.orderBy())) {
+      conflicts.add("its order changes from " + previous.orderBy() + " to " + next.orderBy());
+    }
+  }
+
+  private void compareRows(Task previous, Task.Input input, Task next, Task.Input nextInput) {
+    Signature.Input oldInput = previous.component().getInputs().get(input.index());
+    Signature.Input newInput = next.component().getInputs().get(nextInput.index());
+    if (!before
+        .definitions()
+        .describeRows(oldInput.stream())
+        .equals(after.definitions().describeRows(newInput.stream()))) {
+      meaningChanges.add("its input '" + newInput.stream() + "' selects other rows");
+    }
+    boolean storesRows =
+        input.handling().isBuffered()
+            || next.component() instanceof Component.Join
+            || next.component() instanceof Component.Top;
+    List<String> keyFields = new ArrayList<>(next.gate());
+    keyFields.addAll(SealTerm.getFields(nextInput.waitTerms()));
+    for (String field : nextInput.fields()) {
+      if (input.fields().contains(field)) {
+        compareField(oldInput, newInput, field, keyFields.contains(field));
+      } else if (storesRows) {
+        checkAddedField(oldInput, newInput, field);
+      }
+    }
+  }
+
+  private void compareField(
+      Signature.Input oldInput, Signature.Input newInput, String field, boolean isKey) {
+    Constants constants = isKey ? Constants.COMPARED : Constants.IGNORED;
+    if (!hasEqualType(oldInput.schema(), newInput.schema(), field)) {
+      conflicts.add("the type of its field '" + field + "' changes");
+    } else if (!before
+        .definitions()
+        .describeField(oldInput.stream(), field, constants)
+        .equals(after.definitions().describeField(newInput.stream(), field, constants))) {
+      (isKey ? conflicts : meaningChanges).add("its field '" + field + "' is computed differently");
+    }
+  }
+
+  /** Stored rows get null, which is the value of an optional field that producers did not send. */
+  private void checkAddedField(Signature.Input oldInput, Signature.Input newInput, String field) {
+    String reason = "its stored rows lack the field '" + field + "'";
+    Object definition =
+        after.definitions().describeField(newInput.stream(), field, Constants.IGNORED);
+    if (!getField(newInput.schema(), field).optional()) {
+      conflicts.add(reason);
+    } else if (oldInput.schema().indexOf(field) >= 0 || !isAddedSourceField(definition)) {
+      meaningChanges.add(reason + ", and would get null");
+    }
+  }
+
+  private boolean isAddedSourceField(Object definition) {
+    return definition instanceof Definitions.SentField sent
+        && before.hasSource(sent.source())
+        && before.analysis().pipeline().getSource(sent.source()).schema().indexOf(sent.name()) < 0;
+  }
+
+  private void compareHeldOutput(Task previous, Task next) {
+    for (String stream : previous.heldOutputs().keySet()) {
+      if (!next.heldOutputs().containsKey(stream)) {
+        conflicts.add("it holds output for '" + stream + "', which the new component does not");
+        continue;
+      }
+      Schema oldSchema = before.plan().graph().getSchema(stream);
+      Schema newSchema = after.plan().graph().getSchema(stream);
+      for (Field field : newSchema.fields()) {
+        String reason = "its held output lacks the field '" + field.name() + "'";
+        boolean isAbsent = oldSchema.indexOf(field.name()) < 0;
+        if (isAbsent ? !field.optional() : !hasEqualType(oldSchema, newSchema, field.name())) {
+          conflicts.add(reason + " of the type " + field.type());
+        } else if (isAbsent && !isAddedSourceField(describeOutputField(stream, field))) {
+          meaningChanges.add(reason + ", and would get null");
+        }
+      }
+    }
+  }
+
+  private Object describeOutputField(String stream, Field field) {
+    return after.definitions().describeField(stream, field.name(), Constants.IGNORED);
+  }
+
+  private void compareAggregates(Component previous, Component next) {
+    Set<Object> known = new HashSet<>();
+    getResults(previous).forEach(result -> known.addAll(describeAggregates(result)));
+    for (NamedExpression result : getResults(next)) {
+      if (!known.containsAll(describeAggregates(result))) {
+        meaningChanges.add("'" + result.name() + "' has a new aggregate, which would start empty");
+      }
+    }
+    boolean hasIgnoredRows =
+        before.plan().graph().getDefinition().addedFilters().stream()
+            .anyMatch(
+                filter ->
+                    filter instanceof AddedFilter.Relevance && filter.component().equals(name));
+    if (hasIgnoredRows
+        && !ConditionImplication.implies(findRelevantRows(next), findRelevantRows(previous))) {
+      meaningChanges.add("its state omits rows that could not affect the previous 'when'");
+    }
+  }
+
+  private static Expression findRelevantRows(Component threshold) {
+    return Objects.requireNonNullElse(
+        RelevantRows.findCondition((Component.Threshold) threshold),
+        new Expression.Literal(FieldType.BOOL, true));
+  }
+
+  private static List<Object> describeAggregates(NamedExpression result) {
+    return Expressions.getAggregates(result.expression()).stream()
+        .map(Definitions::describeSyntax)
+        .toList();
+  }
+
+  private static List<NamedExpression> getResults(Component component) {
+    return switch (component) {
+      case Component.Aggregate aggregate -> aggregate.compute();
+      case Component.Threshold threshold ->
+          Stream.concat(
+                  Stream.of(new NamedExpression("when", threshold.when())),
+                  threshold.select().stream())
+              .toList();
+      default -> List.of();
+    };
+  }
+
+  /** Slots have no names, so a slot keeps its value by its position. */
+  private void compareCustomState() {
+    CustomFactory.DeclaredState previous = describeCustomState(before);
+    CustomFactory.DeclaredState next = describeCustomState(after);
+    if (Collections.indexOfSubList(next.slotTypes(), previous.slotTypes()) != 0) {
+      conflicts.add(
+          "its slots change from %s to %s; declare new slots after the others"
+              .formatted(previous.slotTypes(), next.slotTypes()));
+    }
+    if (previous.hasTimers() != next.hasTimers() || previous.hasExpiry() != next.hasExpiry()) {
+      conflicts.add("it starts or stops using timers or state expiry");
+    }
+  }
+
+  private CustomFactory.DeclaredState describeCustomState(PlannedVersion version) {
+    return ((CustomFactory) version.plan().catalog().createFactory(version.getComponent(name)))
+        .describeState();
+  }
+
+  private static Set<String> getAwaitedSources(Task task) {
+    return Stream.concat(
+            Stream.of(task.finishTerms(), task.freeTerms()),
+            task.inputs().stream().map(Task.Input::waitTerms))
+        .flatMap(List::stream)
+        .map(SealTerm::source)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private static List<String> getInputNames(Task task) {
+    return task.component().getInputs().stream().map(Signature.Input::name).toList();
+  }
+
+  private static boolean hasEqualType(Schema previous, Schema next, String field) {
+    return getField(previous, field).type() == getField(next, field).type()
+        && getField(previous, field).optional() == getField(next, field).optional();
+  }
+
+  private static Field getField(Schema schema, String field) {
+    return schema.getField(schema.requireIndex(field));
+  }
+}
