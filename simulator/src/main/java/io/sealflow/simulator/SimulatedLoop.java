@@ -7,7 +7,10 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
-/** The event loop of one start of a process. Once it is stopped, none of its tasks runs. */
+/**
+ * The event loop of one start of a process. Once it is stopped, none of its tasks runs. A task that
+ * consumes CPU time advances this loop's clock, and later tasks wait for it.
+ */
 final class SimulatedLoop implements EventLoop {
   private final class ScheduledTask implements Timer, Runnable {
     private final Runnable task;
@@ -33,6 +36,10 @@ final class SimulatedLoop implements EventLoop {
         deferredTasks.add(this);
         return;
       }
+      if (busyUntilNanos > simulation.getElapsedNanos()) {
+        simulation.scheduleAt(busyUntilNanos, this);
+        return;
+      }
       runTask(task);
       if (periodNanos > 0) {
         scheduleNextRun();
@@ -41,7 +48,7 @@ final class SimulatedLoop implements EventLoop {
 
     void scheduleNextRun() {
       long delayNanos = periodNanos - Math.floorMod(getMonotonicNanos(), periodNanos);
-      simulation.scheduleAt(simulation.getElapsedNanos() + delayNanos, this);
+      simulation.scheduleAt(getElapsedNanos() + delayNanos, this);
     }
   }
 
@@ -50,6 +57,7 @@ final class SimulatedLoop implements EventLoop {
   private final SplittableRandom random;
   private final long monotonicOriginNanos;
   private final List<Runnable> deferredTasks = new ArrayList<>();
+  private long busyUntilNanos;
   private boolean isPaused;
   private boolean isStopped;
 
@@ -62,7 +70,7 @@ final class SimulatedLoop implements EventLoop {
 
   @Override
   public long getMonotonicNanos() {
-    return monotonicOriginNanos + simulation.getElapsedNanos();
+    return monotonicOriginNanos + getElapsedNanos();
   }
 
   @Override
@@ -80,7 +88,7 @@ final class SimulatedLoop implements EventLoop {
   @Override
   public Timer schedule(Duration delay, Runnable task) {
     ScheduledTask scheduled = new ScheduledTask(task, 0);
-    simulation.schedule(delay, scheduled);
+    simulation.scheduleAt(getElapsedNanos() + delay.toNanos(), scheduled);
     return scheduled;
   }
 
@@ -110,6 +118,15 @@ final class SimulatedLoop implements EventLoop {
     } catch (RuntimeException | AssertionError error) {
       throw new AssertionError(simulation.describeState() + " on " + process + ": " + error, error);
     }
+  }
+
+  void consumeCpu(long nanos) {
+    busyUntilNanos = getElapsedNanos() + nanos;
+  }
+
+  /** Returns the simulation's time, plus the CPU time that the running task has consumed. */
+  long getElapsedNanos() {
+    return Math.max(simulation.getElapsedNanos(), busyUntilNanos);
   }
 
   void setPaused(boolean isPaused) {

@@ -183,7 +183,7 @@ public final class SimulatedNetwork {
   }
 
   private void addToFrame(Link link, int sender, int receiver, byte[] encoded) {
-    long nowNanos = simulation.getElapsedNanos();
+    long nowNanos = getSendNanos(sender);
     if (link.frameSendNanos != nowNanos) {
       link.frameSendNanos = nowNanos;
       link.frame = new ArrayList<>(4);
@@ -202,8 +202,11 @@ public final class SimulatedNetwork {
     double fraction = random.nextDouble();
     long delayNanos = MIN_LATENCY_NANOS + (long) (fraction * fraction * MAX_REORDER_DELAY_NANOS);
     link.queuedBytes += encoded.length;
-    scheduleArrival(
-        link, sender, receiver, List.of(encoded), simulation.getElapsedNanos() + delayNanos);
+    scheduleArrival(link, sender, receiver, List.of(encoded), getSendNanos(sender) + delayNanos);
+  }
+
+  private long getSendNanos(int sender) {
+    return Objects.requireNonNull(endpoints.get(sender)).getLoop().getElapsedNanos();
   }
 
   private void scheduleArrival(

@@ -14,6 +14,8 @@ public abstract class SimulatedProcess {
   private final Principal principal;
   private @Nullable SimulatedEndpoint endpoint;
   private long clockSkewMillis;
+  private long cpuNanos;
+  private double cpuSpeed = 1;
 
   SimulatedProcess(Simulation simulation, int address, Principal principal) {
     this.simulation = simulation;
@@ -57,6 +59,25 @@ public abstract class SimulatedProcess {
 
   public final boolean isPaused() {
     return isRunning() && getEndpoint().getLoop().isPaused();
+  }
+
+  /**
+   * Makes the running task take {@code nanos} longer, at normal speed. The process's clock
+   * advances, and its other tasks and the messages that it sends afterwards wait.
+   */
+  public final void consumeCpu(long nanos) {
+    cpuNanos += nanos;
+    getEndpoint().getLoop().consumeCpu((long) ((double) nanos / cpuSpeed));
+  }
+
+  /** Returns the sum of all arguments of {@link #consumeCpu}. */
+  public final long getCpuNanos() {
+    return cpuNanos;
+  }
+
+  /** Sets the speed of this machine, as a multiple of the normal one. */
+  public final void setCpuSpeed(double speed) {
+    cpuSpeed = speed;
   }
 
   /** Sets the offset of this machine's wall clock from true time. */

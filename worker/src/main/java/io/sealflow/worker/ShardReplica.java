@@ -68,13 +68,22 @@ final class ShardReplica implements Checkpointer.Target {
             new StageEngine.Context(this::emitRows, directory, memoryBudget));
     steps = new StepRunner(context, engine, start.step(), this::emitMarkers);
     Stage.Mode mode = context.getStage().mode();
+    int windowBytes = resources.settings().getFeedWindowBytes(context.topology());
     driver =
         switch (mode) {
           case ARRIVAL, SEAL ->
-              new UnorderedDriver(context, engine, steps, start, resources.hasSpillSpace());
+              new UnorderedDriver(
+                  context, engine, steps, start, windowBytes, resources.hasSpillSpace());
           case ORDER ->
-              new CutDriver(context, engine, steps, start, resources.settings().orderBufferBytes());
-          case INHERITED_ORDER -> new InheritedOrderDriver(context, engine, steps, start);
+              new CutDriver(
+                  context,
+                  engine,
+                  steps,
+                  start,
+                  windowBytes,
+                  resources.settings().orderBufferBytes());
+          case INHERITED_ORDER ->
+              new InheritedOrderDriver(context, engine, steps, start, windowBytes);
         };
     for (LogId log : context.getOutputLogs()) {
       OutputPosition position = outputPositions.get(outputs.size());
@@ -82,8 +91,7 @@ final class ShardReplica implements Checkpointer.Target {
           mode.hasWrittenOutputs()
               ? resources
                   .arrivalLogs()
-                  .openLog(
-                      context, log, position.offset(), this::getFrontier, this::getStartedFrontier)
+                  .openLog(context, log, position.offset(), driver, this::getStartedFrontier)
               : resources.computedLogs().openLog(context, log, position));
     }
   }

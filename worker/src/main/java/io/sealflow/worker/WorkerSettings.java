@@ -1,5 +1,6 @@
 package io.sealflow.worker;
 
+import io.sealflow.protocol.topology.Topology;
 import java.time.Duration;
 
 /**
@@ -19,6 +20,8 @@ public record WorkerSettings(
     long orderBufferBytes,
     int maxPendingRows,
     long diskReserveBytes) {
+  private static final int MAX_FEED_WINDOW_BYTES = 16 << 20;
+
   public static final WorkerSettings DEFAULT =
       new WorkerSettings(
           Runtime.getRuntime().maxMemory() / 4,
@@ -26,4 +29,9 @@ public record WorkerSettings(
           16 << 20,
           1 << 18,
           288 << 20);
+
+  /** Returns the size of the encoded chunks that may wait at a shard, for each of its feeds. */
+  int getFeedWindowBytes(Topology topology) {
+    return (int) Math.min(MAX_FEED_WINDOW_BYTES, memoryBudgetBytes / 2 / topology.feeds().size());
+  }
 }

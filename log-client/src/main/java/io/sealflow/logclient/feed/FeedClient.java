@@ -34,11 +34,13 @@ public final class FeedClient implements Feeds {
   /** Well below the timeout after which a server drops the streams of a silent reader. */
   private static final long MAX_ROUND_MILLIS = 3_000;
 
+  private static final int SUBSCRIPTION_WINDOW_BYTES = 4 << 20;
+
   private final EventLoop loop;
   private final Network network;
   private final LogLocator locator;
   private final Map<Integer, FeedSession> sessions = new TreeMap<>();
-  private final Map<Long, FeedSubscription> subscriptions = new LinkedHashMap<>();
+  private final Map<Long, RoutedReader> readers = new LinkedHashMap<>();
   private final FailoverPolicy entriesPolicy;
   private long nextId;
   private int ticksSinceRound;
@@ -80,14 +82,29 @@ public final class FeedClient implements Feeds {
       FeedView view,
       long[] startOffsets,
       Consumer<FeedChunk> listener) {
+    return new ListenerSubscription(
+        loop,
+        onArrival ->
+            openReader(group, logIndex, view, startOffsets, SUBSCRIPTION_WINDOW_BYTES, onArrival),
+        listener);
+  }
+
+  @Override
+  public FeedReader openReader(
+      LogGroup group,
+      int logIndex,
+      FeedView view,
+      long[] startOffsets,
+      int windowBytes,
+      Runnable onArrival) {
     FailoverPolicy policy = view instanceof FeedView.Rows ? FailoverPolicy.ROWS : entriesPolicy;
-    FeedSubscription subscription =
-        new FeedSubscription(
-            this, view, policy, new LogRoutes(locator, group, logIndex, startOffsets), listener);
-    subscriptions.put(subscription.getId(), subscription);
-    subscription.updateStreams(true);
-    subscription.sendProbes();
-    return subscription;
+    LogRoutes routes =
+        new LogRoutes(locator, group, logIndex, startOffsets, policy.avoidsSlowServers());
+    RoutedReader reader = new RoutedReader(this, view, policy, routes, windowBytes, onArrival);
+    readers.put(reader.getId(), reader);
+    reader.updateStreams(true);
+    reader.sendProbes();
+    return reader;
   }
 
   long createId() {
@@ -111,8 +128,8 @@ public final class FeedClient implements Feeds {
     return session == null ? 0 : session.getUnansweredRounds();
   }
 
-  void removeSubscription(FeedSubscription subscription) {
-    subscriptions.remove(subscription.getId());
+  void removeReader(RoutedReader reader) {
+    readers.remove(reader.getId());
   }
 
   /** Sends the polls that cannot wait for the next round, at the end of this loop iteration. */
@@ -129,9 +146,9 @@ public final class FeedClient implements Feeds {
 
   private void onProbeReply(Peer peer, ProbeReply reply) {
     getSession(peer.getNodeId()).recordAnswer();
-    FeedSubscription subscription = subscriptions.get(reply.subscriptionId());
-    if (subscription != null) {
-      subscription.onProbeReply(peer.getNodeId(), reply);
+    RoutedReader reader = readers.get(reply.subscriptionId());
+    if (reader != null) {
+      reader.onProbeReply(peer.getNodeId(), reply);
     }
   }
 
@@ -150,7 +167,7 @@ public final class FeedClient implements Feeds {
     }
     ticksSinceRound = 0;
     roundCount++;
-    List.copyOf(subscriptions.values()).forEach(subscription -> subscription.onRound(roundCount));
+    List.copyOf(readers.values()).forEach(reader -> reader.onRound(roundCount));
     sessions.values().forEach(FeedSession::completeRound);
   }
 }

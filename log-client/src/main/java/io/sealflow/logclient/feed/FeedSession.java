@@ -1,11 +1,8 @@
 package io.sealflow.logclient.feed;
 
 import io.sealflow.protocol.env.Peer;
-import io.sealflow.protocol.feed.FeedChunk;
-import io.sealflow.protocol.feed.FeedMessages;
-import io.sealflow.protocol.feed.FeedMessages.ChunkCount;
 import io.sealflow.protocol.feed.FeedMessages.Data;
-import io.sealflow.protocol.feed.FeedMessages.EntryCount;
+import io.sealflow.protocol.feed.FeedMessages.Demand;
 import io.sealflow.protocol.feed.FeedMessages.Fragment;
 import io.sealflow.protocol.feed.FeedMessages.OpenStream;
 import io.sealflow.protocol.feed.FeedMessages.Poll;
@@ -17,87 +14,13 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 
 /** A reader's streams on one server, their credit, and whether the server answers. */
 final class FeedSession {
-  /** The reading end of a stream. */
-  final class Stream {
-    private final long id = client.createId();
-    private final FeedSubscription subscription;
-    private final int[] logIndexes;
-    private @Nullable ChunkAssembler assembler;
-    private long receivedCount;
-    private long receivedEntryCount;
-    private long consumedCount;
-    private long unreportedBytes;
-    private boolean isOpen = true;
-
-    private Stream(FeedSubscription subscription, int[] logIndexes) {
-      this.subscription = subscription;
-      this.logIndexes = logIndexes;
-    }
-
-    int[] getLogIndexes() {
-      return logIndexes;
-    }
-
-    boolean isOpen() {
-      return isOpen;
-    }
-
-    void recordConsumed(long sizeBytes) {
-      consumedCount++;
-      unreportedBytes += sizeBytes;
-      if (unreportedBytes >= FeedMessages.WINDOW_BYTES / 2) {
-        requestPoll();
-      }
-    }
-
-    void close() {
-      if (isOpen) {
-        remove();
-        requestPoll();
-      }
-    }
-
-    private void acceptFragment(Fragment fragment) {
-      if (fragment.position() == 0) {
-        assembler = new ChunkAssembler(fragment);
-      }
-      if (assembler == null || !assembler.tryAddFragment(fragment)) {
-        replace();
-        return;
-      }
-      FeedChunk chunk = assembler.decodeChunk();
-      if (chunk == null) {
-        subscription.onChunk(this, null, fragment.bytes().length);
-      } else {
-        acceptChunk(chunk, fragment.bytes().length);
-      }
-    }
-
-    private void acceptChunk(FeedChunk chunk, long sizeBytes) {
-      assembler = null;
-      receivedEntryCount += chunk.getEntryCount();
-      subscription.onChunk(this, chunk, sizeBytes);
-    }
-
-    private void replace() {
-      close();
-      subscription.updateStreams(false);
-    }
-
-    private void remove() {
-      assembler = null;
-      isOpen = false;
-      streams.remove(id);
-    }
-  }
-
   private final FeedClient client;
   private final Peer server;
-  private final Map<Long, Stream> streams = new LinkedHashMap<>();
+  private final Map<Long, ReaderStream> streams = new LinkedHashMap<>();
   private List<OpenStream> pendingOpens = new ArrayList<>();
   private boolean isPollDue;
   private boolean isAnswerAwaited;
@@ -109,12 +32,17 @@ final class FeedSession {
     this.server = server;
   }
 
-  Stream openStream(FeedSubscription subscription, FeedView view, Positions start) {
-    Stream stream = new Stream(subscription, start.logIndexes());
-    streams.put(stream.id, stream);
-    pendingOpens.add(new OpenStream(stream.id, view, start));
+  ReaderStream openStream(RoutedReader reader, FeedView view, Positions start) {
+    long streamId = client.createId();
+    ReaderStream stream = new ReaderStream(streamId, this, reader, start);
+    streams.put(streamId, stream);
+    pendingOpens.add(new OpenStream(streamId, view, start));
     requestPoll();
     return stream;
+  }
+
+  void removeStream(long streamId) {
+    streams.remove(streamId);
   }
 
   boolean hasStreams() {
@@ -141,46 +69,25 @@ final class FeedSession {
   }
 
   void onData(Data data) {
-    Stream stream = acceptChunkNumber(data.streamId(), data.chunkNumber());
-    if (stream != null) {
-      stream.acceptChunk(data.chunk(), data.chunk().getSizeBytes());
-    }
+    recordAnswer();
+    forStream(data.streamId(), stream -> stream.onData(data));
   }
 
   void onFragment(Fragment fragment) {
-    Stream stream = acceptChunkNumber(fragment.streamId(), fragment.chunkNumber());
-    if (stream != null) {
-      stream.acceptFragment(fragment);
-    }
-  }
-
-  /** Returns the stream if {@code chunkNumber} is its next one. A gap replaces the stream. */
-  private @Nullable Stream acceptChunkNumber(long streamId, long chunkNumber) {
     recordAnswer();
-    Stream stream = streams.get(streamId);
-    if (stream == null || chunkNumber < stream.receivedCount) {
-      return null;
-    }
-    if (chunkNumber > stream.receivedCount) {
-      stream.replace();
-      return null;
-    }
-    stream.receivedCount++;
-    return stream;
+    forStream(fragment.streamId(), stream -> stream.onFragment(fragment));
   }
 
   void onStatus(Status status) {
     recordAnswer();
     periodMillis = status.periodMillis();
-    for (EntryCount sent : status.sent()) {
-      Stream stream = streams.get(sent.streamId());
-      if (stream != null
-          && (sent.count() == FeedMessages.UNKNOWN_STREAM
-              || sent.count() > stream.receivedEntryCount
-              || sent.chunkCount() > stream.receivedCount)) {
-        // The next round opens a replacement.
-        stream.remove();
-      }
+    status.streams().forEach(sent -> forStream(sent.streamId(), stream -> stream.onStatus(sent)));
+  }
+
+  private void forStream(long streamId, Consumer<ReaderStream> action) {
+    ReaderStream stream = streams.get(streamId);
+    if (stream != null) {
+      action.accept(stream);
     }
   }
 
@@ -196,18 +103,14 @@ final class FeedSession {
     if (!isPollDue) {
       return;
     }
-    List<ChunkCount> consumed = new ArrayList<>(streams.size());
-    for (Stream stream : streams.values()) {
-      consumed.add(new ChunkCount(stream.id, stream.consumedCount));
-      stream.unreportedBytes = 0;
-    }
-    server.send(new Poll(pendingOpens, consumed, client.getServerCount()));
+    List<Demand> demands = streams.values().stream().map(ReaderStream::createDemand).toList();
+    server.send(new Poll(pendingOpens, demands, client.getServerCount()));
     pendingOpens = new ArrayList<>();
     isPollDue = false;
     isAnswerAwaited = true;
   }
 
-  private void requestPoll() {
+  void requestPoll() {
     isPollDue = true;
     client.scheduleFlush();
   }

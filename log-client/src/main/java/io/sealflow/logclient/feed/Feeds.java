@@ -10,16 +10,23 @@ public interface Feeds {
   /** Selects every present and future log of a group. */
   int ALL_LOGS = -1;
 
-  /** Selects no log. */
-  int NO_LOG = -2;
-
   /**
-   * Starts reading.
+   * Starts a read whose owner takes the chunks.
    *
    * @param logIndex the only log to read, or {@link #ALL_LOGS}
    * @param startOffsets by log index; logs beyond its length start at 0
-   * @param listener called on the event loop
+   * @param windowBytes about the size of the chunks that may have arrived and not been taken
+   * @param onArrival called on the event loop after a chunk has arrived
    */
+  FeedReader openReader(
+      LogGroup group,
+      int logIndex,
+      FeedView view,
+      long[] startOffsets,
+      int windowBytes,
+      Runnable onArrival);
+
+  /** Starts a read that passes each chunk to {@code listener}, on the event loop. */
   Subscription subscribe(
       LogGroup group,
       int logIndex,
@@ -27,18 +34,10 @@ public interface Feeds {
       long[] startOffsets,
       Consumer<FeedChunk> listener);
 
-  /** An open read. */
+  /** An open read with a listener. */
   interface Subscription {
     /** While paused, the listener is not called, and the servers stop when their credit is used. */
     void setPaused(boolean paused);
-
-    /**
-     * Exempts the chunks that lead to the next entries of one log from the pause, while those of
-     * other servers stay encoded and hold their credit. May call the listener.
-     *
-     * @param logIndex {@link #NO_LOG} ends the exemption
-     */
-    void setRequiredLog(int logIndex);
 
     /** Returns whether an unread entry lies below the truncation offset of its log. */
     boolean isExpired();

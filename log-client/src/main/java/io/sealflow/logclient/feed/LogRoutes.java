@@ -18,8 +18,9 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The next offset of each log of a subscription, and the server that it is read from: the first
- * replica in the locator's order that answers and that lags no other by a whole probe round.
+ * The next offset of each log of a reader, and the server that it is read from: the first replica
+ * in the locator's order that answers and that lags no other by a whole probe round. Unless {@code
+ * avoidsSlowServers} is set, a replica may lag as long as it is ahead of the reader.
  */
 final class LogRoutes {
   private static final class Route {
@@ -44,11 +45,18 @@ final class LogRoutes {
   private final LogGroup group;
   private final int onlyLogIndex;
   private final long[] startOffsets;
+  private final boolean avoidsSlowServers;
 
   /** By log index, or only the route of {@code onlyLogIndex}. */
   private final List<Route> routes = new ArrayList<>();
 
-  LogRoutes(LogLocator locator, LogGroup group, int onlyLogIndex, long[] startOffsets) {
+  LogRoutes(
+      LogLocator locator,
+      LogGroup group,
+      int onlyLogIndex,
+      long[] startOffsets,
+      boolean avoidsSlowServers) {
+    this.avoidsSlowServers = avoidsSlowServers;
     this.locator = locator;
     this.group = group;
     this.onlyLogIndex = onlyLogIndex;
@@ -71,6 +79,18 @@ final class LogRoutes {
       Route route = getRoute(range);
       route.offset = range.toOffset();
       route.hasProgressed = true;
+    }
+    return true;
+  }
+
+  /** Returns whether no log that is read has its next offset below {@code offsets}. */
+  boolean hasReached(long[] offsets) {
+    for (int logIndex = 0; logIndex < offsets.length; logIndex++) {
+      Route route = findRoute(logIndex);
+      if ((route != null || onlyLogIndex == Feeds.ALL_LOGS)
+          && (route == null ? getStartOffset(logIndex) : route.offset) < offsets[logIndex]) {
+        return false;
+      }
     }
     return true;
   }
@@ -115,25 +135,18 @@ final class LogRoutes {
     return hasChanged;
   }
 
-  /** Returns a list with the node that the log is read from, or an empty list. */
-  List<Integer> getServer(int logIndex) {
-    Route route = findRoute(logIndex);
-    return route == null ? List.of() : route.server;
-  }
-
   Map<Integer, Positions> getPositionsByServer() {
     return groupPositions(route -> route.server);
   }
 
   /**
-   * Returns the positions to probe on each node.
-   *
-   * @param probesAll if false, skips the logs that are advancing on their preferred replica
+   * Returns the positions to probe on each node. Unless slow servers are avoided, the logs that are
+   * advancing on their preferred replica are not probed.
    */
-  Map<Integer, Positions> beginProbeRound(boolean probesAll) {
+  Map<Integer, Positions> beginProbeRound() {
     for (Route route : routes) {
       route.isProbed =
-          probesAll
+          avoidsSlowServers
               || route.offset == route.probeRoundOffset
               || !route.server.equals(route.replicas.stream().limit(1).toList());
       route.probeRoundOffset = route.offset;
@@ -164,8 +177,11 @@ final class LogRoutes {
   }
 
   private void addRoute(int logIndex) {
-    long offset = logIndex < startOffsets.length ? startOffsets[logIndex] : 0;
-    routes.add(new Route(group.getLog(logIndex), offset));
+    routes.add(new Route(group.getLog(logIndex), getStartOffset(logIndex)));
+  }
+
+  private long getStartOffset(int logIndex) {
+    return logIndex < startOffsets.length ? startOffsets[logIndex] : 0;
   }
 
   private void updateReplicas(Route route) {
@@ -179,7 +195,7 @@ final class LogRoutes {
   }
 
   /** Returns a list with the chosen node, or an empty list if the log has no replica. */
-  private static List<Integer> chooseServer(Route route, IntPredicate isResponsive) {
+  private List<Integer> chooseServer(Route route, IntPredicate isResponsive) {
     long requiredOffset = FeedMessages.UNAVAILABLE;
     for (int index = 0; index < route.replicas.size(); index++) {
       if (isResponsive.test(route.replicas.get(index))) {
@@ -187,6 +203,9 @@ final class LogRoutes {
             Math.max(
                 requiredOffset, Math.min(route.previousOffsets[index], route.latestOffsets[index]));
       }
+    }
+    if (!avoidsSlowServers && route.probeRoundOffset >= 0) {
+      requiredOffset = Math.min(requiredOffset, route.probeRoundOffset + 1);
     }
     for (int index = 0; index < route.replicas.size(); index++) {
       int nodeId = route.replicas.get(index);

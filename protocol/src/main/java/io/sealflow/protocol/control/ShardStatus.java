@@ -63,6 +63,17 @@ public record ShardStatus(
       return offset == Long.MAX_VALUE ? 0 : offset;
     }
 
+    /** Returns the offsets of {@code group} in {@code groups}, or null if it is not listed. */
+    public static long @Nullable [] findOffsets(
+        @Nullable List<GroupOffsets> groups, LogGroup group) {
+      for (GroupOffsets listed : groups == null ? List.<GroupOffsets>of() : groups) {
+        if (listed.group().equals(group)) {
+          return listed.offsets();
+        }
+      }
+      return null;
+    }
+
     public long getOffset(int logIndex) {
       return logIndex < offsets.length ? offsets[logIndex] : 0;
     }

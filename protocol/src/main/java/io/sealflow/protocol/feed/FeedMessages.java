@@ -13,8 +13,8 @@ import java.util.List;
  * numbered from 0; a reader that misses one replaces the stream with a new one at its own offsets.
  */
 public final class FeedMessages implements MessageCatalog {
-  /** The bytes that a server sends on one stream beyond what the reader has consumed. */
-  public static final int WINDOW_BYTES = 4 << 20;
+  /** A larger chunk is sent as {@link Fragment}s. */
+  public static final int MAX_CHUNK_BYTES = 4 << 20;
 
   /** In {@link Status}, a stream that the server does not know. */
   public static final long UNKNOWN_STREAM = -1;
@@ -40,20 +40,38 @@ public final class FeedMessages implements MessageCatalog {
   /** Starts a stream. */
   public record OpenStream(long streamId, FeedView view, Positions start) {}
 
-  /** A number of chunks of a stream. */
-  public record ChunkCount(long streamId, long count) {}
+  /**
+   * What a server may send on a stream.
+   *
+   * @param consumedCount the chunks that the reader has consumed
+   * @param windowBytes the server stops when the chunks beyond those reach this size
+   * @param rangeEnds the ends of the offset ranges that the reader needs next, in that order. Each
+   *     has one offset for each log of the stream.
+   * @param readsAhead whether the server may send entries beyond the last range
+   */
+  public record Demand(
+      long streamId,
+      long consumedCount,
+      int windowBytes,
+      List<long[]> rangeEnds,
+      boolean readsAhead) {}
 
-  /** The number of log entries that the chunks of a stream have covered, and of its messages. */
-  public record EntryCount(long streamId, long count, long chunkCount) {}
+  /**
+   * What a server has sent on a stream.
+   *
+   * @param entryCount the log entries that the chunks have covered, or {@link #UNKNOWN_STREAM}
+   * @param isLagging whether the stream has not reached the end of its logs for a second
+   */
+  public record StreamStatus(long streamId, long entryCount, long chunkCount, boolean isLagging) {}
 
   /**
    * Opens streams and grants credit. The server closes every stream that is not listed.
    *
-   * @param consumed for each open stream, the chunks that the reader has consumed
+   * @param demands one for each open stream
    * @param serverCount the servers on which the reader has streams
    */
   @MessageType(id = 300, senders = Role.CONSUMER)
-  public record Poll(List<OpenStream> opens, List<ChunkCount> consumed, int serverCount)
+  public record Poll(List<OpenStream> opens, List<Demand> demands, int serverCount)
       implements Message {}
 
   /**
@@ -64,13 +82,13 @@ public final class FeedMessages implements MessageCatalog {
    * @param periodMillis the interval at which the server sends chunks and answers
    */
   @MessageType(id = 301)
-  public record Status(List<EntryCount> sent, int periodMillis) implements Message {}
+  public record Status(List<StreamStatus> streams, int periodMillis) implements Message {}
 
   @MessageType(id = 302)
   public record Data(long streamId, long chunkNumber, FeedChunk chunk) implements Message {}
 
   /**
-   * A part of an encoded {@link FeedChunk} that is larger than the window. Each part is numbered
+   * A part of an encoded {@link FeedChunk} above {@link #MAX_CHUNK_BYTES}. Each part is numbered
    * and takes credit like a chunk, so no message grows with the rows that a feed computes.
    *
    * @param chunkId the length and checksum of the whole encoding, as by {@link #createChunkId}

@@ -15,43 +15,43 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Builds the next chunk of each stream in a cohort. */
+/** Builds the next chunk of each stream in a shared read. */
 final class ChunkSender {
-  /** The delivery of one span to a cohort. It can be interrupted after each chunk. */
-  final class Turn {
+  /** The delivery of one span to the streams of a read. It can be interrupted after each chunk. */
+  final class Delivery {
     private final Topology topology;
-    private final Cohort cohort;
+    private final SharedRead read;
     private final EntrySpan span;
     private final List<FeedChunk.Range> logRanges;
     private final FeedEvaluator.@Nullable Evaluation evaluation;
     private int sentCount;
     private long batchBytes;
 
-    private Turn(CompiledPipeline pipeline, Cohort cohort) {
-      this.cohort = cohort;
+    private Delivery(CompiledPipeline pipeline, SharedRead read) {
+      this.read = read;
       topology = pipeline.getTopology();
-      span = readSpan(cohort);
+      span = readSpan(read);
       readCount += span.isEmpty() ? 0 : 1;
       logRanges = span.getLogRanges();
       evaluation =
-          isEvaluated(cohort) ? evaluateSpan(pipeline, span, cohort.start().group()) : null;
+          read.group().isEvaluated() ? evaluateSpan(pipeline, span, read.start().group()) : null;
     }
 
-    Cohort getCohort() {
-      return cohort;
+    SharedRead getRead() {
+      return read;
     }
 
-    /** Returns the entries of the turn; none if this node lacks them. */
+    /** Returns the entries of the delivery; none if this node lacks them. */
     EntrySpan getSpan() {
       return span;
     }
 
     boolean isComplete() {
-      return span.isEmpty() || sentCount == cohort.cursors().size();
+      return span.isEmpty() || sentCount == read.cursors().size();
     }
 
     void sendNextChunk() {
-      ServedStream stream = cohort.cursors().get(sentCount++).getStream();
+      ServedStream stream = read.cursors().get(sentCount++).getStream();
       FeedChunk chunk =
           switch (stream.getView()) {
             case FeedView.Rows view -> createRowChunk(topology, view, span, logRanges, evaluation);
@@ -61,7 +61,7 @@ final class ChunkSender {
       sentBytes += chunk.getSizeBytes();
       batchBytes += chunk.batch().length;
       if (evaluation != null && isComplete()) {
-        getSpanLimit(cohort).recordSpan(span.getRowCount(), batchBytes);
+        getSpanLimit(read).recordSpan(span.getRowCount(), batchBytes);
       }
       stream.sendChunk(chunk, span.getEnd());
     }
@@ -73,6 +73,7 @@ final class ChunkSender {
   private final CommittedLogs logs;
   private final Map<LogGroup, FeedEvaluator> evaluators = new HashMap<>();
   private final Map<LogGroup, SpanLimit> spanLimits = new HashMap<>();
+  private @Nullable CompiledPipeline evaluatedPipeline;
   private long readCount;
   private long evaluatedRowCount;
   private long sentBytes;
@@ -81,9 +82,14 @@ final class ChunkSender {
     this.logs = logs;
   }
 
-  /** Reads the next span of {@code cohort}. The previous turn must be complete. */
-  Turn beginTurn(CompiledPipeline pipeline, Cohort cohort) {
-    return new Turn(pipeline, cohort);
+  /** Reads the next span of {@code read}. The previous delivery must be complete. */
+  Delivery beginDelivery(CompiledPipeline pipeline, SharedRead read) {
+    if (!pipeline.equals(evaluatedPipeline)) {
+      evaluatedPipeline = pipeline;
+      evaluators.clear();
+      spanLimits.clear();
+    }
+    return new Delivery(pipeline, read);
   }
 
   void collectMetrics(Metrics.Samples samples) {
@@ -91,23 +97,19 @@ final class ChunkSender {
     samples.add("sealflow_feed_sent_bytes_total", Map.of(), (double) sentBytes);
   }
 
-  private EntrySpan readSpan(Cohort cohort) {
+  private EntrySpan readSpan(SharedRead read) {
     int maxShard = 0;
-    for (StreamCursor cursor : cohort.cursors()) {
+    for (StreamCursor cursor : read.cursors()) {
       if (cursor.getStream().getView() instanceof FeedView.Rows view) {
         maxShard = Math.max(maxShard, view.shard());
       }
     }
-    long rowLimit = isEvaluated(cohort) ? getSpanLimit(cohort).getRowLimit() : Long.MAX_VALUE;
-    return EntrySpan.read(logs, cohort.start(), cohort.limits(), readCount, maxShard + 1, rowLimit);
+    long rowLimit = read.group().isEvaluated() ? getSpanLimit(read).getRowLimit() : Long.MAX_VALUE;
+    return EntrySpan.read(logs, read.start(), read.limits(), readCount, maxShard + 1, rowLimit);
   }
 
-  private static boolean isEvaluated(Cohort cohort) {
-    return cohort.cursors().getFirst().getStream().getView() instanceof FeedView.Rows;
-  }
-
-  private SpanLimit getSpanLimit(Cohort cohort) {
-    return spanLimits.computeIfAbsent(cohort.start().group(), _ -> new SpanLimit());
+  private SpanLimit getSpanLimit(SharedRead read) {
+    return spanLimits.computeIfAbsent(read.start().group(), _ -> new SpanLimit());
   }
 
   /** Returns null if the span has no rows. */
@@ -129,7 +131,7 @@ final class ChunkSender {
       List<FeedChunk.Range> logRanges,
       FeedEvaluator.@Nullable Evaluation evaluation) {
     Stage.Mode mode = topology.stages().get(topology.feeds().get(view.feed()).stage()).mode();
-    boolean isOrdered = mode == Stage.Mode.ORDER || mode == Stage.Mode.INHERITED_ORDER;
+    boolean isOrdered = mode.isOrdered();
     FeedEvaluator.ShardRows rows =
         evaluation == null ? null : evaluation.getRows(view.feed(), view.shard());
     if (rows == null || rows.rowCount() == 0) {

@@ -19,6 +19,9 @@ final class EntrySpan {
   /** Consecutive entries of a log share one range, which each reader has to receive and apply. */
   private static final int ENTRIES_PER_TURN = 4;
 
+  /** Large entries end a turn early, so that logs advance by similar numbers of rows. */
+  private static final int ROWS_PER_TURN = 1 << 10;
+
   /** Its multiples modulo 1 are evenly spread, so that all logs get equally many turns. */
   private static final double GOLDEN_RATIO = 1.618033988749895;
 
@@ -92,7 +95,8 @@ final class EntrySpan {
   /** Returns whether the log may have further entries below {@code limit}. */
   private boolean readTurn(CommittedLogs logs, int slot, long limit) {
     LogId log = start.group().getLog(start.logIndexes()[slot]);
-    for (int count = 0; count < ENTRIES_PER_TURN && !isFull(); count++) {
+    long endRowCount = rowCount + ROWS_PER_TURN;
+    for (int count = 0; count < ENTRIES_PER_TURN && rowCount < endRowCount && !isFull(); count++) {
       LogEntry entry = endOffsets[slot] < limit ? logs.readCommitted(log, endOffsets[slot]) : null;
       if (entry == null) {
         return false;
@@ -114,6 +118,10 @@ final class EntrySpan {
       sorted[positions[item.slot]++] = item;
     }
     items = Arrays.asList(sorted);
+  }
+
+  int getEntryCount() {
+    return items.size();
   }
 
   boolean isEmpty() {

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Pushes a node's committed entries to its readers. In each period it makes one pass over the new
- * entries and then sends each reader one frame, however many chunks the pass has produced.
+ * entries and then sends each reader one frame, however many chunks the pass has produced. A poll
+ * that may unblock a backlog starts a further pass at once.
  */
 public final class FeedServer {
   private static final int TICK_MILLIS = 40;
@@ -42,7 +43,7 @@ public final class FeedServer {
   private static final long MAX_SLICE_NANOS = Duration.ofMillis(10).toNanos();
 
   /** Bounds a slice under a simulated clock, which stands still during a task. */
-  private static final int MAX_TURNS_PER_SLICE = 64;
+  private static final int MAX_READS_PER_SLICE = 64;
 
   /** The pause between two slices of a pass, in which appends are served. */
   private static final Duration YIELD_DELAY = Duration.ofNanos(20_000);
@@ -52,13 +53,16 @@ public final class FeedServer {
   private final Supplier<@Nullable CompiledPipeline> pipelineSupplier;
   private final ChunkSender sender;
   private final Map<Peer, ReaderSession> sessions = new LinkedHashMap<>();
-  private final CohortScheduler scheduler;
+  private final ReadScheduler scheduler;
   private final Queue<ReaderSession> unflushedSessions = new ArrayDeque<>();
   private long tick;
   private long passTick;
   private long yieldNanos;
   private int periodMillis = TICK_MILLIS;
-  private ChunkSender.@Nullable Turn turn;
+  private ChunkSender.@Nullable Delivery delivery;
+  private long deliveryNanos;
+  private long flushTick;
+  private boolean hasUnflushedChunks;
   private boolean hasStreamChanges;
   private boolean isPassDue;
   private boolean isPassRunning;
@@ -77,7 +81,7 @@ public final class FeedServer {
     this.pipelineSupplier = pipelineSupplier;
     loop = context.loop();
     sender = new ChunkSender(logs);
-    scheduler = new CohortScheduler(logs);
+    scheduler = new ReadScheduler(logs);
     context.network().setHandler(Poll.class, this::onPoll);
     context.network().setHandler(Probe.class, this::onProbe);
     context.metrics().addCollector(sender::collectMetrics);
@@ -91,6 +95,10 @@ public final class FeedServer {
         session.onPoll(
             poll, pipeline == null ? null : pipeline.getTopology(), loop.getMonotonicNanos());
     session.announcePeriod(periodMillis);
+    if (scheduler.onDemandChanged() && !isPassRunning) {
+      isPassRunning = true;
+      scheduleSlice();
+    }
   }
 
   private void onProbe(Peer reader, Probe probe) {
@@ -143,14 +151,22 @@ public final class FeedServer {
   }
 
   private void requestFlush() {
+    hasUnflushedChunks = false;
     if (unflushedSessions.isEmpty()) {
       unflushedSessions.addAll(sessions.values());
     }
   }
 
   private void runSlice() {
-    isSliceScheduled = !(flushSessions() && continuePass() && flushSessions());
-    if (isSliceScheduled) {
+    isSliceScheduled = false;
+    if (!(flushSessions() && continuePass() && flushSessions())) {
+      scheduleSlice();
+    }
+  }
+
+  private void scheduleSlice() {
+    if (!isSliceScheduled) {
+      isSliceScheduled = true;
       yieldNanos = loop.getMonotonicNanos();
       loop.schedule(YIELD_DELAY, this::runSlice);
     }
@@ -175,46 +191,55 @@ public final class FeedServer {
   }
 
   /**
-   * Serves cohorts for one slice; returns whether the pass has ended. The slice lasts as long as
+   * Serves streams for one slice; returns whether the pass has ended. The slice lasts as long as
    * the pause before it, so a saturated node cannot spend all its time on accepting entries that it
    * never serves.
    */
   private boolean continuePass() {
     long startNanos = loop.getMonotonicNanos();
     long sliceNanos = Math.clamp(startNanos - yieldNanos, MIN_SLICE_NANOS, MAX_SLICE_NANOS);
-    for (int turnCount = 0; isPassRunning; ) {
-      if (turnCount == MAX_TURNS_PER_SLICE || loop.getMonotonicNanos() - startNanos > sliceNanos) {
+    long nowNanos = startNanos;
+    for (int readCount = 0; isPassRunning; ) {
+      if (readCount == MAX_READS_PER_SLICE || nowNanos - startNanos > sliceNanos) {
         return false;
       }
-      if (turn == null) {
-        beginTurn();
-      } else if (turn.isComplete()) {
-        scheduler.completeTurn(turn.getCohort(), turn.getSpan());
-        turn = null;
-        turnCount++;
+      if (delivery == null) {
+        deliveryNanos = 0;
+        beginDelivery();
+      } else if (delivery.isComplete()) {
+        scheduler.completeRead(delivery.getRead(), delivery.getSpan(), deliveryNanos);
+        delivery = null;
+        readCount++;
       } else {
-        turn.sendNextChunk();
+        delivery.sendNextChunk();
       }
+      long previousNanos = nowNanos;
+      nowNanos = loop.getMonotonicNanos();
+      deliveryNanos += nowNanos - previousNanos;
     }
     return true;
   }
 
-  /** Begins the next turn or ends the pass. The scheduler's streams change only between turns. */
-  private void beginTurn() {
+  /** Begins the next read or ends the pass. The scheduler's streams change only between reads. */
+  private void beginDelivery() {
     if (isPassDue) {
       isPassDue = false;
       if (hasStreamChanges) {
         updateStreams();
       }
-      scheduler.beginPass(tick * TICK_MILLIS);
+      scheduler.beginPeriod(tick * TICK_MILLIS);
     }
     CompiledPipeline pipeline = pipelineSupplier.get();
-    Cohort cohort = scheduler.selectCohort();
-    if (pipeline == null || cohort == null) {
-      isPassRunning = false;
+    SharedRead read = scheduler.selectRead();
+    isPassRunning = pipeline != null && read != null;
+    if ((flushTick != passTick && !scheduler.hasCurrentReads())
+        || (!isPassRunning && hasUnflushedChunks)) {
+      flushTick = passTick;
       requestFlush();
-    } else {
-      turn = sender.beginTurn(pipeline, cohort);
+    }
+    if (pipeline != null && read != null) {
+      delivery = sender.beginDelivery(pipeline, read);
+      hasUnflushedChunks = true;
     }
   }
 }

@@ -2,11 +2,11 @@ package io.sealflow.storage.feed;
 
 import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.feed.FeedMessages;
-import io.sealflow.protocol.feed.FeedMessages.ChunkCount;
-import io.sealflow.protocol.feed.FeedMessages.EntryCount;
+import io.sealflow.protocol.feed.FeedMessages.Demand;
 import io.sealflow.protocol.feed.FeedMessages.OpenStream;
 import io.sealflow.protocol.feed.FeedMessages.Poll;
 import io.sealflow.protocol.feed.FeedMessages.Status;
+import io.sealflow.protocol.feed.FeedMessages.StreamStatus;
 import io.sealflow.protocol.feed.FeedView;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.topology.Topology;
@@ -72,19 +72,28 @@ final class ReaderSession {
     unansweredPoll = poll;
     for (OpenStream open : poll.opens()) {
       if (topology != null && isPermitted(open, topology)) {
-        streams.putIfAbsent(open.streamId(), new ServedStream(this, open));
+        streams.putIfAbsent(open.streamId(), new ServedStream(this, open, findProgress(open)));
       }
     }
     Map<Long, ServedStream> listedStreams = new LinkedHashMap<>();
-    for (ChunkCount consumed : poll.consumed()) {
-      ServedStream stream = streams.get(consumed.streamId());
+    for (Demand demand : poll.demands()) {
+      ServedStream stream = streams.get(demand.streamId());
       if (stream != null) {
-        stream.recordConsumed(consumed.count());
-        listedStreams.put(consumed.streamId(), stream);
+        stream.setDemand(demand);
+        listedStreams.put(demand.streamId(), stream);
       }
     }
     streams = listedStreams;
     return !poll.opens().isEmpty() || streams.size() != previousCount;
+  }
+
+  /** A stream that replaces another, as after a roll of one of its logs, continues its history. */
+  private StreamProgress findProgress(OpenStream open) {
+    return streams.values().stream()
+        .filter(stream -> stream.isEquivalent(open))
+        .map(stream -> stream.getProgress().copy())
+        .findFirst()
+        .orElseGet(StreamProgress::new);
   }
 
   void queueData(Message data, long sizeBytes) {
@@ -124,16 +133,15 @@ final class ReaderSession {
     if (unansweredPoll == null) {
       return;
     }
-    List<EntryCount> sent = new ArrayList<>();
-    for (ChunkCount polled : unansweredPoll.consumed()) {
-      ServedStream stream = streams.get(polled.streamId());
-      sent.add(
-          new EntryCount(
-              polled.streamId(),
-              stream == null ? FeedMessages.UNKNOWN_STREAM : stream.getSentEntryCount(),
-              stream == null ? 0 : stream.getSentCount()));
+    List<StreamStatus> statuses = new ArrayList<>();
+    for (Demand demand : unansweredPoll.demands()) {
+      ServedStream stream = streams.get(demand.streamId());
+      statuses.add(
+          stream == null
+              ? new StreamStatus(demand.streamId(), FeedMessages.UNKNOWN_STREAM, 0, false)
+              : stream.getStatus());
     }
-    reader.send(new Status(sent, periodMillis));
+    reader.send(new Status(statuses, periodMillis));
     announcedPeriodMillis = periodMillis;
     unansweredPoll = null;
   }

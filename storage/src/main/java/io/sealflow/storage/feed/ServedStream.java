@@ -3,14 +3,17 @@ package io.sealflow.storage.feed;
 import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.feed.FeedMessages;
 import io.sealflow.protocol.feed.FeedMessages.Data;
+import io.sealflow.protocol.feed.FeedMessages.Demand;
 import io.sealflow.protocol.feed.FeedMessages.Fragment;
 import io.sealflow.protocol.feed.FeedMessages.OpenStream;
 import io.sealflow.protocol.feed.FeedMessages.Positions;
+import io.sealflow.protocol.feed.FeedMessages.StreamStatus;
 import io.sealflow.protocol.feed.FeedView;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.RecordCodec;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +22,10 @@ import org.jspecify.annotations.Nullable;
  * with other chunk boundaries; the reader detects that from the offsets.
  */
 final class ServedStream {
-  private static final int FRAGMENT_BYTES = FeedMessages.WINDOW_BYTES / 4;
+  private static final int FRAGMENT_BYTES = FeedMessages.MAX_CHUNK_BYTES / 4;
+
+  /** Bounds what a client can ask for. */
+  private static final int MAX_WINDOW_BYTES = 64 << 20;
 
   /** A chunk that is sent in fragments. */
   private record LargeChunk(ByteBuffer unsent, long id, long entryCount) {}
@@ -29,15 +35,18 @@ final class ServedStream {
   private final FeedView view;
   private final Queue<Long> unconsumedSizes = new ArrayDeque<>();
   private final Positions positions;
+  private final StreamProgress progress;
+  private Demand demand;
   private @Nullable LargeChunk largeChunk;
   private long sentCount;
   private long sentEntryCount;
   private long unconsumedBytes;
-  private long lastTurn;
 
-  ServedStream(ReaderSession session, OpenStream open) {
+  ServedStream(ReaderSession session, OpenStream open, StreamProgress progress) {
     this.session = session;
+    this.progress = progress;
     id = open.streamId();
+    demand = new Demand(id, 0, 0, List.of(), false);
     view = open.view();
     Positions start = open.start();
     positions = new Positions(start.group(), start.logIndexes(), start.offsets().clone());
@@ -51,20 +60,21 @@ final class ServedStream {
     return positions;
   }
 
-  long getSentCount() {
-    return sentCount;
+  StreamProgress getProgress() {
+    return progress;
   }
 
-  long getSentEntryCount() {
-    return sentEntryCount;
+  Demand getDemand() {
+    return demand;
   }
 
-  long getLastTurn() {
-    return lastTurn;
+  StreamStatus getStatus() {
+    return new StreamStatus(id, sentEntryCount, sentCount, progress.isLagging());
   }
 
-  void setLastTurn(long turn) {
-    lastTurn = turn;
+  /** Returns whether {@code open} reads the same group in the same view, as a replacement does. */
+  boolean isEquivalent(OpenStream open) {
+    return view.equals(open.view()) && positions.group().equals(open.start().group());
   }
 
   boolean hasCredit() {
@@ -72,11 +82,18 @@ final class ServedStream {
   }
 
   private boolean canSend() {
-    return unconsumedBytes < FeedMessages.WINDOW_BYTES && session.isWritable();
+    return unconsumedBytes < Math.min(demand.windowBytes(), MAX_WINDOW_BYTES)
+        && session.isWritable();
   }
 
-  void recordConsumed(long consumedCount) {
-    while (!unconsumedSizes.isEmpty() && sentCount - unconsumedSizes.size() < consumedCount) {
+  /** Ignores a demand whose ranges do not match the stream's logs. */
+  void setDemand(Demand newDemand) {
+    if (newDemand.rangeEnds().stream().anyMatch(end -> end.length != positions.offsets().length)) {
+      return;
+    }
+    demand = newDemand;
+    while (!unconsumedSizes.isEmpty()
+        && sentCount - unconsumedSizes.size() < demand.consumedCount()) {
       unconsumedBytes -= unconsumedSizes.remove();
     }
     sendFragments();
@@ -92,7 +109,7 @@ final class ServedStream {
       positions.offsets()[slot] = end.offsets()[index];
     }
     long sizeBytes = chunk.getSizeBytes();
-    if (sizeBytes <= FeedMessages.WINDOW_BYTES) {
+    if (sizeBytes <= FeedMessages.MAX_CHUNK_BYTES) {
       sentEntryCount += chunk.getEntryCount();
       sendMessage(new Data(id, sentCount, chunk), sizeBytes);
     } else {

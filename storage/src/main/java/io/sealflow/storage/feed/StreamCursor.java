@@ -1,30 +1,47 @@
 package io.sealflow.storage.feed;
 
+import io.sealflow.protocol.feed.FeedMessages.Demand;
 import io.sealflow.protocol.feed.FeedMessages.Positions;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
-/** A stream's progress in a pass. A slot is the position of a log among those of its group. */
+/** A stream's offsets and limits. A slot is the position of a log among those of its group. */
 final class StreamCursor {
   /** The offset in a log that the stream does not read. */
   static final long ABSENT = -1;
 
   private final ServedStream stream;
+
+  /** The slot of each log of the stream. */
+  private final int[] slots;
+
   private final long[] offsets;
+
+  /** The committed offsets at the last {@link #beginPeriod}; never below {@link #offsets}. */
   private final long[] endOffsets;
-  private final int logCount;
+
+  /** The end offsets, lowered to what {@link #appliedDemand} allows. */
+  private final long[] limits;
+
+  private @Nullable Demand appliedDemand;
   private long backlog;
+  private long allowedEntryCount;
+  private long committedEntryCount = ABSENT;
 
   StreamCursor(ServedStream stream, int[] groupLogIndexes) {
     this.stream = stream;
-    offsets = new long[groupLogIndexes.length];
-    endOffsets = new long[offsets.length];
-    Arrays.fill(offsets, ABSENT);
     Positions positions = stream.getPositions();
-    logCount = positions.offsets().length;
-    for (int index = 0; index < logCount; index++) {
-      int slot = Arrays.binarySearch(groupLogIndexes, positions.logIndexes()[index]);
-      offsets[slot] = positions.offsets()[index];
+    slots =
+        Arrays.stream(positions.logIndexes())
+            .map(logIndex -> Arrays.binarySearch(groupLogIndexes, logIndex))
+            .toArray();
+    offsets = new long[groupLogIndexes.length];
+    Arrays.fill(offsets, ABSENT);
+    for (int index = 0; index < slots.length; index++) {
+      offsets[slots[index]] = positions.offsets()[index];
     }
+    endOffsets = offsets.clone();
+    limits = offsets.clone();
   }
 
   ServedStream getStream() {
@@ -35,43 +52,102 @@ final class StreamCursor {
     return offsets[slot];
   }
 
-  /** Returns the offset that the stream is to reach in this pass; never below its offset. */
-  long getEndOffset(int slot) {
-    return endOffsets[slot];
+  boolean hasBacklog(int slot) {
+    return offsets[slot] < endOffsets[slot];
   }
 
-  long getBacklog(int slot) {
-    return endOffsets[slot] - offsets[slot];
+  /** Returns the offset that the stream may reach now. Valid after {@link #isReady}. */
+  long getLimit(int slot) {
+    return limits[slot];
   }
 
-  /** Returns whether the stream has entries to read in this pass, and credit for them. */
+  /** Returns whether the reader's credit and ranges allow a chunk. */
   boolean isReady() {
-    return backlog > 0 && stream.hasCredit();
+    if (backlog == 0) {
+      return false;
+    }
+    applyDemand();
+    return allowedEntryCount > 0 && stream.hasCredit();
   }
 
   /** Returns the mean number of entries that remain in one of the stream's logs. */
   double getLag() {
-    return (double) backlog / logCount;
+    return (double) backlog / Math.max(1, slots.length);
   }
 
-  void beginPass(long[] committedOffsets) {
+  /** Returns by slot the end of the first range that has entries to send, or null. */
+  long @Nullable [] findRangeEnd() {
+    for (long[] rangeEnd : stream.getDemand().rangeEnds()) {
+      if (hasBacklogBelow(rangeEnd)) {
+        long[] bySlot = new long[offsets.length];
+        for (int index = 0; index < slots.length; index++) {
+          bySlot[slots[index]] = rangeEnd[index];
+        }
+        return bySlot;
+      }
+    }
+    return null;
+  }
+
+  /** Extends the backlog to {@code committedOffsets}, {@code periodMillis} after the last call. */
+  void beginPeriod(long[] committedOffsets, long periodMillis) {
+    boolean hadBacklog = backlog > 0;
+    boolean wasBlocked = hadBacklog && !isReady();
+    long previousCount = committedEntryCount;
+    committedEntryCount = 0;
     backlog = 0;
-    for (int slot = 0; slot < offsets.length; slot++) {
-      long offset = offsets[slot];
-      endOffsets[slot] = offset == ABSENT ? ABSENT : Math.max(offset, committedOffsets[slot]);
-      backlog += getBacklog(slot);
+    for (int slot : slots) {
+      committedEntryCount += committedOffsets[slot];
+      endOffsets[slot] = Math.max(offsets[slot], committedOffsets[slot]);
+      backlog += endOffsets[slot] - offsets[slot];
+    }
+    appliedDemand = null;
+    if (previousCount != ABSENT) {
+      stream
+          .getProgress()
+          .recordPeriod(periodMillis, hadBacklog, wasBlocked, committedEntryCount - previousCount);
     }
   }
 
   /**
    * Moves to {@code offset}.
    *
-   * @param isBlocked whether this node lacks the entry there, which ends the log for this pass
+   * @param isMissing whether this node lacks the entry there, which ends the log for this period
    */
-  void advance(int slot, long offset, boolean isBlocked) {
-    backlog -= getBacklog(slot);
+  void advance(int slot, long offset, boolean isMissing) {
+    backlog -= (isMissing ? endOffsets[slot] : offset) - offsets[slot];
+    allowedEntryCount -= limits[slot] - offsets[slot];
     offsets[slot] = offset;
-    endOffsets[slot] = isBlocked ? offset : Math.max(offset, endOffsets[slot]);
-    backlog += getBacklog(slot);
+    endOffsets[slot] = isMissing ? offset : endOffsets[slot];
+    limits[slot] = Math.clamp(limits[slot], offset, endOffsets[slot]);
+    allowedEntryCount += limits[slot] - offset;
+  }
+
+  private boolean hasBacklogBelow(long[] rangeEnd) {
+    for (int index = 0; index < slots.length; index++) {
+      if (offsets[slots[index]] < Math.min(rangeEnd[index], endOffsets[slots[index]])) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void applyDemand() {
+    Demand demand = stream.getDemand();
+    if (demand == appliedDemand) {
+      return;
+    }
+    appliedDemand = demand;
+    allowedEntryCount = 0;
+    for (int index = 0; index < slots.length; index++) {
+      int slot = slots[index];
+      long requested = demand.rangeEnds().isEmpty() ? 0 : demand.rangeEnds().getLast()[index];
+      limits[slot] =
+          demand.readsAhead()
+              ? endOffsets[slot]
+              : Math.clamp(requested, offsets[slot], endOffsets[slot]);
+      allowedEntryCount += limits[slot] - offsets[slot];
+    }
   }
 }

@@ -1,32 +1,35 @@
 package io.sealflow.storage.feed;
 
 import io.sealflow.protocol.feed.FeedMessages.Positions;
+import io.sealflow.protocol.feed.FeedView;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.CommittedLogs;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/**
- * The streams that read one group of logs with one type of view.
- *
- * <p>Sharing is decided for each log, because rolls and failovers give the streams different sets
- * of logs. A read of a log goes to every stream at its offset and stops at the offset of the next
- * stream, so streams that are served from the rear merge with those that they reach.
- */
+/** The streams that read one group of logs with one type of view. */
 final class StreamGroup {
   /** A chunk has a fixed cost at both ends, and each span yields one for every stream. */
   private static final int MAX_CHUNKS_PER_SECOND = 1_500;
 
   /** About the time in which a mark becomes a step, so the rows of a step do not delay it. */
-  private static final long MAX_INTERVAL_MILLIS = 80;
+  private static final long MAX_PERIOD_MILLIS = 80;
+
+  /** The entries of each log by which even a stream without lag lets others catch up. */
+  private static final int MERGE_LAG = 32;
 
   private final LogGroup logGroup;
   private final int[] logIndexes;
   private final List<LogId> logIds;
   private final List<StreamCursor> cursors;
-  private long nextGoalMillis;
+  private final boolean isEvaluated;
+  private final long[] endOffsets;
+  private long periodStartMillis;
+  private long nextPeriodMillis;
 
   StreamGroup(LogGroup logGroup, List<ServedStream> streams) {
     this.logGroup = logGroup;
@@ -38,76 +41,87 @@ final class StreamGroup {
             .toArray();
     logIds = Arrays.stream(logIndexes).mapToObj(logGroup::getLog).toList();
     cursors = streams.stream().map(stream -> new StreamCursor(stream, logIndexes)).toList();
+    isEvaluated = streams.getFirst().getView() instanceof FeedView.Rows;
+    endOffsets = new long[logIndexes.length];
   }
 
   List<StreamCursor> getCursors() {
     return cursors;
   }
 
+  boolean hasBacklog() {
+    return cursors.stream().anyMatch(cursor -> cursor.getLag() > 0);
+  }
+
+  boolean isEvaluated() {
+    return isEvaluated;
+  }
+
+  int getLogCount() {
+    return logIndexes.length;
+  }
+
+  /** Returns the committed offset of a log at the start of the period. */
+  long getEndOffset(int slot) {
+    return endOffsets[slot];
+  }
+
+  /** Returns the positions of the logs {@code slots}; {@code offsets} is indexed by slot. */
+  Positions createPositions(int[] slots, long[] offsets) {
+    return new Positions(
+        logGroup,
+        Arrays.stream(slots).map(slot -> logIndexes[slot]).toArray(),
+        Arrays.stream(slots).mapToLong(slot -> offsets[slot]).toArray());
+  }
+
   /**
-   * Makes the present committed offsets the goal of every stream. A group with many streams keeps
-   * its previous goal for several passes, so that it gets fewer and larger chunks.
+   * Adds the newly committed entries to the backlog of every stream. A group with many streams
+   * skips some calls, so that it gets fewer and larger chunks.
    */
-  void beginPass(CommittedLogs logs, long nowMillis) {
-    if (nowMillis < nextGoalMillis) {
+  void beginPeriod(CommittedLogs logs, long nowMillis) {
+    if (nowMillis < nextPeriodMillis) {
       return;
     }
-    long[] committedOffsets = new long[logIndexes.length];
-    Arrays.setAll(committedOffsets, slot -> logs.getCommittedOffset(logIds.get(slot)));
-    cursors.forEach(cursor -> cursor.beginPass(committedOffsets));
+    Arrays.setAll(endOffsets, slot -> logs.getCommittedOffset(logIds.get(slot)));
+    cursors.forEach(cursor -> cursor.beginPeriod(endOffsets, nowMillis - periodStartMillis));
+    periodStartMillis = nowMillis;
     if (cursors.stream().anyMatch(StreamCursor::isReady)) {
-      nextGoalMillis =
-          nowMillis
-              + Math.min(MAX_INTERVAL_MILLIS, 1_000L * cursors.size() / MAX_CHUNKS_PER_SECOND);
+      nextPeriodMillis =
+          nowMillis + Math.min(MAX_PERIOD_MILLIS, 1_000L * cursors.size() / MAX_CHUNKS_PER_SECOND);
     }
   }
 
   /**
-   * Returns the cohort for the log in which {@code target} is furthest behind, so that its logs
-   * advance evenly. It includes each other log in which exactly the same streams are with it.
+   * Plans a read for the ready stream with the smallest lag, among the lagging or the other ones.
+   * Streams with up to twice its lag share a scan with it, so the lags that are evaluated
+   * separately form a geometric series. Only lagging streams wait for other readers.
+   *
+   * @return null if nothing can be read for such a stream now
    */
-  Cohort createCohort(StreamCursor target) {
-    int primarySlot = 0;
-    for (int slot = 1; slot < logIndexes.length; slot++) {
-      primarySlot = target.getBacklog(slot) > target.getBacklog(primarySlot) ? slot : primarySlot;
-    }
-    List<StreamCursor> members = new ArrayList<>();
-    boolean[] isExcluded = new boolean[logIndexes.length];
-    long[] limits = new long[logIndexes.length];
-    Arrays.setAll(limits, target::getEndOffset);
+  @Nullable SharedRead planRead(boolean isLagging) {
+    List<StreamCursor> readyCursors = new ArrayList<>();
     for (StreamCursor cursor : cursors) {
-      if (!cursor.getStream().hasCredit()) {
-        continue;
+      if (cursor.isReady()) {
+        readyCursors.add(cursor);
       }
-      boolean isMember = cursor.getOffset(primarySlot) == target.getOffset(primarySlot);
-      if (isMember) {
-        members.add(cursor);
-      }
-      for (int slot = 0; slot < limits.length; slot++) {
-        long offset = cursor.getOffset(slot);
-        isExcluded[slot] |= isMember != (offset == target.getOffset(slot));
-        if (offset > target.getOffset(slot)) {
-          limits[slot] = Math.min(limits[slot], offset);
+    }
+    readyCursors.sort(Comparator.comparingDouble(StreamCursor::getLag));
+    double maxLag = 0;
+    for (StreamCursor first : readyCursors) {
+      if (first.getStream().getProgress().isLagging() == isLagging && first.getLag() > maxLag) {
+        maxLag = 2 * first.getLag() + MERGE_LAG;
+        SharedRead read =
+            new SharedScan(this, readyCursors, maxLag, isLagging && isEvaluated).planRead();
+        if (read != null) {
+          return read;
         }
       }
     }
-    int[] includedLogs = new int[limits.length];
-    long[] offsets = new long[limits.length];
-    int count = 0;
-    for (int slot = 0; slot < limits.length; slot++) {
-      if (!isExcluded[slot] && target.getBacklog(slot) > 0) {
-        includedLogs[count] = logIndexes[slot];
-        offsets[count] = target.getOffset(slot);
-        limits[count++] = limits[slot];
-      }
-    }
-    Positions start =
-        new Positions(logGroup, Arrays.copyOf(includedLogs, count), Arrays.copyOf(offsets, count));
-    return new Cohort(this, members, start, Arrays.copyOf(limits, count));
+    return null;
   }
 
-  /** Moves the cursors of {@code cohort} to the end of {@code span}. */
-  void advance(Cohort cohort, EntrySpan span) {
+  /** Moves the cursors of {@code read} to the end of {@code span}, which took {@code nanos}. */
+  void advance(SharedRead read, EntrySpan span, long nanos) {
     Positions end = span.getEnd();
     int slot = 0;
     for (int index = 0; index < end.offsets().length; index++) {
@@ -115,10 +129,15 @@ final class StreamGroup {
         slot++;
       }
       long offset = end.offsets()[index];
-      boolean isBlocked = !span.isFull() && offset < cohort.limits()[index];
-      for (StreamCursor cursor : cohort.cursors()) {
-        cursor.advance(slot, offset, isBlocked);
+      boolean isMissing = !span.isFull() && offset < read.limits()[index];
+      if (isMissing || offset > read.start().offsets()[index]) {
+        for (StreamCursor cursor : read.cursors()) {
+          cursor.advance(slot, offset, isMissing);
+        }
       }
     }
+    read.cursors()
+        .forEach(
+            cursor -> cursor.getStream().getProgress().recordSpan(span.getEntryCount(), nanos));
   }
 }

@@ -11,7 +11,7 @@ final class FixedLocator implements LogLocator {
   private final int[] preferredNodes;
 
   FixedLocator() {
-    this(IntStream.range(0, FeedTest.LOG_COUNT).toArray());
+    this(IntStream.range(0, FeedFixture.LOG_COUNT).toArray());
   }
 
   FixedLocator(int[] preferredNodes) {

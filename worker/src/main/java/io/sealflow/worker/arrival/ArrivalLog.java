@@ -14,7 +14,9 @@ import io.sealflow.worker.arrival.ArrivalMessages.ConfirmationRequest;
 import io.sealflow.worker.arrival.ArrivalMessages.RowMissing;
 import io.sealflow.worker.arrival.ArrivalMessages.RowQuery;
 import io.sealflow.worker.arrival.ArrivalMessages.WriterBehind;
+import io.sealflow.worker.arrival.ArrivalMessages.WriterFrontier;
 import io.sealflow.worker.election.WriterElection;
+import io.sealflow.worker.input.InputDriver;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.OutputLog;
 import io.sealflow.worker.shard.OutputPosition;
@@ -46,7 +48,8 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   private final ArrivalLogs owner;
   private final ShardContext context;
   private final LogId log;
-  private final Supplier<Frontier> appliedFrontier;
+  private final InputDriver driver;
+  private final BacklogOrder backlogOrder;
   private final int maxPendingRows;
   private final OutputDifference difference;
   private final ConfirmedRows confirmedRows;
@@ -66,12 +69,13 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
       ShardContext context,
       LogId log,
       long offset,
-      Supplier<Frontier> appliedFrontier,
+      InputDriver driver,
       Supplier<Frontier> startedFrontier) {
     this.owner = owner;
     this.context = context;
     this.log = log;
-    this.appliedFrontier = appliedFrontier;
+    this.driver = driver;
+    backlogOrder = new BacklogOrder(context, log, driver);
     maxPendingRows = owner.getMaxPendingRows();
     difference = new OutputDifference(offset);
     confirmedRows = new ConfirmedRows(maxPendingRows);
@@ -88,6 +92,9 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
       sendConfirmation(output);
     }
     advanceLog();
+    if (writer != null) {
+      backlogOrder.onOutput(hasCredit());
+    }
   }
 
   @Override
@@ -96,10 +103,12 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
     advanceLog();
   }
 
+  /** A standby learns of a commit after the writer, so it needs more credit to follow it. */
   @Override
   public boolean hasCredit() {
-    return difference.getProducedCount() - difference.getSettledCount() < maxPendingRows
-        && difference.getPendingBytes() < PENDING_BYTES_PER_ROW * maxPendingRows;
+    long maxRows = backlogOrder.isFollowing() ? 2L * maxPendingRows : maxPendingRows;
+    return difference.getProducedCount() - difference.getSettledCount() < maxRows
+        && difference.getPendingBytes() < PENDING_BYTES_PER_ROW * maxRows;
   }
 
   @Override
@@ -113,7 +122,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
    */
   @Override
   public @Nullable Frontier getRequiredFrontier() {
-    if (requiredFrontier != null && appliedFrontier.get().hasReached(requiredFrontier)) {
+    if (requiredFrontier != null && driver.getFrontier().hasReached(requiredFrontier)) {
       requiredFrontier = null;
     }
     return requiredFrontier;
@@ -218,6 +227,17 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
     return difference.getUnmatchedLogRowCount() >= maxPendingRows;
   }
 
+  boolean isLeading() {
+    return !isStopped && backlogOrder.isLeading();
+  }
+
+  /** The writers of two outputs of a shard would otherwise wait for each other. */
+  void onWriterFrontier(WriterFrontier message) {
+    if (!isStopped && writer == null && !owner.isLeading(context)) {
+      backlogOrder.followWriter(message.frontier());
+    }
+  }
+
   void onConfirmation(Confirmation confirmation) {
     if (writer != null) {
       confirmedRows.addHashes(confirmation.hashes());
@@ -227,6 +247,9 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
 
   void onConfirmationRequest(int nodeId) {
     if (!isStopped) {
+      if (nodeId != writerNode && backlogOrder.isFollowing()) {
+        backlogOrder.followWriter(null);
+      }
       writerNode = nodeId;
       difference.getUnwritten().forEach(this::sendConfirmation);
     }
@@ -240,7 +263,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
       if (query.isFromWriter()) {
         onConfirmationRequest(nodeId);
       }
-    } else if (appliedFrontier.get().hasReached(query.frontier())) {
+    } else if (driver.getFrontier().hasReached(query.frontier())) {
       context.sendMessage(nodeId, new RowMissing(log, query.queryId(), difference.getOffset()));
     } else if (query.isFromWriter()) {
       requiredFrontier = query.frontier();
@@ -266,6 +289,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
       return;
     }
     confirmedRows.onTick();
+    backlogOrder.onTick(writer != null);
     boolean isWriting = writer != null && subscription == null;
     if (isWriting && !Objects.requireNonNull(writer).hasCredit()) {
       audit.reset();

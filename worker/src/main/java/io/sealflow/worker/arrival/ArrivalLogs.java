@@ -11,8 +11,10 @@ import io.sealflow.worker.arrival.ArrivalMessages.ConfirmationRequest;
 import io.sealflow.worker.arrival.ArrivalMessages.RowMissing;
 import io.sealflow.worker.arrival.ArrivalMessages.RowQuery;
 import io.sealflow.worker.arrival.ArrivalMessages.WriterBehind;
+import io.sealflow.worker.arrival.ArrivalMessages.WriterFrontier;
 import io.sealflow.worker.arrival.ArrivalMessages.WriterHeartbeat;
 import io.sealflow.worker.election.WriterElections;
+import io.sealflow.worker.input.InputDriver;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.OutputLog;
 import io.sealflow.worker.shard.ShardContext;
@@ -42,6 +44,10 @@ public final class ArrivalLogs {
         ConfirmationRequest::log,
         (log, nodeId, _) -> log.onConfirmationRequest(nodeId));
     setHandler(RowQuery.class, RowQuery::log, ArrivalLog::onRowQuery);
+    setHandler(
+        WriterFrontier.class,
+        WriterFrontier::log,
+        (log, _, message) -> log.onWriterFrontier(message));
     setHandler(RowMissing.class, RowMissing::log, ArrivalLog::onRowMissing);
     setHandler(WriterBehind.class, WriterBehind::log, (log, _, reply) -> log.onWriterBehind(reply));
     node.loop()
@@ -51,17 +57,16 @@ public final class ArrivalLogs {
   /**
    * Opens an output that has been compared with its log up to {@code offset}.
    *
-   * @param appliedFrontier returns input whose output has all been appended
+   * @param driver its frontier is input whose output has all been appended
    * @param startedFrontier returns input that suffices to produce all appended output
    */
   public OutputLog openLog(
       ShardContext context,
       LogId log,
       long offset,
-      Supplier<Frontier> appliedFrontier,
+      InputDriver driver,
       Supplier<Frontier> startedFrontier) {
-    ArrivalLog opened =
-        new ArrivalLog(this, context, log, offset, appliedFrontier, startedFrontier);
+    ArrivalLog opened = new ArrivalLog(this, context, log, offset, driver, startedFrontier);
     logs.put(log, opened);
     return opened;
   }
@@ -76,6 +81,13 @@ public final class ArrivalLogs {
 
   int getMaxPendingRows() {
     return maxPendingRows;
+  }
+
+  /** Returns whether this node sets the order of the input for any output of a shard. */
+  boolean isLeading(ShardContext shard) {
+    return shard.getOutputLogs().stream()
+        .map(logs::get)
+        .anyMatch(log -> log != null && log.isLeading());
   }
 
   void recordMismatch() {

@@ -6,6 +6,7 @@ import io.sealflow.protocol.wire.MessageCatalog;
 import io.sealflow.protocol.wire.MessageType;
 import io.sealflow.worker.shard.Frontier;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The messages between the replicas of a shard in mode ARRIVAL. */
 public final class ArrivalMessages implements MessageCatalog {
@@ -42,6 +43,14 @@ public final class ArrivalMessages implements MessageCatalog {
    */
   @MessageType(id = 414)
   public record RowMissing(LogId log, long queryId, long logOffset) implements Message {}
+
+  /**
+   * Tells a standby the order in which the writer reads a backlog.
+   *
+   * @param frontier the input that the writer has processed; null when the backlog has ended
+   */
+  @MessageType(id = 416)
+  public record WriterFrontier(LogId log, @Nullable Frontier frontier) implements Message {}
 
   /**
    * States that the sender is the writer, could write, and has not reached the query's frontier.

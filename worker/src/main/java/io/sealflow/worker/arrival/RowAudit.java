@@ -12,9 +12,10 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks the peers about a row that stays at the head of the pending output. A confluent stage's
- * output only grows with its input, so a peer that has processed the same input without producing
- * the row proves a mismatch. No timeout is taken as proof.
+ * Asks the peers about the head of the pending output: on the writer when it stays there, and on a
+ * standby when it is a second old, as behind a slow writer. A confluent stage's output only grows
+ * with its input, so a peer that has processed the same input without producing the row proves a
+ * mismatch. No timeout is taken as proof.
  */
 final class RowAudit {
   private static final int WRITER_PERIOD_TICKS = 3;
@@ -32,6 +33,11 @@ final class RowAudit {
   private long headVersion;
   private int stalledTickCount;
 
+  // A sample of the output: its count, and input that suffices to produce it.
+  private long sampledCount;
+  private @Nullable Frontier sampledFrontier;
+  private int sampleTickCount;
+
   RowAudit(
       ShardContext context,
       LogId log,
@@ -45,16 +51,36 @@ final class RowAudit {
 
   void onTick(boolean isWriter) {
     PendingOutput head = difference.getHead();
+    boolean isStandbyQueryDue = !isWriter && hasSampleWaited();
     if (head == null || head.isMarker() || headVersion != difference.getHeadVersion()) {
       reset();
-      return;
+    } else {
+      stalledTickCount++;
     }
-    if (++stalledTickCount % (isWriter ? WRITER_PERIOD_TICKS : STANDBY_PERIOD_TICKS) != 0) {
-      return;
+    boolean isWriterQueryDue =
+        isWriter && stalledTickCount > 0 && stalledTickCount % WRITER_PERIOD_TICKS == 0;
+    if (head != null && !head.isMarker() && (isStandbyQueryDue || isWriterQueryDue)) {
+      sendQuery(head, isWriter);
     }
+  }
+
+  /** Returns true once in each period while the output of a period ago is not yet in the log. */
+  private boolean hasSampleWaited() {
+    if (difference.getSettledCount() < sampledCount) {
+      return ++sampleTickCount % STANDBY_PERIOD_TICKS == 0;
+    }
+    sampledCount = difference.getProducedCount();
+    sampledFrontier = difference.getHead() == null ? null : startedFrontier.get();
+    sampleTickCount = 0;
+    return false;
+  }
+
+  private void sendQuery(PendingOutput head, boolean isWriter) {
+    Frontier sufficient =
+        isWriter || sampledFrontier == null ? startedFrontier.get() : sampledFrontier;
     // The frontier stays the same, so that a lagging peer eventually reaches it.
+    Frontier frontier = query == null ? sufficient : query.frontier();
     long queryId = query == null ? context.node().loop().getRandom().nextLong() : query.queryId();
-    Frontier frontier = query == null ? startedFrontier.get() : query.frontier();
     query = new RowQuery(log, queryId, head.hashes()[head.from()], frontier, isWriter);
     for (int nodeId : context.getPeerNodes()) {
       context.sendMessage(nodeId, query);

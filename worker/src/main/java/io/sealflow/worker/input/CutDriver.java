@@ -1,7 +1,9 @@
 package io.sealflow.worker.input;
 
+import io.sealflow.logclient.feed.FeedReader;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.engine.StageEngine;
+import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.feed.FeedView;
 import io.sealflow.protocol.id.GroupPosition;
 import io.sealflow.protocol.id.LogGroup;
@@ -25,6 +27,11 @@ import org.jspecify.annotations.Nullable;
 public final class CutDriver implements InputDriver {
   private static final int MAX_ROWS_PER_CALL = 1 << 15;
 
+  /** The cuts that are requested ahead. With up to 100 cuts a second, more than a round trip. */
+  private static final int MAX_REQUESTED_CUTS = 64;
+
+  private static final int CUT_WINDOW_BYTES = 1 << 20;
+
   /** The feeds that read one group; they advance together. */
   private record Origin(InputTracker tracker, List<OrderBuffer> buffers) {}
 
@@ -32,8 +39,13 @@ public final class CutDriver implements InputDriver {
   private final StepRunner steps;
   private final Map<LogGroup, Origin> origins = new LinkedHashMap<>();
   private final List<Origin> originsByFeed = new ArrayList<>();
-  private final ChunkQueue cutChunks;
+  private final List<OrderBuffer> buffers = new ArrayList<>();
+  private final FeedReader cutReader;
+
+  /** The next cuts, whose ranges have been requested. */
   private final Queue<LogEntry> cuts = new ArrayDeque<>();
+
+  private final Queue<LogEntry> laterCuts = new ArrayDeque<>();
   private long cutOffset;
 
   // The progress within the cut at cutOffset.
@@ -47,6 +59,7 @@ public final class CutDriver implements InputDriver {
       StageEngine engine,
       StepRunner steps,
       Frontier start,
+      int windowBytes,
       long bufferBytes) {
     this.engine = engine;
     this.steps = steps;
@@ -56,20 +69,30 @@ public final class CutDriver implements InputDriver {
       Origin origin =
           origins.computeIfAbsent(
               position.group(), _ -> new Origin(new InputTracker(position), new ArrayList<>()));
-      origin.buffers.add(new OrderBuffer(context, feed, position, bufferBytes));
+      buffers.add(
+          new OrderBuffer(
+              feed, FeedInput.openRows(context, feed, position, windowBytes), bufferBytes));
+      origin.buffers.add(buffers.getLast());
       origin.buffers.sort(Comparator.comparingInt(OrderBuffer::getFeed));
       originsByFeed.add(origin);
     }
-    cutChunks =
-        new ChunkQueue(
-            context, context.getCutGroup(), 0, new FeedView.Entries(), new long[] {cutOffset});
+    cutReader =
+        context
+            .feeds()
+            .openReader(
+                context.getCutGroup(),
+                0,
+                new FeedView.Entries(),
+                new long[] {cutOffset},
+                CUT_WINDOW_BYTES,
+                context.listener()::onReady);
+    // Until a cut shows the order of a backlog, the servers would send it in another one.
+    buffers.forEach(buffer -> buffer.getInput().setReadAhead(false));
   }
 
   @Override
   public boolean processInput(@Nullable Frontier limit) {
-    if (cuts.isEmpty() && !cutChunks.isEmpty()) {
-      cuts.addAll(cutChunks.removeChunk().entries());
-    }
+    requestCuts();
     if (!(cuts.peek() instanceof LogEntry.Cut cut)) {
       return false;
     }
@@ -99,7 +122,7 @@ public final class CutDriver implements InputDriver {
 
   @Override
   public boolean hasPendingInput() {
-    return !cuts.isEmpty() || !cutChunks.isEmpty();
+    return !cuts.isEmpty() || !laterCuts.isEmpty() || cutReader.hasChunk();
   }
 
   @Override
@@ -112,16 +135,43 @@ public final class CutDriver implements InputDriver {
 
   @Override
   public long getReceivedBytes() {
-    return origins.values().stream()
-        .flatMap(origin -> origin.buffers.stream())
-        .mapToLong(OrderBuffer::getReceivedBytes)
-        .sum();
+    return buffers.stream().mapToLong(buffer -> buffer.getInput().getReceivedBytes()).sum();
   }
 
   @Override
   public void close() {
-    cutChunks.close();
-    origins.values().forEach(origin -> origin.buffers.forEach(OrderBuffer::close));
+    cutReader.close();
+    buffers.forEach(buffer -> buffer.getInput().close());
+  }
+
+  /** Requests the ranges of the next cuts, and reads beyond them only if no later cut is known. */
+  private void requestCuts() {
+    while (cuts.size() < MAX_REQUESTED_CUTS && fetchCut()) {
+      LogEntry entry = laterCuts.remove();
+      cuts.add(entry);
+      if (entry instanceof LogEntry.Cut cut) {
+        cut.inputs().forEach(this::requestRange);
+      }
+    }
+    if (!cuts.isEmpty()) {
+      boolean isLastCutRequested = cuts.size() < MAX_REQUESTED_CUTS;
+      buffers.forEach(
+          buffer -> buffer.getInput().setReadAhead(isLastCutRequested && buffer.hasSpace()));
+    }
+  }
+
+  private boolean fetchCut() {
+    FeedChunk chunk = laterCuts.isEmpty() ? cutReader.pollChunk() : null;
+    if (chunk != null) {
+      laterCuts.addAll(chunk.entries());
+    }
+    return !laterCuts.isEmpty();
+  }
+
+  private void requestRange(GroupPosition end) {
+    for (OrderBuffer buffer : Objects.requireNonNull(origins.get(end.group())).buffers) {
+      buffer.getInput().requestRange(end.offsets());
+    }
   }
 
   /** Returns false if it has to wait for an entry. */
@@ -134,7 +184,7 @@ public final class CutDriver implements InputDriver {
         logIndex++;
       } else if (rowCount >= MAX_ROWS_PER_CALL) {
         return true;
-      } else if (requestEntry(origin, offset)) {
+      } else if (fetchEntry(origin, offset)) {
         rowCount += processEntry(origin, offset);
       } else {
         return false;
@@ -145,10 +195,10 @@ public final class CutDriver implements InputDriver {
     return true;
   }
 
-  private boolean requestEntry(Origin origin, long offset) {
+  private boolean fetchEntry(Origin origin, long offset) {
     boolean hasArrived = true;
     for (OrderBuffer buffer : origin.buffers) {
-      hasArrived &= buffer.requestEntry(logIndex, offset);
+      hasArrived &= buffer.fetchEntry(logIndex, offset);
     }
     return hasArrived;
   }

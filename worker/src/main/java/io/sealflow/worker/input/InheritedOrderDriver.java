@@ -1,7 +1,7 @@
 package io.sealflow.worker.input;
 
 import io.sealflow.protocol.engine.StageEngine;
-import io.sealflow.protocol.feed.FeedView;
+import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.id.GroupPosition;
 import io.sealflow.protocol.seal.SealStep;
 import io.sealflow.worker.shard.Frontier;
@@ -18,26 +18,25 @@ public final class InheritedOrderDriver implements InputDriver {
   private final StepRunner steps;
   private final int feed;
   private final InputTracker tracker;
-  private final ChunkQueue chunks;
+  private final FeedInput chunks;
   private final Queue<ChunkEntry> entries = new ArrayDeque<>();
 
   public InheritedOrderDriver(
-      ShardContext context, StageEngine engine, StepRunner steps, Frontier start) {
+      ShardContext context, StageEngine engine, StepRunner steps, Frontier start, int windowBytes) {
     this.context = context;
     this.engine = engine;
     this.steps = steps;
     feed = context.getStage().feeds().getFirst();
     GroupPosition position = start.feeds().getFirst();
-    tracker = new InputTracker(position);
-    int shard = context.id().shard();
-    FeedView view = new FeedView.Rows(feed, shard);
-    chunks = new ChunkQueue(context, position.group(), shard, view, position.offsets());
+    chunks = FeedInput.openRows(context, feed, position, windowBytes);
+    tracker = chunks.getTracker();
   }
 
   @Override
   public boolean processInput(@Nullable Frontier limit) {
-    if (entries.isEmpty() && !chunks.isEmpty()) {
-      entries.addAll(ChunkEntry.splitChunk(chunks.removeChunk()));
+    FeedChunk chunk = entries.isEmpty() ? chunks.pollChunk() : null;
+    if (chunk != null) {
+      entries.addAll(ChunkEntry.splitChunk(chunk));
     }
     ChunkEntry entry = entries.peek();
     if (entry == null) {
@@ -63,7 +62,7 @@ public final class InheritedOrderDriver implements InputDriver {
 
   @Override
   public boolean hasPendingInput() {
-    return !entries.isEmpty() || !chunks.isEmpty();
+    return !entries.isEmpty() || chunks.hasChunk();
   }
 
   @Override

@@ -1,6 +1,8 @@
 package io.sealflow.worker.input;
 
+import io.sealflow.protocol.control.ShardStatus.GroupOffsets;
 import io.sealflow.worker.shard.Frontier;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Decides in which order a shard replica's engine gets rows and steps. */
@@ -18,6 +20,23 @@ public interface InputDriver {
     return false;
   }
 
+  /**
+   * Sets, for some sources, the offsets from which no entry is processed; null lifts them all. An
+   * ordered shard reads what its cuts name, so its limits are the sequencer's.
+   */
+  default void setLimit(@Nullable List<GroupOffsets> ends) {}
+
+  /**
+   * In mode ARRIVAL, reads next what the writer has read up to {@code frontier}, and nothing beyond
+   * it. Null returns to reading whatever arrives.
+   */
+  default void followWriter(@Nullable Frontier frontier) {}
+
+  /** In mode ARRIVAL, returns whether a server has had a backlog for this replica for a while. */
+  default boolean isLagging() {
+    return false;
+  }
+
   /** Returns whether the engine has been flushed and {@link #getFrontier} describes its state. */
   boolean isAtBoundary();
 
@@ -26,7 +45,7 @@ public interface InputDriver {
 
   Frontier getFrontier();
 
-  /** Returns the encoded bytes that have arrived since the replica started. */
+  /** Returns the encoded bytes that have been read since the replica started. */
   long getReceivedBytes();
 
   void close();

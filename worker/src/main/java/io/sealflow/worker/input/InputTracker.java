@@ -1,6 +1,5 @@
 package io.sealflow.worker.input;
 
-import io.sealflow.logclient.feed.Feeds;
 import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.id.GroupPosition;
 import io.sealflow.protocol.id.LogGroup;
@@ -32,6 +31,10 @@ public final class InputTracker {
     return false;
   }
 
+  public LogGroup getGroup() {
+    return group;
+  }
+
   boolean isSource() {
     return group.kind() == LogGroup.Kind.SOURCE;
   }
@@ -44,7 +47,11 @@ public final class InputTracker {
     return new GroupPosition(group, offsets.clone(), completedSteps.clone());
   }
 
-  public void advance(FeedChunk.Range range) {
+  public void advance(FeedChunk chunk) {
+    chunk.ranges().forEach(this::advance);
+  }
+
+  void advance(FeedChunk.Range range) {
     setOffset(range.logIndex(), range.toOffset());
     if (range.completedStep() != 0) {
       completedSteps = extendTo(completedSteps, range.logIndex());
@@ -63,22 +70,31 @@ public final class InputTracker {
    */
   public boolean coversStep(SealStep step, Topology topology) {
     return isSource()
-        ? findUncoveredLog(step) == Feeds.NO_LOG
+        ? hasReached(getStepOffsets(step))
         : coversMarkers(step, topology.stages().get(topology.outputs().get(group.index()).stage()));
   }
 
-  /** Returns a log of this source in which {@code step} lies ahead, or {@link Feeds#NO_LOG}. */
-  int findUncoveredLog(SealStep step) {
+  /** Returns the offsets that {@code step} names in this source; 0 for the other logs. */
+  long[] getStepOffsets(SealStep step) {
+    long[] stepOffsets = new long[offsets.length];
     for (SealStep.SourceAdvance advance : step.advances()) {
       if (advance.source() == group.index()) {
         for (LogPosition position : advance.positions()) {
-          if (getOffset(position.log().index()) < position.offset()) {
-            return position.log().index();
-          }
+          stepOffsets = extendTo(stepOffsets, position.log().index());
+          stepOffsets[position.log().index()] = position.offset();
         }
       }
     }
-    return Feeds.NO_LOG;
+    return stepOffsets;
+  }
+
+  boolean hasReached(long[] endOffsets) {
+    for (int logIndex = 0; logIndex < endOffsets.length; logIndex++) {
+      if (getOffset(logIndex) < endOffsets[logIndex]) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private boolean coversMarkers(SealStep step, Stage upstream) {

@@ -11,6 +11,7 @@ public final class StepRunner {
   private final ShardContext context;
   private final StageEngine engine;
   private final LongConsumer onStepFinished;
+  private @Nullable SealStep nextStep;
   private long appliedStep;
   private boolean isRunning;
 
@@ -40,7 +41,10 @@ public final class StepRunner {
 
   /** Returns null if the stage reads no steps or this node does not know the next one. */
   @Nullable SealStep getNextStep() {
-    return context.readsSteps() ? context.metadata().getStep(appliedStep + 1) : null;
+    if (context.readsSteps() && (nextStep == null || nextStep.number() != appliedStep + 1)) {
+      nextStep = context.metadata().getStep(appliedStep + 1);
+    }
+    return nextStep;
   }
 
   boolean isRelevant(SealStep step) {

@@ -1,14 +1,12 @@
 package io.sealflow.worker.input;
 
-import io.sealflow.logclient.feed.Feeds;
 import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.BatchDecoder;
+import io.sealflow.protocol.control.ShardStatus.GroupOffsets;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.feed.FeedChunk;
-import io.sealflow.protocol.feed.FeedView;
 import io.sealflow.protocol.id.GroupPosition;
 import io.sealflow.protocol.seal.SealStep;
-import io.sealflow.protocol.topology.Stage;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.ShardContext;
 import java.util.ArrayList;
@@ -18,43 +16,49 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Drives a shard in mode ARRIVAL or SEAL: rows in the order of their arrival, and each step as soon
- * as every awaited feed has been read up to it.
+ * as every awaited feed has been read up to it. A backlog is requested in the order of the steps.
+ * While a step is pending, a shard in mode SEAL takes from a source only what that step needs.
  */
 public final class UnorderedDriver implements InputDriver {
   private static final ThreadLocal<ArrayArena> DECODING_ARENA =
       ThreadLocal.withInitial(ArrayArena::new);
 
-  private record Input(int feed, boolean isAwaited, InputTracker tracker, ChunkQueue chunks) {}
+  private record Input(int feed, boolean isAwaited, FeedInput chunks) {
+    InputTracker getTracker() {
+      return chunks.getTracker();
+    }
+  }
 
   private final ShardContext context;
   private final StageEngine engine;
   private final StepRunner steps;
   private final BooleanSupplier hasSpillSpace;
-  private final boolean isArrival;
+  private final boolean isSealed;
   private final List<Input> inputs = new ArrayList<>();
   private int nextInputIndex;
+  private boolean isFollowing;
 
   public UnorderedDriver(
       ShardContext context,
       StageEngine engine,
       StepRunner steps,
       Frontier start,
+      int windowBytes,
       BooleanSupplier hasSpillSpace) {
     this.context = context;
     this.engine = engine;
     this.steps = steps;
     this.hasSpillSpace = hasSpillSpace;
-    isArrival = context.getStage().mode() == Stage.Mode.ARRIVAL;
+    isSealed = context.getStage().mode().emitsOnlyAtSteps();
     for (GroupPosition position : start.feeds()) {
       int feed = context.getStage().feeds().get(inputs.size());
-      FeedView view = new FeedView.Rows(feed, context.id().shard());
       inputs.add(
           new Input(
               feed,
               context.topology().feeds().get(feed).awaited(),
-              new InputTracker(position),
-              new ChunkQueue(context, position.group(), Feeds.ALL_LOGS, view, position.offsets())));
+              FeedInput.openRows(context, feed, position, windowBytes)));
     }
+    requestSteps();
   }
 
   @Override
@@ -68,23 +72,57 @@ public final class UnorderedDriver implements InputDriver {
 
   @Override
   public boolean processInput(@Nullable Frontier limit) {
+    requestSteps();
+    if (limit != null && isFollowing) {
+      followWriter(limit);
+    }
     if (beginReadyStep(limit)) {
       return true;
     }
-    SealStep step = steps.getNextStep();
     for (int turn = 0; turn < inputs.size(); turn++) {
       int index = nextInputIndex;
       nextInputIndex = (index + 1) % inputs.size();
       Input input = inputs.get(index);
-      input.chunks.setAdmittedLog(chooseAdmittedLog(input, step));
-      if (!input.chunks.isEmpty()
-          && !isDeferred(input, step)
-          && (limit == null || !input.tracker.getPosition().hasReached(limit.feeds().get(index)))) {
-        processChunk(input);
+      FeedChunk chunk =
+          limit == null
+              ? pollChunk(input)
+              : pollChunkBelow(input, limit.feeds().get(index).offsets());
+      if (chunk != null) {
+        processChunk(input, chunk);
         return true;
       }
     }
     return false;
+  }
+
+  @Override
+  public void setLimit(@Nullable List<GroupOffsets> ends) {
+    for (Input input : inputs) {
+      input.chunks.setLimit(GroupOffsets.findOffsets(ends, input.getTracker().getGroup()));
+    }
+    requestSteps();
+    context.listener().onReady();
+  }
+
+  @Override
+  public void followWriter(@Nullable Frontier frontier) {
+    if (isFollowing != (frontier != null)) {
+      isFollowing = frontier != null;
+      for (Input input : inputs) {
+        if (isFollowing) {
+          input.chunks.restart();
+        }
+        input.chunks.setReadAhead(!isFollowing);
+      }
+    }
+    for (int index = 0; frontier != null && index < inputs.size(); index++) {
+      inputs.get(index).chunks.requestRange(frontier.feeds().get(index).offsets());
+    }
+  }
+
+  @Override
+  public boolean isLagging() {
+    return inputs.stream().anyMatch(input -> input.chunks.isLagging());
   }
 
   @Override
@@ -94,13 +132,13 @@ public final class UnorderedDriver implements InputDriver {
 
   @Override
   public boolean hasPendingInput() {
-    return steps.getNextStep() != null || inputs.stream().anyMatch(in -> !in.chunks.isEmpty());
+    return steps.getNextStep() != null || inputs.stream().anyMatch(in -> in.chunks.hasChunk());
   }
 
   @Override
   public Frontier getFrontier() {
     return new Frontier(
-        inputs.stream().map(input -> input.tracker.getPosition()).toList(),
+        inputs.stream().map(input -> input.getTracker().getPosition()).toList(),
         0,
         steps.getAppliedStep());
   }
@@ -115,9 +153,20 @@ public final class UnorderedDriver implements InputDriver {
     inputs.forEach(input -> input.chunks.close());
   }
 
+  /** In mode ARRIVAL, steps only order a backlog and never limit it. */
+  private void requestSteps() {
+    if (isFollowing) {
+      return;
+    }
+    for (Input input : inputs) {
+      boolean isComplete = input.chunks.requestSteps(context.metadata(), steps.getAppliedStep());
+      input.chunks.setReadAhead(isComplete || !isSealed);
+    }
+  }
+
   private boolean isReady(SealStep step) {
     for (Input input : inputs) {
-      if (input.isAwaited && !input.tracker.coversStep(step, context.topology())) {
+      if (input.isAwaited && !input.getTracker().coversStep(step, context.topology())) {
         return false;
       }
     }
@@ -126,38 +175,41 @@ public final class UnorderedDriver implements InputDriver {
 
   /**
    * In mode SEAL, rows that the next step does not need are better left in their log than buffered
-   * or spilled. Rows that it needs are never deferred, because only the step frees the space.
+   * or spilled. Rows that it needs are always taken, because only the step frees the space. An
+   * upstream stage's logs are all read, because the missing marker may wait for the journal space
+   * that this frees.
    */
-  private boolean isDeferred(Input input, @Nullable SealStep step) {
-    if (isArrival) {
-      return false;
+  private @Nullable FeedChunk pollChunk(Input input) {
+    SealStep step = steps.getNextStep();
+    if (!isSealed || (step != null && !input.isAwaited)) {
+      return input.chunks.pollChunk();
     }
-    return step == null
-        ? !hasSpillSpace.getAsBoolean()
-        : input.isAwaited && input.tracker.coversStep(step, context.topology());
+    if (step == null) {
+      return hasSpillSpace.getAsBoolean() ? input.chunks.pollChunk() : null;
+    }
+    if (input.getTracker().isSource()) {
+      return pollChunkBelow(input, input.getTracker().getStepOffsets(step));
+    }
+    return input.getTracker().coversStep(step, context.topology())
+        ? null
+        : input.chunks.pollChunk();
   }
 
-  /**
-   * A replica that catches up reads only what its next step lacks. The logs of faster servers would
-   * otherwise fill its buffers with the whole backlog, which every step then inspects. An upstream
-   * stage's logs are all read, because the missing marker may wait for the space that this frees.
-   */
-  private int chooseAdmittedLog(Input input, @Nullable SealStep step) {
-    return isArrival || step == null || !input.isAwaited || !input.tracker.isSource()
-        ? Feeds.ALL_LOGS
-        : input.tracker.findUncoveredLog(step);
+  private static @Nullable FeedChunk pollChunkBelow(Input input, long[] endOffsets) {
+    return input.getTracker().hasReached(endOffsets)
+        ? null
+        : input.chunks.pollChunkBelow(endOffsets);
   }
 
-  private void processChunk(Input input) {
-    FeedChunk chunk = input.chunks.removeChunk();
+  private void processChunk(Input input, FeedChunk chunk) {
     if (chunk.batch().length > 0) {
       ArrayArena arena = DECODING_ARENA.get();
       arena.reset();
       engine.acceptRows(input.feed, BatchDecoder.decode(chunk.batch(), arena));
-      if (isArrival) {
+      if (!isSealed) {
         engine.flush();
       }
     }
-    chunk.ranges().forEach(input.tracker::advance);
+    input.getTracker().advance(chunk);
   }
 }

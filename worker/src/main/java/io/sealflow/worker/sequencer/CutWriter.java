@@ -14,6 +14,7 @@ import io.sealflow.protocol.seal.SealStep;
 import io.sealflow.protocol.topology.Feed;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
+import io.sealflow.worker.input.FeedInput;
 import io.sealflow.worker.input.InputTracker;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,15 +32,17 @@ final class CutWriter {
   private static final long CUT_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
   private static final int MAX_UNCOMMITTED_CUTS = 256;
 
+  private static final int WINDOW_BYTES = 1 << 20;
+
   private final EventLoop loop;
   private final ClusterMetadata metadata;
   private final Feeds feeds;
   private final Topology topology;
   private final Stage stage;
   private final LogWriter writer;
-  private final List<InputTracker> inputs = new ArrayList<>();
+  private final List<FeedInput> inputs = new ArrayList<>();
   private final List<InputTracker> awaitedInputs = new ArrayList<>();
-  private final List<Feeds.Subscription> subscriptions = new ArrayList<>();
+  private Feeds.@Nullable Subscription lastCutSubscription;
   private List<GroupPosition> lastPositions = List.of();
   private long lastStep;
   private long lastCutNanos;
@@ -58,13 +61,13 @@ final class CutWriter {
     if (writer.getNextOffset() == 0) {
       continueFrom(createInitialCut());
     } else {
-      subscriptions.add(
+      lastCutSubscription =
           feeds.subscribe(
               getCutLog(stage).group(),
               0,
               new FeedView.Entries(),
               new long[] {writer.getNextOffset() - 1},
-              chunk -> continueFrom((LogEntry.Cut) chunk.entries().getFirst())));
+              chunk -> continueFrom((LogEntry.Cut) chunk.entries().getFirst()));
     }
   }
 
@@ -87,19 +90,26 @@ final class CutWriter {
     }
   }
 
-  void updateBackpressure() {
-    if (isActive) {
-      subscriptions.forEach(subscription -> subscription.setPaused(isWindowFull()));
-      if (hasAdvanced || findCoveredStep() > lastStep) {
-        scheduleCut();
+  /** Takes the offsets that have arrived, as far as the cuts that they yield can be appended. */
+  void readInputs() {
+    for (boolean hasRead = isActive; hasRead; ) {
+      hasRead = false;
+      for (int index = 0; index < inputs.size() && !isWindowFull(); index++) {
+        hasRead |= readChunk(index);
       }
+    }
+    if (isActive && (hasAdvanced || findCoveredStep() > lastStep)) {
+      scheduleCut();
     }
   }
 
   void close() {
     isActive = false;
-    subscriptions.forEach(Feeds.Subscription::close);
-    subscriptions.clear();
+    inputs.forEach(FeedInput::close);
+    if (lastCutSubscription != null) {
+      lastCutSubscription.close();
+      lastCutSubscription = null;
+    }
   }
 
   private LogEntry.Cut createInitialCut() {
@@ -116,38 +126,50 @@ final class CutWriter {
     lastPositions = cut.inputs();
     lastStep = cut.step();
     for (GroupPosition position : cut.inputs()) {
-      int inputIndex = inputs.size();
-      inputs.add(new InputTracker(position));
+      FeedInput input =
+          new FeedInput(
+              position,
+              offsets ->
+                  feeds.openReader(
+                      position.group(),
+                      Feeds.ALL_LOGS,
+                      new FeedView.Offsets(),
+                      offsets,
+                      WINDOW_BYTES,
+                      this::readInputs));
+      inputs.add(input);
       if (getFeeds().anyMatch(feed -> feed.awaited() && feed.origin().equals(position.group()))) {
-        awaitedInputs.add(inputs.getLast());
+        awaitedInputs.add(input.getTracker());
       }
-      subscriptions.add(
-          feeds.subscribe(
-              position.group(),
-              Feeds.ALL_LOGS,
-              new FeedView.Offsets(),
-              position.offsets(),
-              chunk -> onChunk(inputIndex, chunk)));
     }
     isActive = true;
+    readInputs();
     scheduleCut();
   }
 
-  private void onChunk(int inputIndex, FeedChunk chunk) {
+  /** Cuts follow the steps through a backlog, so that shards can apply each step early. */
+  private boolean readChunk(int inputIndex) {
+    FeedInput input = inputs.get(inputIndex);
+    input.requestSteps(metadata, lastStep);
+    input.setReadAhead(true);
+    FeedChunk chunk = input.pollChunk();
+    if (chunk == null) {
+      return false;
+    }
     GroupPosition last = lastPositions.get(inputIndex);
     if (chunk.ranges().stream()
         .anyMatch(range -> range.fromOffset() > last.getOffset(range.logIndex()))) {
       appendCut();
     }
-    chunk.ranges().forEach(inputs.get(inputIndex)::advance);
+    input.getTracker().advance(chunk);
     hasAdvanced = true;
-    updateBackpressure();
+    return true;
   }
 
   private void appendCut() {
     long step = findCoveredStep();
     if (hasAdvanced || step > lastStep) {
-      lastPositions = inputs.stream().map(InputTracker::getPosition).toList();
+      lastPositions = inputs.stream().map(input -> input.getTracker().getPosition()).toList();
       lastStep = step;
       lastCutNanos = loop.getMonotonicNanos();
       hasAdvanced = false;

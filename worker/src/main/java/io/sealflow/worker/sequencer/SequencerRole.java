@@ -100,7 +100,7 @@ public final class SequencerRole {
     public void onProgress() {
       CutWriter writer = activeWriters.get(stage);
       if (writer != null) {
-        writer.updateBackpressure();
+        writer.readInputs();
       }
     }
 

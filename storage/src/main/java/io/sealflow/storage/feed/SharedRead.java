@@ -9,4 +9,4 @@ import java.util.List;
  *
  * @param limits for each log of {@code start}, the offset at which the read stops
  */
-record Cohort(StreamGroup group, List<StreamCursor> cursors, Positions start, long[] limits) {}
+record SharedRead(StreamGroup group, List<StreamCursor> cursors, Positions start, long[] limits) {}

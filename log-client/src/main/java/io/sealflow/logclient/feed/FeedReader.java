@@ -1,0 +1,52 @@
+package io.sealflow.logclient.feed;
+
+import io.sealflow.protocol.feed.FeedChunk;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An open read from which its owner takes chunks when it needs them. A chunk holds its server's
+ * credit until it is taken, so a backlog stays in the logs.
+ *
+ * <p>Arrays of offsets are indexed by log, and stand for 0 beyond their length.
+ */
+public interface FeedReader {
+  /** Returns whether {@link #pollChunk()} may return a chunk. */
+  boolean hasChunk();
+
+  /** Returns the next chunk of any server, or null if none has arrived. */
+  @Nullable FeedChunk pollChunk();
+
+  /**
+   * Returns the next chunk of a server that has a log in which the chunks taken so far end below
+   * {@code endOffsets}, or null if none has arrived.
+   */
+  @Nullable FeedChunk pollChunkBelow(long[] endOffsets);
+
+  /**
+   * Requests the entries below {@code endOffsets}, after those of the earlier ranges. Servers send
+   * all requested ranges in order, without a round trip for each.
+   */
+  void requestRange(long[] endOffsets);
+
+  /** Returns the number of requested ranges that have not arrived completely. */
+  int getPendingRangeCount();
+
+  /**
+   * Sets whether servers may send entries beyond the last requested range; initially they may. If
+   * it is forbidden in the task that opens the reader, no such entry ever arrives.
+   */
+  void setReadAhead(boolean isAllowed);
+
+  /**
+   * Returns whether a server has reported that it has had a backlog for this reader for a while.
+   */
+  boolean isLagging();
+
+  /** Returns whether an unread entry lies below the truncation offset of its log. */
+  boolean isExpired();
+
+  /** Returns whether two replicas of each log have recently known of no unread entry. */
+  boolean isCaughtUp();
+
+  void close();
+}

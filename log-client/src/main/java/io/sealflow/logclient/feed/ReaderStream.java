@@ -1,0 +1,201 @@
+package io.sealflow.logclient.feed;
+
+import io.sealflow.protocol.feed.FeedChunk;
+import io.sealflow.protocol.feed.FeedMessages;
+import io.sealflow.protocol.feed.FeedMessages.Data;
+import io.sealflow.protocol.feed.FeedMessages.Demand;
+import io.sealflow.protocol.feed.FeedMessages.Fragment;
+import io.sealflow.protocol.feed.FeedMessages.Positions;
+import io.sealflow.protocol.feed.FeedMessages.StreamStatus;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** The reading end of a stream, with the chunks that have arrived and not been taken. */
+final class ReaderStream {
+  /** Bounds the size of a poll. */
+  private static final int MAX_RANGES_PER_POLL = 64;
+
+  /** {@code chunk} is null for a fragment that only holds {@code sizeBytes} of credit. */
+  private record ReceivedChunk(@Nullable FeedChunk chunk, long sizeBytes) {}
+
+  private final long id;
+  private final FeedSession session;
+  private final RoutedReader reader;
+  private final int[] logIndexes;
+
+  /** By position in {@link #logIndexes}, the end of the chunks that have been taken. */
+  private final long[] takenOffsets;
+
+  private final Queue<ReceivedChunk> chunks = new ArrayDeque<>();
+  private @Nullable ChunkAssembler assembler;
+  private long receivedCount;
+  private long receivedEntryCount;
+  private long consumedCount;
+  private long unreportedBytes;
+  private int unreportedRangeCount;
+  private boolean isLagging;
+  private boolean isOpen = true;
+
+  ReaderStream(long id, FeedSession session, RoutedReader reader, Positions start) {
+    this.id = id;
+    this.session = session;
+    this.reader = reader;
+    logIndexes = start.logIndexes();
+    takenOffsets = start.offsets().clone();
+  }
+
+  boolean readsLogsOf(@Nullable Positions positions) {
+    return positions != null && Arrays.equals(positions.logIndexes(), logIndexes);
+  }
+
+  boolean isOpen() {
+    return isOpen;
+  }
+
+  boolean isLagging() {
+    return isLagging;
+  }
+
+  boolean hasChunk() {
+    return !chunks.isEmpty();
+  }
+
+  /** Returns whether the taken chunks end below {@code offsets} in a log of this stream. */
+  boolean hasTakenLessThan(long[] offsets) {
+    for (int slot = 0; slot < logIndexes.length && logIndexes[slot] < offsets.length; slot++) {
+      if (takenOffsets[slot] < offsets[logIndexes[slot]]) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Takes the next complete chunk, if there is one, and returns the credit for what precedes it.
+   */
+  @Nullable FeedChunk pollChunk() {
+    FeedChunk chunk = null;
+    while (chunk == null && !chunks.isEmpty()) {
+      ReceivedChunk received = chunks.remove();
+      chunk = received.chunk;
+      consumedCount++;
+      unreportedBytes += received.sizeBytes;
+    }
+    if (chunk != null) {
+      for (FeedChunk.Range range : chunk.ranges()) {
+        takenOffsets[Arrays.binarySearch(logIndexes, range.logIndex())] = range.toOffset();
+      }
+    }
+    if (isOpen && unreportedBytes >= reader.getStreamWindowBytes() / 4) {
+      requestPoll();
+    }
+    return chunk;
+  }
+
+  /** Polls before the server runs out of ranges: when it knows at most half of the pending ones. */
+  void onRangeRequested(int pendingRangeCount) {
+    if (2 * ++unreportedRangeCount >= pendingRangeCount && !reader.readsAhead()) {
+      requestPoll();
+    }
+  }
+
+  void requestPoll() {
+    session.requestPoll();
+  }
+
+  /** Returns this stream's part of the next poll. */
+  Demand createDemand() {
+    unreportedBytes = 0;
+    unreportedRangeCount = 0;
+    List<long[]> rangeEnds =
+        reader.getRangeEnds().stream().limit(MAX_RANGES_PER_POLL).map(this::selectLogs).toList();
+    return new Demand(
+        id, consumedCount, reader.getStreamWindowBytes(), rangeEnds, reader.readsAhead());
+  }
+
+  void onData(Data data) {
+    if (acceptChunkNumber(data.chunkNumber())) {
+      acceptChunk(data.chunk(), data.chunk().getSizeBytes());
+    }
+  }
+
+  void onFragment(Fragment fragment) {
+    if (!acceptChunkNumber(fragment.chunkNumber())) {
+      return;
+    }
+    if (fragment.position() == 0) {
+      assembler = new ChunkAssembler(fragment);
+    }
+    if (assembler == null || !assembler.tryAddFragment(fragment)) {
+      replace();
+    } else {
+      acceptChunk(assembler.decodeChunk(), fragment.bytes().length);
+    }
+  }
+
+  /** After a loss, the reader's next round opens a replacement. */
+  void onStatus(StreamStatus status) {
+    isLagging = status.isLagging();
+    if (status.entryCount() == FeedMessages.UNKNOWN_STREAM
+        || status.entryCount() > receivedEntryCount
+        || status.chunkCount() > receivedCount) {
+      remove();
+    }
+  }
+
+  /** Stops receiving. The chunks that have arrived can still be taken. */
+  void close() {
+    if (isOpen) {
+      remove();
+      requestPoll();
+    }
+  }
+
+  private long[] selectLogs(long[] offsets) {
+    long[] selected = new long[logIndexes.length];
+    for (int slot = 0; slot < logIndexes.length && logIndexes[slot] < offsets.length; slot++) {
+      selected[slot] = offsets[logIndexes[slot]];
+    }
+    return selected;
+  }
+
+  /** Returns whether {@code chunkNumber} is the next one. A gap replaces the stream. */
+  private boolean acceptChunkNumber(long chunkNumber) {
+    if (chunkNumber > receivedCount) {
+      replace();
+    }
+    if (chunkNumber != receivedCount) {
+      return false;
+    }
+    receivedCount++;
+    return true;
+  }
+
+  private void acceptChunk(@Nullable FeedChunk chunk, long sizeBytes) {
+    if (chunk != null) {
+      if (!reader.tryAdvance(chunk)) {
+        close();
+        return;
+      }
+      assembler = null;
+      receivedEntryCount += chunk.getEntryCount();
+    }
+    chunks.add(new ReceivedChunk(chunk, sizeBytes));
+    reader.onArrival();
+  }
+
+  private void replace() {
+    close();
+    reader.updateStreams(false);
+  }
+
+  private void remove() {
+    assembler = null;
+    isOpen = false;
+    session.removeStream(id);
+    reader.onStreamClosed(this);
+  }
+}

@@ -1,0 +1,236 @@
+package io.sealflow.logclient.feed;
+
+import io.sealflow.protocol.feed.FeedChunk;
+import io.sealflow.protocol.feed.FeedMessages.Positions;
+import io.sealflow.protocol.feed.FeedMessages.Probe;
+import io.sealflow.protocol.feed.FeedMessages.ProbeReply;
+import io.sealflow.protocol.feed.FeedView;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps one stream open on each server that its logs are routed to, and merges their chunks. */
+final class RoutedReader implements FeedReader {
+  private static final int MIN_STREAM_WINDOW_BYTES = 2 << 20;
+
+  private final FeedClient client;
+  private final long id;
+  private final FeedView view;
+  private final FailoverPolicy policy;
+  private final LogRoutes routes;
+  private final int windowBytes;
+  private final Runnable onArrival;
+  private final Map<Integer, ReaderStream> streamsByNode = new TreeMap<>();
+
+  /** The open streams, in the order of their next turn. */
+  private final Deque<ReaderStream> openStreams = new ArrayDeque<>();
+
+  /** They may hold earlier entries of any log, so their chunks are taken first. */
+  private final Queue<ReaderStream> closedStreams = new ArrayDeque<>();
+
+  /** The ends of the pending ranges; none is below an earlier one in any log. */
+  private final Deque<long[]> rangeEnds = new ArrayDeque<>();
+
+  private boolean readsAhead = true;
+
+  /** Whether the last request for a chunk got none. */
+  private boolean isWaiting;
+
+  private boolean isClosed;
+
+  RoutedReader(
+      FeedClient client,
+      FeedView view,
+      FailoverPolicy policy,
+      LogRoutes routes,
+      int windowBytes,
+      Runnable onArrival) {
+    this.client = client;
+    this.view = view;
+    this.policy = policy;
+    this.routes = routes;
+    this.windowBytes = windowBytes;
+    this.onArrival = onArrival;
+    id = client.createId();
+  }
+
+  long getId() {
+    return id;
+  }
+
+  @Override
+  public boolean hasChunk() {
+    return !closedStreams.isEmpty() || openStreams.stream().anyMatch(ReaderStream::hasChunk);
+  }
+
+  @Override
+  public @Nullable FeedChunk pollChunk() {
+    return pollFrom(stream -> true);
+  }
+
+  @Override
+  public @Nullable FeedChunk pollChunkBelow(long[] endOffsets) {
+    return pollFrom(stream -> stream.hasTakenLessThan(endOffsets));
+  }
+
+  @Override
+  public void requestRange(long[] endOffsets) {
+    long[] previous = rangeEnds.isEmpty() ? new long[0] : rangeEnds.getLast();
+    long[] merged = Arrays.copyOf(previous, Math.max(previous.length, endOffsets.length));
+    for (int logIndex = 0; logIndex < endOffsets.length; logIndex++) {
+      merged[logIndex] = Math.max(merged[logIndex], endOffsets[logIndex]);
+    }
+    if (!routes.hasReached(merged) && !Arrays.equals(merged, previous)) {
+      rangeEnds.add(merged);
+      openStreams.forEach(stream -> stream.onRangeRequested(rangeEnds.size()));
+    }
+  }
+
+  @Override
+  public int getPendingRangeCount() {
+    return rangeEnds.size();
+  }
+
+  @Override
+  public void setReadAhead(boolean isAllowed) {
+    if (readsAhead != isAllowed) {
+      readsAhead = isAllowed;
+      openStreams.forEach(ReaderStream::requestPoll);
+    }
+  }
+
+  @Override
+  public boolean isLagging() {
+    return openStreams.stream().anyMatch(ReaderStream::isLagging);
+  }
+
+  @Override
+  public boolean isExpired() {
+    return routes.isExpired();
+  }
+
+  @Override
+  public boolean isCaughtUp() {
+    return !hasChunk() && routes.isCaughtUp();
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    List.copyOf(openStreams).forEach(ReaderStream::close);
+    closedStreams.clear();
+    client.removeReader(this);
+  }
+
+  Collection<long[]> getRangeEnds() {
+    return rangeEnds;
+  }
+
+  boolean readsAhead() {
+    return readsAhead;
+  }
+
+  int getStreamWindowBytes() {
+    return Math.max(MIN_STREAM_WINDOW_BYTES, windowBytes / openStreams.size());
+  }
+
+  /** Records the arrival of {@code chunk}; returns false unless it starts at the next offsets. */
+  boolean tryAdvance(FeedChunk chunk) {
+    if (!routes.tryAdvance(chunk)) {
+      return false;
+    }
+    while (!rangeEnds.isEmpty() && routes.hasReached(rangeEnds.getFirst())) {
+      rangeEnds.removeFirst();
+    }
+    return true;
+  }
+
+  void onArrival() {
+    onArrival.run();
+  }
+
+  void onStreamClosed(ReaderStream stream) {
+    openStreams.remove(stream);
+    if (stream.hasChunk()) {
+      closedStreams.add(stream);
+    }
+  }
+
+  void onProbeReply(int nodeId, ProbeReply reply) {
+    routes.recordReply(nodeId, reply);
+  }
+
+  void onRound(long round) {
+    boolean isProbeRound = round % policy.roundsPerProbe() == 0;
+    updateStreams(isProbeRound);
+    if (isProbeRound && !isClosed && (isWaiting || !hasChunk())) {
+      sendProbes();
+    }
+  }
+
+  void sendProbes() {
+    routes
+        .beginProbeRound()
+        .forEach(
+            (nodeId, positions) -> client.getSession(nodeId).sendProbe(new Probe(id, positions)));
+  }
+
+  /**
+   * Replaces the streams that are broken or whose set of logs has changed.
+   *
+   * @param reviewAll whether to choose a server again also for the logs that make progress
+   */
+  void updateStreams(boolean reviewAll) {
+    // Each new stream comes with new credit, so replacing streams repeatedly would have no bound.
+    if (isClosed || !closedStreams.isEmpty()) {
+      return;
+    }
+    boolean hasChanged =
+        routes.chooseServers(
+            reviewAll, nodeId -> client.getUnansweredRounds(nodeId) < policy.maxUnansweredRounds());
+    if (!hasChanged && streamsByNode.size() == openStreams.size()) {
+      return;
+    }
+    Map<Integer, Positions> positionsByNode = routes.getPositionsByServer();
+    streamsByNode.forEach(
+        (nodeId, stream) -> {
+          if (!stream.readsLogsOf(positionsByNode.get(nodeId))) {
+            stream.close();
+          }
+        });
+    streamsByNode.values().removeIf(stream -> !stream.isOpen());
+    positionsByNode.forEach(
+        (nodeId, positions) -> {
+          if (!streamsByNode.containsKey(nodeId)) {
+            openStreams.add(client.getSession(nodeId).openStream(this, view, positions));
+            streamsByNode.put(nodeId, openStreams.getLast());
+          }
+        });
+  }
+
+  private @Nullable FeedChunk pollFrom(Predicate<ReaderStream> isNeeded) {
+    FeedChunk chunk = null;
+    while (chunk == null && !closedStreams.isEmpty()) {
+      chunk = closedStreams.element().pollChunk();
+      if (!closedStreams.element().hasChunk()) {
+        closedStreams.remove();
+      }
+    }
+    for (int count = openStreams.size(); chunk == null && count > 0; count--) {
+      ReaderStream stream = openStreams.removeFirst();
+      openStreams.addLast(stream);
+      if (stream.hasChunk() && isNeeded.test(stream)) {
+        chunk = stream.pollChunk();
+      }
+    }
+    isWaiting = chunk == null;
+    return chunk;
+  }
+}

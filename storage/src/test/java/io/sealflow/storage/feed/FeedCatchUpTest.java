@@ -1,0 +1,112 @@
+package io.sealflow.storage.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealflow.logclient.feed.FeedReader;
+import io.sealflow.protocol.feed.FeedChunk;
+import io.sealflow.protocol.feed.FeedView;
+import io.sealflow.protocol.wire.Principal;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Readers with limited speed catch up on one server, whose evaluation costs CPU time. */
+class FeedCatchUpTest extends FeedFixture {
+  private static final int ENTRIES_PER_SECOND = 5_000;
+  private static final int BACKLOG_SECONDS = 20;
+  private static final Duration PERIOD = Duration.ofMillis(10);
+
+  /** Reads log 0 at up to {@code speed} times the rate at which it grows. */
+  private final class PacedReader {
+    private final FeedReader reader;
+    private final double speed;
+    private long offset;
+    private double allowedOffset;
+
+    PacedReader(long startOffset, double speed) {
+      this.speed = speed;
+      offset = startOffset;
+      allowedOffset = startOffset;
+      FeedView view = new FeedView.Rows(0, readers.size());
+      reader = addReader().openReader(SINK_LOGS, 0, view, new long[] {offset}, 0, () -> {});
+      readers.add(this);
+    }
+
+    void readChunks() {
+      allowedOffset = Math.min(allowedOffset, offset) + speed * ENTRIES_PER_SECOND / 100;
+      for (FeedChunk chunk; offset < allowedOffset && (chunk = reader.pollChunk()) != null; ) {
+        offset = chunk.ranges().getLast().toOffset();
+      }
+    }
+
+    double getLagSeconds() {
+      return (double) (committedOffsets[0] - offset) / ENTRIES_PER_SECOND;
+    }
+  }
+
+  private final List<PacedReader> readers = new ArrayList<>();
+
+  /**
+   * One evaluation of the arriving rows takes a fifth of the server, so one span takes 55 ms. A
+   * window holds 8 spans.
+   */
+  @BeforeEach
+  void startWithBacklog() {
+    shardCount = 12;
+    nanosPerRow = 200_000_000 / (ENTRIES_PER_SECOND * ROW_COUNT);
+    paddingLength = 256 << 10;
+    startCluster(1, Principal.Role.NODE);
+    Arrays.fill(committedOffsets, BACKLOG_SECONDS * ENTRIES_PER_SECOND);
+  }
+
+  @Test
+  void readersOfDifferentSpeedsShareOneEvaluation() {
+    for (int index = 0; index < shardCount; index++) {
+      new PacedReader(index * 100L, 2.5 + index * index);
+    }
+
+    runLoad(BACKLOG_SECONDS * 3 / 4);
+
+    assertThat(readers).allMatch(reader -> reader.getLagSeconds() < 0.2);
+    assertThat(evaluatedRowCount).isLessThan(committedOffsets[0] * ROW_COUNT * 12 / 10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 0.1, 0.9, 1.2})
+  void aReaderThatCannotCatchUpHoldsNoOtherBack(double speed) {
+    new PacedReader(0, speed);
+    PacedReader fast = new PacedReader(0, 4);
+
+    runLoad(BACKLOG_SECONDS * 3 / 4);
+
+    assertThat(fast.getLagSeconds()).isLessThan(0.2);
+  }
+
+  @Test
+  void currentReadersDoNotPayForThoseThatCatchUp() {
+    PacedReader current = new PacedReader(committedOffsets[0], 100);
+    runLoad(1);
+    for (int index = 1; index < shardCount; index++) {
+      new PacedReader(index * 5_000L, 100);
+    }
+
+    for (int second = 0; second < BACKLOG_SECONDS / 2; second++) {
+      runLoad(1);
+      assertThat(current.getLagSeconds()).isLessThan(0.3);
+    }
+    assertThat(readers).allMatch(reader -> reader.getLagSeconds() < 0.2);
+  }
+
+  private void runLoad(int seconds) {
+    for (int count = 0; count < 100 * seconds; count++) {
+      Arrays.fill(committedOffsets, committedOffsets[0] + ENTRIES_PER_SECOND / 100);
+      simulation.runFor(PERIOD);
+      readers.forEach(PacedReader::readChunks);
+    }
+  }
+}

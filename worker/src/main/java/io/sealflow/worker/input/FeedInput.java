@@ -1,0 +1,147 @@
+package io.sealflow.worker.input;
+
+import static java.util.Objects.requireNonNull;
+
+import io.sealflow.logclient.feed.FeedReader;
+import io.sealflow.logclient.feed.Feeds;
+import io.sealflow.protocol.feed.FeedChunk;
+import io.sealflow.protocol.feed.FeedView;
+import io.sealflow.protocol.id.GroupPosition;
+import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.worker.shard.ShardContext;
+import java.util.Arrays;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A read of the logs of one group, and the position up to which its owner has processed them. */
+public final class FeedInput {
+  /** The steps that are requested ahead. With 10 steps a second, far more than a round trip. */
+  private static final int MAX_PENDING_STEPS = 16;
+
+  /** Bounds the search among the steps that concern other sources or have been passed. */
+  private static final int MAX_EXAMINED_STEPS = 64;
+
+  private final Function<long[], FeedReader> readerFactory;
+  private final InputTracker tracker;
+  private FeedReader reader;
+  private long @Nullable [] limit;
+  private long requestedStep;
+  private long receivedBytes;
+
+  /** Starts to read at {@code start}; {@code readerFactory} takes the start offsets. */
+  public FeedInput(GroupPosition start, Function<long[], FeedReader> readerFactory) {
+    this.readerFactory = readerFactory;
+    tracker = new InputTracker(start);
+    reader = readerFactory.apply(start.offsets());
+  }
+
+  /** Starts to read the rows of {@code feed} for the shard of {@code context}. */
+  static FeedInput openRows(ShardContext context, int feed, GroupPosition start, int windowBytes) {
+    int shard = context.id().shard();
+    return new FeedInput(
+        start,
+        offsets ->
+            context
+                .feeds()
+                .openReader(
+                    start.group(),
+                    context.getStage().mode().readsOneLog() ? shard : Feeds.ALL_LOGS,
+                    new FeedView.Rows(feed, shard),
+                    offsets,
+                    windowBytes,
+                    context.listener()::onReady));
+  }
+
+  public InputTracker getTracker() {
+    return tracker;
+  }
+
+  public boolean hasChunk() {
+    return reader.hasChunk();
+  }
+
+  /** Takes the next chunk of any server; the caller advances the tracker over it. */
+  public @Nullable FeedChunk pollChunk() {
+    return countBytes(reader.pollChunk());
+  }
+
+  /** Like {@link #pollChunk}, but only from a server whose logs have not reached the offsets. */
+  @Nullable FeedChunk pollChunkBelow(long[] endOffsets) {
+    return countBytes(reader.pollChunkBelow(endOffsets));
+  }
+
+  /**
+   * Requests the ranges of the next steps after {@code appliedStep}, so that a backlog arrives in
+   * the order in which steps close it. Returns false if further steps have to be requested later.
+   */
+  public boolean requestSteps(ClusterMetadata metadata, long appliedStep) {
+    if (!tracker.isSource()) {
+      return true;
+    }
+    requestedStep = Math.max(requestedStep, Math.max(appliedStep, metadata.getTrimmedStep()));
+    long lastStep = Math.min(metadata.getLastStep(), requestedStep + MAX_EXAMINED_STEPS);
+    while (requestedStep < lastStep && reader.getPendingRangeCount() < MAX_PENDING_STEPS) {
+      requestRange(tracker.getStepOffsets(requireNonNull(metadata.getStep(++requestedStep))));
+    }
+    return reader.getPendingRangeCount() < MAX_PENDING_STEPS;
+  }
+
+  /** Requests the entries below {@code endOffsets} and below the limit. */
+  void requestRange(long[] endOffsets) {
+    long[] bounded = endOffsets;
+    if (limit != null) {
+      bounded = Arrays.copyOf(limit, Math.min(limit.length, endOffsets.length));
+      for (int logIndex = 0; logIndex < bounded.length; logIndex++) {
+        bounded[logIndex] = Math.min(bounded[logIndex], endOffsets[logIndex]);
+      }
+    }
+    reader.requestRange(bounded);
+  }
+
+  /** Sets whether entries that lie beyond the requested ranges, and below the limit, are read. */
+  public void setReadAhead(boolean isAllowed) {
+    if (limit == null) {
+      reader.setReadAhead(isAllowed);
+    } else if (isAllowed) {
+      reader.requestRange(limit);
+    }
+  }
+
+  /**
+   * Sets the offsets, 0 beyond the array, from which no entry is delivered; null lifts them. The
+   * tracker must have been advanced over every chunk that was taken. {@link #setReadAhead} must
+   * follow for the read to reach a limit.
+   */
+  public void setLimit(long @Nullable [] offsets) {
+    if (!Arrays.equals(limit, offsets)) {
+      limit = offsets;
+      restart();
+    }
+  }
+
+  /** Discards the requested ranges, and the chunks that have not been taken. */
+  void restart() {
+    reader.close();
+    reader = readerFactory.apply(tracker.getPosition().offsets());
+    reader.setReadAhead(limit == null);
+    requestedStep = 0;
+  }
+
+  boolean isLagging() {
+    return reader.isLagging();
+  }
+
+  /** Returns the encoded size of the chunks that have been taken. */
+  long getReceivedBytes() {
+    return receivedBytes;
+  }
+
+  public void close() {
+    reader.close();
+  }
+
+  private @Nullable FeedChunk countBytes(@Nullable FeedChunk chunk) {
+    receivedBytes += chunk == null ? 0 : chunk.getSizeBytes();
+    return chunk;
+  }
+}
