@@ -100,7 +100,7 @@ final class CustomProcessor implements Processor {
     String inputName = signature.inputs().get(input).name();
     return gate.contains(field)
         || configuration.isFieldResolved(input, field)
-        || findPaths(path -> path.from().equals(inputName))
+        || findPaths(path -> path.from().equals(inputName) && path.emits() && !path.isFinal())
             .anyMatch(path -> path.preserves().containsValue(field));
   }
 

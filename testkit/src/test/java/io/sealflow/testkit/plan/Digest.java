@@ -15,11 +15,13 @@ import java.util.Map;
 
 /**
  * Keeps an order-sensitive hash of the field {@code v} of the inputs whose names start with
- * "write". The parameter {@code emitting} lists the inputs whose records emit the hash.
+ * "write". The parameter {@code emitting} lists the inputs whose records emit the hash. With {@code
+ * commutative}, the hash is a sum. A record with the value -5 fails.
  */
 public final class Digest implements Component {
   private final Map<String, InputField> values = new HashMap<>();
   private List<?> emitting;
+  private long multiplier;
   private LongSlot digest;
   private Output output;
   private OutputField outputValue;
@@ -30,6 +32,7 @@ public final class Digest implements Component {
       values.put(input.getName(), input.getField("v"));
     }
     emitting = (List<?>) configuration.getParameters().get("emitting");
+    multiplier = configuration.getParameters().get("commutative").equals(true) ? 1 : 31;
     digest = configuration.declareLong();
     output = configuration.getOutput("out");
     outputValue = output.getField("v");
@@ -38,8 +41,12 @@ public final class Digest implements Component {
   @Override
   public void onRecord(Row row, State state) {
     String input = row.getInput().getName();
+    long value = row.getLong(values.get(input));
+    if (value == -5) {
+      throw new IllegalArgumentException("v is -5");
+    }
     long hash =
-        (state.getLong(digest) * 31 + row.getLong(values.get(input)) + input.length()) % 101;
+        Math.floorMod(state.getLong(digest) * multiplier + value % 101 + input.length(), 101);
     if (input.startsWith("write")) {
       state.setLong(digest, hash);
     }

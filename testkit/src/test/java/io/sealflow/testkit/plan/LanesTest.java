@@ -43,9 +43,7 @@ class LanesTest {
   @CsvSource({"1, 9000, 5", "2, 3, 5", "3, 500, 3000"})
   void outputIsIndependentOfMemoryAndMatchesOracle(long seed, int keyCount, int stringCount) {
     String text =
-        "pipeline: lanes\nsources:\n"
-            + RandomPipelines.SOURCE.formatted("a", "seal: [k, ts]")
-            + COMPONENTS;
+        "pipeline: lanes\nsources:\n" + RandomSources.formatSource("a", "[k, ts]") + COMPONENTS;
     CompiledPipeline compiled = new PipelineCompiler().compile(Bundles.create(text, Map.of()));
     LocalPipeline unlimited =
         start(compiled, new LocalPipeline.Settings(seed, 1, Long.MAX_VALUE, 0.2));

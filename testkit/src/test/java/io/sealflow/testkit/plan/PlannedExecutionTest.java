@@ -20,13 +20,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Runs random pipelines through the planner and the real operators. The engines themselves throw if
- * a record reaches a closed partition. {@code -Dsealflow.seedCount=N} runs more seeds.
+ * Runs random pipelines through the planner and the real operators, under random schedules of
+ * seals, and compares them with an oracle that ignores seals. {@code -Dsealflow.seedCount=N} runs
+ * more seeds.
  */
 class PlannedExecutionTest {
   private record Run(CompiledPipeline compiled, LocalPipeline pipeline) {
@@ -43,7 +45,7 @@ class PlannedExecutionTest {
 
   static LongStream getSeeds() {
     long first = Long.getLong("sealflow.firstSeed", 0);
-    return LongStream.range(first, first + Long.getLong("sealflow.seedCount", 150));
+    return LongStream.range(first, first + Long.getLong("sealflow.seedCount", 200));
   }
 
   @ParameterizedTest
@@ -97,11 +99,18 @@ class PlannedExecutionTest {
             .map(source -> new RandomWorkload(source, random))
             .toList();
     int eventsPerBatch = random.nextInt(20) == 0 ? 100 : 12;
+    CompletenessCheck completeness = new CompletenessCheck(analysis);
     for (int round = 0; round < RandomWorkload.ROUND_COUNT; round++) {
       for (RandomWorkload workload : workloads) {
         workload.runRound(round, eventsPerBatch, pipelines);
       }
       plain.pipeline().drain();
+      completeness.checkNewRows(
+          plain::readSink,
+          workloads.stream()
+              .collect(
+                  Collectors.toMap(
+                      RandomWorkload::getSourceName, RandomWorkload::getSealedRegion)));
       if (random.nextInt(4) == 0) {
         stressed.pipeline().drain();
         assertEqualProgress(analysis, plain, stressed);
@@ -122,6 +131,7 @@ class PlannedExecutionTest {
       assertThat(run.pipeline().getMemoryBudget().getUsedBytes()).isZero();
       assertThat(run.pipeline().getSpillFileCount()).isZero();
     }
+    completeness.checkNewRows(plain::readSink, Map.of());
   }
 
   /** What has been released must not depend on sharding, spilling, restarts or arrival order. */

@@ -18,17 +18,6 @@ import java.util.function.Predicate;
 
 /** Generates pipelines by adding random components, and keeps those that the analyzer accepts. */
 final class RandomPipelines {
-  static final String SOURCE =
-      """
-        %s:
-          fields: {id: int64, ts: timestamp, k: int64, j: int64, v: int64, s: string, f: float64,
-                   o: {type: int64, optional: true}}
-          derived: {w10: "window(ts, '10ms')", w70: "window(ts, '70ms')", w100: "window(ts, '100ms')"}
-          producers: 1
-          %s
-      """;
-  private static final List<String> SEALS =
-      List.of("[k, w10]", "[k, w10]", "[k, ts]", "[w10]", "[s, w100]", "[k]", "[]", "");
 
   private final Random random;
   private final StringBuilder text = new StringBuilder("pipeline: random\nsources:\n");
@@ -65,19 +54,23 @@ final class RandomPipelines {
   }
 
   private void addSources() {
-    for (String source : List.of("a", "b")) {
-      String seal = choose(SEALS);
-      text.append(SOURCE.formatted(source, seal.isEmpty() ? "" : "seal: " + seal));
-    }
+    List.of("a", "b").forEach(name -> text.append(RandomSources.generateSource(random, name)));
     text.append("components:\n");
     tryAdd("positive", "type: filter, input: a, where: 'v > 0'");
+    tryAdd("both", "type: union, inputs: [a, b]");
   }
 
   private String generate(int componentCount) {
     for (int count = 0; count < componentCount; ) {
-      count += tryAdd("c" + count, createComponent(choose(streams), choose(streams))) ? 1 : 0;
+      count += tryAdd("c" + count, createComponent(chooseStream(), chooseStream())) ? 1 : 0;
     }
     return text + "sinks: " + streams.stream().map(StreamAnalysis::name).toList() + "\n";
+  }
+
+  /** Prefers sealed streams, because most components lose a seal sooner or later. */
+  private StreamAnalysis chooseStream() {
+    StreamAnalysis stream = choose(streams);
+    return stream.isSealed() ? stream : choose(streams);
   }
 
   private boolean tryAdd(String name, String definition) {
@@ -101,7 +94,7 @@ final class RandomPipelines {
     String by = ", by: " + chooseGate(input, input) + chooseOptions(input);
     String number = chooseField(input.schema(), field -> field.type() == FieldType.INT64);
     String anyField = chooseField(input.schema(), _ -> true);
-    return switch (random.nextInt(16)) {
+    return switch (random.nextInt(20)) {
       case 0 -> head + "filter, where: '%s %% 3 <> 1'".formatted(number) + chooseForcedOrder();
       case 1 -> head + createMap(input, number);
       case 2, 3 -> "type: union, inputs: [%s, %s]".formatted(input.name(), other.name());
@@ -116,10 +109,12 @@ final class RandomPipelines {
       case 11 -> head + "top, limit: 2, as: rank" + streams.size() + by;
       case 12 -> head + "deduplicate" + by;
       case 13 -> head + "sequence, as: number" + streams.size() + by;
+      case 14 -> head + createWindowSelection(input);
       default ->
           input.schema().indexOf("v") < 0 || other.schema().indexOf("v") < 0
               ? createJoin(input, other)
-              : createCustom(input, other);
+              : new RandomCustomComponents(random, input, other)
+                  .createDefinition(chooseGate(input, other), chooseOptions(input));
     };
   }
 
@@ -151,41 +146,24 @@ final class RandomPipelines {
         .formatted(kind, left.name(), right.name(), on, chooseOptions(left));
   }
 
-  private String createCustom(StreamAnalysis first, StreamAnalysis second) {
-    List<String> gate = chooseGate(first, second);
-    List<String> fields = new ArrayList<>(List.of("v: int64"));
-    gate.forEach(name -> fields.add(name + ": " + getType(first.schema(), name)));
-    String secondInput = choose(List.of("read", "write_more"));
-    String writeMode = choose(List.of("emits: true", "emits: false", "final: true"));
-    String path = "{from: %s, to: out, label: %s, gate: %s, preserves: %s, %s}";
-    return ("type: custom, class: %s, inputs: {write: %s, %s: %s}, outputs: {out: {%s}},"
-            + " parameters: {emitting: [%s%s]}, paths: [%s, %s]%s")
-        .formatted(
-            Digest.class.getName(),
-            first.name(),
-            secondInput,
-            second.name(),
-            String.join(", ", fields),
-            secondInput,
-            writeMode.equals("emits: true") ? ", write" : "",
-            path.formatted("write", "OW", gate, gate, writeMode),
-            path.formatted(
-                secondInput, secondInput.equals("read") ? "OR" : "OW", gate, gate, "emits: true"),
-            chooseOptions(first));
-  }
-
-  private static String getType(Schema schema, String field) {
-    return schema.getField(schema.requireIndex(field)).type().toString();
+  /** Replaces the time fields, so that a later wait has to derive them from an earlier one. */
+  private String createWindowSelection(StreamAnalysis input) {
+    String time = chooseField(input.schema(), field -> field.type() == FieldType.TIMESTAMP);
+    return "map, select: {id: id, k: k, v: v, ts: %1$s, w10: \"window(%1$s, '%2$dms')\", w100: \"window(%1$s, '%3$dms')\"}"
+        .formatted(time, choose(List.of(10, 20, 45)), choose(List.of(60, 100)));
   }
 
   private List<String> chooseGate(StreamAnalysis first, StreamAnalysis second) {
     List<String> gate = new ArrayList<>();
+    boolean hasWindows = random.nextInt(4) > 0;
     for (String name : first.schema().getNames()) {
       double probability =
           switch (name) {
             case "k" -> 0.6;
-            case "w100", "w10" -> 0.4;
-            case "id", "v", "f", "ts" -> 0;
+            case "w100", "w10" -> hasWindows ? 0.45 : 0;
+            case "w70" -> hasWindows ? 0.25 : 0;
+            case "ts" -> 0.03;
+            case "id", "v", "f" -> 0;
             default -> 0.15;
           };
       if (second.schema().indexOf(name) >= 0 && random.nextDouble() < probability) {

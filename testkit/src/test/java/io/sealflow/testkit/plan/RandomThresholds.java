@@ -27,7 +27,7 @@ final class RandomThresholds {
     return ("type: threshold, input: %s, by: %s, order_by: [ts, id], release: %s,"
             + " when: \"%s %s %s\", select: {first: \"%s\"}")
         .formatted(
-            choose("a", "positive"),
+            choose("a", "positive", "both"),
             choose("[k, w100]", "[s, w70]", "[k]"),
             choose("partition", "prefix"),
             createExtremeComparison(),
@@ -50,7 +50,7 @@ final class RandomThresholds {
     return ("type: threshold, input: %s, by: %s, order_by: %s, release: %s, when: \"%s\","
             + " select: {crossing: id, first: \"%s\", second: \"%s\"}")
         .formatted(
-            choose("a", "a", "positive"),
+            choose("a", "both", "positive"),
             choose("[k, w100]", "[k, w70]", "[s, w100]", "[k]", "[k, o, w100]", "[w100]"),
             choose("[ts, id]", "[ts, id]", "[ts]", "[w10, v desc]", "[id]"),
             choose("partition", "partition", "prefix"),

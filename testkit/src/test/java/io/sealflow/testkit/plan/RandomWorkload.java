@@ -1,5 +1,6 @@
 package io.sealflow.testkit.plan;
 
+import io.sealflow.api.Field;
 import io.sealflow.engine.local.LocalPipeline;
 import io.sealflow.protocol.seal.KeyRange;
 import io.sealflow.protocol.seal.SealKey;
@@ -11,7 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 
-/** Disordered events with many ties for a source of {@link RandomPipelines}, and their seals. */
+/** Disordered events with many ties for a source of {@link RandomSources}, and their seals. */
 final class RandomWorkload {
   static final int ROUND_COUNT = 14;
 
@@ -22,6 +23,8 @@ final class RandomWorkload {
   private final Random random;
   private final int keyCount;
   private final int stringCount;
+  private final double sealProbability;
+  private final long lagMillis;
   private final List<Tuple> events = new ArrayList<>();
   private SealMap sealed = SealMap.EMPTY;
 
@@ -35,6 +38,13 @@ final class RandomWorkload {
     this.stringCount = stringCount;
     this.source = source;
     this.random = random;
+    // A source may stall for several rounds, and stay behind the others.
+    sealProbability = random.nextInt(4) == 0 ? 0.3 : 0.8;
+    lagMillis = random.nextInt(3) == 0 ? random.nextInt(150) : 0;
+  }
+
+  SealMap getSealedRegion() {
+    return sealed;
   }
 
   String getSourceName() {
@@ -61,24 +71,37 @@ final class RandomWorkload {
       pipelines.forEach(
           each -> each.append(source.name(), Tuple.buildBatch(source.schema(), rows)));
     }
-    if (source.seal() != null && random.nextInt(5) > 0) {
-      SealMap region = createRegion(source.seal(), now);
+    if (source.seal() != null && random.nextDouble() < sealProbability) {
+      SealMap region =
+          random.nextInt(60) == 0
+              ? SealMap.FULL
+              : createRegion(source.seal(), now - lagMillis + random.nextInt(10));
       sealed = sealed.union(region);
       pipelines.forEach(pipeline -> pipeline.seal(source.name(), region));
     }
   }
 
   private Tuple createEvent(long now) {
+    return Tuple.copyOf(
+        source.schema().fields().stream().map(field -> createValue(field, now)).toList());
+  }
+
+  private Object createValue(Field field, long now) {
+    if (field.optional() && random.nextInt(field.name().equals("o") ? 3 : 8) == 0) {
+      return null;
+    }
     long time = now + random.nextInt(-20, 30) * 2L;
-    return Tuple.of(
-        (long) random.nextInt(200),
-        time,
-        (long) random.nextInt(keyCount),
-        (long) random.nextInt(3),
-        (long) random.nextInt(-5, 15),
-        "s" + random.nextInt(stringCount),
-        random.nextInt(100) * Math.pow(10, random.nextInt(-9, 9)),
-        random.nextInt(3) == 0 ? null : Long.valueOf(random.nextInt(3)));
+    return switch (field.name()) {
+      case "id" -> (long) random.nextInt(200);
+      case "ts" -> time;
+      case "w10", "w70", "w100" ->
+          time - Math.floorMod(time, Long.parseLong(field.name().substring(1)));
+      case "k" -> (long) random.nextInt(keyCount);
+      case "j", "o" -> (long) random.nextInt(3);
+      case "v" -> (long) random.nextInt(-5, 15);
+      case "s" -> "s" + random.nextInt(stringCount);
+      default -> (Object) (random.nextInt(100) * Math.pow(10, random.nextInt(-9, 9)));
+    };
   }
 
   private boolean isSealed(Tuple event) {
@@ -99,7 +122,10 @@ final class RandomWorkload {
           ? SealMap.ofAllKeys(now).roundDown(seal.granularityMillis())
           : SealMap.EMPTY;
     }
-    List<KeyRange> key = List.of(KeyRange.of(getKey(createEvent(now))));
+    SealKey first = getKey(createEvent(now));
+    SealKey last = random.nextBoolean() ? first : getKey(createEvent(now));
+    List<KeyRange> key =
+        List.of(first.compareTo(last) <= 0 ? new KeyRange(first, last) : new KeyRange(last, first));
     if (!seal.isTimed()) {
       return random.nextInt(3) == 0 ? SealMap.ofRanges(key, SealMap.CLOSED) : SealMap.EMPTY;
     }
