@@ -201,7 +201,9 @@ final class StateComparison {
     getResults(previous).forEach(result -> known.addAll(describeAggregates(result)));
     for (NamedExpression result : getResults(next)) {
       if (!known.containsAll(describeAggregates(result))) {
-        meaningChanges.add("'" + result.name() + "' has a new aggregate, which would start empty");
+        // Replicas of a threshold have applied different rows ahead of the barrier's seals.
+        (next instanceof Component.Threshold ? conflicts : meaningChanges)
+            .add("'" + result.name() + "' has a new aggregate, which would start empty");
       }
     }
     boolean hasIgnoredRows =

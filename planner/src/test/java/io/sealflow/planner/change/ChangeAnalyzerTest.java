@@ -91,6 +91,7 @@ class ChangeAnalyzerTest {
           sum: sum(cents) | sum: max(cents) | buckets | RESTORED | new aggregate
           >= 900 | >= 800 | peaks | RESTORED | omits rows
           total: sum(value) | total: sum(value) / 2 | ranks | RESTORED | 'total' is computed differently
+          max(value) >= 900 | count(*) >= 900 | peaks | COMPLETE_WINDOWS | new aggregate
           key % 10 | key % 20 | buckets | COMPLETE_WINDOWS | 'bucket' is computed differently
           [bucket, hour] | [bucket, minute] | buckets | COMPLETE_WINDOWS | key changes
           limit: 3 | limit: 4 | ranks | COMPLETE_WINDOWS | a setting changes
