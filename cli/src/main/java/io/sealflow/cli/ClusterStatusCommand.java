@@ -7,6 +7,7 @@ import io.sealflow.protocol.control.BlockedLogs.BlockedLog;
 import io.sealflow.protocol.control.ClusterStatus;
 import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.control.RestartAdvice;
+import io.sealflow.protocol.control.StallRequests;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.metadata.Deployment;
@@ -34,7 +35,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "status",
     description =
-        "Lists the nodes. Exits with 3 if one is down or full, no controller leads, a log is blocked or a shard has an alarm.")
+        "Lists the nodes. Exits with 3 if one is down or full, no controller leads, a log is blocked, a shard has an alarm, or a source or stage is stalled.")
 final class ClusterStatusCommand implements Callable<Integer> {
   private static final String ROW_FORMAT = "%-16s %-10s %-22s %-9s %6s %8s  %s%n";
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(4);
@@ -144,11 +145,14 @@ final class ClusterStatusCommand implements Callable<Integer> {
       output.printf("Log %s is blocked: %s%n", blocked.log(), blocked.reason());
     }
     storageAlarms.forEach(output::println);
+    List<StallRequests.Stall> stalls = admin.getStalls().join();
+    stalls.forEach(stall -> output.println(stall.cause() + " " + stall.remedy()));
     boolean isHealthy =
         status.missingNodes().isEmpty()
             && status.alarms().isEmpty()
             && blockedLogs.isEmpty()
             && storageAlarms.isEmpty()
+            && stalls.isEmpty()
             && status.nodes().stream()
                 .allMatch(node -> node.record().live() || node.record().draining());
     return isHealthy ? ExitStatus.SUCCESS : ExitStatus.CLUSTER_FAILURE;

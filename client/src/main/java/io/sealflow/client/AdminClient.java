@@ -19,6 +19,7 @@ import io.sealflow.protocol.control.ClusterStatus;
 import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.control.ProducerRequests;
 import io.sealflow.protocol.control.SealExplanation;
+import io.sealflow.protocol.control.StallRequests;
 import io.sealflow.protocol.control.StorageRequests;
 import io.sealflow.protocol.control.SubscriptionRequests.DeleteSubscription;
 import io.sealflow.protocol.env.EventLoop;
@@ -195,6 +196,11 @@ public final class AdminClient {
   public CompletableFuture<List<String>> getStorageAlarms() {
     return sendCall(new StorageRequests.GetStorageAlarms())
         .thenApply(StorageRequests.StorageAlarms::messages);
+  }
+
+  /** Returns the sources and stages that make no progress, each with its cause and remedy. */
+  public CompletableFuture<List<StallRequests.Stall>> getStalls() {
+    return sendCall(new StallRequests.GetStalls()).thenApply(StallRequests.Stalls::stalls);
   }
 
   public CompletableFuture<BlockedLogs> getBlockedLogs() {

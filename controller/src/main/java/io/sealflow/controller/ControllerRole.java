@@ -4,6 +4,7 @@ import io.sealflow.controller.agent.NodeAgent;
 import io.sealflow.controller.agent.NodeMessages;
 import io.sealflow.controller.cluster.Deployer;
 import io.sealflow.controller.cluster.NodeRegistry;
+import io.sealflow.controller.cluster.StallService;
 import io.sealflow.controller.cluster.StatusService;
 import io.sealflow.controller.cluster.TimelineService;
 import io.sealflow.controller.consensus.Consensus;
@@ -16,6 +17,7 @@ import io.sealflow.controller.seal.ProducerService;
 import io.sealflow.controller.seal.SealExplainer;
 import io.sealflow.controller.seal.SealProgress;
 import io.sealflow.controller.seal.SessionMonitor;
+import io.sealflow.controller.seal.SourceStalls;
 import io.sealflow.controller.seal.StepCommitter;
 import io.sealflow.controller.shard.ShardPlacer;
 import io.sealflow.controller.shard.ShardReports;
@@ -117,6 +119,7 @@ public final class ControllerRole implements AutoCloseable {
     new Truncator(leader, shardReports, progress);
     new SubscriptionService(leader);
     new StorageAlarmService(leader);
+    new StallService(leader, new SourceStalls(leader, progress));
     new StatusService(leader, context.node().id(), declaredNodes, progress, shardReports);
     return report -> {
       if (registry.acceptReport(report)) {

@@ -30,7 +30,8 @@ class DocumentedCodeTest {
     import io.sealflow.api.*;
     import io.sealflow.client.*;
     import io.sealflow.planner.*;
-    import io.sealflow.planner.local.*;
+    import io.sealflow.engine.*;
+    import io.sealflow.engine.local.*;
     import io.sealflow.simulator.*;
     import java.nio.file.Path;
     import java.time.*;

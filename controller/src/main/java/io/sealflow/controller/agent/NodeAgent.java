@@ -105,6 +105,7 @@ public final class NodeAgent {
   /** Reports the shards of the node's worker role. Called at most once. */
   public void setWorkerStatusSource(WorkerStatusSource source) {
     shardReporter = new ShardReporter(context.loop(), source);
+    new ShardStallDetector(context, getMetadata(), controllers, source);
     context
         .loop()
         .scheduleRepeating(

@@ -30,6 +30,9 @@ final class ProducerEntry {
 
   long nextResendNanos = NEVER;
 
+  /** When a name that the pipeline does not declare joined, or {@link #NEVER} if long ago. */
+  long joinNanos = NEVER;
+
   ProducerEntry(ProducerRecord record, long nowNanos) {
     this.record = record;
     lastMarkNanos = nowNanos;
@@ -63,5 +66,15 @@ final class ProducerEntry {
   /** Returns whether the producer has sealed everything, so that nothing ever waits for it. */
   boolean isFinished() {
     return marks.getMinTime() == SealMap.CLOSED;
+  }
+
+  /** Returns the region in which the producer writes no further event. */
+  SealMap getSealedRegion() {
+    return marks.union(SealMap.ofAllKeys(record.floor().getMinTime()));
+  }
+
+  /** Returns whether the producer has sealed a time beyond its floor. */
+  boolean hasSealedTime() {
+    return marks.getMinTime() > record.floor().getMinTime();
   }
 }

@@ -34,8 +34,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Changes the producer sets, all pending changes in one transaction. A producer joins with the
- * closed region as its floor, and is removed only at the recorded end of its closed log.
+ * Changes the producer sets, all pending changes in one transaction. A producer joins with at least
+ * the closed region as its floor, and is removed only at the recorded end of its closed log.
  */
 public final class ProducerMembership implements ProducerAdmission {
   private static final Logger LOGGER = LoggerFactory.getLogger(ProducerMembership.class);
@@ -58,6 +58,7 @@ public final class ProducerMembership implements ProducerAdmission {
   private final Throttle throttle;
   private final LogCloser logCloser;
   private boolean isCommitting;
+  private Runnable commitListener = () -> {};
 
   public ProducerMembership(
       LeaderContext context, SealProgress progress, LogCloser.Factory logCloserFactory) {
@@ -104,6 +105,19 @@ public final class ProducerMembership implements ProducerAdmission {
 
   boolean isCommitting() {
     return isCommitting;
+  }
+
+  /** Sets the listener that runs between two transactions. */
+  void setCommitListener(Runnable listener) {
+    commitListener = listener;
+  }
+
+  /** Fences and removes a member that has sealed everything. */
+  void removeFinishedProducer(ProducerRecord producer) {
+    Name name = new Name(producer.source(), producer.name());
+    if (!requests.containsKey(name)) {
+      addRequest(name, new Request(State.REMOVED, true, _ -> {}));
+    }
   }
 
   /** Fences and removes a member whose session has timed out, unless a successor comes first. */
@@ -170,6 +184,7 @@ public final class ProducerMembership implements ProducerAdmission {
               transaction.requireLastStep(),
               _ -> {
                 isCommitting = false;
+                commitListener.run();
                 processRequests();
               });
     }
@@ -211,6 +226,10 @@ public final class ProducerMembership implements ProducerAdmission {
             producer -> requests.containsKey(new Name(source.getIndex(), producer)));
     long version = set.membershipVersion();
     SealMap closed = metadata.getClosure(source.getIndex()).region();
+    long floorTime =
+        requests.isEmpty()
+            ? SealMap.OPEN
+            : ShortSessions.findFloorTime(source, context.getLoop().getWallClockMillis());
     // Each change stores the closed region, so a fragmented one limits the size of the batch.
     long maxVersion = version + Math.max(1, MAX_INTERVALS_PER_BATCH / closed.getIntervalCount());
     for (Map.Entry<Name, Deque<Request>> pending : requests.entrySet()) {
@@ -221,7 +240,11 @@ public final class ProducerMembership implements ProducerAdmission {
       ProducerEntry entry = source.findProducer(name.producer());
       ProducerRecord previous =
           entry == null ? allocation.allocateLog(name.producer()) : entry.record;
-      ProducerRecord changed = changeState(previous, pending.getValue().getFirst(), closed);
+      Request request = pending.getValue().getFirst();
+      boolean mayBeShort = !previous.isMember() && request.hasSessionTimeout();
+      ProducerRecord changed =
+          changeState(
+              previous, request, mayBeShort ? closed.union(SealMap.ofAllKeys(floorTime)) : closed);
       WrittenLog log = metadata.getWrittenLog(changed.getLog());
       if (!changed.isMember()) {
         if (log.status() != WrittenLog.Status.CLOSED) {
@@ -244,14 +267,14 @@ public final class ProducerMembership implements ProducerAdmission {
     }
   }
 
-  private ProducerRecord changeState(ProducerRecord record, Request request, SealMap closed) {
+  private ProducerRecord changeState(ProducerRecord record, Request request, SealMap floor) {
     boolean isJoin = request.state() == State.MEMBER;
     return new ProducerRecord(
         record.source(),
         record.index(),
         record.name(),
         request.state(),
-        isJoin ? closed : SealMap.EMPTY,
+        isJoin ? floor : SealMap.EMPTY,
         isJoin ? record.endOffset() : metadata.getWrittenLog(record.getLog()).baseOffset(),
         request.hasSessionTimeout());
   }

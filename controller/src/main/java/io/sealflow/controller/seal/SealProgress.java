@@ -117,6 +117,7 @@ public final class SealProgress {
         addRecord(record);
         addWrittenLog(metadata.getWrittenLog(record.getLog()));
       }
+      ShortSessions.restoreJoinTimes(sources.get(index), metadata);
     }
   }
 
@@ -176,8 +177,7 @@ public final class SealProgress {
     for (SourceProgress source : sources) {
       String sourceName = source.getSource().name();
       SealSpec seal = source.getSource().seal();
-      List<ProducerEntry> members =
-          source.getProducers().stream().filter(producer -> producer.record.isMember()).toList();
+      List<ProducerEntry> members = source.getMembers();
       samples.add("sealflow_source_producers", Map.of("source", sourceName), members.size());
       for (ProducerEntry producer : seal == null ? List.<ProducerEntry>of() : members) {
         Map<String, String> labels =
@@ -186,7 +186,7 @@ public final class SealProgress {
             "sealflow_producer_mark_age_seconds",
             labels,
             (nowNanos - producer.lastMarkNanos) / 1e9);
-        long sealedTime = producer.marks.union(producer.record.floor()).getMinTime();
+        long sealedTime = producer.getSealedRegion().getMinTime();
         if (sealedTime != SealMap.OPEN) {
           long lagMillis = sealedTime >= wallClockMillis ? 0 : wallClockMillis - sealedTime;
           samples.add("sealflow_producer_seal_lag_seconds", labels, lagMillis / 1e3);

@@ -2,13 +2,14 @@ package io.sealflow.controller.seal;
 
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.protocol.env.EventLoop;
-import io.sealflow.protocol.topology.SealSpec;
 import io.sealflow.protocol.topology.Source;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /**
  * Expires the members that no ingest node has heard from for their source's session timeout. While
@@ -19,7 +20,12 @@ public final class SessionMonitor {
   private static final Duration MIN_UNREACHABLE_TIME = Duration.ofMillis(750);
   private static final Duration MAX_UNREACHABLE_TIME = Duration.ofSeconds(2);
 
+  private static final int MAX_FINISHED_MEMBER_COUNT = 1024;
+
+  private static final Duration REPORT_DELAY = Duration.ofSeconds(1);
+
   private final EventLoop loop;
+  private final long termStartNanos;
   private final ProducerMembership membership;
   private final Map<Integer, Long> lastPauseNanos = new HashMap<>();
   private final Map<Integer, Long> nextBacklogSampleNanos = new HashMap<>();
@@ -28,13 +34,13 @@ public final class SessionMonitor {
       LeaderContext context, SealProgress progress, ProducerMembership membership) {
     this.membership = membership;
     loop = context.getLoop();
+    termStartNanos = loop.getMonotonicNanos();
     loop.scheduleRepeating(CHECK_PERIOD, () -> progress.getSources().forEach(this::checkSource));
   }
 
   private void checkSource(SourceProgress progress) {
     Source source = progress.getSource();
-    SealSpec seal = source.seal();
-    if (source.sessionTimeoutMillis() == Source.NO_TIMEOUT || (seal != null && !seal.isTimed())) {
+    if (!progress.hasSessionTimeout()) {
       return;
     }
     long nowNanos = loop.getMonotonicNanos();
@@ -42,35 +48,73 @@ public final class SessionMonitor {
     long unreachableNanos =
         Math.clamp(
             timeoutNanos / 2, MIN_UNREACHABLE_TIME.toNanos(), MAX_UNREACHABLE_TIME.toNanos());
-    List<ProducerEntry> members =
-        progress.getProducers().stream().filter(producer -> producer.record.isMember()).toList();
+    List<ProducerEntry> members = progress.getMembers();
     List<ProducerEntry> unreachable =
         members.stream()
             .filter(
                 member ->
                     !member.isFinished() && member.lastContactNanos < nowNanos - unreachableNanos)
             .toList();
-    if (2 * unreachable.size() > members.size()) {
+    if (isMajority(progress, unreachable, members)) {
       lastPauseNanos.put(progress.getIndex(), nowNanos);
       return;
     }
+    removeFinishedMembers(members, nowNanos - timeoutNanos);
     if (!unreachable.isEmpty()
         && nowNanos >= nextBacklogSampleNanos.getOrDefault(progress.getIndex(), nowNanos)) {
       nextBacklogSampleNanos.put(
           progress.getIndex(), nowNanos + timeoutNanos / SourceProgress.BACKLOG_STEP_COUNT);
       members.stream()
           .filter(member -> member.lastContactNanos >= nowNanos - unreachableNanos)
-          .mapToLong(member -> member.marks.getMinTime())
+          .mapToLong(member -> member.getSealedRegion().getMinTime())
           .min()
           .ifPresent(progress::addBacklogTime);
     }
     long resumeNanos = lastPauseNanos.getOrDefault(progress.getIndex(), ProducerEntry.NEVER);
     for (ProducerEntry member : unreachable) {
       long silentSinceNanos =
-          Math.max(resumeNanos, Math.max(member.lastContactNanos, member.sessionStartNanos));
+          Math.max(
+              resumeNanos,
+              Math.max(member.lastContactNanos, getStartNanos(progress, member, timeoutNanos)));
       if (member.record.hasSessionTimeout() && nowNanos - silentSinceNanos >= timeoutNanos) {
         membership.expireProducer(member.record);
       }
     }
+  }
+
+  /**
+   * A new leader restarts the timeouts, except for short sessions whose silence an ingest node has
+   * reported. Those only wait for the reports of the other nodes.
+   */
+  private long getStartNanos(SourceProgress source, ProducerEntry member, long timeoutNanos) {
+    boolean isInherited =
+        member.sessionStartNanos <= termStartNanos
+            && member.lastContactNanos != ProducerEntry.NEVER
+            && !ShortSessions.isEstablished(source, member);
+    return isInherited
+        ? termStartNanos + Math.min(0, REPORT_DELAY.toNanos() - timeoutNanos)
+        : member.sessionStartNanos;
+  }
+
+  /** Short sessions that have ended are no sign of a fault, however many there are. */
+  private static boolean isMajority(
+      SourceProgress source, List<ProducerEntry> unreachable, List<ProducerEntry> members) {
+    Predicate<ProducerEntry> isEstablished = member -> ShortSessions.isEstablished(source, member);
+    long establishedCount = members.stream().filter(isEstablished).count();
+    return establishedCount == 0
+        ? 2 * unreachable.size() > members.size()
+        : 2 * unreachable.stream().filter(isEstablished).count() > establishedCount;
+  }
+
+  /** Keeps short sessions that seal everything from filling the producer set. */
+  private void removeFinishedMembers(List<ProducerEntry> members, long maxContactNanos) {
+    members.stream()
+        .filter(member -> member.isFinished() && member.record.hasSessionTimeout())
+        .sorted(
+            Comparator.comparingLong((ProducerEntry member) -> member.sessionStartNanos).reversed())
+        .skip(MAX_FINISHED_MEMBER_COUNT)
+        .filter(
+            member -> Math.max(member.lastContactNanos, member.sessionStartNanos) < maxContactNanos)
+        .forEach(member -> membership.removeFinishedProducer(member.record));
   }
 }

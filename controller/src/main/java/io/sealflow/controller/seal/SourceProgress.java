@@ -15,6 +15,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The committed marks of one source's producers, and the region that they all cover. */
@@ -29,6 +30,7 @@ final class SourceProgress {
   private final List<ProducerEntry> producers = new ArrayList<>();
   private final Map<String, ProducerEntry> producersByName = new HashMap<>();
   private final IntersectionTree memberMarks = new IntersectionTree();
+  private final Set<String> declaredNames;
   private int memberCount;
 
   /** Ascending times that the other members had sealed while one was unreachable. */
@@ -37,6 +39,7 @@ final class SourceProgress {
   SourceProgress(int index, Source source) {
     this.index = index;
     this.source = source;
+    declaredNames = Set.copyOf(source.initialProducers());
   }
 
   int getIndex() {
@@ -70,17 +73,34 @@ final class SourceProgress {
     return memberCount;
   }
 
+  List<ProducerEntry> getMembers() {
+    return producers.stream().filter(producer -> producer.record.isMember()).toList();
+  }
+
+  /** Returns whether the pipeline file lists {@code producer}. */
+  boolean isDeclared(ProducerEntry producer) {
+    return declaredNames.contains(producer.record.name());
+  }
+
+  /** Returns whether silent members are removed. */
+  boolean hasSessionTimeout() {
+    SealSpec seal = source.seal();
+    return source.sessionTimeoutMillis() != Source.NO_TIMEOUT && (seal == null || seal.isTimed());
+  }
+
   boolean hasProducerIn(ProducerRecord.State state) {
     return producers.stream().anyMatch(producer -> producer.record.state() == state);
   }
 
   /** Takes a committed record. The records of new producers come in the order of their indexes. */
   void setRecord(ProducerRecord record, long nowNanos) {
+    boolean wasMember = false;
     if (record.index() == producers.size()) {
       producers.add(new ProducerEntry(record, nowNanos));
     } else {
       ProducerRecord previous = producers.get(record.index()).record;
-      memberCount -= previous.isMember() ? 1 : 0;
+      wasMember = previous.isMember();
+      memberCount -= wasMember ? 1 : 0;
       if (!previous.name().equals(record.name())) {
         producersByName.remove(previous.name());
         producers.set(record.index(), new ProducerEntry(record, nowNanos));
@@ -91,6 +111,9 @@ final class SourceProgress {
     producersByName.put(record.name(), producer);
     producer.record = record;
     producer.sessionStartNanos = nowNanos;
+    if (!wasMember && !declaredNames.contains(record.name())) {
+      producer.joinNanos = nowNanos;
+    }
     updateMemberMarks(producer);
   }
 
@@ -106,7 +129,8 @@ final class SourceProgress {
 
   private void updateMemberMarks(ProducerEntry producer) {
     memberMarks.setRegion(
-        producer.record.index(), producer.record.isMember() ? producer.marks : SealMap.FULL);
+        producer.record.index(),
+        producer.record.isMember() ? producer.getSealedRegion() : SealMap.FULL);
   }
 
   /** Returns the region that the members' marks allow to close. */

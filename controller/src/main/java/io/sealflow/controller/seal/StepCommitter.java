@@ -35,6 +35,7 @@ public final class StepCommitter {
   private final ProducerMembership membership;
   private final Throttle throttle;
   private boolean isCommitting;
+  private boolean isDeferred;
   private long lastStepNanos;
   private boolean hasUnexaminedChange = true;
 
@@ -46,6 +47,7 @@ public final class StepCommitter {
     throttle = new Throttle(context.getLoop(), STEP_INTERVAL, this::proposeStep);
     lastStepNanos = context.getLoop().getMonotonicNanos();
     progress.setChangeListener(this::requestStep);
+    membership.setCommitListener(this::proposeDeferredStep);
     context.getLoop().scheduleRepeating(CLOCK_PERIOD, this::checkClock);
     context.setCallHandler(
         SealSource.class,
@@ -67,9 +69,16 @@ public final class StepCommitter {
     }
   }
 
+  private void proposeDeferredStep() {
+    if (isDeferred) {
+      proposeStep();
+    }
+  }
+
   private void proposeStep() {
+    isDeferred = membership.isCommitting();
     // A membership change conflicts with a step, and would starve if steps did not wait for it.
-    if (isCommitting || membership.isCommitting() || isSlowedDown()) {
+    if (isCommitting || isDeferred || isSlowedDown()) {
       return;
     }
     long wallClockMillis = context.getLoop().getWallClockMillis();

@@ -11,6 +11,9 @@ import java.util.List;
 public record ShardPlacement(int stage, int shard, List<Integer> nodes) implements MetadataRecord {
   public static final int REPLICA_COUNT = 3;
 
+  /** The replicas that must agree on a commit, for shards and for written logs. */
+  public static final int QUORUM = 2;
+
   @Override
   public RecordKey getKey() {
     return RecordKey.of(RecordKey.Kind.SHARD_PLACEMENT, stage, shard);

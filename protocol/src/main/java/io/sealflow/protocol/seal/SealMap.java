@@ -140,6 +140,11 @@ public final class SealMap {
     return other.maxTime <= minTime ? other : combine(other, Math::min);
   }
 
+  /** Returns whether everything that {@code other} seals is sealed in this map. */
+  public boolean covers(SealMap other) {
+    return other.getAdvanceOver(this).isEmpty();
+  }
+
   /** Returns this map for the keys whose time is above their time in {@code previous}. */
   public SealMap getAdvanceOver(SealMap previous) {
     return combine(previous, (time, previousTime) -> time > previousTime ? time : OPEN);

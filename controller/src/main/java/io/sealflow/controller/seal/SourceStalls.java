@@ -1,0 +1,115 @@
+package io.sealflow.controller.seal;
+
+import static io.sealflow.protocol.control.StallRequests.STALL_TIME;
+
+import io.sealflow.controller.leader.LeaderContext;
+import io.sealflow.protocol.control.StallRequests.Stall;
+import io.sealflow.protocol.metadata.SourceClosure;
+import io.sealflow.protocol.seal.SealMap;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the sources whose windows have waited too long, and the producers that they wait for. */
+public final class SourceStalls {
+  private static final Duration CHECK_PERIOD = Duration.ofSeconds(1);
+  private static final Duration MAX_HEARTBEAT_GAP = Duration.ofSeconds(3);
+  private static final int MAX_LISTED_NAME_COUNT = 5;
+
+  /** A reason to wait, which has existed since {@code startNanos} without a step. */
+  private record Suspicion(long lastStep, long startNanos, Stall stall) {}
+
+  private final LeaderContext context;
+  private final SealProgress progress;
+  private final Map<Integer, Suspicion> suspicions = new HashMap<>();
+
+  public SourceStalls(LeaderContext context, SealProgress progress) {
+    this.context = context;
+    this.progress = progress;
+    context
+        .getLoop()
+        .scheduleRepeating(CHECK_PERIOD, () -> progress.getSources().forEach(this::checkSource));
+  }
+
+  public List<Stall> getStalls() {
+    List<Stall> stalls = new ArrayList<>();
+    long maxStartNanos = context.getLoop().getMonotonicNanos() - STALL_TIME.toNanos();
+    for (SourceProgress source : progress.getSources()) {
+      Suspicion suspicion = suspicions.get(source.getIndex());
+      if (suspicion != null && suspicion.startNanos() <= maxStartNanos) {
+        stalls.add(suspicion.stall());
+      }
+    }
+    return stalls;
+  }
+
+  private void checkSource(SourceProgress source) {
+    SourceClosure closure = context.getMetadata().getClosure(source.getIndex());
+    Stall stall = findReasonToWait(source, closure);
+    Suspicion previous = suspicions.remove(source.getIndex());
+    if (stall != null) {
+      long startNanos =
+          previous != null && previous.lastStep() == closure.lastStep()
+              ? previous.startNanos()
+              : context.getLoop().getMonotonicNanos();
+      suspicions.put(source.getIndex(), new Suspicion(closure.lastStep(), startNanos, stall));
+    }
+  }
+
+  private @Nullable Stall findReasonToWait(SourceProgress source, SourceClosure closure) {
+    if (source.getSource().seal() == null
+        || closure.region().getMinTime() == SealMap.CLOSED
+        || source.getProducers().stream().allMatch(producer -> producer.committedOffset == 0)) {
+      return null;
+    }
+    String name = source.getSource().name();
+    if (source.getMemberCount() == 0) {
+      boolean hasLaterEntries =
+          source.getProducers().stream()
+              .anyMatch(
+                  producer ->
+                      producer.committedOffset > closure.getOffset(producer.record.index()));
+      return hasLaterEntries
+          ? new Stall(
+              name,
+              "No window of source '%s' closes, because it has no producer.".formatted(name),
+              "Start a producer, or run 'sealflow seal %s --before TIME'.".formatted(name))
+          : null;
+    }
+    List<ProducerEntry> active =
+        source.getMembers().stream().filter(member -> !member.isFinished()).toList();
+    long minContactNanos = context.getLoop().getMonotonicNanos() - MAX_HEARTBEAT_GAP.toNanos();
+    List<ProducerEntry> silent =
+        active.stream().filter(member -> member.lastContactNanos < minContactNanos).toList();
+    if (!silent.isEmpty()) {
+      return describeWait(source, silent, "are silent", "Restart them");
+    }
+    List<ProducerEntry> lagging =
+        active.stream().filter(member -> closure.region().covers(member.marks)).toList();
+    return lagging.isEmpty() || lagging.size() == active.size()
+        ? null
+        : describeWait(source, lagging, "have not sealed what the others have", "Let them seal");
+  }
+
+  private static Stall describeWait(
+      SourceProgress source, List<ProducerEntry> awaited, String reason, String action) {
+    String name = source.getSource().name();
+    String names =
+        awaited.stream()
+            .limit(MAX_LISTED_NAME_COUNT)
+            .map(member -> "'" + member.record.name() + "'")
+            .collect(
+                Collectors.joining(
+                    ", ", "", awaited.size() > MAX_LISTED_NAME_COUNT ? ", ..." : ""));
+    return new Stall(
+        name,
+        "No window of source '%s' closes, because %d of its %d producers %s: %s."
+            .formatted(name, awaited.size(), source.getMemberCount(), reason, names),
+        "%s, or run 'sealflow producers remove %s NAME...' for those that are gone for good."
+            .formatted(action, name));
+  }
+}

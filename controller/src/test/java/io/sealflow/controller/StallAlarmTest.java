@@ -1,0 +1,103 @@
+package io.sealflow.controller;
+
+import static io.sealflow.controller.SimulatedControlPlane.SOURCE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealflow.client.Producer;
+import io.sealflow.protocol.control.StallRequests.Stall;
+import io.sealflow.protocol.topology.Source;
+import io.sealflow.simulator.SimulatedClient;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The alarms of windows and stages that make no progress. Workers here never apply a step. */
+class StallAlarmTest {
+  private final SimulatedControlPlane cluster = new SimulatedControlPlane(1, 3, 3);
+
+  @Test
+  void aSourceWithoutEventsOrWithProducersThatSealRarelyHasNoAlarm() {
+    cluster.deploy(2, Source.NO_TIMEOUT);
+    cluster.runForSeconds(60);
+    assertThat(getStalls()).isEmpty();
+
+    cluster.openProducer("0").send(List.of(1L, 1L));
+    cluster.openProducer("1");
+    cluster.runForSeconds(60);
+    assertThat(getStalls()).isEmpty();
+  }
+
+  @Test
+  void silentProducersAreNamedUntilTheyReturn() {
+    cluster.deploy(3, 10_000);
+    List<SimulatedClient> processes =
+        List.of(cluster.simulation.addClient(), cluster.simulation.addClient());
+    cluster.waitFor(cluster.openProducer("0").send(List.of(1L, 1L)));
+    cluster.openProducer(processes.get(0), "1");
+    cluster.openProducer(processes.get(1), "2");
+    processes.forEach(SimulatedClient::pause);
+    cluster.runForSeconds(25);
+    assertThat(getStalls()).isEmpty();
+
+    cluster.runForSeconds(10);
+    assertThat(getStalls())
+        .singleElement()
+        .asString()
+        .contains("2 of its 3 producers are silent: '1', '2'", "sealflow producers remove events");
+
+    processes.forEach(SimulatedClient::resume);
+    cluster.runForSeconds(5);
+    assertThat(getStalls()).isEmpty();
+  }
+
+  @Test
+  void aLiveProducerThatHasStoppedSealingIsNamed() {
+    cluster.deploy(2, 10_000);
+    cluster.openProducer("0").seal(100);
+    cluster.openProducer("1");
+    cluster.runForSeconds(35);
+
+    assertThat(getStalls())
+        .singleElement()
+        .asString()
+        .contains("have not sealed what the others have: '1'");
+  }
+
+  @Test
+  void aSourceThatHasEventsButNoProducerNeedsAnOperator() {
+    cluster.deploy(1, 10_000);
+    cluster.waitFor(cluster.openProducer("0").send(List.of(1L, 1L)));
+    cluster.waitFor(cluster.admin.removeProducer(SOURCE, "0"));
+    cluster.runForSeconds(35);
+
+    assertThat(getStalls()).singleElement().asString().contains("sealflow seal events");
+  }
+
+  @Test
+  void aStageThatAppliesNoStepIsNamed() {
+    cluster.deploy(1, 10_000);
+    Producer producer = cluster.openProducer("0");
+    cluster.waitFor(producer.seal(100));
+    cluster.runForSeconds(25);
+    assertThat(getStalls()).isEmpty();
+
+    cluster.runForSeconds(10);
+    assertThat(getStalls())
+        .singleElement()
+        .asString()
+        .contains("Shard 0 of stage 'stage' has had work but no progress");
+  }
+
+  @Test
+  void aShardWithoutAQuorumOfWorkersIsNamed() {
+    cluster.deploy(1, 10_000);
+    cluster.simulation.getNode(6).crash();
+    cluster.simulation.getNode(7).crash();
+    cluster.runForSeconds(5);
+
+    assertThat(getStalls()).singleElement().asString().contains("1 of its workers are live");
+  }
+
+  private List<Stall> getStalls() {
+    return cluster.waitFor(cluster.admin.getStalls());
+  }
+}
