@@ -12,7 +12,7 @@
     <antlr.version>4.13.2</antlr.version>
   </properties>
   <dependencies>
-    <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-api</artifactId></dependency>
+    <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-columnar</artifactId></dependency>
     <dependency><groupId>org.snakeyaml</groupId><artifactId>snakeyaml-engine</artifactId><version>3.2</version></dependency>
     <dependency><groupId>org.antlr</groupId><artifactId>antlr4-runtime</artifactId><version>${antlr.version}</version></dependency>
     <dependency><groupId>de.siegmar</groupId><artifactId>fastcsv</artifactId></dependency>

@@ -146,7 +146,7 @@ final class NonNegativeFields {
 
   /** Removes a conversion from int64 to float64, which keeps the sign and the order of values. */
   static Expression removeWidening(Expression expression) {
-    return (expression instanceof Expression.Cast(Expression operand, FieldType type)
+    return (expression instanceof Expression.Cast(Expression operand, FieldType type, _)
             && type == FieldType.FLOAT64
             && operand.type() == FieldType.INT64)
         ? operand

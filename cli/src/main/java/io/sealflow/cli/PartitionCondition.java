@@ -3,7 +3,7 @@ package io.sealflow.cli;
 import io.sealflow.api.Schema;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.SealTerm.TimeField;
-import io.sealflow.model.ValueText;
+import io.sealflow.model.text.ValueText;
 import io.sealflow.protocol.seal.SealKey;
 import io.sealflow.protocol.seal.SealMap;
 import java.util.ArrayList;

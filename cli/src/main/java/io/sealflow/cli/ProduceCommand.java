@@ -1,6 +1,5 @@
 package io.sealflow.cli;
 
-import io.sealflow.api.FieldType;
 import io.sealflow.cli.run.InputFiles;
 import io.sealflow.cli.run.InputNumbering;
 import io.sealflow.cli.run.InputSender;
@@ -11,7 +10,7 @@ import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.gateway.RecordSender;
-import io.sealflow.model.ValueText;
+import io.sealflow.gateway.format.SealKeys;
 import io.sealflow.protocol.control.ProducerRequests.InputHistory;
 import io.sealflow.protocol.metadata.ProducerInputs.Attempt;
 import io.sealflow.protocol.metadata.ProducerInputs.Input;
@@ -98,13 +97,13 @@ final class ProduceCommand implements Callable<Integer> {
     for (Path path : paths.equals(List.of(Path.of("-"))) ? List.<Path>of() : paths) {
       files.addAll(InputFiles.listFiles(path));
     }
-    Long sealTime =
-        sealBefore == null ? null : (Long) ValueText.parseValue(FieldType.TIMESTAMP, sealBefore);
     Long fingerprint = InputFiles.computeFingerprint(files);
     try (SealflowClient client = clusterOptions.connect()) {
       AdminClient admin = client.getAdminClient();
       try (Producer producer = client.openProducer(createOptions(admin, fingerprint)).join();
           RejectionFile rejections = new RejectionFile(rejectedPath)) {
+        Long sealTime =
+            sealBefore == null ? null : SealKeys.parseTime(producer.getSource(), sealBefore);
         InputNumbering numbering =
             new InputNumbering(
                 getHistory(admin),

@@ -1,10 +1,8 @@
 package io.sealflow.cli;
 
-import io.sealflow.api.FieldType;
 import io.sealflow.client.AdminClient;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.gateway.format.SealKeys;
-import io.sealflow.model.ValueText;
 import io.sealflow.protocol.seal.KeyRange;
 import io.sealflow.protocol.seal.SealKey;
 import io.sealflow.protocol.seal.SealMap;
@@ -55,11 +53,6 @@ final class SealCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    long time =
-        extent.isEnd
-            ? SealMap.CLOSED
-            : (Long)
-                ValueText.parseValue(FieldType.TIMESTAMP, Objects.requireNonNull(extent.before));
     try (SealflowClient client = options.connect()) {
       AdminClient admin = client.getAdminClient();
       Source source =
@@ -70,6 +63,10 @@ final class SealCommand implements Callable<Integer> {
                   () ->
                       new IllegalArgumentException(
                           "the pipeline has no source '" + sourceName + "'"));
+      long time =
+          extent.isEnd
+              ? SealMap.CLOSED
+              : SealKeys.parseTime(source, Objects.requireNonNull(extent.before));
       List<SealKey> parsedKeys = keys.stream().map(key -> parseKey(source, key)).toList();
       SealMap region =
           keys.isEmpty()

@@ -1,11 +1,11 @@
 package io.sealflow.cli;
 
-import io.sealflow.api.Schema;
 import io.sealflow.gateway.format.ParsedRows;
 import io.sealflow.gateway.format.RecordInput;
 import io.sealflow.model.Pipeline;
 import io.sealflow.model.load.AnnotationResolver;
 import io.sealflow.model.load.PipelineLoader;
+import io.sealflow.model.text.InputSchema;
 import io.sealflow.operators.custom.ComponentJars;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
@@ -86,10 +86,19 @@ final class VerifyCommand implements Callable<Integer> {
     return report.isPassed() ? ExitStatus.SUCCESS : ExitStatus.INVALID_INPUT;
   }
 
-  private static Schema getSampleSchema(Pipeline pipeline, String stream) {
-    Map<String, Schema> schemas = pipeline.getStreamSchemas();
-    pipeline.sources().forEach(source -> schemas.put(source.name(), source.sentSchema()));
-    Schema schema = schemas.get(stream);
+  private static InputSchema getSampleSchema(Pipeline pipeline, String stream) {
+    Map<String, InputSchema> schemas = new LinkedHashMap<>();
+    pipeline
+        .getStreamSchemas()
+        .forEach((name, schema) -> schemas.put(name, InputSchema.of(schema)));
+    pipeline
+        .sources()
+        .forEach(
+            source ->
+                schemas.put(
+                    source.name(),
+                    new InputSchema(source.sentSchema(), source.timestampFormats())));
+    InputSchema schema = schemas.get(stream);
     if (schema == null) {
       throw new CommandException(
           ExitStatus.INVALID_INPUT,
@@ -98,8 +107,8 @@ final class VerifyCommand implements Callable<Integer> {
     return schema;
   }
 
-  private static Batch readSample(Path file, Schema schema) throws IOException {
-    BatchBuilder sample = new BatchBuilder(schema);
+  private static Batch readSample(Path file, InputSchema schema) throws IOException {
+    BatchBuilder sample = new BatchBuilder(schema.schema());
     RecordInput.readRecords(
         Files.newInputStream(file),
         schema,

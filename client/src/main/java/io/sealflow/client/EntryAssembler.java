@@ -16,7 +16,9 @@ import io.sealflow.protocol.topology.SealSpec;
 import io.sealflow.protocol.topology.Source;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Decides the outcome of each event and appends the entries. Deduplication comes before the
@@ -29,6 +31,8 @@ final class EntryAssembler {
   private final Source source;
   private final LogWriter writer;
   private final boolean isInputImmutable;
+  private final DigestRecorder digests;
+  private final RetryComparison comparison = new RetryComparison();
 
   /** The state after the last appended entry. */
   private ProducerState state;
@@ -47,6 +51,7 @@ final class EntryAssembler {
     this.source = source;
     this.writer = writer;
     this.state = state;
+    digests = new DigestRecorder(state);
     lastSequence = state.lastSequence();
   }
 
@@ -54,8 +59,7 @@ final class EntryAssembler {
   void addRows(EventsRequest request) {
     int remainingCount = request.batch.rowCount() - request.nextRow;
     if (request.getSequence(request.nextRow) <= lastSequence) {
-      finishEntry();
-      resolveRetry(request, request.nextRow++);
+      resolveRetries(request);
       return;
     }
     int count =
@@ -83,6 +87,14 @@ final class EntryAssembler {
     if (!advance.isEmpty()) {
       finishEntry();
       appendEntry(new LogEntry.Mark(region.isUniform() ? region : advance));
+    }
+  }
+
+  /** Appends the digests of the events so far, so that later sessions can compare retries. */
+  void addDigests() {
+    finishEntry();
+    if (!digests.isEmpty()) {
+      appendEntry(new LogEntry.Digests(digests.takePoints()));
     }
   }
 
@@ -131,7 +143,11 @@ final class EntryAssembler {
   }
 
   private Batch selectAcceptedRows(EventsRequest request, int fromRow, int toRow) {
+    long[] rowDigests = request.getDigests(source.schema());
     if (isAcceptable(request.batch, fromRow, toRow)) {
+      for (int row = fromRow; row < toRow; row++) {
+        digests.addEvent(request.getSequence(row), rowDigests[row]);
+      }
       return request.batch.slice(fromRow, toRow);
     }
     int[] acceptedRows = new int[toRow - fromRow];
@@ -144,6 +160,7 @@ final class EntryAssembler {
         refusedSequences.add(request.getSequence(row));
       } else {
         acceptedRows[acceptedCount++] = row;
+        digests.addEvent(request.getSequence(row), rowDigests[row]);
       }
     }
     return request.batch.gather(acceptedRows, 0, acceptedCount);
@@ -158,6 +175,24 @@ final class EntryAssembler {
       }
     }
     return findSealedRow(batch, fromRow, toRow) == toRow;
+  }
+
+  /** Resolves the rows whose sequence numbers have been used, which precede all others. */
+  private void resolveRetries(EventsRequest request) {
+    addDigests();
+    IntStream.Builder savedRows = IntStream.builder();
+    while (request.nextRow < request.batch.rowCount()
+        && request.getSequence(request.nextRow) <= lastSequence) {
+      int row = request.nextRow++;
+      int refusalCount = request.refusals.size();
+      resolveRetry(request, row);
+      if (request.refusals.size() == refusalCount) {
+        savedRows.add(row);
+      }
+    }
+    comparison.refuseConflicts(
+        state.digests(), request, request.getDigests(source.schema()), savedRows.build().toArray());
+    request.refusals.sort(Comparator.comparingInt(SendResult.Refusal::row));
   }
 
   private void resolveRetry(EventsRequest request, int row) {

@@ -5,8 +5,12 @@ import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchSizes;
+import io.sealflow.protocol.batch.CanonicalValues;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.topology.Source;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +36,44 @@ final class EventShapes {
       characterCount += value instanceof String text ? text.length() : 0;
     }
     return getMaxRowBytes(schema, characterCount);
+  }
+
+  /** Returns {@code values} with each timestamp, an Instant or a number, in epoch milliseconds. */
+  static List<@Nullable Object> convertTimestamps(
+      Source source, List<? extends @Nullable Object> values) {
+    List<@Nullable Object> converted = new ArrayList<>(values);
+    for (int index = 0; index < converted.size(); index++) {
+      Field field = source.schema().getField(index);
+      if (converted.get(index) instanceof Instant time) {
+        converted.set(index, time.toEpochMilli());
+      } else if (field.type() == FieldType.TIMESTAMP
+          && converted.get(index) instanceof Number number) {
+        try {
+          converted.set(
+              index, source.getTimestampFormat(index).convertToMillis(number.longValue()));
+        } catch (IllegalArgumentException exception) {
+          throw createError("field '" + field.name() + "': " + exception.getMessage());
+        }
+      }
+    }
+    return converted;
+  }
+
+  /** Returns {@code batch} with one representation of each float64 value. */
+  static Batch normalizeFloats(Batch batch) {
+    List<Column> columns = new ArrayList<>(batch.columns());
+    columns.replaceAll(
+        column -> {
+          if (column.type() != FieldType.FLOAT64) {
+            return column;
+          }
+          long[] values = new long[batch.rowCount()];
+          Arrays.setAll(
+              values,
+              row -> CanonicalValues.encodeFloat(Double.longBitsToDouble(column.values()[row])));
+          return new Column(column.type(), values, column.nulls(), column.dictionary());
+        });
+    return new Batch(batch.rowCount(), columns);
   }
 
   /** Like {@link #checkValues}, for the largest row of {@code batch}. */

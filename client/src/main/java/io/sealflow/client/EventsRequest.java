@@ -1,5 +1,6 @@
 package io.sealflow.client;
 
+import io.sealflow.api.Schema;
 import io.sealflow.client.SendResult.Refusal;
 import io.sealflow.protocol.batch.Batch;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ final class EventsRequest extends ProducerRequest {
   private final @Nullable CompletableFuture<SendResult> batchFuture;
   private final List<CompletableFuture<Long>> rowFutures;
   private @Nullable Long minTime;
+  private long @Nullable [] digests;
 
   /**
    * Creates a request with either {@code batchFuture} or one future for each row.
@@ -57,6 +59,13 @@ final class EventsRequest extends ProducerRequest {
       minTime = Arrays.stream(times, 0, batch.rowCount()).min().orElseThrow();
     }
     return minTime;
+  }
+
+  long[] getDigests(Schema schema) {
+    if (digests == null) {
+      digests = RowDigests.computeDigests(schema, this);
+    }
+    return digests;
   }
 
   void refuseRow(int row, ProducerException.Code code, String message) {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Each event has a sequence number: by default its predecessor's plus one, starting after {@link
  * #getLastSavedSequence}. Explicit numbers must not be negative and may have gaps. An event whose
  * number is not above all earlier ones is a retry: it is not saved again and gets its original
- * outcome.
+ * outcome, or {@code SEQUENCE_CONFLICT} if it is found to differ from the saved event.
  */
 public interface Producer extends AutoCloseable {
   /** Returns the fields of the source, in the order in which values and columns are passed. */
@@ -42,7 +42,8 @@ public interface Producer extends AutoCloseable {
   /**
    * Sends one event; the future holds its sequence number.
    *
-   * @param values one for each field: a Long, Integer, Double, Boolean, String, Instant or null
+   * @param values one for each field: a Long, Integer, Double, Boolean, String, Instant or null. A
+   *     number in a timestamp field has that field's {@code unit}.
    */
   CompletableFuture<Long> send(List<? extends @Nullable Object> values);
 
@@ -50,7 +51,8 @@ public interface Producer extends AutoCloseable {
 
   /**
    * Sends the rows of {@code batch}, whose arrays must not change until the future completes. Late
-   * and invalid rows are listed in the result, and the other rows are saved.
+   * and invalid rows are listed in the result, and the other rows are saved. A timestamp column
+   * holds epoch milliseconds.
    */
   CompletableFuture<SendResult> sendBatch(Batch batch);
 
@@ -69,7 +71,10 @@ public interface Producer extends AutoCloseable {
   /** Ends the stream: promises that this producer sends no more events. */
   CompletableFuture<Void> sealAll();
 
-  /** Completes when all earlier calls have their outcome. */
+  /**
+   * Completes when all earlier calls have their outcome, and the checksums of their events are
+   * saved, with which later sessions compare retries.
+   */
   CompletableFuture<Void> flush();
 
   /**

@@ -18,7 +18,9 @@ public final class ProducerException extends RuntimeException {
     /** Not saved: the producer's buffer stayed full for the whole timeout. */
     BUFFER_FULL,
     /** The session could not be opened. */
-    OPEN_FAILED
+    OPEN_FAILED,
+    /** Not saved: the sequence number, or one close to it, was used for a different event. */
+    SEQUENCE_CONFLICT
   }
 
   private final Code code;

@@ -46,10 +46,7 @@ final class ProducerSession {
     assembler = new EntryAssembler(source, writer, state, options.isInputImmutable());
     buffer =
         new RequestBuffer(
-            source.schema(),
-            options,
-            state.lastSequence() + 1,
-            () -> onRequestsAvailable.accept(this));
+            source, options, state.lastSequence() + 1, () -> onRequestsAvailable.accept(this));
   }
 
   long getId() {
@@ -185,6 +182,9 @@ final class ProducerSession {
     while (waitingRequests.peek() instanceof SealRequest seal) {
       seals.add(waitingRequests.removeFirst());
       regions.add(seal.region);
+    }
+    if (regions.stream().anyMatch(SealMap::isEmpty)) {
+      assembler.addDigests();
     }
     assembler.addMark(unionRegions(regions));
     finishAppending(seals);

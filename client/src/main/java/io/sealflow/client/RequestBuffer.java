@@ -4,7 +4,7 @@ import io.sealflow.api.Schema;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.seal.SealMap;
-import java.time.Instant;
+import io.sealflow.protocol.topology.Source;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,6 +23,7 @@ final class RequestBuffer {
   private static final int MAX_COLLECTED_ROWS = 4096;
   private static final long MAX_COLLECTED_BYTES = 4 << 20;
 
+  private final Source source;
   private final Schema schema;
   private final ProducerOptions options;
   private final Runnable onRequestsAvailable;
@@ -39,8 +40,9 @@ final class RequestBuffer {
 
   /** Must be called on the event loop, whose thread this buffer never blocks. */
   RequestBuffer(
-      Schema schema, ProducerOptions options, long nextSequence, Runnable onRequestsAvailable) {
-    this.schema = schema;
+      Source source, ProducerOptions options, long nextSequence, Runnable onRequestsAvailable) {
+    this.source = source;
+    schema = source.schema();
     this.options = options;
     this.nextSequence = nextSequence;
     this.onRequestsAvailable = onRequestsAvailable;
@@ -51,10 +53,12 @@ final class RequestBuffer {
       long requestedSequence, List<? extends @Nullable Object> values) {
     long sequence;
     int rowBytes;
+    List<@Nullable Object> row;
     try {
       waitForCapacity(1);
       sequence = assignSequences(requestedSequence, 1);
       rowBytes = EventShapes.checkValues(schema, values);
+      row = EventShapes.convertTimestamps(source, values);
     } catch (ProducerException error) {
       return CompletableFuture.failedFuture(error);
     }
@@ -69,15 +73,7 @@ final class RequestBuffer {
       rowSequences = Arrays.copyOf(rowSequences, 2 * rowSequences.length);
     }
     rowSequences[rows.getRowCount()] = sequence;
-    for (int index = 0; index < schema.size(); index++) {
-      Object value = values.get(index);
-      if (value instanceof Instant time) {
-        rows.getColumn(index).addLong(time.toEpochMilli());
-      } else {
-        rows.getColumn(index).addObject(value);
-      }
-    }
-    rows.endRow();
+    rows.addRow(row);
     maxRowBytes = Math.max(maxRowBytes, rowBytes);
     CompletableFuture<Long> future = new CompletableFuture<>();
     rowFutures.add(future);
@@ -101,7 +97,14 @@ final class RequestBuffer {
               requestedSequence,
               sequences == null ? rowCount : sequences[rowCount - 1] - sequences[0] + 1);
       int rowBytes = EventShapes.checkBatch(schema, batch);
-      addRequest(new EventsRequest(batch, rowBytes, firstSequence, sequences, future, List.of()));
+      addRequest(
+          new EventsRequest(
+              EventShapes.normalizeFloats(batch),
+              rowBytes,
+              firstSequence,
+              sequences,
+              future,
+              List.of()));
     } catch (ProducerException error) {
       future.completeExceptionally(error);
     }

@@ -9,7 +9,9 @@ import io.sealflow.api.Schema;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.seal.SealMap;
+import io.sealflow.protocol.topology.Source;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -18,7 +20,10 @@ class RequestBufferTest {
 
   private final RequestBuffer buffer =
       new RequestBuffer(
-          SCHEMA, ProducerOptions.of("source", "name").withMaxBufferedEvents(8), 0, () -> {});
+          new Source("source", SCHEMA, null, List.of(), Source.NO_TIMEOUT, Map.of()),
+          ProducerOptions.of("source", "name").withMaxBufferedEvents(8),
+          0,
+          () -> {});
 
   @Test
   void numbersTheEventsOfBlockedThreadsWithoutGapsAndWithinTheLimit() {

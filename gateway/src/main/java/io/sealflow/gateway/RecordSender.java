@@ -31,6 +31,7 @@ public final class RecordSender implements Consumer<ParsedRows> {
 
   private record PendingBatch(ParsedRows rows, CompletableFuture<SendResult> result) {}
 
+  private final Producer producer;
   private final BatchSender sender;
   private final long firstSequence;
   private final long previousLastSequence;
@@ -47,6 +48,7 @@ public final class RecordSender implements Consumer<ParsedRows> {
   /** Sends through {@code sender}, which passes the rows on to {@code producer}. */
   public RecordSender(
       Producer producer, BatchSender sender, long firstSequence, RejectionListener listener) {
+    this.producer = producer;
     this.sender = sender;
     this.firstSequence = firstSequence;
     this.listener = listener;
@@ -59,7 +61,10 @@ public final class RecordSender implements Consumer<ParsedRows> {
     if (rows.batch().rowCount() > 0) {
       long[] sequences = Arrays.stream(rows.lines()).map(this::getSequence).toArray();
       lastLine = Math.max(lastLine, rows.lines()[sequences.length - 1]);
-      pendingBatches.add(new PendingBatch(rows, sender.sendBatch(sequences, rows.batch())));
+      CompletableFuture<SendResult> result = sender.sendBatch(sequences, rows.batch());
+      // The flush saves the checksums with which any later session compares a retry.
+      pendingBatches.add(
+          new PendingBatch(rows, result.thenCombine(producer.flush(), (outcome, _) -> outcome)));
     }
     while (!pendingBatches.isEmpty() && pendingBatches.element().result.isDone()) {
       completeBatch(pendingBatches.remove());

@@ -110,6 +110,10 @@ public sealed interface Component {
    * @param className null for a component that is only analyzed
    * @param parameters values are Long, Double, Boolean, String, or a List or Map of those
    */
-  record Custom(Signature signature, @Nullable String className, Map<String, Object> parameters)
+  record Custom(
+      Signature signature,
+      @Nullable String className,
+      Map<String, Object> parameters,
+      RuleVersion rules)
       implements Component {}
 }

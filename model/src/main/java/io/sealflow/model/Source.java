@@ -6,14 +6,17 @@ import io.sealflow.model.expression.Expressions;
 import io.sealflow.model.expression.Expressions.Lineage;
 import io.sealflow.model.expression.NamedExpression;
 import io.sealflow.model.expression.TimeMapping;
+import io.sealflow.protocol.batch.TimestampFormat;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A stream that producers write.
  *
  * @param sentSchema the fields that producers send
+ * @param timestampFormats by field name, for the sent fields that declare a unit or a time zone
  * @param derived computed fields; each is resolved against {@code schema} and reads only earlier
  *     fields
  * @param schema the sent fields, then the derived fields
@@ -25,6 +28,7 @@ public record Source(
     String name,
     Position position,
     Schema sentSchema,
+    Map<String, TimestampFormat> timestampFormats,
     List<NamedExpression> derived,
     Schema schema,
     @Nullable Seal seal,

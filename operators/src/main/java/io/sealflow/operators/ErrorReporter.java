@@ -5,7 +5,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
-import io.sealflow.model.ValueText;
+import io.sealflow.model.text.ValueText;
 import io.sealflow.operators.expression.Failures;
 import io.sealflow.operators.row.ErrorSink;
 import io.sealflow.operators.row.Rows;

@@ -51,7 +51,13 @@ class ExpressionTest {
           abs(amount) ; 7, 9223372036854775807, OVERFLOW
           sign(amount) ; -1, 1, -1
           1 / ratio ; 0.4, DIVISION_BY_ZERO, NaN
-          ratio * 1e308 ; OVERFLOW, -0.0, NaN
+          ratio * 1e308 ; OVERFLOW, 0.0, NaN
+          ceil(-ratio / 10) ; 0.0, 0.0, NaN
+          COALESCE(key * -1.5, -0.0) ; -3.0, 0.0, 0.0
+          CAST(key * -1.5 AS string) || key * -1.5 ; -3.0-3.0, 0.00.0, null
+          CAST('-0' AS float64) ; 0.0, 0.0, 0.0
+          CAST(name || 'e400' AS float64) ; INVALID_CAST, INVALID_CAST, null
+          CAST('1970-01-01 00:00:' || name || ' UTC' AS timestamp) ; INVALID_CAST, 12000, null
           ratio = 0 ; false, true, false
           ratio > 1e300 ; false, false, true
           amount < key ; true, false, null

@@ -1,5 +1,7 @@
 package io.sealflow.system;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
@@ -28,8 +30,16 @@ class ArchitectureTest {
 
   @Test
   void analyzerKnowsNothingOfTheRuntime() {
-    checkIndependence(
-        new String[] {"api", "model", "analyzer"}, "protocol", "operators", "planner", "engine");
+    checkIndependence(new String[] {"api", "model", "analyzer"}, "operators", "planner", "engine");
+    // The package protocol.batch is the module columnar, in which the model stores lookup tables.
+    noClasses()
+        .that()
+        .resideInAnyPackage(toPatterns("api", "model", "analyzer"))
+        .should()
+        .dependOnClassesThat(
+            resideInAPackage("io.sealflow.protocol..")
+                .and(resideOutsideOfPackage("io.sealflow.protocol.batch")))
+        .check(CLASSES);
   }
 
   @Test

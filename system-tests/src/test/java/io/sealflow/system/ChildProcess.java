@@ -53,6 +53,12 @@ final class ChildProcess implements AutoCloseable {
     return new CommandResult(process.exitValue(), readOutput(), readError());
   }
 
+  void sendSignal(String name) throws IOException, InterruptedException {
+    assertThat(
+            new ProcessBuilder("kill", "-" + name, String.valueOf(process.pid())).start().waitFor())
+        .isZero();
+  }
+
   void checkRunning() {
     assertThat(process.isAlive()).as(this::readError).isTrue();
   }

@@ -24,6 +24,7 @@ import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -54,13 +55,16 @@ class KafkaTest {
           fields: {id: {type: int64, min: 0}, time: timestamp}
           seal: [time]
           producers: 1
+        drafts: {fields: {id: int64}}
+        forms: {fields: {id: int64}}
+        letters: {fields: {text: string}}
       components:
         copies: {type: map, input: cards, select: {id: id}}
         counts: {type: aggregate, input: cards, by: [second], compute: {n: count(*)}}
         note_copies: {type: map, input: notes, select: {id: id}}
         memo_copies: {type: map, input: memos, select: {id: id}}
         scan_copies: {type: map, input: scans, select: {id: id}}
-      sinks: [copies, counts, note_copies, memo_copies, scan_copies]
+      sinks: [copies, counts, note_copies, memo_copies, scan_copies, drafts, forms, letters]
       """;
   private static final int PARTITION_COUNT = 3;
   private static final int KILL_COUNT = 3;
@@ -174,18 +178,16 @@ class KafkaTest {
     broker.createTopic("memos", 1);
     try (ChildProcess importer = startConnector("import", "memos", "memos", "--no-seal");
         SinkRecords copies = pipeline.openSink("memo_copies")) {
-      sendMemos(0, 1);
+      sendIds("memos", 0, 0, 1);
       assertThat(copies.readAtLeast(1)).hasSize(1);
       broker.admin.createPartitions(Map.of("memos", NewPartitions.increaseTo(2))).all().get();
-      sendMemos(1, 1);
+      sendIds("memos", 1, 0, 1);
       assertThat(copies.readAtLeast(2)).hasSize(2);
       importer.checkRunning();
     }
-    broker.admin.deleteTopics(List.of("memos")).all().get();
-    waitUntil(
-        "the topic is deleted", () -> !broker.admin.listTopics().names().get().contains("memos"));
+    deleteTopic("memos");
     broker.createTopic("memos", 1);
-    sendMemos(0, 5);
+    sendIds("memos", 0, 0, 5);
 
     try (ChildProcess importer = startConnector("import", "memos", "memos", "--no-seal")) {
       assertThat(importer.waitForExit().error()).contains("memos-0", "--producer-prefix");
@@ -241,11 +243,108 @@ class KafkaTest {
     assertThat(pipeline.readDrained("scan_copies")).hasSize(recordCount / 2);
   }
 
-  private static void sendMemos(int partition, int count) {
-    try (var producer = broker.createTransactionalProducer("memos")) {
+  @Test
+  void stopsWithoutSkippingARecordWhenTheTopicIsRecreatedDuringAPause() throws Exception {
+    broker.createTopic("drafts", 1);
+    try (ChildProcess importer = startConnector("import", "drafts", "drafts", "--no-seal");
+        SinkRecords copies = pipeline.openSink("drafts")) {
+      sendIds("drafts", 0, 0, 3);
+      assertThat(copies.readAtLeast(3)).hasSize(3);
+      importer.sendSignal("STOP");
+      deleteTopic("drafts");
+      broker.createTopic("drafts", 1);
+      sendIds("drafts", 0, 100, 20);
+      importer.sendSignal("CONT");
+
+      assertThat(importer.waitForExit().error()).contains("--producer-prefix");
+    }
+    assertThat(pipeline.readDrained("drafts")).hasSize(3);
+
+    try (ChildProcess importer =
+            startConnector("import", "drafts", "drafts", "--no-seal", "--producer-prefix=new");
+        SinkRecords copies = pipeline.openSink("drafts")) {
+      assertThat(copies.readAtLeast(23)).hasSize(23);
+      deleteTopic("drafts");
+
+      assertThat(importer.waitForExit().error()).contains("'drafts' was deleted");
+    }
+  }
+
+  @Test
+  void exportsLargeRecordsAndDivertsThoseAboveTheLimitOfAnExistingTopic() throws Exception {
+    broker.createTopic("letters.small", 1);
+    try (Producer producer = pipeline.openProducers("letters", 1).getFirst()) {
+      for (String text : List.of("first", "\u0001".repeat(1 << 20), "last")) {
+        producer.send(List.of(text)).join();
+      }
+    }
+    pipeline
+        .client
+        .openConsumer(ConsumerOptions.of("letters").withSubscription("test"))
+        .join()
+        .close();
+
+    try (ChildProcess toNewTopic = startConnector("export", "letters", "letters");
+        ChildProcess toSmallTopic = startConnector("export", "letters", "letters.small")) {
+      waitUntil(
+          "all records have been exported",
+          () -> {
+            toNewTopic.checkRunning();
+            toSmallTopic.checkRunning();
+            return broker.getEndOffset("letters", 0) > 0
+                && broker.getEndOffset("letters.small.sealflow-oversized", 0) > 0
+                && broker.readCommitted("letters").size() == 3
+                && broker.readCommitted("letters.small").size() == 2
+                && !broker.readCommitted("letters.small.sealflow-oversized").isEmpty();
+          });
+    }
+
+    assertThat(broker.readCommitted("letters.small.sealflow-oversized"))
+        .map(ConsumerRecord::value)
+        .containsExactly(broker.readCommitted("letters").get(1).value());
+  }
+
+  @Test
+  void commitsLeaderEpochsAndStopsWhenSavedOffsetsHoldOtherRecords() throws Exception {
+    broker.createTopic("forms", 1);
+    sendIds("forms", 0, 0, 3);
+    String group = "sealflow-" + pipeline.client.getClusterId() + "-forms-0-forms";
+    TopicPartition partition = new TopicPartition("forms", 0);
+    try (ChildProcess importer = startConnector("import", "forms", "forms", "--no-seal")) {
+      waitUntil(
+          "an offset is committed with its leader epoch",
+          () -> {
+            importer.checkRunning();
+            var offsets = broker.admin.listConsumerGroupOffsets(group);
+            var committed = offsets.partitionsToOffsetAndMetadata().get().get(partition);
+            return committed != null && committed.leaderEpoch().isPresent();
+          });
+    }
+    deleteTopic("forms");
+    broker.createTopic("forms", 1);
+    sendIds("forms", 0, 100, 6);
+    broker
+        .admin
+        .alterConsumerGroupOffsets(group, Map.of(partition, new OffsetAndMetadata(0)))
+        .all()
+        .get();
+
+    try (ChildProcess importer = startConnector("import", "forms", "forms", "--no-seal")) {
+      assertThat(importer.waitForExit().error()).contains("replaced imported records", "forms-0@0");
+    }
+  }
+
+  private static void deleteTopic(String topic) throws Exception {
+    broker.admin.deleteTopics(List.of(topic)).all().get();
+    waitUntil(
+        "the topic is deleted", () -> !broker.admin.listTopics().names().get().contains(topic));
+  }
+
+  private static void sendIds(String topic, int partition, long firstId, int count) {
+    try (var producer = broker.createTransactionalProducer(topic)) {
       producer.beginTransaction();
-      for (long id = 0; id < count; id++) {
-        producer.send(new ProducerRecord<>("memos", partition, null, "{\"id\": " + id + "}"));
+      for (long id = firstId; id < firstId + count; id++) {
+        producer.send(new ProducerRecord<>(topic, partition, null, "{\"id\": " + id + "}"));
       }
       producer.commitTransaction();
     }

@@ -128,7 +128,13 @@ public final class FileRun implements AutoCloseable {
       int producerCount = Math.max(1, inputs.getOrDefault(source.name(), List.of()).size());
       List<String> names = IntStream.range(0, producerCount).mapToObj(Integer::toString).toList();
       sources.add(
-          new Source(source.name(), source.schema(), source.seal(), names, Source.NO_TIMEOUT));
+          new Source(
+              source.name(),
+              source.schema(),
+              source.seal(),
+              names,
+              Source.NO_TIMEOUT,
+              source.timestampFormats()));
     }
     List<Sink> sinks =
         topology.sinks().stream()
@@ -150,7 +156,7 @@ public final class FileRun implements AutoCloseable {
         deployment.thenCompose(
             _ -> clients.get(clientIndex % clients.size()).openProducer(options));
     if (file != null) {
-      sender.sendFile(file, source.schema(), opening, bufferShare);
+      sender.sendFile(file, source, opening, bufferShare);
     }
     try (Producer producer = opening.join()) {
       if (source.seal() != null) {

@@ -1,10 +1,10 @@
 package io.sealflow.cli.run;
 
-import io.sealflow.api.Schema;
 import io.sealflow.client.Producer;
 import io.sealflow.gateway.RecordSender;
 import io.sealflow.gateway.format.InputFormatException;
 import io.sealflow.gateway.format.RecordInput;
+import io.sealflow.protocol.topology.Source;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -42,20 +42,20 @@ public final class InputSender {
       long firstSequence)
       throws IOException {
     RecordSender sender = createSender(name, producer, batchSender, firstSequence);
-    sendRecords(name, input, producer.getSchema(), CompletableFuture.completedFuture(sender), 0);
+    sendRecords(name, input, producer.getSource(), CompletableFuture.completedFuture(sender), 0);
     return sender.getNextSequence();
   }
 
   /**
    * Sends all records of a new producer, reading up to {@code readAheadCount} before it is open.
    */
-  void sendFile(Path file, Schema schema, CompletableFuture<Producer> producer, int readAheadCount)
+  void sendFile(Path file, Source source, CompletableFuture<Producer> producer, int readAheadCount)
       throws IOException {
     String name = file.toString();
     sendRecords(
         name,
         new FileInputStream(file.toFile()),
-        schema,
+        source,
         producer.thenApply(opened -> createSender(name, opened, opened::sendBatch, 0)),
         readAheadCount);
   }
@@ -72,7 +72,7 @@ public final class InputSender {
   private void sendRecords(
       String name,
       InputStream input,
-      Schema schema,
+      Source source,
       CompletableFuture<RecordSender> sender,
       int readAheadCount)
       throws IOException {
@@ -83,7 +83,7 @@ public final class InputSender {
             readAheadCount);
     InputFormatException failure = null;
     try {
-      RecordInput.readRecords(input, schema, buffer);
+      RecordInput.readRecords(input, RecordInput.getInputSchema(source), buffer);
     } catch (InputFormatException exception) {
       failure = new InputFormatException(name + ": " + exception.getMessage(), exception);
     }

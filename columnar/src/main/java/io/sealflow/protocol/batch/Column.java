@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * after construction, so batches share columns freely.
  *
  * @param values int64 and timestamp as they are, bool as 0 or 1, float64 as {@link
- *     Double#doubleToLongBits}, string as an index into {@code dictionary}; 0 for a null
+ *     CanonicalValues#encodeFloat}, string as an index into {@code dictionary}; 0 for a null
  * @param nulls null if no value is null
  * @param dictionary not empty for a string column, and empty otherwise. It may hold unused and
  *     equal strings, so different indexes do not imply different values.

@@ -33,7 +33,7 @@ public final class ColumnBuilder {
   }
 
   public void addDouble(double value) {
-    addLong(Double.doubleToLongBits(value));
+    addLong(CanonicalValues.encodeFloat(value));
   }
 
   public void addBoolean(boolean value) {

@@ -8,6 +8,7 @@ public final class WireReader {
   private final byte[] buffer;
   private final int limit;
   private int position;
+  private int revision = Integer.MAX_VALUE;
 
   public WireReader(byte[] buffer) {
     this(buffer, 0, buffer.length);
@@ -83,6 +84,15 @@ public final class WireReader {
     }
     position += count;
     return position - count;
+  }
+
+  /** Returns the revision of the record layouts in the buffer; by default the latest. */
+  public int getRevision() {
+    return revision;
+  }
+
+  public void setRevision(int revision) {
+    this.revision = revision;
   }
 
   public int getPosition() {

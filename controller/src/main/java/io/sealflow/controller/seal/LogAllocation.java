@@ -86,8 +86,7 @@ final class LogAllocation {
               source.getIndex(),
               former.name(),
               metadata.getProducerSet(source.getIndex()).membershipVersion(),
-              new ProducerState(
-                  state.lastSequence(), SealMap.EMPTY, state.refused(), state.skipped())));
+              state.retire()));
       retiredCount++;
     }
     ProducerState state = getRetiredState(metadata, source.getIndex(), name);

@@ -7,14 +7,15 @@ import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.MetadataScope;
 import io.sealflow.protocol.metadata.MetadataSnapshot;
 import io.sealflow.protocol.wire.RecordCodec;
+import io.sealflow.protocol.wire.SinceRevision;
 
 /** Applies committed commands to a controller's copy of the metadata. */
 public final class MetadataStateMachine {
   /** The first byte of every command and snapshot. */
   public static final int FORMAT_VERSION = 4;
 
-  /** The version of release c5113af, which has only fewer record types. */
-  private static final int RELEASED_FORMAT_VERSION = 3;
+  /** The version before any component had a {@link SinceRevision}. */
+  private static final int FIRST_REVISION_VERSION = 3;
 
   /** The result of the command {@code commandId}. */
   public record Outcome(long commandId, boolean applied) {}
@@ -56,10 +57,13 @@ public final class MetadataStateMachine {
   private static <T> T decode(Class<T> type, byte[] bytes) {
     WireReader reader = new WireReader(bytes);
     int version = reader.readByte();
-    if (version != FORMAT_VERSION && version != RELEASED_FORMAT_VERSION) {
+    if (version == FIRST_REVISION_VERSION) {
+      return RecordCodec.of(type).decode(reader, SinceRevision.FIRST);
+    }
+    if (version != FORMAT_VERSION) {
       throw new WireFormatException(
-          "the controller data has format version %d, but this release reads only versions %d and %d"
-              .formatted(version, RELEASED_FORMAT_VERSION, FORMAT_VERSION));
+          "the controller data has format version %d, but this release reads only versions %d to %d"
+              .formatted(version, FIRST_REVISION_VERSION, FORMAT_VERSION));
     }
     return RecordCodec.of(type).decode(reader);
   }

@@ -1,6 +1,6 @@
 package io.sealflow.gateway.format;
 
-import io.sealflow.api.Schema;
+import io.sealflow.model.text.InputSchema;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -36,7 +36,7 @@ final class BlockReader {
   private record Block(byte[] bytes, int length, CompletableFuture<@Nullable ParsedBlock> result) {}
 
   private final InputStream input;
-  private final Schema schema;
+  private final InputSchema schema;
   private final Consumer<ParsedRows> consumer;
   private final RowAssembler assembler;
   private final Queue<Block> pendingBlocks = new ArrayDeque<>();
@@ -44,7 +44,7 @@ final class BlockReader {
   private RecordInput.@Nullable Syntax syntax;
   private long lineCount;
 
-  BlockReader(InputStream input, Schema schema, Consumer<ParsedRows> consumer) {
+  BlockReader(InputStream input, InputSchema schema, Consumer<ParsedRows> consumer) {
     this.input = input;
     this.schema = schema;
     this.consumer = consumer;

@@ -6,7 +6,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.SerializedString;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
-import io.sealflow.model.ValueText;
+import io.sealflow.model.text.ValueText;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import java.io.Closeable;

@@ -1,29 +1,40 @@
 package io.sealflow.gateway.format;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
-import io.sealflow.api.Schema;
 import io.sealflow.model.text.FieldNames;
+import io.sealflow.model.text.InputSchema;
+import io.sealflow.model.text.ValueText;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
 import java.util.function.Consumer;
 
-/** Reads records that are each one JSON object. Unknown keys are ignored. */
+/**
+ * Reads records that are each one JSON object. An unknown key is ignored, unless it looks like a
+ * misspelling of an optional field that the record lacks.
+ */
 public final class JsonRecordParser {
   private static final JsonFactory JSON =
       JsonFactory.builder().enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS).build();
 
-  private interface ParserFactory {
-    JsonParser createParser() throws IOException;
-  }
-
   private final RowAssembler assembler;
   private final FieldNames names;
 
+  // Of the record in progress.
+  private final BitSet exactFields = new BitSet();
+  private final List<String> misspeltKeys = new ArrayList<>();
+
   /** Passes rows to {@code consumer} when a batch is full and at each {@link #flush}. */
-  public JsonRecordParser(Schema schema, Consumer<ParsedRows> consumer) {
+  public JsonRecordParser(InputSchema schema, Consumer<ParsedRows> consumer) {
     this(new RowAssembler(schema, consumer));
   }
 
@@ -33,16 +44,18 @@ public final class JsonRecordParser {
   }
 
   /** Adds the record {@code text}, or its rejection, under the number {@code line}. */
-  public void parseRecord(byte[] text, long line) {
-    parseRecord(() -> JSON.createParser(text), line);
+  public void parseRecord(ByteBuffer text, long line) {
+    try {
+      String decoded = UTF_8.newDecoder().decode(text).toString();
+      parseRecord(decoded.startsWith("\uFEFF") ? decoded.substring(1) : decoded, line);
+    } catch (CharacterCodingException _) {
+      assembler.failRecord("the record is not JSON in UTF-8");
+      assembler.endRecord(line);
+    }
   }
 
   void parseRecord(String text, long line) {
-    parseRecord(() -> JSON.createParser(text), line);
-  }
-
-  private void parseRecord(ParserFactory factory, long line) {
-    try (JsonParser parser = factory.createParser()) {
+    try (JsonParser parser = JSON.createParser(text)) {
       if (parser.nextToken() != JsonToken.START_OBJECT) {
         assembler.failRecord("the record is not a JSON object");
       } else {
@@ -64,19 +77,44 @@ public final class JsonRecordParser {
   }
 
   private void readMembers(JsonParser parser) throws IOException {
+    exactFields.clear();
+    misspeltKeys.clear();
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
-      int field = names.findField(name);
-      JsonToken token = parser.nextToken();
-      if (field == FieldNames.UNKNOWN) {
-        parser.skipChildren();
-      } else if (token == JsonToken.VALUE_NULL) {
-        assembler.setNull(field);
-      } else if (token.isScalarValue()) {
-        assembler.setText(
-            field, parser.getTextCharacters(), parser.getTextOffset(), parser.getTextLength());
-      } else {
-        assembler.failField(field, "the value is an object or an array");
-        parser.skipChildren();
+      FieldNames.Match match = names.matchName(name);
+      int field = match.field();
+      parser.nextToken();
+      if (match.isExact() && !exactFields.get(field)) {
+        exactFields.set(field);
+        assembler.clearField(field);
+      }
+      if (match.isExact() || (field != FieldNames.UNKNOWN && !exactFields.get(field))) {
+        readValue(parser, field);
+      } else if (!match.misspeltFields().isEmpty()) {
+        misspeltKeys.add(name);
+      }
+      parser.skipChildren();
+    }
+    misspeltKeys.forEach(this::checkSpelling);
+  }
+
+  private void readValue(JsonParser parser, int field) throws IOException {
+    if (parser.currentToken() == JsonToken.VALUE_NULL) {
+      assembler.setNull(field);
+    } else if (parser.currentToken().isScalarValue()) {
+      assembler.setText(
+          field, parser.getTextCharacters(), parser.getTextOffset(), parser.getTextLength());
+    } else {
+      assembler.failField(field, "the value is an object or an array");
+    }
+  }
+
+  private void checkSpelling(String key) {
+    for (int field : names.matchName(key).misspeltFields()) {
+      if (assembler.isAbsent(field)) {
+        assembler.failField(
+            field,
+            "it is absent, and the key '%s' is no field. Correct the key, or declare it as an optional field too"
+                .formatted(ValueText.abbreviateText(key)));
       }
     }
   }

@@ -2,11 +2,15 @@ package io.sealflow.gateway.format;
 
 import io.sealflow.api.Schema;
 import io.sealflow.model.text.CsvHeader;
+import io.sealflow.model.text.InputSchema;
+import io.sealflow.model.text.TextInput;
+import io.sealflow.protocol.topology.Source;
 import java.io.BufferedReader;
 import java.io.FilterReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.io.PushbackInputStream;
 import java.io.Reader;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
@@ -19,7 +23,6 @@ public final class RecordInput {
   public static final int MAX_RECORD_LENGTH = 1 << 20;
 
   private static final int BUFFER_LENGTH = 1 << 16;
-  private static final char BYTE_ORDER_MARK = '\uFEFF';
 
   /** JSON Lines, or CSV under a particular header. */
   interface Syntax {
@@ -36,11 +39,24 @@ public final class RecordInput {
    *
    * @throws InputFormatException if the rest cannot be read; earlier records have been passed
    */
-  public static void readRecords(InputStream input, Schema schema, Consumer<ParsedRows> consumer)
-      throws IOException {
-    try (input) {
-      new BlockReader(input, schema, consumer).readRecords();
+  public static void readRecords(
+      InputStream input, InputSchema schema, Consumer<ParsedRows> consumer) throws IOException {
+    try (var stream = new PushbackInputStream(input, 1)) {
+      int firstByte = stream.read();
+      String compression = TextInput.describeCompression(firstByte);
+      if (compression != null) {
+        throw new InputFormatException(compression);
+      }
+      if (firstByte >= 0) {
+        stream.unread(firstByte);
+        new BlockReader(stream, schema, consumer).readRecords();
+      }
     }
+  }
+
+  /** Returns the fields that producers of {@code source} send. */
+  public static InputSchema getInputSchema(Source source) {
+    return new InputSchema(source.schema(), source.timestampFormats());
   }
 
   /**
@@ -63,7 +79,7 @@ public final class RecordInput {
       }
     } catch (CharacterCodingException exception) {
       assembler.flush();
-      throw new InputFormatException("the text is not UTF-8; save it in that encoding", exception);
+      throw new InputFormatException(TextInput.NOT_UTF_8, exception);
     } catch (InputFormatException exception) {
       assembler.flush();
       throw exception;
@@ -74,10 +90,7 @@ public final class RecordInput {
 
   private static @Nullable Syntax readText(BufferedReader reader, RowAssembler assembler)
       throws IOException {
-    reader.mark(1);
-    if (reader.read() != BYTE_ORDER_MARK) {
-      reader.reset();
-    }
+    TextInput.skipByteOrderMark(reader);
     long line = 1;
     String text = reader.readLine();
     for (; text != null && CsvHeader.isPreamble(text); text = reader.readLine()) {

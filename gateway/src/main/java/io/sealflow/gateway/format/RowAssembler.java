@@ -4,6 +4,9 @@ import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.gateway.format.ParsedRows.Rejection;
+import io.sealflow.model.text.InputSchema;
+import io.sealflow.model.text.ValueParser;
+import io.sealflow.model.text.ValueText;
 import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.batch.ColumnBuilder;
 import java.util.ArrayList;
@@ -22,7 +25,8 @@ final class RowAssembler {
   private enum State {
     ABSENT,
     NULL,
-    PRESENT
+    PRESENT,
+    FAILED
   }
 
   private final Schema schema;
@@ -39,17 +43,16 @@ final class RowAssembler {
   private final State[] states;
   private final long[] values;
   private final String[] strings;
+  private final @Nullable String[] fieldFailures;
   private @Nullable String failure;
 
-  RowAssembler(Schema schema, Consumer<ParsedRows> consumer) {
-    this.schema = schema;
+  RowAssembler(InputSchema input, Consumer<ParsedRows> consumer) {
+    schema = input.schema();
     this.consumer = consumer;
     fields = schema.fields().toArray(Field[]::new);
     builder = new BatchBuilder(schema);
-    parsers =
-        schema.fields().stream()
-            .map(field -> new ValueParser(field.type()))
-            .toArray(ValueParser[]::new);
+    parsers = input.createParsers();
+    fieldFailures = new String[schema.size()];
     values = new long[schema.size()];
     strings = new String[schema.size()];
     states = new State[schema.size()];
@@ -76,13 +79,14 @@ final class RowAssembler {
 
   void setText(int field, char[] text, int offset, int length) {
     setState(field, State.PRESENT);
-    if (fields[field].type() == FieldType.STRING) {
-      strings[field] = new String(text, offset, length);
-      textLength += length;
-      return;
-    }
     try {
-      values[field] = parsers[field].parse(text, offset, length);
+      if (fields[field].type() == FieldType.STRING) {
+        strings[field] =
+            (String) ValueText.parseValue(FieldType.STRING, new String(text, offset, length));
+        textLength += length;
+      } else {
+        values[field] = parsers[field].parse(text, offset, length);
+      }
     } catch (IllegalArgumentException exception) {
       failField(field, String.valueOf(exception.getMessage()));
     }
@@ -93,9 +97,17 @@ final class RowAssembler {
   }
 
   void failField(int field, String reason) {
-    if (failure == null) {
-      failure = "field '" + schema.getField(field).name() + "': " + reason;
-    }
+    fieldFailures[field] = states[field] == State.FAILED ? fieldFailures[field] : reason;
+    states[field] = State.FAILED;
+  }
+
+  /** Forgets the value or the failure of {@code field} in the record in progress. */
+  void clearField(int field) {
+    states[field] = State.ABSENT;
+  }
+
+  boolean isAbsent(int field) {
+    return states[field] == State.ABSENT;
   }
 
   /** Rejects the record in progress for a reason that outranks those of its fields. */
@@ -104,9 +116,11 @@ final class RowAssembler {
   }
 
   void endRecord(long line) {
-    for (int field = 0; field < states.length; field++) {
-      if (states[field] != State.PRESENT && !fields[field].optional()) {
-        failField(field, "a value is required");
+    for (int field = 0; field < states.length && failure == null; field++) {
+      if (states[field] == State.FAILED) {
+        failure = "field '" + fields[field].name() + "': " + fieldFailures[field];
+      } else if (states[field] != State.PRESENT && !fields[field].optional()) {
+        failure = "field '" + fields[field].name() + "': a value is required";
       }
     }
     if (failure == null) {
@@ -142,8 +156,9 @@ final class RowAssembler {
   private void setState(int field, State state) {
     if (states[field] != State.ABSENT) {
       failField(field, "it occurs twice");
+    } else {
+      states[field] = state;
     }
-    states[field] = state;
   }
 
   private void appendRow() {

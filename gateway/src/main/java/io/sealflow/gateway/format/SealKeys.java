@@ -1,14 +1,16 @@
 package io.sealflow.gateway.format;
 
 import io.sealflow.api.Field;
-import io.sealflow.model.ValueText;
+import io.sealflow.api.FieldType;
+import io.sealflow.model.text.ValueText;
+import io.sealflow.protocol.batch.TimestampFormat;
 import io.sealflow.protocol.seal.SealKey;
 import io.sealflow.protocol.topology.SealSpec;
 import io.sealflow.protocol.topology.Source;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Parses the seal keys that commands and HTTP requests name. */
+/** Parses the seal keys and times that commands and HTTP requests name. */
 public final class SealKeys {
   private SealKeys() {}
 
@@ -18,6 +20,18 @@ public final class SealKeys {
     return seal == null
         ? List.of()
         : seal.keyFields().stream().map(source.schema()::getField).toList();
+  }
+
+  /**
+   * Parses the time of a seal as a value of the timestamp field that {@code source} is sealed on.
+   */
+  public static long parseTime(Source source, String text) {
+    SealSpec seal = source.seal();
+    TimestampFormat format =
+        seal == null || !seal.isTimed()
+            ? TimestampFormat.DEFAULT
+            : source.getTimestampFormat(seal.timeField());
+    return (Long) ValueText.parseValue(FieldType.TIMESTAMP, text, format);
   }
 
   /** Parses one text for each key field, or throws {@link IllegalArgumentException}. */

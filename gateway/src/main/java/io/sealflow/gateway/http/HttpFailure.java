@@ -40,7 +40,12 @@ final class HttpFailure extends RuntimeException {
       case "INVALID_REQUEST", "INVALID_CURSOR" -> 400;
       case "PERMISSION_DENIED" -> 403;
       case "UNKNOWN_SINK", "NOT_FOUND" -> 404;
-      case "WINDOW_SEALED", "PRODUCER_FENCED", "SUBSCRIPTION_CONFLICT", "CONFLICT" -> 409;
+      case "WINDOW_SEALED",
+          "PRODUCER_FENCED",
+          "SEQUENCE_CONFLICT",
+          "SUBSCRIPTION_CONFLICT",
+          "CONFLICT" ->
+          409;
       case "CURSOR_EXPIRED" -> 410;
       case "INVALID_EVENT" -> 422;
       default -> 503;

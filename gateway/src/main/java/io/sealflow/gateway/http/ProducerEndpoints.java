@@ -10,7 +10,7 @@ import io.sealflow.gateway.format.ParsedRows;
 import io.sealflow.gateway.format.ParsedRows.Rejection;
 import io.sealflow.gateway.format.RecordInput;
 import io.sealflow.gateway.http.ProducerSessions.Mode;
-import io.sealflow.model.ValueText;
+import io.sealflow.model.text.ValueText;
 import io.sealflow.protocol.metadata.Deployment;
 import io.sealflow.protocol.seal.KeyRange;
 import io.sealflow.protocol.seal.SealKey;
@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The endpoints of producers. */
@@ -69,7 +70,7 @@ final class ProducerEndpoints {
   void saveMark(Request request, String sourceName, String name) throws IOException {
     Source source = authorizeProducer(request, sourceName, name);
     SealRequest seal = request.readJson(SealRequest.class);
-    long before = seal.parseTime();
+    long before = seal.parseTime(source);
     List<KeyRange> ranges = seal.parseRanges(source);
     sessions.runTask(
         sourceName,
@@ -140,7 +141,7 @@ final class ProducerEndpoints {
     List<ParsedRows> batches = new ArrayList<>();
     RecordInput.readRecords(
         request.openBody(),
-        source.schema(),
+        RecordInput.getInputSchema(source),
         rows -> {
           batches.add(rows);
           if (batches.stream()
@@ -162,9 +163,11 @@ final class ProducerEndpoints {
     Map<String, Object> body = new LinkedHashMap<>();
     int status = 200;
     if (!rejections.isEmpty()) {
-      boolean hasLateEvent =
-          rejections.stream().anyMatch(rejection -> WINDOW_SEALED.equals(rejection.get("code")));
-      String code = hasLateEvent ? WINDOW_SEALED : ProducerException.Code.INVALID_EVENT.name();
+      String code =
+          Stream.of(ProducerException.Code.SEQUENCE_CONFLICT.name(), WINDOW_SEALED)
+              .filter(name -> rejections.stream().anyMatch(each -> name.equals(each.get("code"))))
+              .findFirst()
+              .orElse(ProducerException.Code.INVALID_EVENT.name());
       status = HttpFailure.getStatus(code);
       body.put("code", code);
     }

@@ -1,9 +1,7 @@
 package io.sealflow.gateway.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.sealflow.api.FieldType;
 import io.sealflow.gateway.format.SealKeys;
-import io.sealflow.model.ValueText;
 import io.sealflow.protocol.seal.KeyRange;
 import io.sealflow.protocol.seal.SealKey;
 import io.sealflow.protocol.seal.SealMap;
@@ -20,14 +18,12 @@ import org.jspecify.annotations.Nullable;
  * @param ranges pairs of a first and a last key; without these and {@code keys}, all keys
  */
 record SealRequest(@Nullable String before, @Nullable JsonNode keys, @Nullable JsonNode ranges) {
-  long parseTime() {
+  long parseTime(Source source) {
     if (before == null) {
       throw new IllegalArgumentException(
           "a seal needs \"before\": a timestamp, or \"end\" for all times");
     }
-    return before.equals("end")
-        ? SealMap.CLOSED
-        : (Long) ValueText.parseValue(FieldType.TIMESTAMP, before);
+    return before.equals("end") ? SealMap.CLOSED : SealKeys.parseTime(source, before);
   }
 
   /** Returns null for all keys. */

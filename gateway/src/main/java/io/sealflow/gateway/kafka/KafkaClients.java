@@ -1,8 +1,12 @@
 package io.sealflow.gateway.kafka;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -11,6 +15,9 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
@@ -20,8 +27,11 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
  * depends on.
  */
 public record KafkaClients(Map<String, String> properties) {
-  /** Above Kafka's default, because a dead letter is larger than the record that it holds. */
-  static final int MAX_RECORD_BYTES = 16 << 20;
+  /** Holds the largest record of a sink, even if JSON escapes each of its characters. */
+  static final int MAX_RECORD_BYTES = 64 << 20;
+
+  /** Without a timeout, a client waits forever for a transaction on a deleted topic. */
+  static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
 
   private static final int DEFAULT_POLL_RECORDS = 100_000;
 
@@ -47,6 +57,7 @@ public record KafkaClients(Map<String, String> properties) {
     Map<String, Object> config = new HashMap<>(properties);
     config.putIfAbsent(ProducerConfig.BATCH_SIZE_CONFIG, DEFAULT_BATCH_BYTES);
     config.putIfAbsent(ProducerConfig.MAX_REQUEST_SIZE_CONFIG, MAX_RECORD_BYTES);
+    config.putIfAbsent(ProducerConfig.BUFFER_MEMORY_CONFIG, 2L * MAX_RECORD_BYTES);
     config.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, transactionalId);
     var producer =
         new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer());
@@ -56,6 +67,29 @@ public record KafkaClients(Map<String, String> properties) {
 
   Admin createAdmin() {
     return Admin.create(new HashMap<String, Object>(properties));
+  }
+
+  /** Returns the definition of a topic that accepts every record that the connectors write. */
+  static NewTopic defineLargeRecordTopic(String name) {
+    return new NewTopic(name, Optional.empty(), Optional.empty())
+        .configs(Map.of(TopicConfig.MAX_MESSAGE_BYTES_CONFIG, String.valueOf(MAX_RECORD_BYTES)));
+  }
+
+  /** Returns the {@code max.message.bytes} of {@code topic}, or empty if it may not be read. */
+  OptionalInt findMaxMessageBytes(String topic) throws InterruptedException, ExecutionException {
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    try (Admin admin = createAdmin()) {
+      return admin.describeConfigs(List.of(resource)).all().get().values().stream()
+          .map(config -> config.get(TopicConfig.MAX_MESSAGE_BYTES_CONFIG))
+          .filter(Objects::nonNull)
+          .mapToInt(entry -> Integer.parseInt(entry.value()))
+          .findFirst();
+    } catch (ExecutionException exception) {
+      if (exception.getCause() instanceof AuthorizationException) {
+        return OptionalInt.empty();
+      }
+      throw exception;
+    }
   }
 
   boolean hasTopic(String name) throws InterruptedException {

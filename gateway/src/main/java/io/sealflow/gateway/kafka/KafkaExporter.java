@@ -52,22 +52,32 @@ public final class KafkaExporter {
 
   /** Exports until the thread is interrupted or an error occurs. */
   public void run() throws IOException, InterruptedException, ExecutionException {
-    kafka.createTopicIfAbsent(new NewTopic(topic, Optional.empty(), Optional.empty()));
+    kafka.createTopicIfAbsent(KafkaClients.defineLargeRecordTopic(topic));
     kafka.createTopicIfAbsent(
         new NewTopic(cursorPartition.topic(), Optional.of(1), Optional.empty())
             .configs(
                 Map.of(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_COMPACT)));
+    var producer = kafka.createProducer(exportId);
+    try {
+      exportRecords(producer);
+    } finally {
+      producer.close(KafkaClients.CLOSE_TIMEOUT);
+    }
+  }
+
+  private void exportRecords(KafkaProducer<byte[], byte[]> producer)
+      throws IOException, InterruptedException, ExecutionException {
     ConsumerOptions options = ConsumerOptions.of(sink).withSubscription("kafka-" + topic);
-    try (var producer = kafka.createProducer(exportId);
-        SinkConsumer consumer = client.openConsumer(options.withCursor(readCursor())).get()) {
+    try (SinkConsumer consumer = client.openConsumer(options.withCursor(readCursor())).get()) {
       int partitionCount = producer.partitionsFor(topic).size();
+      ExportRouter router = new ExportRouter(kafka, topic);
       CompletableFuture<Void> retentionUpdate = CompletableFuture.completedFuture(null);
       while (!Thread.interrupted()) {
         SinkBatch batch = consumer.poll(IDLE_COMMIT_PERIOD);
         producer.beginTransaction();
         long deadlineNanos = System.nanoTime() + TRANSACTION_DURATION.toNanos();
         while (batch != null) {
-          sendRecords(producer, batch, partitionCount);
+          sendRecords(producer, router, batch, partitionCount);
           long remainingNanos = deadlineNanos - System.nanoTime();
           batch = remainingNanos > 0 ? consumer.poll(Duration.ofNanos(remainingNanos)) : null;
         }
@@ -86,9 +96,12 @@ public final class KafkaExporter {
   }
 
   /** Sends all records of one shard to one partition, which keeps their order. */
-  private void sendRecords(
-      KafkaProducer<byte[], byte[]> producer, SinkBatch batch, int partitionCount)
-      throws IOException {
+  private static void sendRecords(
+      KafkaProducer<byte[], byte[]> producer,
+      ExportRouter router,
+      SinkBatch batch,
+      int partitionCount)
+      throws IOException, InterruptedException, ExecutionException {
     int partition = batch.getEntry().log().index() % partitionCount;
     ByteArrayOutputStream line = new ByteArrayOutputStream();
     try (JsonLinesWriter writer = new JsonLinesWriter(line, batch.getSchema())) {
@@ -96,7 +109,7 @@ public final class KafkaExporter {
         writer.writeRow(batch.getRows(), row);
         writer.flush();
         byte[] value = Arrays.copyOf(line.toByteArray(), line.size() - 1);
-        var unused = producer.send(new ProducerRecord<>(topic, partition, null, value));
+        var unused = producer.send(router.createRecord(partition, value));
         line.reset();
       }
     }

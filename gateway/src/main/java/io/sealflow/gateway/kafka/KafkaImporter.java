@@ -8,18 +8,18 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.IntFunction;
-import org.apache.kafka.clients.admin.NewTopic;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.config.TopicConfig;
 
 /**
  * Saves a topic's JSON records in a source exactly once. Each partition is one producer, and a
@@ -60,35 +60,54 @@ public final class KafkaImporter {
     if (!kafka.hasTopic(topic)) {
       throw new IllegalArgumentException("the Kafka topic '" + topic + "' does not exist");
     }
-    kafka.createTopicIfAbsent(
-        new NewTopic(deadLetterTopic, Optional.empty(), Optional.empty())
-            .configs(
-                Map.of(
-                    TopicConfig.MAX_MESSAGE_BYTES_CONFIG,
-                    String.valueOf(KafkaClients.MAX_RECORD_BYTES))));
-    try (var writer = kafka.createProducer(importId);
+    kafka.createTopicIfAbsent(KafkaClients.defineLargeRecordTopic(deadLetterTopic));
+    var writer = kafka.createProducer(importId);
+    try (Admin admin = kafka.createAdmin();
         var reader = kafka.createConsumer(importId)) {
-      long nextCommitNanos = System.nanoTime();
-      while (!Thread.interrupted()) {
-        if (!deadLetters.isEmpty() || System.nanoTime() - nextCommitNanos >= 0) {
-          addNewPartitions(reader);
-          commitOffsets(reader, writer);
-          nextCommitNanos = System.nanoTime() + COMMIT_PERIOD.toNanos();
-        }
-        if (imports.values().stream().allMatch(target -> target.findUnsentOffset().isEmpty())) {
-          var records = reader.poll(POLL_TIMEOUT);
-          imports.forEach((partition, target) -> target.setRecords(records.records(partition)));
-        }
-        imports.values().forEach(PartitionImport::sendSlice);
-        imports.values().forEach(PartitionImport::awaitOutcomes);
-      }
+      importRecords(new TopicIdentity(admin, topic), reader, writer);
+    } catch (OffsetOutOfRangeException exception) {
+      // The subclass LogTruncationException reports a divergence of leader epochs.
+      throw new IllegalStateException(
+          ("Kafka has truncated or deleted records at the position of the import: %s. To import"
+                  + " what the topic holds now, choose another --producer-prefix")
+              .formatted(exception.getMessage()),
+          exception);
     } finally {
       imports.values().forEach(PartitionImport::abort);
+      writer.close(KafkaClients.CLOSE_TIMEOUT);
+    }
+  }
+
+  private void importRecords(
+      TopicIdentity identity,
+      KafkaConsumer<byte[], byte[]> reader,
+      KafkaProducer<byte[], byte[]> writer)
+      throws InterruptedException, ExecutionException {
+    long nextCommitNanos = System.nanoTime();
+    while (!Thread.interrupted()) {
+      if (!deadLetters.isEmpty() || System.nanoTime() - nextCommitNanos >= 0) {
+        identity.checkUnchanged();
+        addNewPartitions(identity, reader);
+        commitOffsets(identity, reader, writer);
+        nextCommitNanos = System.nanoTime() + COMMIT_PERIOD.toNanos();
+      }
+      if (imports.values().stream().noneMatch(PartitionImport::hasUnsentRecords)) {
+        var records = reader.poll(POLL_TIMEOUT);
+        if (!records.isEmpty()) {
+          identity.checkUnchanged();
+        }
+        imports.forEach(
+            (partition, target) ->
+                target.setRecords(
+                    records.records(partition), records.nextOffsets().get(partition)));
+      }
+      imports.values().forEach(PartitionImport::sendSlice);
+      imports.values().forEach(PartitionImport::awaitOutcomes);
     }
   }
 
   /** Opens all producers before any of them seals, so that no partition joins behind a seal. */
-  private void addNewPartitions(KafkaConsumer<byte[], byte[]> reader) {
+  private void addNewPartitions(TopicIdentity identity, KafkaConsumer<byte[], byte[]> reader) {
     int partitionCount = reader.partitionsFor(topic).size();
     Map<TopicPartition, CompletableFuture<Producer>> opened = new LinkedHashMap<>();
     for (int index = imports.size(); index < partitionCount; index++) {
@@ -97,22 +116,31 @@ public final class KafkaImporter {
           client.openProducer(optionsOfPartition.apply(index).withImmutableInput()));
     }
     if (!opened.isEmpty()) {
+      reader.assign(Stream.concat(imports.keySet().stream(), opened.keySet().stream()).toList());
       opened.forEach(
-          (partition, producer) ->
-              imports.put(
-                  partition,
-                  new PartitionImport(producer.join(), deadLetterTopic, deadLetters::add)));
-      reader.assign(imports.keySet());
-      opened.forEach((partition, producer) -> seekToStart(reader, partition, producer.join()));
+          (partition, producer) -> {
+            OffsetAndMetadata start = findStart(identity, reader, partition, producer.join());
+            reader.seek(partition, start);
+            imports.put(
+                partition,
+                new PartitionImport(producer.join(), start, deadLetterTopic, deadLetters::add));
+          });
     }
   }
 
-  private static void seekToStart(
-      KafkaConsumer<byte[], byte[]> reader, TopicPartition partition, Producer producer) {
+  /** The leader epoch in the result makes the consumer detect a truncation below its offset. */
+  private static OffsetAndMetadata findStart(
+      TopicIdentity identity,
+      KafkaConsumer<byte[], byte[]> reader,
+      TopicPartition partition,
+      Producer producer) {
     Set<TopicPartition> partitions = Set.of(partition);
     long beginning = reader.beginningOffsets(partitions).getOrDefault(partition, 0L);
     long end = reader.endOffsets(partitions).getOrDefault(partition, 0L);
     OffsetAndMetadata committed = reader.committed(partitions).get(partition);
+    if (committed != null) {
+      identity.checkLabel(committed);
+    }
     long nextUnsaved = producer.getLastSavedSequence() + 1;
     long start = committed == null ? nextUnsaved : committed.offset();
     long required = Math.max(start, nextUnsaved);
@@ -129,18 +157,16 @@ public final class KafkaImporter {
                   + " --producer-prefix. If the offset has expired, set it to %2$d")
               .formatted(partition, nextUnsaved, reader.groupMetadata().groupId()));
     }
-    reader.seek(partition, Math.max(start, beginning));
+    return committed != null && start >= beginning ? committed : new OffsetAndMetadata(beginning);
   }
 
   private void commitOffsets(
-      KafkaConsumer<byte[], byte[]> reader, KafkaProducer<byte[], byte[]> writer) {
+      TopicIdentity identity,
+      KafkaConsumer<byte[], byte[]> reader,
+      KafkaProducer<byte[], byte[]> writer) {
     Map<TopicPartition, OffsetAndMetadata> offsets = new LinkedHashMap<>();
     imports.forEach(
-        (partition, target) ->
-            offsets.put(
-                partition,
-                new OffsetAndMetadata(
-                    target.findUnsentOffset().orElseGet(() -> reader.position(partition)))));
+        (partition, target) -> offsets.put(partition, identity.labelOffset(target.getPosition())));
     writer.beginTransaction();
     for (var deadLetter : deadLetters) {
       var unused = writer.send(deadLetter);

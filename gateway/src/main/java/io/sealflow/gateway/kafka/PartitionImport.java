@@ -3,22 +3,29 @@ package io.sealflow.gateway.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.sealflow.client.Producer;
+import io.sealflow.client.ProducerException;
 import io.sealflow.gateway.RecordSender;
 import io.sealflow.gateway.format.JsonRecordParser;
 import io.sealflow.gateway.format.ParsedRows.Rejection;
+import io.sealflow.gateway.format.RecordInput;
 import io.sealflow.protocol.log.ProducerState;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the records of one Kafka partition through its producer, in slices. The producer remembers
  * every refusal of its last slice, so a restart can repeat that slice.
  */
 final class PartitionImport {
+  /** A zero byte and the id of a schema. */
+  private static final int REGISTRY_HEADER_BYTES = 5;
+
   private final Producer producer;
   private final String deadLetterTopic;
   private final Consumer<ProducerRecord<byte[], byte[]>> deadLetters;
@@ -28,35 +35,51 @@ final class PartitionImport {
   private long[] offsets = {};
   private int sentCount;
 
+  /** The position after all polled records. */
+  private OffsetAndMetadata end;
+
   PartitionImport(
       Producer producer,
+      OffsetAndMetadata start,
       String deadLetterTopic,
       Consumer<ProducerRecord<byte[], byte[]>> deadLetters) {
     this.producer = producer;
+    end = start;
     this.deadLetterTopic = deadLetterTopic;
     this.deadLetters = deadLetters;
     // Offsets take the role of line numbers; line n has the sequence number 1 + n - 1.
     sender = new RecordSender(producer, 1, (rejection, _) -> addDeadLetter(rejection));
-    parser = new JsonRecordParser(producer.getSchema(), sender);
+    parser = new JsonRecordParser(RecordInput.getInputSchema(producer.getSource()), sender);
   }
 
-  void setRecords(List<ConsumerRecord<byte[], byte[]>> polled) {
+  /** {@code nextPosition} is null if the poll has not advanced in this partition. */
+  void setRecords(
+      List<ConsumerRecord<byte[], byte[]>> polled, @Nullable OffsetAndMetadata nextPosition) {
+    end = nextPosition == null ? end : nextPosition;
     records = polled;
     offsets = polled.stream().mapToLong(ConsumerRecord::offset).toArray();
     sentCount = 0;
   }
 
-  /** Returns the offset of the first polled record that has not been sent. */
-  OptionalLong findUnsentOffset() {
-    return sentCount < offsets.length ? OptionalLong.of(offsets[sentCount]) : OptionalLong.empty();
+  boolean hasUnsentRecords() {
+    return sentCount < records.size();
+  }
+
+  /** Returns the position after the sent records, with the leader epoch of the last one. */
+  OffsetAndMetadata getPosition() {
+    if (!hasUnsentRecords()) {
+      return end;
+    }
+    var last = records.get(sentCount - 1);
+    return new OffsetAndMetadata(last.offset() + 1, last.leaderEpoch(), "");
   }
 
   void sendSlice() {
-    int end = findSliceEnd(offsets, sentCount);
-    for (var record : records.subList(sentCount, end)) {
-      parser.parseRecord(record.value() == null ? new byte[0] : record.value(), record.offset());
+    int sliceEnd = findSliceEnd(offsets, sentCount);
+    for (var record : records.subList(sentCount, sliceEnd)) {
+      parser.parseRecord(getJsonText(record.value()), record.offset());
     }
-    sentCount = end;
+    sentCount = sliceEnd;
     parser.flush();
   }
 
@@ -78,11 +101,26 @@ final class PartitionImport {
     producer.abort();
   }
 
+  /** Removes the header of Schema Registry's serializers. No JSON text starts with a zero byte. */
+  static ByteBuffer getJsonText(byte @Nullable [] value) {
+    if (value == null) {
+      return ByteBuffer.allocate(0);
+    }
+    boolean hasHeader = value.length > REGISTRY_HEADER_BYTES && value[0] == 0;
+    return ByteBuffer.wrap(value).position(hasHeader ? REGISTRY_HEADER_BYTES : 0);
+  }
+
   private void addDeadLetter(Rejection rejection) {
     var record = records.get(Arrays.binarySearch(offsets, rejection.line()));
+    String origin = record.topic() + "-" + record.partition() + "@" + record.offset();
+    if (rejection.code().equals(ProducerException.Code.SEQUENCE_CONFLICT.name())) {
+      throw new IllegalStateException(
+          ("Kafka has replaced imported records, as after an unclean leader election: at %s, %s. To"
+                  + " import what the topic holds now, choose another --producer-prefix")
+              .formatted(origin, rejection.reason()));
+    }
     var deadLetter =
         new ProducerRecord<>(deadLetterTopic, null, record.key(), record.value(), record.headers());
-    String origin = record.topic() + "-" + record.partition() + "@" + record.offset();
     deadLetter
         .headers()
         .add("sealflow-origin", origin.getBytes(UTF_8))

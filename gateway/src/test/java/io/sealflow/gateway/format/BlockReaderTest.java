@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
+import io.sealflow.model.text.InputSchema;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -67,7 +68,7 @@ class BlockReaderTest {
     try {
       RecordInput.readRecords(
           input,
-          SCHEMA,
+          InputSchema.of(SCHEMA),
           rows -> {
             for (int row = 0; row < rows.batch().rowCount(); row++) {
               assertThat(records.ceilingKey(rows.lines()[row])).isNull();

@@ -10,15 +10,15 @@ import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.gateway.format.ParsedRows.Rejection;
-import io.sealflow.model.ValueText;
+import io.sealflow.model.text.InputSchema;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -101,52 +101,52 @@ class RecordInputTest {
   void namesTheCauseOfAnUnreadableInput() {
     String header = "event_id,event_time,note\n";
     assertFailure("Title\n" + header, "lacks the columns event_id, event_time");
-    assertFailure("event_id,Event ID,event_time\n", "2 columns for the field 'event_id'");
+    assertFailure("EventId,Event ID,event_time\n", "2 columns for the field 'event_id'");
     assertFailure(header + "1,0,a\n2,0,\"b\n3,0,c\n", "line 3: a quoted cell is not closed");
     assertFailure(header + "1,0,café and more\n", "not UTF-8");
+    assertFailure("\u001f\u008b\b", "gzip");
     assertFailure("[{}]", "JSON array");
     assertFailure(header + "1,0," + "x".repeat(2 * RecordInput.MAX_RECORD_LENGTH), "limit");
   }
 
-  @Test
-  void parsesTimestampsAsTheGeneralParserDoes() {
-    Random random = new Random(1);
-    ValueParser parser = new ValueParser(FieldType.TIMESTAMP);
-    for (int round = 0; round < 20_000; round++) {
-      long millis = random.nextLong(-200_000, 200_000) * (round % 2 == 0 ? 1000 : 999);
-      char[] text = Instant.ofEpochMilli(millis).toString().toCharArray();
-      text[random.nextInt(text.length)] = "0123456789:-.TZ".charAt(random.nextInt(15));
-      Object expected;
-      try {
-        expected = ValueText.parseValue(FieldType.TIMESTAMP, new String(text));
-      } catch (IllegalArgumentException invalid) {
-        assertThatThrownBy(() -> parser.parse(text, 0, text.length))
-            .isInstanceOf(IllegalArgumentException.class);
-        continue;
-      }
-      assertThat(parser.parse(text, 0, text.length)).isEqualTo(expected);
-    }
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{\"_event_id\":\"x\",\"event_id\":1,\"event_time\":0}",
+        "{\"event_id\":1,\"EventId\":[2],\"event_time\":0}",
+        "Event ID,event_id,event_time\nx,1,0",
+        "event_id, _event_id, event_time\n1, x, 0"
+      })
+  void prefersAnExactNameToASimilarOne(String text) throws IOException {
+    assertThat(convert(text.getBytes(UTF_8))).startsWith("{\"event_id\":1,");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ntoe, true", "Note?, true", "note2, false", "node, false", "comment, false"})
+  void rejectsAJsonKeyThatMisspellsAnAbsentOptionalField(String key, boolean isRejected)
+      throws IOException {
+    String start = "{\"event_id\":1,\"event_time\":0,\"" + key + "\":\"a\"";
+
+    convert((start + "}\n" + start + ",\"note\":null}").getBytes(UTF_8));
+
+    assertThat(rejections)
+        .hasSize(isRejected ? 1 : 0)
+        .allMatch(
+            each ->
+                each.line() == 1
+                    && each.reason().contains("'note'")
+                    && each.reason().contains(key));
   }
 
   @Test
-  void parsesDecimalsAsTheGeneralParserDoes() {
-    Random random = new Random(1);
-    ValueParser parser = new ValueParser(FieldType.FLOAT64);
-    for (int round = 0; round < 20_000; round++) {
-      char[] text = new char[random.nextInt(20)];
-      for (int index = 0; index < text.length; index++) {
-        text[index] = "01234567890123456789..-".charAt(random.nextInt(23));
-      }
-      double expected;
-      try {
-        expected = (Double) ValueText.parseValue(FieldType.FLOAT64, new String(text));
-      } catch (IllegalArgumentException invalid) {
-        assertThatThrownBy(() -> parser.parse(text, 0, text.length))
-            .isInstanceOf(IllegalArgumentException.class);
-        continue;
-      }
-      assertThat(parser.parse(text, 0, text.length)).isEqualTo(Double.doubleToLongBits(expected));
-    }
+  void rejectsUnpairedSurrogatesAndKeepsPairs() throws IOException {
+    String text =
+        Stream.of("\\ud83d", "\\ude00\\ud83d", "a\\ud83db", "\\ud83d\\ude00")
+            .map("{\"event_id\":1,\"event_time\":0,\"note\":\"%s\"}\n"::formatted)
+            .collect(Collectors.joining());
+
+    assertThat(convert(text.getBytes(UTF_8))).hasLineCount(1);
+    assertThat(rejections).hasSize(3).allMatch(each -> each.reason().contains("surrogate"));
   }
 
   @ParameterizedTest
@@ -160,7 +160,7 @@ class RecordInputTest {
     List<ParsedRows> batches = new ArrayList<>();
     RecordInput.readRecords(
         new ByteArrayInputStream(text.getBytes(UTF_8)),
-        Schema.of(Field.of("x", FieldType.FLOAT64)),
+        InputSchema.of(Schema.of(Field.of("x", FieldType.FLOAT64))),
         batches::add);
 
     assertThat(
@@ -189,7 +189,9 @@ class RecordInputTest {
 
     Throwable failure =
         catchThrowable(
-            () -> RecordInput.readRecords(new ByteArrayInputStream(text), schema, _ -> {}));
+            () ->
+                RecordInput.readRecords(
+                    new ByteArrayInputStream(text), InputSchema.of(schema), _ -> {}));
 
     assertThat(String.valueOf(failure))
         .contains(isRefused ? "'" + column + "' is no field" : "null");
@@ -203,7 +205,7 @@ class RecordInputTest {
 
   private String convert(byte[] bytes) throws IOException {
     List<ParsedRows> batches = new ArrayList<>();
-    RecordInput.readRecords(new ByteArrayInputStream(bytes), SCHEMA, batches::add);
+    RecordInput.readRecords(new ByteArrayInputStream(bytes), InputSchema.of(SCHEMA), batches::add);
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try (JsonLinesWriter writer = new JsonLinesWriter(output, SCHEMA)) {
       for (ParsedRows rows : batches) {

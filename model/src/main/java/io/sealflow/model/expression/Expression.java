@@ -2,6 +2,8 @@ package io.sealflow.model.expression;
 
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
+import io.sealflow.model.text.StrictValueText;
+import io.sealflow.model.text.ValueText;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -200,11 +202,22 @@ public sealed interface Expression {
    *   <li>int64 to float64 (nearest), and back (truncated; fails if out of range or NaN);
    *   <li>int64 to timestamp and back (epoch milliseconds);
    *   <li>bool to int64 (0 or 1), and back (true unless 0);
-   *   <li>any type to string, and back, as {@link io.sealflow.model.ValueText} formats and parses
-   *       it (fails if the string is malformed).
+   *   <li>any type to string, and back, as {@link io.sealflow.model.text.ValueText} formats and
+   *       parses it (fails if the string is malformed).
    * </ul>
    */
-  record Cast(Expression operand, FieldType type) implements Expression {
+  record Cast(Expression operand, FieldType type, boolean hasStrictSyntax) implements Expression {
+    public Cast(Expression operand, FieldType type) {
+      this(operand, type, false);
+    }
+
+    /** Converts a string operand, or throws {@link IllegalArgumentException}. */
+    public Object parseText(String text) {
+      return hasStrictSyntax
+          ? StrictValueText.parseValue(type, text)
+          : ValueText.parseValue(type, text);
+    }
+
     @Override
     public List<Expression> getOperands() {
       return List.of(operand);

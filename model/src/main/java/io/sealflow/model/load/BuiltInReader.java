@@ -14,6 +14,7 @@ import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expressions;
 import io.sealflow.model.expression.NamedExpression;
 import io.sealflow.model.load.ExpressionResolver.Scope;
+import io.sealflow.model.text.InputSchema;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -125,7 +126,8 @@ final class BuiltInReader {
   }
 
   private Component readLookup() {
-    Schema tableSchema = values.readSchema(section.require("fields"), "fields");
+    InputSchema tableFields = values.readInputSchema(section.require("fields"), "fields");
+    Schema tableSchema = tableFields.schema();
     List<String> on = readKey("on");
     Position position = section.require("on").position();
     for (String name : on) {
@@ -148,14 +150,14 @@ final class BuiltInReader {
                 + inputType);
       }
     }
-    LookupTable table = new LookupTable("", tableSchema, List.of());
+    LookupTable table = LookupTable.createEmpty(tableSchema);
     if (on.size() == section.require("on").asList("on").size()) {
       table =
           values
               .errors()
               .getOrDefault(
                   () ->
-                      tables.readTable(section.require("table").asScalar("table"), tableSchema, on),
+                      tables.readTable(section.require("table").asScalar("table"), tableFields, on),
                   table);
     }
     List<Field> added =

@@ -5,6 +5,7 @@ import io.sealflow.api.FieldType;
 import io.sealflow.model.Component;
 import io.sealflow.model.ComponentPath;
 import io.sealflow.model.PathLabel;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.model.Signature;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -40,11 +41,12 @@ final class CustomReader {
   private final Map<String, Signature.Input> inputs = new LinkedHashMap<>();
   private final Map<String, Signature.Output> outputs = new LinkedHashMap<>();
   private final ErrorCollector errors;
+  private final RuleVersion rules;
 
-  CustomReader(
-      ComponentDefinition definition, List<Signature.Input> inputs, ErrorCollector errors) {
+  CustomReader(ComponentDefinition definition, List<Signature.Input> inputs, ValueReader values) {
     this.definition = definition;
-    this.errors = errors;
+    errors = values.errors();
+    rules = values.parser().getRules();
     inputs.forEach(input -> this.inputs.put(input.name(), input));
     definition.declaredOutputs().forEach(output -> outputs.put(output.name(), output));
   }
@@ -71,7 +73,8 @@ final class CustomReader {
     return new Component.Custom(
         signature,
         className == null ? null : className.asScalar("class").text(),
-        parameters == null ? Map.of() : readParameters(parameters.asMapping("parameters")));
+        parameters == null ? Map.of() : readParameters(parameters.asMapping("parameters")),
+        rules);
   }
 
   private ComponentPath readPath(Node.Mapping path) {

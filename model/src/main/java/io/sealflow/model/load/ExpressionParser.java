@@ -1,6 +1,7 @@
 package io.sealflow.model.load;
 
 import io.sealflow.model.Position;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.model.load.grammar.SqlLexer;
 import io.sealflow.model.load.grammar.SqlParser;
 import java.util.Map;
@@ -17,12 +18,23 @@ import org.antlr.v4.runtime.misc.ParseCancellationException;
 /** Parses expressions, each distinct text once. */
 final class ExpressionParser {
   private final Map<String, SqlParser.ExpressionContext> trees = new ConcurrentHashMap<>();
+  private final RuleVersion rules;
+
+  ExpressionParser(RuleVersion rules) {
+    this.rules = rules;
+  }
+
+  /** Returns the rules by which the trees are resolved. */
+  RuleVersion getRules() {
+    return rules;
+  }
 
   SqlParser.ExpressionContext parseExpression(Node.Scalar scalar) {
     return trees.computeIfAbsent(scalar.text(), _ -> parseText(scalar));
   }
 
   private static SqlParser.ExpressionContext parseText(Node.Scalar scalar) {
+    checkTokenCount(scalar);
     SqlParser parser = new NestingLimitedParser(scalar);
     parser.removeErrorListeners();
     parser.setErrorHandler(new BailErrorStrategy());
@@ -36,6 +48,22 @@ final class ExpressionParser {
               : parser.getCurrentToken();
       throw ErrorCode.SYNTAX.createException(
           scalar.getPosition(token.getStartIndex()), describeError(scalar, token));
+    }
+  }
+
+  /** Runs before the parser, which needs hundreds of bytes for each token. */
+  private static void checkTokenCount(Node.Scalar scalar) {
+    if (scalar.text().length() <= Limits.MAX_EXPRESSION_TOKENS) {
+      return;
+    }
+    SqlLexer lexer = new SqlLexer(CharStreams.fromString(scalar.text()));
+    for (int count = 0; lexer.nextToken().getType() != Token.EOF; count++) {
+      if (count == Limits.MAX_EXPRESSION_TOKENS) {
+        throw ErrorCode.LIMIT_EXCEEDED.createException(
+            scalar.position(),
+            "the expression exceeds the limit of %d operands; use a lookup table, or split it over several map components"
+                .formatted(Limits.MAX_EXPRESSION_NODES));
+      }
     }
   }
 

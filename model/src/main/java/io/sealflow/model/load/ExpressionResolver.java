@@ -3,6 +3,7 @@ package io.sealflow.model.load;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.model.Position;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expression.ArithmeticOperator;
 import io.sealflow.model.expression.Expression.ComparisonOperator;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
@@ -42,20 +44,35 @@ final class ExpressionResolver {
           "bigint", "int64", "integer", "int64", "int", "int64", "double", "float64", "float",
           "float64", "boolean", "bool", "varchar", "string", "text", "string");
 
+  private static final Set<String> ZERO_SIGN_READERS = Set.of("concat", "count", "min", "max");
+
   private final Node.Scalar text;
   private final Scope scope;
+  private final RuleVersion rules;
   private int nodeCount;
 
-  private ExpressionResolver(Node.Scalar text, Scope scope) {
+  private ExpressionResolver(Node.Scalar text, Scope scope, RuleVersion rules) {
+    this.rules = rules;
     this.text = text;
     this.scope = scope;
   }
 
   static Expression resolveText(Node.Scalar text, Scope scope, ExpressionParser parser) {
-    ExpressionResolver resolver = new ExpressionResolver(text, scope);
+    ExpressionResolver resolver = new ExpressionResolver(text, scope, parser.getRules());
     Expression expression = resolver.resolveExpression(parser.parseExpression(text));
     resolver.checkSize(expression, 1);
-    return expression;
+    return resolver.excludeNegativeZero(expression);
+  }
+
+  private Expression excludeNegativeZero(Expression value) {
+    return rules == RuleVersion.V1 ? value : NegativeZero.excludeFrom(value);
+  }
+
+  /** The result of other functions is a number, which is corrected where it is emitted. */
+  private List<Expression> prepareArguments(String function, List<Expression> arguments) {
+    return ZERO_SIGN_READERS.contains(function)
+        ? arguments.stream().map(this::excludeNegativeZero).toList()
+        : arguments;
   }
 
   private void checkSize(Expression expression, int depth) {
@@ -168,7 +185,8 @@ final class ExpressionResolver {
     List<Expression> operands = tree.sum().stream().map(this::resolveSum).toList();
     return operands.size() == 1
         ? operands.getFirst()
-        : new FunctionCall("concat", operands, getPosition(tree.start)).resolveScalar();
+        : new FunctionCall("concat", prepareArguments("concat", operands), getPosition(tree.start))
+            .resolveScalar();
   }
 
   private Expression resolveSum(SqlParser.SumContext tree) {
@@ -238,7 +256,11 @@ final class ExpressionResolver {
           TypeRules.parseLiteral(FieldType.INT64, sign + token.getText(), getPosition(token));
       case SqlParser.FLOAT ->
           TypeRules.parseLiteral(FieldType.FLOAT64, sign + token.getText(), getPosition(token));
-      case SqlParser.STRING -> new Literal(FieldType.STRING, unquoteString(token.getText()));
+      case SqlParser.STRING ->
+          rules == RuleVersion.V1
+              ? new Literal(FieldType.STRING, unquoteString(token.getText()))
+              : TypeRules.parseLiteral(
+                  FieldType.STRING, unquoteString(token.getText()), getPosition(token));
       case SqlParser.NULL -> TypeRules.NULL;
       default -> new Literal(FieldType.BOOL, token.getType() == SqlParser.TRUE);
     };
@@ -276,10 +298,18 @@ final class ExpressionResolver {
     Node typeName =
         new Node.Scalar(
             getPosition(tree.name().start), TYPE_ALIASES.getOrDefault(name, name), true, 0);
-    return TypeRules.createCast(
-        resolveExpression(tree.expression()),
-        typeName.asEnum("type", FieldType.class),
-        getPosition(tree.start));
+    Expression operand = resolveExpression(tree.expression());
+    FieldType type = typeName.asEnum("type", FieldType.class);
+    Expression result =
+        TypeRules.createCast(
+            type == FieldType.STRING ? excludeNegativeZero(operand) : operand,
+            type,
+            getPosition(tree.start));
+    return result instanceof Expression.Cast cast
+            && operand.type() == FieldType.STRING
+            && type != FieldType.STRING
+        ? new Expression.Cast(cast.operand(), type, rules == RuleVersion.V1)
+        : result;
   }
 
   private Expression resolveCall(SqlParser.CallContext tree) {
@@ -295,7 +325,9 @@ final class ExpressionResolver {
             position, "only an aggregate takes FILTER, but this is " + name + "()");
       }
       return new FunctionCall(
-              name, tree.arguments.stream().map(this::resolveExpression).toList(), position)
+              name,
+              prepareArguments(name, tree.arguments.stream().map(this::resolveExpression).toList()),
+              position)
           .resolveScalar();
     }
     if (!scope.allowsAggregates()) {
@@ -306,13 +338,16 @@ final class ExpressionResolver {
               + "() is not allowed here; aggregates do not nest, and belong in an aggregate's compute or a threshold's when or select");
     }
     ExpressionResolver inner =
-        new ExpressionResolver(text, Scope.createScalar(scope.schema(), scope.description()));
+        new ExpressionResolver(
+            text, Scope.createScalar(scope.schema(), scope.description()), rules);
     Expression filter =
         tree.filter == null
             ? null
             : requireCondition(inner.resolveExpression(tree.filter), "FILTER", tree.filter);
     return new FunctionCall(
-            name, tree.arguments.stream().map(inner::resolveExpression).toList(), position)
+            name,
+            prepareArguments(name, tree.arguments.stream().map(inner::resolveExpression).toList()),
+            position)
         .resolveAggregate(tree.star != null, tree.DISTINCT() != null, filter);
   }
 

@@ -16,5 +16,8 @@ final class Limits {
   static final int MAX_EXPRESSION_DEPTH = 256;
   static final int MAX_EXPRESSION_NODES = 50_000;
 
+  /** More than any expression within the other limits needs. */
+  static final int MAX_EXPRESSION_TOKENS = 5 * MAX_EXPRESSION_NODES;
+
   private Limits() {}
 }

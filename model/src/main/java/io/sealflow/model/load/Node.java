@@ -2,7 +2,7 @@ package io.sealflow.model.load;
 
 import io.sealflow.api.FieldType;
 import io.sealflow.model.Position;
-import io.sealflow.model.ValueText;
+import io.sealflow.model.text.StrictValueText;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -117,7 +117,7 @@ sealed interface Node {
 
   default Object asValue(String key, FieldType type) {
     try {
-      return ValueText.parseValue(type, asScalar(key).text());
+      return StrictValueText.parseValue(type, asScalar(key).text());
     } catch (IllegalArgumentException _) {
       throw createMismatch(key, "of type " + type);
     }

@@ -81,8 +81,8 @@ public final class PipelineDocument {
         new Context(
             fileName,
             errors,
-            new ExpressionParser(),
-            new TableReader(tables),
+            new ExpressionParser(rules),
+            new TableReader(tables, rules),
             new ComponentCache(),
             resolver,
             rules));

@@ -113,7 +113,7 @@ final class SchemaInference {
                 .tryGet(
                     () ->
                         custom
-                            ? new CustomReader(definition, inputs, values.errors()).readComponent()
+                            ? new CustomReader(definition, inputs, values).readComponent()
                             : new BuiltInReader(definition, List.copyOf(inputs), values, tables)
                                 .readComponent());
     if (component == null) {

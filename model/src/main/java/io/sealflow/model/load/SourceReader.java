@@ -6,6 +6,7 @@ import io.sealflow.api.Schema;
 import io.sealflow.model.Source;
 import io.sealflow.model.expression.Expressions.Lineage;
 import io.sealflow.model.expression.NamedExpression;
+import io.sealflow.model.text.InputSchema;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -42,7 +43,8 @@ final class SourceReader {
       throw ErrorCode.INVALID_VALUE.createException(
           fieldsNode.position(), "'fields' is empty; a source needs at least one field");
     }
-    Schema sentSchema = values.readSchema(fieldsNode, "fields");
+    InputSchema input = values.readInputSchema(fieldsNode, "fields");
+    Schema sentSchema = input.schema();
     Schema schema = sentSchema;
     List<NamedExpression> derived = new ArrayList<>();
     Node derivedNode = section.find("derived");
@@ -63,6 +65,7 @@ final class SourceReader {
         name.text(),
         name.position(),
         sentSchema,
+        input.timestampFormats(),
         List.copyOf(derived),
         schema,
         readSeal(schema, derived),

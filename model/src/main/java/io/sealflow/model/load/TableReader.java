@@ -1,24 +1,37 @@
 package io.sealflow.model.load;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import io.sealflow.api.Field;
+import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.model.LookupTable;
-import io.sealflow.model.ValueText;
+import io.sealflow.model.RuleVersion;
+import io.sealflow.model.table.KeyIndex;
+import io.sealflow.model.table.TableColumn;
+import io.sealflow.model.table.TableColumnBuilder;
 import io.sealflow.model.text.CsvHeader;
 import io.sealflow.model.text.FieldNames;
+import io.sealflow.model.text.InputSchema;
+import io.sealflow.model.text.StrictValueText;
+import io.sealflow.model.text.TextInput;
+import io.sealflow.model.text.ValueText;
+import io.sealflow.protocol.batch.TimestampFormat;
+import java.io.BufferedReader;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.Iterator;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the CSV files of lookups. The first row names the columns, and an empty value is null. */
@@ -28,96 +41,111 @@ final class TableReader {
     byte[] readBytes(String file) throws IOException;
   }
 
-  private record Request(String file, Schema schema, List<String> keyFields) {}
+  private record Request(String file, InputSchema fields, List<String> keyFields) {}
 
   private final TableSource source;
+  private final RuleVersion rules;
   private final Map<Request, LookupTable> tables = new ConcurrentHashMap<>();
 
-  TableReader(TableSource source) {
+  TableReader(TableSource source, RuleVersion rules) {
+    this.rules = rules;
     this.source = source;
   }
 
-  LookupTable readTable(Node.Scalar file, Schema schema, List<String> keyFields) {
+  LookupTable readTable(Node.Scalar file, InputSchema fields, List<String> keyFields) {
     return tables.computeIfAbsent(
-        new Request(file.text(), schema, keyFields),
+        new Request(file.text(), fields, keyFields),
         request -> {
           try {
-            return new LookupTable(
-                request.file(),
-                schema,
-                readRows(decodeText(source.readBytes(request.file())), request));
-          } catch (IOException | IllegalArgumentException | CsvParseException exception) {
-            Throwable cause =
-                exception instanceof CsvParseException && exception.getCause() != null
-                    ? exception.getCause()
-                    : exception;
+            return parseTable(source.readBytes(request.file()), request);
+          } catch (IOException
+              | UncheckedIOException
+              | IllegalArgumentException
+              | CsvParseException exception) {
             throw ErrorCode.INVALID_TABLE.createException(
                 file.position(),
-                "the table '" + file.text() + "' cannot be used: " + cause.getMessage());
+                "the table '" + file.text() + "' cannot be used: " + describeFailure(exception));
           }
         });
   }
 
-  private static String decodeText(byte[] bytes) {
-
-    try {
-      String text = StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
-      return text.startsWith("\uFEFF") ? text.substring(1) : text;
-    } catch (CharacterCodingException exception) {
-      throw new IllegalArgumentException(
-          "the text is not UTF-8; save it in that encoding", exception);
+  private static String describeFailure(Throwable failure) {
+    if ((failure instanceof CsvParseException || failure instanceof UncheckedIOException)
+        && failure.getCause() != null) {
+      return describeFailure(failure.getCause());
     }
+    return failure instanceof CharacterCodingException
+        ? TextInput.NOT_UTF_8
+        : String.valueOf(failure.getMessage());
   }
 
-  private static List<List<@Nullable Object>> readRows(String text, Request request) {
-    long headerLine = 1 + text.lines().takeWhile(CsvHeader::isPreamble).count();
-    Schema requiredSchema =
-        new Schema(
-            request.schema().fields().stream().map(field -> field.withOptional(false)).toList());
+  private LookupTable parseTable(byte[] bytes, Request request) throws IOException {
+    String compression = bytes.length == 0 ? null : TextInput.describeCompression(bytes[0]);
+    if (compression != null) {
+      throw new IOException(compression);
+    }
+    var reader =
+        new BufferedReader(
+            new InputStreamReader(new ByteArrayInputStream(bytes), UTF_8.newDecoder()));
+    TextInput.skipByteOrderMark(reader);
+    long headerLine = 1;
+    String text = reader.readLine();
+    for (; text != null && CsvHeader.isPreamble(text); text = reader.readLine()) {
+      headerLine++;
+    }
+    Schema schema = request.fields().schema();
     CsvHeader header =
         CsvHeader.parse(
-            text.lines().skip(headerLine - 1).findFirst().orElse(""), headerLine, requiredSchema);
-    Iterator<CsvRecord> records =
-        header.configureReader().ofCsvRecord(text).stream()
-            .filter(record -> record.getStartingLineNumber() > headerLine)
-            .filter(record -> !record.getFields().stream().allMatch(String::isBlank))
-            .iterator();
-    int[] keyIndexes = request.keyFields().stream().mapToInt(request.schema()::indexOf).toArray();
-    List<List<@Nullable Object>> rows = new ArrayList<>();
-    Map<List<Object>, Long> keyLines = new HashMap<>();
-    while (records.hasNext()) {
-      CsvRecord record = records.next();
-      long line = record.getStartingLineNumber();
-      List<Field> fields = request.schema().fields();
-      List<@Nullable Object> row = parseRow(record, header, fields);
-      List<Object> key = new ArrayList<>();
-      for (int index : keyIndexes) {
-        Object value = row.get(index);
-        if (value == null) {
-          throw new IllegalArgumentException(
-              "line " + line + ": the key '" + fields.get(index).name() + "' is empty");
+            Objects.requireNonNullElse(text, ""),
+            headerLine,
+            new Schema(schema.fields().stream().map(field -> field.withOptional(false)).toList()));
+    List<TableColumnBuilder> builders =
+        schema.fields().stream().map(field -> new TableColumnBuilder(field.type())).toList();
+    int[] keyIndexes = request.keyFields().stream().mapToInt(schema::indexOf).toArray();
+    IntStream.Builder lines = IntStream.builder();
+    for (CsvRecord record : header.configureReader().ofCsvRecord(reader)) {
+      if (!record.getFields().stream().allMatch(String::isBlank)) {
+        int line = (int) (headerLine + record.getStartingLineNumber());
+        List<@Nullable Object> row = parseRow(record, line, header, request.fields());
+        for (int index : keyIndexes) {
+          if (row.get(index) == null) {
+            throw new IllegalArgumentException(
+                "line " + line + ": the key '" + schema.getField(index).name() + "' is empty");
+          }
         }
-        key.add(value);
+        for (int index = 0; index < row.size(); index++) {
+          builders.get(index).addValue(row.get(index));
+        }
+        lines.add(line);
       }
-      Long firstLine = keyLines.putIfAbsent(key, line);
-      if (firstLine != null) {
-        throw new IllegalArgumentException(
-            "line "
-                + line
-                + ": the key "
-                + key
-                + " is also on line "
-                + firstLine
-                + "; keys must be unique");
-      }
-      rows.add(Collections.unmodifiableList(row));
     }
-    return Collections.unmodifiableList(rows);
+    List<TableColumn> columns = builders.stream().map(TableColumnBuilder::build).toList();
+    int[] rowLines = lines.build().toArray();
+    return new LookupTable(
+        request.file(),
+        schema,
+        rowLines.length,
+        columns,
+        createIndex(Arrays.stream(keyIndexes).mapToObj(columns::get).toList(), rowLines));
   }
 
-  private static List<@Nullable Object> parseRow(
-      CsvRecord record, CsvHeader header, List<Field> fields) {
-    long line = record.getStartingLineNumber();
+  private static KeyIndex createIndex(List<TableColumn> keys, int[] lines) {
+    try {
+      return new KeyIndex(keys, lines.length);
+    } catch (KeyIndex.DuplicateKeyException duplicate) {
+      throw new IllegalArgumentException(
+          "line %d: the key %s is also on line %d; keys must be unique"
+              .formatted(
+                  lines[duplicate.secondRow],
+                  keys.stream().map(column -> column.getObject(duplicate.firstRow)).toList(),
+                  lines[duplicate.firstRow]),
+          duplicate);
+    }
+  }
+
+  private List<@Nullable Object> parseRow(
+      CsvRecord record, long line, CsvHeader header, InputSchema input) {
+    List<Field> fields = input.schema().fields();
     List<String> cells = record.getFields();
     if (cells.size() < header.namedCount()
         || !cells.stream().skip(header.fields().length).allMatch(String::isBlank)) {
@@ -131,18 +159,20 @@ final class TableReader {
       int field = header.fields()[column];
       if (field != FieldNames.UNKNOWN) {
         String cell = cells.get(column);
-        row.set(field, parseCell(header.isPadded() ? cell.strip() : cell, fields.get(field), line));
+        row.set(
+            field,
+            parseCell(header.isPadded() ? cell.strip() : cell, input, fields.get(field), line));
       }
     }
     return row;
   }
 
-  private static @Nullable Object parseCell(String text, Field field, long line) {
+  private @Nullable Object parseCell(String text, InputSchema input, Field field, long line) {
     if (text.isEmpty()) {
       return null;
     }
     try {
-      Object value = ValueText.parseValue(field.type(), text);
+      Object value = parseValue(text, field.type(), input.getTimestampFormat(field));
       Number min = field.min();
       Number max = field.max();
       if ((min != null && ValueReader.compareNumbers((Number) value, min) < 0)
@@ -154,5 +184,14 @@ final class TableReader {
       throw new IllegalArgumentException(
           "line " + line + ", column '" + field.name() + "': " + exception.getMessage(), exception);
     }
+  }
+
+  private Object parseValue(String text, FieldType type, TimestampFormat format) {
+    if (rules == RuleVersion.V1) {
+      return StrictValueText.parseValue(type, text);
+    }
+    Object value = ValueText.parseValue(type, text, format);
+    // Adding 0.0 turns -0.0 into 0.0.
+    return value instanceof Double number ? (Object) (number + 0.0) : value;
   }
 }

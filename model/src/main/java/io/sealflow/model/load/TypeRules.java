@@ -2,10 +2,11 @@ package io.sealflow.model.load;
 
 import io.sealflow.api.FieldType;
 import io.sealflow.model.Position;
-import io.sealflow.model.ValueText;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expression.ArithmeticOperator;
 import io.sealflow.model.expression.Expression.Literal;
+import io.sealflow.model.text.ValueText;
+import io.sealflow.protocol.batch.TimestampFormat;
 import java.util.List;
 import java.util.Set;
 
@@ -83,18 +84,10 @@ final class TypeRules {
 
   static Literal parseLiteral(FieldType type, String text, Position position) {
     try {
-      Object value = ValueText.parseValue(type, text);
-      if (value instanceof Double number && number.isInfinite()) {
-        throw ErrorCode.INVALID_VALUE.createException(
-            position, "'" + text + "' is out of the range of float64");
-      }
-      return new Literal(type, value);
+      return new Literal(type, ValueText.parseValue(type, text, TimestampFormat.MILLISECONDS));
     } catch (IllegalArgumentException exception) {
-      String hint =
-          type == FieldType.TIMESTAMP
-              ? "; write it like '2026-01-31T12:00:00Z'"
-              : "; it is out of range";
-      throw ErrorCode.INVALID_VALUE.createException(position, exception.getMessage() + hint);
+      throw ErrorCode.INVALID_VALUE.createException(
+          position, String.valueOf(exception.getMessage()));
     }
   }
 

@@ -9,7 +9,11 @@ import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expressions;
 import io.sealflow.model.expression.NamedExpression;
 import io.sealflow.model.load.ExpressionResolver.Scope;
+import io.sealflow.model.text.InputSchema;
+import io.sealflow.protocol.batch.TimestampFormat;
+import java.time.DateTimeException;
 import java.time.Duration;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the values that sources and components have in common: names, fields and expressions. */
 record ValueReader(ErrorCollector errors, ExpressionParser parser) {
+  private static final List<String> FIELD_KEYS = List.of("type", "optional", "min", "max");
+  private static final List<String> INPUT_FIELD_KEYS =
+      List.of("type", "optional", "min", "max", "unit", "time_zone");
   private static final Pattern FIELD_NAME = Pattern.compile("[A-Za-z_][A-Za-z0-9_]*");
   private static final Pattern STREAM_NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_-]*");
 
@@ -57,9 +64,49 @@ record ValueReader(ErrorCollector errors, ExpressionParser parser) {
 
   /** Reads a map from field names to types. A field with an error is left out. */
   Schema readSchema(Node node, String key) {
+    return readSchema(node, key, FIELD_KEYS);
+  }
+
+  /** As {@link #readSchema(Node, String)}, for fields whose values are parsed from text. */
+  InputSchema readInputSchema(Node node, String key) {
+    Schema schema = readSchema(node, key, INPUT_FIELD_KEYS);
+    Map<String, TimestampFormat> formats = new LinkedHashMap<>();
+    for (Field field : schema.fields()) {
+      if (node.asMapping(key).find(field.name()) instanceof Node.Mapping details
+          && (details.find("unit") != null || details.find("time_zone") != null)) {
+        errors.tryRun(() -> formats.put(field.name(), readTimestampFormat(details, field)));
+      }
+    }
+    return new InputSchema(schema, formats);
+  }
+
+  private static TimestampFormat readTimestampFormat(Node.Mapping details, Field field) {
+    if (field.type() != FieldType.TIMESTAMP) {
+      throw ErrorCode.INVALID_VALUE.createException(
+          details.position(),
+          "'unit' and 'time_zone' apply only to timestamp, but the type is " + field.type());
+    }
+    Node unit = details.find("unit");
+    Node zone = details.find("time_zone");
+    return new TimestampFormat(
+        unit == null ? null : unit.asEnum("unit", TimestampFormat.Unit.class),
+        zone == null ? null : readZoneId(zone));
+  }
+
+  private static String readZoneId(Node node) {
+    try {
+      return ZoneId.of(node.asScalar("time_zone").text()).getId();
+    } catch (DateTimeException _) {
+      throw node.createMismatch(
+          "time_zone", "UTC, an offset such as '-05:00' or a name such as America/New_York");
+    }
+  }
+
+  private Schema readSchema(Node node, String key, List<String> fieldKeys) {
     List<Field> fields = new ArrayList<>();
     for (Node.Entry entry : node.asMapping(key).entries().values()) {
-      Field field = errors.tryGet(() -> readField(readFieldName(entry.key()), entry.value()));
+      Field field =
+          errors.tryGet(() -> readField(readFieldName(entry.key()), entry.value(), fieldKeys));
       if (field == null) {
         errors.markFieldInvalid(entry.key().text());
       } else {
@@ -88,11 +135,11 @@ record ValueReader(ErrorCollector errors, ExpressionParser parser) {
     return new Schema(List.copyOf(unique.values()));
   }
 
-  private Field readField(String name, Node node) {
+  private Field readField(String name, Node node, List<String> keys) {
     if (!(node instanceof Node.Mapping details)) {
       return Field.of(name, node.asEnum("type", FieldType.class));
     }
-    details.checkKeys(List.of("type", "optional", "min", "max"), errors);
+    details.checkKeys(keys, errors);
     FieldType type = details.require("type").asEnum("type", FieldType.class);
     Number min = readBound(details, "min", type);
     Number max = readBound(details, "max", type);

@@ -6,6 +6,7 @@ import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import io.sealflow.api.Schema;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -104,10 +105,28 @@ public record CsvHeader(
     return new CsvHeader(
         separator,
         cells,
-        cells.stream().mapToInt(names::findField).toArray(),
+        matchColumns(cells, names),
         namedCount,
         text.contains(separator + " ") || text.contains(" " + separator),
         text.strip().startsWith("\"") && text.strip().endsWith("\""));
+  }
+
+  private static int[] matchColumns(List<String> cells, FieldNames names) {
+    List<FieldNames.Match> matches =
+        cells.stream().map(String::strip).map(names::matchName).toList();
+    BitSet exactFields = new BitSet();
+    matches.stream()
+        .filter(FieldNames.Match::isExact)
+        .forEach(match -> exactFields.set(match.field()));
+    return matches.stream()
+        .mapToInt(
+            match ->
+                match.isExact()
+                        || match.field() == FieldNames.UNKNOWN
+                        || !exactFields.get(match.field())
+                    ? match.field()
+                    : FieldNames.UNKNOWN)
+        .toArray();
   }
 
   /** An ignored column that was meant for an optional field would make all its values null. */

@@ -7,6 +7,7 @@ import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.model.Position;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expression.Arithmetic;
 import io.sealflow.model.expression.Expression.ArithmeticOperator;
@@ -31,7 +32,7 @@ class ExpressionTest {
     return ExpressionResolver.resolveText(
         new Node.Scalar(Position.START, text, true, 0),
         new ExpressionResolver.Scope(SCHEMA, "the test", true, null),
-        new ExpressionParser());
+        new ExpressionParser(RuleVersion.CURRENT));
   }
 
   @ParameterizedTest

@@ -78,7 +78,7 @@ final class ComponentBinding implements Configuration {
     }
     invocation = new Invocation(inputs);
     for (int output = 0; output < signature.outputs().size(); output++) {
-      outputs.add(new OutputWriter(signature, output, invocation, timerRules));
+      outputs.add(new OutputWriter(definition, output, invocation, timerRules));
     }
   }
 

@@ -5,6 +5,8 @@ import io.sealflow.api.FieldType;
 import io.sealflow.api.Output;
 import io.sealflow.api.OutputField;
 import io.sealflow.api.Schema;
+import io.sealflow.model.Component;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.model.Signature;
 import io.sealflow.model.TimerRules;
 import io.sealflow.model.expression.TimeMapping;
@@ -12,9 +14,9 @@ import io.sealflow.operators.row.ErrorCode;
 import io.sealflow.operators.row.Rows;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchSizes;
+import io.sealflow.protocol.batch.CanonicalValues;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.batch.ColumnBuilder;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -29,6 +31,7 @@ final class OutputWriter implements Output {
 
   private final Signature.Output output;
   private final int position;
+  private final boolean keepsNegativeZero;
   private final Invocation invocation;
   private final EmissionRules rules;
   private final byte[] statuses;
@@ -39,7 +42,10 @@ final class OutputWriter implements Output {
   private int rowCount;
   private int committedRowCount;
 
-  OutputWriter(Signature signature, int position, Invocation invocation, TimerRules timerRules) {
+  OutputWriter(
+      Component.Custom definition, int position, Invocation invocation, TimerRules timerRules) {
+    Signature signature = definition.signature();
+    keepsNegativeZero = definition.rules() == RuleVersion.V1;
     this.position = position;
     this.invocation = invocation;
     output = signature.outputs().get(position);
@@ -77,7 +83,10 @@ final class OutputWriter implements Output {
 
   @Override
   public Output setDouble(OutputField field, double value) {
-    return setField(field, FieldType.FLOAT64, Double.doubleToLongBits(value));
+    return setField(
+        field,
+        FieldType.FLOAT64,
+        keepsNegativeZero ? Double.doubleToLongBits(value) : CanonicalValues.encodeFloat(value));
   }
 
   @Override
@@ -237,7 +246,7 @@ final class OutputWriter implements Output {
             column,
             "has more than " + BatchSizes.MAX_EVENT_CHARACTERS + " characters");
       }
-      if (!isValidUnicode(strings[column])) {
+      if (CanonicalValues.hasUnpairedSurrogate(strings[column])) {
         throw createFieldViolation(ErrorCode.INVALID_OUTPUT, column, "has an unpaired surrogate");
       }
     } else if (!isWithinBounds(field, values[column])) {
@@ -246,16 +255,6 @@ final class OutputWriter implements Output {
           column,
           "is outside min " + field.min() + ", max " + field.max());
     }
-  }
-
-  /** A string with an unpaired surrogate would change when it is encoded as UTF-8. */
-  private static boolean isValidUnicode(String text) {
-    for (int index = 0; index < text.length(); index++) {
-      if (Character.isSurrogate(text.charAt(index))) {
-        return StandardCharsets.UTF_8.newEncoder().canEncode(text);
-      }
-    }
-    return true;
   }
 
   private static boolean isWithinBounds(Field field, long value) {

@@ -1,11 +1,11 @@
 package io.sealflow.operators.expression;
 
 import io.sealflow.api.FieldType;
-import io.sealflow.model.ValueText;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expression.Aggregate;
 import io.sealflow.model.expression.Expression.ArithmeticOperator;
 import io.sealflow.model.expression.Expression.Literal;
+import io.sealflow.model.text.ValueText;
 import io.sealflow.operators.row.ErrorCode;
 import java.util.HashSet;
 import java.util.List;
@@ -54,7 +54,7 @@ public final class ExpressionCompiler {
               compileValue(conditional.otherwise()));
       case Expression.Coalesce coalesce ->
           ConditionalEvaluators.createCoalesce(coalesce.type(), compileValues(coalesce.operands()));
-      case Expression.Cast cast -> compileCast(cast.operand(), cast.type());
+      case Expression.Cast cast -> compileCast(cast);
       case Expression.Window window ->
           new WindowEvaluator(compileValue(window.operand()), window.sizeMillis());
       case Expression.Call call -> compileCall(call);
@@ -133,14 +133,16 @@ public final class ExpressionCompiler {
         new Expression.Arithmetic(ArithmeticOperator.SUBTRACT, zero, operand, FieldType.INT64));
   }
 
-  private ValueEvaluator compileCast(Expression operand, FieldType to) {
+  private ValueEvaluator compileCast(Expression.Cast cast) {
+    Expression operand = cast.operand();
+    FieldType to = cast.type();
     FieldType from = operand.type();
     if (from != FieldType.STRING && to != FieldType.STRING) {
       return NumericFunctions.createCast(compileValue(operand), from, to);
     }
     return new StringFunctionEvaluator(
         from == FieldType.STRING
-            ? values -> ValueText.parseValue(to, (String) values[0])
+            ? values -> cast.parseText((String) values[0])
             : values -> ValueText.formatValue(from, values[0]),
         List.of(compileValue(operand)),
         to,

@@ -34,7 +34,8 @@ public final class ExpressionProperties {
           case Expression.Cast cast ->
               cast.operand().type() == FieldType.STRING
                   || (cast.operand().type() == FieldType.FLOAT64
-                      && cast.type() != FieldType.STRING);
+                      && cast.type() != FieldType.STRING
+                      && cast.type() != FieldType.FLOAT64);
           case Expression.Call call -> canFunctionFail(call.function());
           case Expression.Window _ -> true;
           default -> false;

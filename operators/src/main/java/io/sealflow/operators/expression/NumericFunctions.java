@@ -3,6 +3,7 @@ package io.sealflow.operators.expression;
 import io.sealflow.api.FieldType;
 import io.sealflow.model.expression.ScalarFunction;
 import io.sealflow.operators.row.ErrorCode;
+import io.sealflow.protocol.batch.CanonicalValues;
 import io.sealflow.protocol.batch.Column;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -51,6 +52,10 @@ final class NumericFunctions {
   }
 
   static ValueEvaluator createCast(ValueEvaluator operand, FieldType from, FieldType to) {
+    if (from == FieldType.FLOAT64 && to == FieldType.FLOAT64) {
+      return createMapping(
+          operand, to, bits -> CanonicalValues.encodeFloat(Double.longBitsToDouble(bits)));
+    }
     if (from == FieldType.FLOAT64) {
       return createUnary(
           operand,

@@ -1,15 +1,14 @@
 package io.sealflow.operators.stateless;
 
-import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
-import io.sealflow.operators.state.PartitionTable;
-import io.sealflow.operators.state.Slots;
-import io.sealflow.operators.state.StateLayout;
+import io.sealflow.model.LookupTable;
+import io.sealflow.model.table.KeyIndex;
 import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,28 +17,25 @@ final class LookupIndex {
   private static final int MAX_DENSE_RANGE = 1 << 16;
 
   private final int missingRow;
-  private final int rowWord;
-  private final PartitionTable table;
+  private final KeyIndex index;
   private long denseMinimum;
 
   /** For a single numeric key in a small range: the row of each value, then {@code missingRow}. */
   private int @Nullable [] denseRows;
 
-  /** Indexes {@code keys}, to be probed with columns of {@code fields}. */
-  LookupIndex(List<Field> fields, Batch keys) {
-    missingRow = keys.rowCount();
-    StateLayout layout = new StateLayout();
-    rowWord = layout.addWord();
-    table = new PartitionTable(fields, new int[0], layout);
-    if (keys.rowCount() == 0) {
-      return;
-    }
-    Slots slots = table.findOrInsert(keys);
-    for (int row = 0; row < keys.rowCount(); row++) {
-      slots.getWords(row)[slots.getOffset(row) + rowWord] = row;
-    }
-    if (fields.size() == 1 && fields.getFirst().type() != FieldType.STRING) {
-      buildDenseIndex(Arrays.copyOf(keys.getColumn(0).values(), keys.rowCount()));
+  LookupIndex(LookupTable table, List<String> keyFields) {
+    missingRow = table.rowCount();
+    index = table.index();
+    int column = keyFields.size() == 1 ? table.schema().requireIndex(keyFields.getFirst()) : -1;
+    if (column >= 0
+        && table.schema().getField(column).type() != FieldType.STRING
+        && missingRow > 0
+        && missingRow <= MAX_DENSE_RANGE) {
+      int[] rows = IntStream.range(0, missingRow).toArray();
+      buildDenseIndex(
+          Arrays.copyOf(
+              table.columns().get(column).gather(rows, missingRow, false, ArrayArena.HEAP).values(),
+              missingRow));
     }
   }
 
@@ -47,7 +43,7 @@ final class LookupIndex {
   int[] findRows(Batch keys, ArrayArena arena) {
     Column key = keys.columns().size() == 1 ? keys.getColumn(0) : null;
     if (key == null) {
-      return probeTable(keys);
+      return index.findRows(keys);
     }
     int[] rows;
     if (denseRows != null) {
@@ -58,9 +54,13 @@ final class LookupIndex {
           Column.ofStrings(LongStream.range(0, entryCount).toArray(), key.dictionary());
       rows =
           readDenseIndex(
-              probeTable(Batch.of(entryCount, entries)), 0, key.values(), keys.rowCount(), arena);
+              index.findRows(Batch.of(entryCount, entries)),
+              0,
+              key.values(),
+              keys.rowCount(),
+              arena);
     } else {
-      return probeTable(keys);
+      return index.findRows(keys);
     }
     for (int row = 0; key.nulls() != null && row < keys.rowCount(); row++) {
       rows[row] = key.isNull(row) ? missingRow : rows[row];
@@ -97,20 +97,6 @@ final class LookupIndex {
     for (int row = 0; row < rowCount; row++) {
       long position = keys[row] - minimum;
       rows[row] = index[Long.compareUnsigned(position, last) <= 0 ? (int) position : last];
-    }
-    return rows;
-  }
-
-  private int[] probeTable(Batch keys) {
-    int[] rows = new int[keys.rowCount()];
-    if (rows.length > 0) {
-      Slots slots = table.find(keys);
-      for (int row = 0; row < rows.length; row++) {
-        rows[row] =
-            slots.isPresent(row)
-                ? (int) slots.getWords(row)[slots.getOffset(row) + rowWord]
-                : missingRow;
-      }
     }
     return rows;
   }

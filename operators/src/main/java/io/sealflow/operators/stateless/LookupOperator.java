@@ -2,11 +2,10 @@ package io.sealflow.operators.stateless;
 
 import io.sealflow.api.Schema;
 import io.sealflow.model.Component;
+import io.sealflow.model.table.TableColumn;
 import io.sealflow.operators.StatelessOperator;
 import io.sealflow.operators.row.ErrorSink;
 import io.sealflow.operators.row.Rows;
-import io.sealflow.protocol.batch.Batch;
-import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.batch.Column;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,15 +20,7 @@ public final class LookupOperator implements StatelessOperator {
   private final BitSet keyColumnSet = new BitSet();
   private final LookupIndex index;
 
-  /**
-   * A column of the table, with one more row, a null, for keys without a match.
-   *
-   * @param matchingRows the same without that row. It has no null flags unless the table has nulls,
-   *     so that every later loop takes its shortest path.
-   */
-  private record ValueColumn(Column allRows, Column matchingRows) {}
-
-  private final List<ValueColumn> valueColumns = new ArrayList<>();
+  private final List<TableColumn> valueColumns = new ArrayList<>();
 
   public LookupOperator(Component.Lookup component) {
     Schema input = component.getInputs().getFirst().schema();
@@ -37,18 +28,10 @@ public final class LookupOperator implements StatelessOperator {
     keyColumns = component.on().stream().mapToInt(input::requireIndex).toArray();
     Arrays.stream(keyColumns).forEach(keyColumnSet::set);
     Schema schema = component.table().schema();
-    BatchBuilder builder = new BatchBuilder(schema);
-    component.table().rows().forEach(builder::addRow);
-    Batch matchingRows = builder.build();
-    builder.addRange(matchingRows, 0, matchingRows.rowCount());
-    Batch table = builder.addRow(Arrays.asList(new Object[schema.size()])).build();
-    index =
-        new LookupIndex(
-            Arrays.stream(keyColumns).mapToObj(input::getField).toList(),
-            matchingRows.project(component.on().stream().mapToInt(schema::requireIndex).toArray()));
+    index = new LookupIndex(component.table(), component.on());
     for (int column = 0; column < schema.size(); column++) {
       if (!component.on().contains(schema.getField(column).name())) {
-        valueColumns.add(new ValueColumn(table.getColumn(column), matchingRows.getColumn(column)));
+        valueColumns.add(component.table().columns().get(column));
       }
     }
   }
@@ -71,7 +54,7 @@ public final class LookupOperator implements StatelessOperator {
   public Result apply(int input, Rows rows, ErrorSink errors) {
     Matches matches = new Matches(rows.project(keyColumns));
     Rows output = rows;
-    for (ValueColumn column : valueColumns) {
+    for (TableColumn column : valueColumns) {
       output =
           output.appendColumn(rows.hasColumns(keyColumnSet) ? () -> matches.gather(column) : null);
     }
@@ -88,13 +71,12 @@ public final class LookupOperator implements StatelessOperator {
       this.keys = keys;
     }
 
-    Column gather(ValueColumn column) {
+    Column gather(TableColumn column) {
       if (tableRows == null) {
         tableRows = index.findRows(keys.toBatch(), keys.getArena());
         hasMissingRow = index.hasMissingRow(tableRows, keys.getRowCount());
       }
-      Column source = hasMissingRow ? column.allRows() : column.matchingRows();
-      return source.gather(tableRows, 0, keys.getRowCount(), keys.getArena());
+      return column.gather(tableRows, keys.getRowCount(), hasMissingRow, keys.getArena());
     }
   }
 }

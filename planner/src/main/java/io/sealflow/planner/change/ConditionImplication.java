@@ -52,7 +52,7 @@ final class ConditionImplication {
       case Expression.Literal(var _, Long value) -> BigDecimal.valueOf(value);
       case Expression.Literal(var _, Double value) when Double.isFinite(value) ->
           new BigDecimal(value);
-      case Expression.Cast(var operand, var type) when type == FieldType.FLOAT64 ->
+      case Expression.Cast(var operand, var type, _) when type == FieldType.FLOAT64 ->
           findNumber(operand);
       case Expression.Negate(var operand) ->
           Optional.ofNullable(findNumber(operand)).map(BigDecimal::negate).orElse(null);

@@ -123,7 +123,8 @@ public final class Planner {
     SealSpec seal = source.seal() == null ? null : createSealSpec(source, source.seal());
     long timeout =
         source.sessionTimeout() == null ? Source.NO_TIMEOUT : source.sessionTimeout().toMillis();
-    return new Source(source.name(), schema, seal, source.producers(), timeout);
+    return new Source(
+        source.name(), schema, seal, source.producers(), timeout, source.timestampFormats());
   }
 
   /** Producers and ingest nodes evaluate no expression, so a mark refers only to sent fields. */

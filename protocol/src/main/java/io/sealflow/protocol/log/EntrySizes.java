@@ -18,6 +18,9 @@ public final class EntrySizes {
     if (entry instanceof LogEntry.Mark mark) {
       return FIXED_BYTES + 8L * mark.region().getIntervalCount();
     }
+    if (entry instanceof LogEntry.Digests digests) {
+      return FIXED_BYTES + 16L * digests.points().size();
+    }
     if (entry instanceof LogEntry.Cut cut) {
       return FIXED_BYTES
           + 4L * cut.inputs().stream().mapToInt(input -> input.offsets().length).sum();

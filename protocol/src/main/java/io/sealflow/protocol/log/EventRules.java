@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
+import io.sealflow.protocol.batch.CanonicalValues;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.SealSpec;
 import io.sealflow.protocol.topology.Source;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 
@@ -24,6 +26,9 @@ public final class EventRules {
 
   /** Returns the first row from {@code fromRow} that violates {@code field}, or {@code toRow}. */
   public static int findInvalidRow(Field field, Column column, int fromRow, int toRow) {
+    if (field.type() == FieldType.STRING) {
+      return findInvalidString(field, column, fromRow, toRow);
+    }
     if (!hasBounds(field) && (field.optional() || column.nulls() == null)) {
       return toRow;
     }
@@ -49,6 +54,9 @@ public final class EventRules {
   public static String describeInvalidRow(Field field, Column column, int row) {
     if (column.isNull(row)) {
       return "field '" + field.name() + "' is required, but is null";
+    }
+    if (field.type() == FieldType.STRING) {
+      return "field '" + field.name() + "' has an unpaired surrogate, which is not Unicode text";
     }
     if (field.type() == FieldType.TIMESTAMP) {
       return "OVERFLOW: field '%s' is %d ms, and a derived window of it would start below the least timestamp"
@@ -105,6 +113,23 @@ public final class EventRules {
             String.join(", ", values),
             source.name(),
             sealedTime == SealMap.CLOSED ? "" : " before " + Instant.ofEpochMilli(sealedTime));
+  }
+
+  private static int findInvalidString(Field field, Column column, int fromRow, int toRow) {
+    boolean hasValidDictionary =
+        column.dictionary().length <= toRow - fromRow
+            && Arrays.stream(column.dictionary()).noneMatch(CanonicalValues::hasUnpairedSurrogate);
+    if (hasValidDictionary && (field.optional() || column.nulls() == null)) {
+      return toRow;
+    }
+    for (int row = fromRow; row < toRow; row++) {
+      if (column.isNull(row)
+          ? !field.optional()
+          : CanonicalValues.hasUnpairedSurrogate(column.getString(row))) {
+        return row;
+      }
+    }
+    return toRow;
   }
 
   private static List<Column> getKeyColumns(SealSpec seal, IntFunction<Column> columns) {

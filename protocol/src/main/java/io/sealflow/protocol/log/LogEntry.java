@@ -6,7 +6,12 @@ import java.util.List;
 
 /** An entry of a log. The order of the permitted types is part of the wire and disk formats. */
 public sealed interface LogEntry
-    permits LogEntry.Events, LogEntry.Mark, LogEntry.Rows, LogEntry.StepComplete, LogEntry.Cut {
+    permits LogEntry.Events,
+        LogEntry.Mark,
+        LogEntry.Rows,
+        LogEntry.StepComplete,
+        LogEntry.Cut,
+        LogEntry.Digests {
   /**
    * A producer's events with sequence numbers up to {@code lastSequence}.
    *
@@ -37,4 +42,7 @@ public sealed interface LogEntry
    * steps up to {@code step}. Every input is listed, so the last cut is all that a sequencer needs.
    */
   record Cut(List<GroupPosition> inputs, long step) implements LogEntry {}
+
+  /** The digests of a producer's events in earlier entries, after those of the previous one. */
+  record Digests(EventDigests points) implements LogEntry {}
 }

@@ -1,6 +1,8 @@
 package io.sealflow.protocol.log;
 
 import io.sealflow.protocol.seal.SealMap;
+import io.sealflow.protocol.wire.SinceRevision;
+import java.util.Objects;
 
 /**
  * What a prefix of a producer's log implies for later entries. It outlives truncation.
@@ -10,9 +12,14 @@ import io.sealflow.protocol.seal.SealMap;
  * @param marks the union of the producer's marks and join floors
  * @param refused the sequence numbers of refused events
  * @param skipped the sequence numbers below {@code lastSequence} that no event has used
+ * @param digests of the saved events; the latest ones may have none yet
  */
 public record ProducerState(
-    long lastSequence, SealMap marks, SequenceRanges refused, SequenceRanges skipped) {
+    long lastSequence,
+    SealMap marks,
+    SequenceRanges refused,
+    SequenceRanges skipped,
+    @SinceRevision(2) EventDigests digests) {
   public static final long NO_SEQUENCE = -1;
   public static final int MAX_REFUSED_RANGES = 256;
 
@@ -21,7 +28,16 @@ public record ProducerState(
 
   public static final int MAX_SKIPPED_RANGES = 1024;
   public static final ProducerState INITIAL =
-      new ProducerState(NO_SEQUENCE, SealMap.EMPTY, SequenceRanges.EMPTY, SequenceRanges.EMPTY);
+      new ProducerState(
+          NO_SEQUENCE,
+          SealMap.EMPTY,
+          SequenceRanges.EMPTY,
+          SequenceRanges.EMPTY,
+          EventDigests.EMPTY);
+
+  public ProducerState {
+    digests = Objects.requireNonNullElse(digests, EventDigests.EMPTY);
+  }
 
   /** Returns the state after {@code entry}. */
   public ProducerState apply(LogEntry entry) {
@@ -37,12 +53,22 @@ public record ProducerState(
               1,
               MAX_REFUSED_RANGES,
               events.lastSequence() - RECENT_SEQUENCE_COUNT + 1),
-          skipped.addRanges(events.skippedRanges(), 2, MAX_SKIPPED_RANGES, Long.MAX_VALUE));
+          skipped.addRanges(events.skippedRanges(), 2, MAX_SKIPPED_RANGES, Long.MAX_VALUE),
+          digests);
+    }
+    if (entry instanceof LogEntry.Digests added) {
+      return new ProducerState(
+          lastSequence, marks, refused, skipped, digests.append(added.points()));
     }
     return this;
   }
 
   public ProducerState addMarks(SealMap region) {
-    return new ProducerState(lastSequence, marks.union(region), refused, skipped);
+    return new ProducerState(lastSequence, marks.union(region), refused, skipped, digests);
+  }
+
+  /** Returns what is kept of a name that no longer has a log. */
+  public ProducerState retire() {
+    return new ProducerState(lastSequence, SealMap.EMPTY, refused, skipped, digests.truncate());
   }
 }

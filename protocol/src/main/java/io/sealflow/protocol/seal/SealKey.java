@@ -1,6 +1,7 @@
 package io.sealflow.protocol.seal;
 
 import io.sealflow.api.FieldType;
+import io.sealflow.protocol.batch.CanonicalValues;
 import io.sealflow.protocol.batch.Column;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
@@ -58,6 +59,9 @@ public record SealKey(long head, byte[] tail) implements Comparable<SealKey> {
 
   private static void writeValue(@Nullable Object value, ByteArrayOutputStream bytes) {
     if (value instanceof String text) {
+      if (CanonicalValues.hasUnpairedSurrogate(text)) {
+        throw new IllegalArgumentException("a seal key has an unpaired surrogate");
+      }
       // Valid UTF-8 has no byte 0xff, so adding 1 frees 0 as the terminator.
       for (byte textByte : text.getBytes(StandardCharsets.UTF_8)) {
         bytes.write(textByte + 1);
@@ -66,7 +70,7 @@ public record SealKey(long head, byte[] tail) implements Comparable<SealKey> {
     } else if (value instanceof Boolean flag) {
       bytes.write(flag ? 1 : 0);
     } else if (value instanceof Double number) {
-      long bits = Double.doubleToLongBits(number);
+      long bits = CanonicalValues.encodeFloat(number);
       writeLong(bits ^ ((bits >> 63) >>> 1), bytes);
     } else if (value instanceof Long || value instanceof Integer) {
       writeLong(((Number) value).longValue(), bytes);

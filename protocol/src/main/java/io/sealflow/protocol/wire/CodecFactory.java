@@ -32,6 +32,21 @@ public final class CodecFactory {
           .findFirst()
           .orElseThrow();
 
+  private static final Map<Class<?>, Object> ABSENT_VALUES =
+      Map.of(
+          boolean.class,
+          false,
+          int.class,
+          0,
+          long.class,
+          0L,
+          List.class,
+          List.of(),
+          Set.class,
+          Set.of(),
+          Map.class,
+          Map.of());
+
   private static final ClassValue<Codec> CODECS =
       new ClassValue<>() {
         @Override
@@ -62,6 +77,20 @@ public final class CodecFactory {
       return createUnionCodec(type.getPermittedSubclasses());
     }
     throw new IllegalArgumentException("the type " + type.getName() + " has no wire encoding");
+  }
+
+  private static Codec createRevisedCodec(RecordComponent component) {
+    Codec codec = createComponentCodec(component.getAnnotatedType());
+    SinceRevision since = component.getAnnotation(SinceRevision.class);
+    if (since == null) {
+      return codec;
+    }
+    int revision = since.value();
+    Object absent = ABSENT_VALUES.get(component.getType());
+    return new Codec(
+        codec.layout(),
+        codec.encoder(),
+        reader -> reader.getRevision() < revision ? absent : codec.read(reader));
   }
 
   private static Codec createComponentCodec(AnnotatedType type) {
@@ -157,7 +186,7 @@ public final class CodecFactory {
     Constructor<?> constructor;
     try {
       for (int index = 0; index < components.length; index++) {
-        codecs[index] = createComponentCodec(components[index].getAnnotatedType());
+        codecs[index] = createRevisedCodec(components[index]);
         fields[index] = type.getDeclaredField(components[index].getName());
         fields[index].setAccessible(true);
       }

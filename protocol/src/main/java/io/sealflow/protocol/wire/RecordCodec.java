@@ -38,6 +38,14 @@ public final class RecordCodec<T> {
     return type.cast(Objects.requireNonNull(codec.read(reader)));
   }
 
+  /**
+   * Decodes a value that lacks the components whose {@link SinceRevision} exceeds {@code revision}.
+   */
+  public T decode(WireReader reader, int revision) {
+    reader.setRevision(revision);
+    return decode(reader);
+  }
+
   /** Decodes a value that fills {@code bytes}. */
   public T decode(byte[] bytes) {
     WireReader reader = new WireReader(bytes);

@@ -24,7 +24,11 @@ final class JournalFile {
   private static final Logger LOGGER = LoggerFactory.getLogger(JournalFile.class);
   private static final int MIN_LIST_CAPACITY = 64;
   private static final int MAGIC = 0x53464a4c;
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
+
+  /** Its records are valid in the present version, which has more types of entries. */
+  private static final int MIN_FORMAT_VERSION = 2;
+
   private static final int CHECKED_HEADER_BYTES = 24;
   private static final int HEADER_BYTES = CHECKED_HEADER_BYTES + Integer.BYTES;
   private static final int SECOND_HEADER_POSITION = 4096;
@@ -105,10 +109,10 @@ final class JournalFile {
       if (header.getInt(0) != MAGIC || header.getInt(CHECKED_HEADER_BYTES) != checksum) {
         continue;
       }
-      if (header.getInt(4) != FORMAT_VERSION) {
+      if (header.getInt(4) < MIN_FORMAT_VERSION || header.getInt(4) > FORMAT_VERSION) {
         throw new IllegalStateException(
-            "journal file %s has format version %d, but this release reads only version %d"
-                .formatted(name, header.getInt(4), FORMAT_VERSION));
+            "journal file %s has format version %d, but this release reads only versions %d to %d"
+                .formatted(name, header.getInt(4), MIN_FORMAT_VERSION, FORMAT_VERSION));
       }
       if (header.getLong(8) > generation) {
         generation = header.getLong(8);

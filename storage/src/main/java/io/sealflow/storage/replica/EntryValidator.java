@@ -6,6 +6,7 @@ import io.sealflow.api.Schema;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.batch.EncodedBatch;
 import io.sealflow.protocol.bytes.WireFormatException;
+import io.sealflow.protocol.log.EventDigests;
 import io.sealflow.protocol.log.EventRules;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.log.ProducerState;
@@ -31,8 +32,21 @@ final class EntryValidator {
     return switch (entry) {
       case LogEntry.Events events -> findEventsViolation(source, state, events);
       case LogEntry.Mark mark -> findMarkViolation(source, mark.region());
+      case LogEntry.Digests digests -> findDigestsViolation(state, digests.points());
       default -> "a producer's log cannot hold " + entry.getClass().getSimpleName();
     };
+  }
+
+  private static @Nullable String findDigestsViolation(ProducerState state, EventDigests points) {
+    long previous = state.digests().getSequence(state.digests().size() - 1);
+    for (long sequence : points.sequences()) {
+      if (sequence <= previous || sequence > state.lastSequence()) {
+        return "the digest of sequence number %d does not lie after %d and up to %d"
+            .formatted(sequence, previous, state.lastSequence());
+      }
+      previous = sequence;
+    }
+    return null;
   }
 
   private static @Nullable String findMarkViolation(Source source, SealMap region) {

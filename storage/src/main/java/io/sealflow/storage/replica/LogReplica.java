@@ -2,6 +2,7 @@ package io.sealflow.storage.replica;
 
 import static java.util.Objects.requireNonNull;
 
+import io.sealflow.protocol.bytes.WireReader;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.EntrySizes;
 import io.sealflow.protocol.log.LogEntry;
@@ -14,6 +15,7 @@ import io.sealflow.protocol.log.WrittenLog.Segment;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.Source;
 import io.sealflow.protocol.wire.RecordCodec;
+import io.sealflow.protocol.wire.SinceRevision;
 import io.sealflow.storage.journal.Journal;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -325,12 +327,19 @@ final class LogReplica {
     SegmentTail loaded = new SegmentTail(log, segment, nodeId, record.baseState(), journal, source);
     byte[] attachment = journal.getAttachment(log);
     if (attachment != null) {
-      loaded.restoreCheckpoint(CHECKPOINT_CODEC.decode(attachment));
+      loaded.restoreCheckpoint(decodeCheckpoint(attachment));
     }
     savedCheckpointOffset = loaded.getCheckpointOffset();
     committedOffset = Math.max(committedOffset, savedCheckpointOffset);
     loaded.advanceOverStoredEntries();
     return loaded;
+  }
+
+  /** A checkpoint has no version. The first revision is a prefix of the present one. */
+  private static Checkpoint decodeCheckpoint(byte[] attachment) {
+    WireReader reader = new WireReader(attachment);
+    Checkpoint prefix = CHECKPOINT_CODEC.decode(reader, SinceRevision.FIRST);
+    return reader.hasRemaining() ? CHECKPOINT_CODEC.decode(attachment) : prefix;
   }
 
   private void saveCheckpoint(SegmentTail openTail) {

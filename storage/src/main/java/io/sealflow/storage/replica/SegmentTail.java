@@ -191,7 +191,7 @@ final class SegmentTail {
                     events.refusedSequences(),
                     events.skippedRanges(),
                     NO_BATCH);
-            case LogEntry.Mark mark -> mark;
+            case LogEntry.Mark _, LogEntry.Digests _ -> entry;
             default -> NO_ROWS;
           });
     }

@@ -95,6 +95,8 @@ class FormatTest {
             Manifest.class,
             Class.forName("io.sealflow.worker.arrival.OutputDifference$State"),
             LogEntry.class);
+    // Only producers' logs hold digests.
+    lines.replaceAll(line -> line.replace("|" + getLayout(LogEntry.Digests.class), ""));
     lines.add(EncodingSamples.describeHashes());
     checkGoldenFile("checkpoint-" + readVersion(CheckpointStore.class, "FORMAT_VERSION"), lines);
   }

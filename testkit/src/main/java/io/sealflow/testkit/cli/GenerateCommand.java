@@ -8,7 +8,7 @@ import io.sealflow.api.Schema;
 import io.sealflow.cli.CommandException;
 import io.sealflow.cli.ExitStatus;
 import io.sealflow.gateway.format.JsonLinesWriter;
-import io.sealflow.model.ValueText;
+import io.sealflow.model.text.ValueText;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.testkit.workload.SourceLoad;
 import io.sealflow.testkit.workload.Workload;

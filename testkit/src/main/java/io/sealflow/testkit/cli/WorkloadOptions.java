@@ -4,7 +4,7 @@ import io.sealflow.api.FieldType;
 import io.sealflow.cli.CommandException;
 import io.sealflow.cli.DurationConverter;
 import io.sealflow.cli.ExitStatus;
-import io.sealflow.model.ValueText;
+import io.sealflow.model.text.ValueText;
 import io.sealflow.testkit.workload.Workload;
 import io.sealflow.testkit.workload.WorkloadKind;
 import io.sealflow.testkit.workload.WorkloadSettings;

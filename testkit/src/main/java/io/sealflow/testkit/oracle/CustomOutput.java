@@ -62,7 +62,7 @@ final class CustomOutput implements Output {
 
   @Override
   public Output setDouble(OutputField field, double value) {
-    return setValue(field, value);
+    return setValue(field, value + 0.0);
   }
 
   @Override

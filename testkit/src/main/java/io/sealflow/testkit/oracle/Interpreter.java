@@ -1,10 +1,10 @@
 package io.sealflow.testkit.oracle;
 
 import io.sealflow.api.FieldType;
-import io.sealflow.model.ValueText;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expression.Aggregate;
 import io.sealflow.model.expression.NamedExpression;
+import io.sealflow.model.text.ValueText;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
@@ -151,11 +151,11 @@ record Interpreter(Tuple row, Function<Aggregate, @Nullable Object> aggregates) 
       return null;
     }
     if (value instanceof String text) {
-      return ValueText.parseValue(cast.type(), text);
+      return cast.parseText(text);
     }
     return switch (cast.type()) {
       case STRING -> ValueText.formatValue(cast.operand().type(), value);
-      case FLOAT64 -> (Object) ((Number) value).doubleValue();
+      case FLOAT64 -> (Object) (((Number) value).doubleValue() + 0.0);
       case BOOL -> (Object) ((Long) value != 0);
       case INT64, TIMESTAMP -> (Object) Numbers.convertToLong(value);
     };

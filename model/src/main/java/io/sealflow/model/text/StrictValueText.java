@@ -1,18 +1,20 @@
-package io.sealflow.model;
+package io.sealflow.model.text;
 
 import io.sealflow.api.FieldType;
-import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.regex.Pattern;
 
-/** The text form of field values: Long (int64, timestamp), Double, Boolean and String. */
-public final class ValueText {
+/**
+ * The one spelling of each type that the settings in a pipeline file have. Under {@code
+ * RuleVersion.V1}, tables and {@code CAST} have it too.
+ */
+public final class StrictValueText {
   private static final Pattern INTEGER = Pattern.compile("[+-]?[0-9]+");
   private static final Pattern FLOAT =
       Pattern.compile("[+-]?(([0-9]+(\\.[0-9]*)?|\\.[0-9]+)([eE][+-]?[0-9]+)?|Infinity)|NaN");
 
-  private ValueText() {}
+  private StrictValueText() {}
 
   /**
    * Parses {@code text}. A timestamp is epoch milliseconds or ISO 8601 with an offset.
@@ -42,12 +44,5 @@ public final class ValueText {
       throw new IllegalArgumentException("'" + text + "' is not a valid " + type, exception);
     }
     throw new IllegalArgumentException("'" + text + "' is not a valid " + type);
-  }
-
-  /** Formats {@code value}. A timestamp is ISO 8601 in UTC. */
-  public static String formatValue(FieldType type, Object value) {
-    return type == FieldType.TIMESTAMP
-        ? Instant.ofEpochMilli((Long) value).toString()
-        : value.toString();
   }
 }

@@ -1,0 +1,71 @@
+package io.sealflow.client;
+
+import io.sealflow.protocol.log.EventDigests;
+import io.sealflow.protocol.log.ProducerState;
+import java.util.Arrays;
+
+/** Collects the digests of saved events until they are appended to the log. */
+final class DigestRecorder {
+  private static final int INITIAL_CAPACITY = 16;
+
+  /** Ranges are merged from this capacity on. */
+  private static final int MERGE_CAPACITY = 2 * EventDigests.MAX_EXACT_COUNT;
+
+  private long[] sequences = new long[INITIAL_CAPACITY];
+  private long[] sums = new long[INITIAL_CAPACITY];
+  private int count;
+  private long sum;
+
+  /** The last of the earlier sessions' events that have no digest, if there are any. */
+  private long undigestedSequence = ProducerState.NO_SEQUENCE;
+
+  DigestRecorder(ProducerState state) {
+    EventDigests digests = state.digests();
+    sum = digests.getSum(digests.size() - 1);
+    long undigestedCount = state.lastSequence() - digests.getSequence(digests.size() - 1);
+    if (undigestedCount > 0) {
+      // No retry has this many events in the range, so it is never compared.
+      sum += Math.min(undigestedCount, Integer.MAX_VALUE) + 1;
+      undigestedSequence = state.lastSequence();
+    }
+  }
+
+  void addEvent(long sequence, long digest) {
+    if (undigestedSequence != ProducerState.NO_SEQUENCE) {
+      addPoint(undigestedSequence);
+      undigestedSequence = ProducerState.NO_SEQUENCE;
+    }
+    sum += digest;
+    addPoint(sequence);
+  }
+
+  boolean isEmpty() {
+    return count == 0;
+  }
+
+  /** Returns the points since the last call. */
+  EventDigests takePoints() {
+    EventDigests points =
+        new EventDigests(Arrays.copyOf(sequences, count), Arrays.copyOf(sums, count));
+    count = 0;
+    return EventDigests.EMPTY.append(points);
+  }
+
+  private void addPoint(long sequence) {
+    if (count == sequences.length) {
+      makeRoom();
+    }
+    sequences[count] = sequence;
+    sums[count++] = sum;
+  }
+
+  private void makeRoom() {
+    if (count >= MERGE_CAPACITY) {
+      count = EventDigests.mergeRanges(sequences, sums, count);
+    }
+    if (count > sequences.length / 4) {
+      sequences = Arrays.copyOf(sequences, 2 * sequences.length);
+      sums = Arrays.copyOf(sums, sequences.length);
+    }
+  }
+}

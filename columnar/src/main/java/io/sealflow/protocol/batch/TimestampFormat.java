@@ -1,0 +1,80 @@
+package io.sealflow.protocol.batch;
+
+import java.time.Instant;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How the values of a timestamp field are written before they become epoch milliseconds.
+ *
+ * @param unit of a number; null for milliseconds that are not plausible in another unit
+ * @param timeZone the id of the zone of a text without an offset; null if that is an error
+ */
+public record TimestampFormat(@Nullable Unit unit, @Nullable String timeZone) {
+  public static final TimestampFormat DEFAULT = new TimestampFormat(null, null);
+  public static final TimestampFormat MILLISECONDS = new TimestampFormat(Unit.MS, null);
+
+  // The years 1990 to 2099, in epoch seconds.
+  private static final long MIN_PLAUSIBLE_SECONDS = 631_152_000;
+  private static final long MAX_PLAUSIBLE_SECONDS = 4_102_444_799L;
+
+  private static final long MAX_SECONDS = 253_402_300_799L;
+
+  /** The unit of an epoch time. The order of the constants is part of the disk formats. */
+  public enum Unit {
+    S("seconds", 1),
+    MS("milliseconds", 1_000),
+    US("microseconds", 1_000_000),
+    NS("nanoseconds", 1_000_000_000);
+
+    private final String description;
+    private final long countPerSecond;
+
+    Unit(String description, long countPerSecond) {
+      this.description = description;
+      this.countPerSecond = countPerSecond;
+    }
+
+    public long getCountPerSecond() {
+      return countPerSecond;
+    }
+
+    private void refusePlausibleTime(long number) {
+      long seconds = number / countPerSecond;
+      if (seconds >= MIN_PLAUSIBLE_SECONDS && seconds <= MAX_PLAUSIBLE_SECONDS) {
+        throw new IllegalArgumentException(
+            "%d looks like epoch %s (%s), and is %s as milliseconds; declare the field with 'unit: %s' or 'unit: ms'"
+                .formatted(
+                    number,
+                    description,
+                    Instant.ofEpochSecond(seconds),
+                    Instant.ofEpochMilli(number),
+                    name().toLowerCase(Locale.ROOT)));
+      }
+    }
+  }
+
+  /**
+   * Returns the epoch milliseconds of {@code number}, rounded down.
+   *
+   * @throws IllegalArgumentException on overflow, or if the unit is absent and probably another
+   */
+  public long convertToMillis(long number) {
+    if (unit == null) {
+      Unit.S.refusePlausibleTime(number);
+      Unit.US.refusePlausibleTime(number);
+      Unit.NS.refusePlausibleTime(number);
+      return number;
+    }
+    if (unit != Unit.S) {
+      return Math.floorDiv(number, unit.countPerSecond / 1000);
+    }
+    // With a declared unit, a number of milliseconds would land tens of thousands of years ahead.
+    if (number > MAX_SECONDS || number < -MAX_SECONDS) {
+      throw new IllegalArgumentException(
+          number
+              + " is beyond the year 9999 as epoch seconds, which the field's 'unit: s' declares");
+    }
+    return number * 1000;
+  }
+}

@@ -1,0 +1,28 @@
+package io.sealflow.model.text;
+
+import io.sealflow.api.Field;
+import io.sealflow.api.Schema;
+import io.sealflow.protocol.batch.TimestampFormat;
+import java.util.Map;
+
+/**
+ * The fields of a text input.
+ *
+ * @param timestampFormats by field name, for the fields that declare a unit or a time zone
+ */
+public record InputSchema(Schema schema, Map<String, TimestampFormat> timestampFormats) {
+  public static InputSchema of(Schema schema) {
+    return new InputSchema(schema, Map.of());
+  }
+
+  public TimestampFormat getTimestampFormat(Field field) {
+    return timestampFormats.getOrDefault(field.name(), TimestampFormat.DEFAULT);
+  }
+
+  /** Returns a parser for each field. */
+  public ValueParser[] createParsers() {
+    return schema.fields().stream()
+        .map(field -> new ValueParser(field.type(), getTimestampFormat(field)))
+        .toArray(ValueParser[]::new);
+  }
+}

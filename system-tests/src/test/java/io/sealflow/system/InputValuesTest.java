@@ -1,0 +1,141 @@
+package io.sealflow.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sealflow.api.FieldType;
+import io.sealflow.client.Producer;
+import io.sealflow.node.ClusterLayout;
+import io.sealflow.node.LocalCluster;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.system.GatewayClient.Reply;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Values and sequence numbers mean the same over HTTP, in files and in the Java client. */
+class InputValuesTest {
+  private static final long TIME_SECONDS = 1_772_619_300;
+  private static final String PIPELINE =
+      """
+      pipeline: values
+      sources:
+        retries: {fields: {id: int64}, producers: 0}
+        times:
+          fields:
+            time: {type: timestamp, unit: s, time_zone: Europe/Paris}
+            plain: {type: timestamp, optional: true}
+          seal: [time]
+          producers: 0
+        keys: {fields: {name: string, ratio: float64}, producers: 0}
+      components:
+        computed: {type: map, input: keys, add: {product: ratio * -1}}
+        distinct_keys: {type: distinct, input: computed, by: [name, ratio, product]}
+      sinks: [retries, times, distinct_keys]
+      """;
+
+  @TempDir static Path directory;
+  private static DeployedPipeline pipeline;
+  private static List<GatewayClient> gateways;
+
+  @BeforeAll
+  static void startCluster() {
+    LocalCluster cluster = LocalCluster.start(directory, new ClusterLayout(1, 3, 3, 2, Map.of()));
+    pipeline = new DeployedPipeline(cluster, PIPELINE, 2);
+    gateways =
+        cluster.getNodes(NodeRole.GATEWAY).stream()
+            .map(node -> new GatewayClient(node, directory.resolve("credentials/admin.pem")))
+            .toList();
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    pipeline.close();
+  }
+
+  @Test
+  void refusesAnotherEventUnderAUsedSequenceNumberThroughEveryInterface() throws Exception {
+    assertThat(postEvents(0, "retries", "{\"id\":1}\n{\"id\":2}").status()).isEqualTo(200);
+
+    Reply reply = postEvents(1, "retries", "{\"id\":1}\n{\"id\":20}\n{\"id\":3}");
+    Path file =
+        Files.writeString(directory.resolve("ids.jsonl"), "{\"id\":1}\n{\"id\":2}\n{\"id\":30}");
+    CommandResult result;
+    try (ChildProcess command =
+        ChildProcess.startSealflow(
+            directory,
+            "produce",
+            "retries",
+            file,
+            "--first-sequence=0",
+            "--cluster=" + directory,
+            "--rejected=" + directory.resolve("rejected.jsonl"))) {
+      result = command.waitForExit();
+    }
+
+    assertThat(reply.status()).isEqualTo(409);
+    assertThat(reply.body())
+        .contains("\"saved\":1,\"duplicates\":1", "{\"line\":2,\"code\":\"SEQUENCE_CONFLICT\"");
+    assertThat(result.output()).contains("0 saved, 2 already saved, 1 rejected");
+    assertThat(result.error()).contains("a different event was saved under sequence number 2");
+    assertThat(pipeline.readDrained("retries"))
+        .containsExactlyInAnyOrder(List.of(1L), List.of(2L), List.of(3L));
+  }
+
+  @Test
+  void appliesTheUnitAndTheZoneOfAFieldAndRefusesUndeclaredSeconds() throws Exception {
+    Reply reply =
+        postEvents(
+            0, "times", "time,plain\n1772619300,\n2026-03-04 11:15:00,\n1772619300,1772619300");
+    Reply sealReply =
+        gateways.getFirst().post("/v1/sources/times/producers/0/seal", "{\"before\": 1772619300}");
+    try (Producer producer = pipeline.openProducers("times", 1).getFirst()) {
+      producer.send(Arrays.asList(TIME_SECONDS, null)).join();
+      assertThatThrownBy(() -> producer.send(List.of(TIME_SECONDS, TIME_SECONDS)).join())
+          .hasMessageContaining("epoch seconds");
+    }
+
+    assertThat(reply.body()).contains("\"saved\":2", "'plain'", "unit: s");
+    assertThat(sealReply.body()).contains("2026-03-04T10:15:00Z");
+    assertThat(pipeline.readDrained("times"))
+        .hasSize(3)
+        .containsOnly(Arrays.asList(TIME_SECONDS * 1000, null));
+  }
+
+  @Test
+  void equalNumbersAreOneKeyAndDifferentStringsNeverMerge() throws Exception {
+    postEvents(0, "keys", "name,ratio\n?,0.0\n?,-0.0");
+    try (Producer producer = pipeline.openProducers("keys", 1).getFirst()) {
+      producer.send(List.of("?", -0.0)).join();
+      long[] ratios = {Double.doubleToLongBits(-0.0), 0, 0x7ff8000000000001L, 0xfff8000000000000L};
+      Batch batch =
+          Batch.of(
+              4,
+              Column.ofStrings(new long[] {0, 1, 0, 0}, new String[] {"?", "\ud83d"}),
+              Column.of(FieldType.FLOAT64, ratios));
+
+      assertThat(producer.sendBatch(batch).join().refusals())
+          .singleElement()
+          .matches(refusal -> refusal.row() == 1 && refusal.message().contains("surrogate"));
+      assertThatThrownBy(() -> producer.send(List.of("\ud83c", 1.0)).join())
+          .hasMessageContaining("surrogate");
+    }
+
+    assertThat(pipeline.readDrained("distinct_keys"))
+        .containsExactlyInAnyOrder(List.of("?", 0.0, 0.0), List.of("?", Double.NaN, Double.NaN));
+  }
+
+  private static Reply postEvents(int gateway, String source, String body) throws Exception {
+    return gateways
+        .get(gateway)
+        .post("/v1/sources/" + source + "/producers/0/events?first_sequence=0", body);
+  }
+}
