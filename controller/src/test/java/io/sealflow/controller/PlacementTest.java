@@ -11,9 +11,13 @@ import io.sealflow.protocol.metadata.ShardPlacement;
 import io.sealflow.protocol.topology.Sink;
 import io.sealflow.protocol.topology.Source;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Workers have the ids from 6, and a node's zone is its id modulo 3. */
 class PlacementTest {
@@ -54,11 +58,92 @@ class PlacementTest {
   void aLostZoneIsReplacedLateAndRestoredWhenItReturns() {
     start(6, 4);
     List.of(6, 9).forEach(nodeId -> cluster.simulation.getNode(nodeId).crash());
-    assertThat(cluster.waitUntil(() -> getShardCount(6) + getShardCount(9) == 0))
-        .isGreaterThan(Duration.ofSeconds(60));
+    cluster.runForSeconds(295);
+    assertThat(getShardCount(6) + getShardCount(9)).isEqualTo(4);
+    cluster.waitUntil(() -> getShardCount(6) + getShardCount(9) == 0);
+    cluster.runForSeconds(45);
     List.of(6, 9).forEach(nodeId -> cluster.simulation.getNode(nodeId).restart());
     cluster.runForSeconds(60);
     assertThreeZones();
+  }
+
+  @Test
+  void aLostZoneIsReplacedEarlierForTheShardsThatLoseASecondReplica() {
+    start(9, 6);
+    List<ShardPlacement> placements = cluster.getMetadata().getShardPlacements();
+    List.of(6, 9, 12).forEach(nodeId -> cluster.simulation.getNode(nodeId).crash());
+    cluster.runForSeconds(100);
+    cluster.simulation.getNode(7).crash();
+    cluster.runForSeconds(80);
+
+    for (ShardPlacement before : placements) {
+      List<Integer> nodes = cluster.getMetadata().getShardNodes(0, before.shard());
+      if (before.nodes().contains(7)) {
+        assertThat(nodes).filteredOn(cluster.getMetadata()::isLive).hasSizeGreaterThanOrEqualTo(2);
+      } else {
+        assertThat(nodes).isEqualTo(before.nodes());
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSecondReplicaMovesOnlyOnceTheFirstHasACheckpoint(boolean isDraining) {
+    start(3, 4);
+    Set<Integer> nodesWithCheckpoints = new HashSet<>(Set.of(6, 7, 8));
+    ShardStatus.Checkpoint checkpoint = new ShardStatus.Checkpoint(List.of(), 0);
+    cluster.shardScript =
+        (nodeId, placement) ->
+            createStatus(placement, nodesWithCheckpoints.contains(nodeId) ? checkpoint : null, 0);
+    IntStream.range(0, 3).forEach(_ -> cluster.addWorker());
+    for (int nodeId = 6; nodeId <= 8; nodeId++) {
+      cluster.waitFor(cluster.admin.setDraining(cluster.specs.get(nodeId).name(), isDraining));
+    }
+    cluster.runForSeconds(200);
+    assertThat(cluster.getMetadata().getShardPlacements())
+        .allMatch(
+            placement -> placement.nodes().stream().filter(nodeId -> nodeId > 8).count() == 1);
+
+    nodesWithCheckpoints.addAll(List.of(9, 10, 11));
+    cluster.waitUntil(
+        () ->
+            IntStream.range(9, 12)
+                .allMatch(nodeId -> getShardCount(nodeId) == (isDraining ? 4 : 2)));
+  }
+
+  @Test
+  void aSlowWorkerHandsOverReplicasUntilItKeepsUpAndDoesNotGetThemBack() {
+    start(9, 12);
+    // Each worker has four replicas, which take 48% of its time, and 96% of that of node 6.
+    cluster.replicaBusyShare = nodeId -> nodeId == 6 ? 0.24 : 0.12;
+    cluster.runForSeconds(120);
+    assertThat(getShardCount(6)).isEqualTo(2);
+    assertThat(List.of(getShardCount(9), getShardCount(12))).containsOnly(5L);
+    assertThreeZones();
+
+    List<ShardPlacement> placements = cluster.getMetadata().getShardPlacements();
+    for (int round = 0; round < 60; round++) {
+      cluster.runForSeconds(10);
+      assertThat(cluster.getMetadata().getShardPlacements()).isEqualTo(placements);
+    }
+
+    cluster.replicaBusyShare = _ -> 0.12;
+    cluster.waitUntil(() -> getShardCount(6) == 4);
+  }
+
+  @Test
+  void neitherABurstNorAnEvenOverloadMovesAReplica() {
+    start(9, 12);
+    List<ShardPlacement> placements = cluster.getMetadata().getShardPlacements();
+    cluster.replicaBusyShare = _ -> 0.1;
+    cluster.runForSeconds(40);
+    cluster.replicaBusyShare = nodeId -> nodeId == 6 ? 0.25 : 0.1;
+    cluster.runForSeconds(10);
+    cluster.replicaBusyShare = _ -> 0.1;
+    cluster.runForSeconds(40);
+    cluster.replicaBusyShare = _ -> 0.23;
+    cluster.runForSeconds(120);
+    assertThat(cluster.getMetadata().getShardPlacements()).isEqualTo(placements);
   }
 
   @Test

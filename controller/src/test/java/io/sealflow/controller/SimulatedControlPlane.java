@@ -33,6 +33,7 @@ import io.sealflow.protocol.topology.Source;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
 import io.sealflow.protocol.wire.Principal;
+import io.sealflow.simulator.ScriptedLoadLoop;
 import io.sealflow.simulator.SimulatedClient;
 import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.Simulation;
@@ -47,9 +48,13 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
+import java.util.function.IntToDoubleFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A simulated cluster with production controllers and agents. Ingest nodes run the production role
@@ -81,6 +86,10 @@ final class SimulatedControlPlane {
   }
 
   ShardScript shardScript = (_, placement) -> createStatus(placement, null, 0);
+
+  /** By node id, the share of a worker's time that each of its replicas takes. */
+  IntToDoubleFunction replicaBusyShare = _ -> 0;
+
   private LeaderContext leader;
 
   SimulatedControlPlane(long seed, int ingestCount, int workerCount) {
@@ -221,20 +230,15 @@ final class SimulatedControlPlane {
 
   private void startNode(NodeContext context) {
     int nodeId = context.node().id();
-    NodeAgent agent = new NodeAgent(context, CONTROLLER_IDS);
+    ScriptedLoadLoop loop = new ScriptedLoadLoop(context.loop());
+    NodeAgent agent = new NodeAgent(loop.replaceLoop(context), CONTROLLER_IDS);
     agents.put(nodeId, agent);
     Set<NodeRole> roles = context.node().roles();
     if (roles.contains(NodeRole.CONTROLLER)) {
       new ControllerRole(
           context, agent, consensus.createMember(context), this::startLogCoordinator, specs);
     } else if (roles.contains(NodeRole.WORKER)) {
-      agent.setWorkerStatusSource(
-          () ->
-              agent.getMetadata().getShardPlacements().stream()
-                  .filter(placement -> placement.nodes().contains(nodeId))
-                  .map(placement -> shardScript.getStatus(nodeId, placement))
-                  .filter(Objects::nonNull)
-                  .toList());
+      startWorker(nodeId, agent, loop);
     } else if (scriptedProgress != null) {
       agent.setProgressProvider(() -> scriptedProgress.apply(nodeId));
     } else {
@@ -244,6 +248,45 @@ final class SimulatedControlPlane {
       ingestRoles.put(nodeId, ingest);
       agent.setProgressProvider(ingest);
     }
+  }
+
+  private void startWorker(int nodeId, NodeAgent agent, ScriptedLoadLoop loop) {
+    Supplier<Stream<ShardPlacement>> placements =
+        () ->
+            agent.getMetadata().getShardPlacements().stream()
+                .filter(placement -> placement.nodes().contains(nodeId));
+    AtomicLong replicaBusyNanos = new AtomicLong();
+    loop.scheduleRepeating(
+        Duration.ofSeconds(1),
+        () -> {
+          long nanos = (long) (replicaBusyShare.applyAsDouble(nodeId) * 1e9);
+          replicaBusyNanos.addAndGet(nanos);
+          loop.addBusyNanos(nanos * placements.get().count());
+        });
+    agent.setWorkerStatusSource(
+        () ->
+            placements
+                .get()
+                .map(placement -> shardScript.getStatus(nodeId, placement))
+                .filter(Objects::nonNull)
+                .map(status -> withBusyNanos(status, replicaBusyNanos.get()))
+                .toList());
+  }
+
+  private static ShardStatus withBusyNanos(ShardStatus status, long busyNanos) {
+    return new ShardStatus(
+        status.stage(),
+        status.shard(),
+        status.inputs(),
+        status.appliedStep(),
+        status.outputs(),
+        status.committedInput(),
+        status.hasPendingWork(),
+        status.checkpoint(),
+        status.rebuildProgress(),
+        busyNanos,
+        status.poisonRecord(),
+        status.alarm());
   }
 
   private LogCloser startLogCoordinator(LeaderContext context, ProducerAdmission admission) {

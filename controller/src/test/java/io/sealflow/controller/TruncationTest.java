@@ -92,6 +92,19 @@ class TruncationTest {
   }
 
   @Test
+  void aReplicaAtHalfSpeedHoldsBackAtMostAMinuteOfInput() {
+    start(1, Sink.UNTIL_CONSUMED);
+    for (long second = 10; second <= 600; second += 10) {
+      for (int nodeId : WORKER_IDS) {
+        long offset = nodeId == 8 ? second / 2 : second;
+        checkpoints.put(nodeId, new long[] {offset, offset, offset});
+      }
+      cluster.runForSeconds(10);
+      assertThat(getTruncation(0)).isBetween(second - 60, second <= 40 ? second / 2 : second);
+    }
+  }
+
+  @Test
   void oneCheckpointAllowsNoTruncation() {
     start(1, Sink.UNTIL_CONSUMED);
     List.of(7, 8).forEach(nodeId -> cluster.simulation.getNode(nodeId).crash());

@@ -58,6 +58,7 @@ final class SimulatedLoop implements EventLoop {
   private final long monotonicOriginNanos;
   private final List<Runnable> deferredTasks = new ArrayList<>();
   private long busyUntilNanos;
+  private long busyNanos;
   private boolean isPaused;
   private boolean isStopped;
 
@@ -120,7 +121,13 @@ final class SimulatedLoop implements EventLoop {
     }
   }
 
+  @Override
+  public long getBusyNanos() {
+    return busyNanos;
+  }
+
   void consumeCpu(long nanos) {
+    busyNanos += nanos;
     busyUntilNanos = getElapsedNanos() + nanos;
   }
 

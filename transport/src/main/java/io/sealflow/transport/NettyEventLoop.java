@@ -46,6 +46,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private final NavigableSet<ScheduledTask> timers = new TreeSet<>();
   private final List<Runnable> flushes = new ArrayList<>();
   private long timerCount;
+  private long idleNanos;
+  private long waitStartNanos;
+  private boolean isWaiting;
 
   /**
    * Starts a daemon thread.
@@ -67,6 +70,12 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   @Override
   public long getMonotonicNanos() {
     return System.nanoTime() - originNanos;
+  }
+
+  /** Includes garbage collections and the time for which the operating system withheld the CPU. */
+  @Override
+  public long getBusyNanos() {
+    return getMonotonicNanos() - idleNanos;
   }
 
   @Override
@@ -117,6 +126,14 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     flushes.add(flush);
   }
 
+  /** Ends the idle time of this iteration. Netty waits for input and handles it in one call. */
+  void endWait() {
+    if (isWaiting) {
+      isWaiting = false;
+      idleNanos += getMonotonicNanos() - waitStartNanos;
+    }
+  }
+
   void runGuarded(Runnable task) {
     try {
       task.run();
@@ -131,11 +148,14 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   private void runUntilClosed() {
     while (!netty.isTerminated()) {
+      isWaiting = true;
+      waitStartNanos = getMonotonicNanos();
       try {
         netty.run(getWaitNanos());
       } catch (Throwable failure) {
         onFailure.accept(failure);
       }
+      endWait();
       if (!netty.isShuttingDown()) {
         isWakeupRequested.set(false);
         runTasksAndFlush();

@@ -190,6 +190,7 @@ public final class NettyNetwork implements Network {
   }
 
   void dispatchFrame(Peer sender, WireReader frame) {
+    loop.endWait();
     while (frame.hasRemaining()) {
       Message message = MessageCodec.decode(frame);
       Principal principal = sender.getPrincipal();

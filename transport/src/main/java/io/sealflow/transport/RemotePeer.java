@@ -80,6 +80,11 @@ final class RemotePeer implements Peer {
         : connection.getUnsentBytes() < WRITABLE_BYTES;
   }
 
+  @Override
+  public boolean isRefused() {
+    return failureCount > 0 && !isConnected() && lastFailure.contains("Connection refused");
+  }
+
   boolean isConnected() {
     return getConnection() != null;
   }

@@ -8,8 +8,10 @@ import io.sealflow.logclient.control.ControllerClient;
 import io.sealflow.logclient.control.MetadataFollower;
 import io.sealflow.protocol.control.AdminRequests.GetNodeStatus;
 import io.sealflow.protocol.control.AdminRequests.NodeStatus;
+import io.sealflow.protocol.control.NodeLoad;
 import io.sealflow.protocol.control.ShardStatus;
 import io.sealflow.protocol.control.WorkerStatusSource;
+import io.sealflow.protocol.env.BusyMeter;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Metrics;
 import io.sealflow.protocol.env.Network;
@@ -27,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +51,8 @@ public final class NodeAgent {
   private final MetadataServer server;
   private final Throttle sendThrottle;
   private final Deque<NodeReport> queuedReports = new ArrayDeque<>();
+  private Supplier<NodeLoad.Ingest> ingestLoadSource = () -> NodeLoad.Ingest.NONE;
+  private @Nullable NodeLoad unreportedLoad;
   private int queuedHopCount;
   private long reportedTerm;
   private ProgressReporter progressReporter;
@@ -102,6 +107,11 @@ public final class NodeAgent {
             PROGRESS_PERIOD, () -> sendChanges(progressReporter.createReports(false), List.of()));
   }
 
+  /** Sets the source of the ingest role's load since its previous call. */
+  public void setIngestLoadSource(Supplier<NodeLoad.Ingest> source) {
+    ingestLoadSource = source;
+  }
+
   /** Reports the shards of the node's worker role. Called at most once. */
   public void setWorkerStatusSource(WorkerStatusSource source) {
     shardReporter = new ShardReporter(context.loop(), source);
@@ -135,6 +145,12 @@ public final class NodeAgent {
   private void startReporting() {
     follower.start();
     context.loop().scheduleRepeating(MetadataFollower.NODE_PERIOD, this::sendHeartbeat);
+    BusyMeter meter = new BusyMeter(context.loop());
+    context
+        .loop()
+        .scheduleRepeating(
+            NodeLoad.PERIOD,
+            () -> unreportedLoad = new NodeLoad(meter.pollBusyShare(), ingestLoadSource.get()));
   }
 
   private void handlePathChange() {
@@ -158,7 +174,9 @@ public final class NodeAgent {
   }
 
   private void sendReport(List<LogReport> logs, List<ShardStatus> shards) {
-    NodeReport report = new NodeReport(context.node().id(), context.incarnation(), logs, shards);
+    NodeReport report =
+        new NodeReport(context.node().id(), context.incarnation(), logs, shards, unreportedLoad);
+    unreportedLoad = null;
     relayReports(new ReportBatch(0, List.of(report)));
   }
 
@@ -218,6 +236,8 @@ public final class NodeAgent {
     samples.add(
         "sealflow_retained_step_bytes", Map.of(), (double) getMetadata().getRetainedStepBytes());
     samples.add("sealflow_node_repairing", Map.of(), isRepairing.getAsBoolean() ? 1 : 0);
+    samples.add(
+        "sealflow_loop_busy_seconds_total", Map.of(), (double) context.loop().getBusyNanos() / 1e9);
     samples.add("sealflow_leader_reachable", Map.of(), follower.isConnected() ? 1 : 0);
   }
 }

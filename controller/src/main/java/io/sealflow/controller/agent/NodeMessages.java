@@ -1,6 +1,7 @@
 package io.sealflow.controller.agent;
 
 import io.sealflow.protocol.call.ControlRequest;
+import io.sealflow.protocol.control.NodeLoad;
 import io.sealflow.protocol.control.ShardStatus;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.id.LogId;
@@ -9,6 +10,7 @@ import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCatalog;
 import io.sealflow.protocol.wire.MessageType;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What nodes tell the leader about themselves. */
 public final class NodeMessages implements MessageCatalog {
@@ -35,9 +37,17 @@ public final class NodeMessages implements MessageCatalog {
   @MessageType(id = 241)
   public record ReportBatch(int hopCount, List<NodeReport> reports) implements Message {}
 
-  /** A heartbeat, with the logs and shards whose state has changed or is due to be repeated. */
+  /**
+   * A heartbeat, with the logs and shards whose state has changed or is due to be repeated.
+   *
+   * @param load present once in each {@link NodeLoad#PERIOD}
+   */
   public record NodeReport(
-      int nodeId, long incarnation, List<LogReport> logs, List<ShardStatus> shards) {}
+      int nodeId,
+      long incarnation,
+      List<LogReport> logs,
+      List<ShardStatus> shards,
+      @Nullable NodeLoad load) {}
 
   /**
    * The progress of a producer's log.

@@ -63,6 +63,9 @@ public final class NodeRegistry {
       return false;
     }
     lastReportTicks.put(report.nodeId(), tick);
+    if (report.load() != null) {
+      context.getLoads().addLoad(report.nodeId(), report.load());
+    }
     return true;
   }
 

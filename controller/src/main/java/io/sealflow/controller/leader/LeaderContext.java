@@ -35,6 +35,10 @@ public interface LeaderContext {
 
   MetadataStore getStore();
 
+  NodeLoads getLoads();
+
+  NodeOutages getOutages();
+
   default ClusterMetadata getMetadata() {
     return getStore().getMetadata();
   }

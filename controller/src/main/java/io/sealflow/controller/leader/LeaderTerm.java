@@ -1,6 +1,7 @@
 package io.sealflow.controller.leader;
 
 import io.sealflow.controller.consensus.Consensus;
+import io.sealflow.controller.leader.LeaderContext.IncomingCall;
 import io.sealflow.controller.store.MetadataStateMachine;
 import io.sealflow.controller.store.MetadataStore;
 import io.sealflow.controller.store.Transaction;
@@ -12,6 +13,7 @@ import io.sealflow.protocol.env.Network;
 import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.MetadataChange;
+import io.sealflow.protocol.metadata.NodeRecord;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,6 +34,8 @@ public final class LeaderTerm implements LeaderContext, MetadataStore {
   private final TermEventLoop loop;
   private final Consensus consensus;
   private final ClusterMetadata metadata;
+  private final NodeLoads loads;
+  private final NodeOutages outages;
   private final CallDispatcher dispatcher = new CallDispatcher();
   private final Map<Long, Consumer<Boolean>> commitListeners = new HashMap<>();
   private final List<Consumer<MetadataChange>> metadataListeners = new ArrayList<>();
@@ -43,6 +47,10 @@ public final class LeaderTerm implements LeaderContext, MetadataStore {
     this.metadata = metadata;
     this.network = network;
     this.loop = new TermEventLoop(loop);
+    loads = new NodeLoads(loop);
+    outages = new NodeOutages(loop);
+    outages.updateNodes(metadata.getNodes());
+    addMetadataListener(change -> outages.updateNodes(change.getUpdated(NodeRecord.class)));
   }
 
   public void endTerm() {
@@ -84,6 +92,16 @@ public final class LeaderTerm implements LeaderContext, MetadataStore {
   @Override
   public MetadataStore getStore() {
     return this;
+  }
+
+  @Override
+  public NodeLoads getLoads() {
+    return loads;
+  }
+
+  @Override
+  public NodeOutages getOutages() {
+    return outages;
   }
 
   @Override

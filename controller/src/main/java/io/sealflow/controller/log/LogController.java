@@ -258,25 +258,43 @@ final class LogController {
     } else if (first != null && selector.canOpenSegment()) {
       RollLog roll = requireNonNull(first.roll());
       Segment open = requireNonNull(log.getOpenSegment());
-      // The writer supplies the state, but cannot use it to reopen what is already sealed.
-      ProducerState endState = roll.endState().addMarks(log.baseState().marks());
-      if (id.group().kind() == LogGroup.Kind.SOURCE) {
-        endState = endState.addMarks(context.getMetadata().getClosure(id.group().index()).region());
-      }
       commitRecord(
           LogTransitions.rollLog(
               log,
               roll.endOffset(),
-              endState,
+              getEndState(log, roll),
               monitor.selectNextReplicas(open, roll.suspectedNodes())));
     }
+  }
+
+  /** The writer supplies the state, but cannot use it to reopen what is already sealed. */
+  private ProducerState getEndState(WrittenLog log, RollLog roll) {
+    ProducerState endState = roll.endState().addMarks(log.baseState().marks());
+    return id.group().kind() == LogGroup.Kind.SOURCE
+        ? endState.addMarks(context.getMetadata().getClosure(id.group().index()).region())
+        : endState;
+  }
+
+  /** A live writer knows what it has committed, so its log need not wait for absent replicas. */
+  private LogRecovery.@Nullable Result findEndOfWriter(WrittenLog log, LogRecovery blocked) {
+    LogRecovery.Blockage blockage = blocked.getBlockage();
+    if (blockage == null || blockage.absentNodes().isEmpty()) {
+      return null;
+    }
+    return waitingCalls.stream()
+        .filter(waiting -> waiting.hasFinalOffset(log, getAwaitedOffset()))
+        .map(waiting -> requireNonNull(waiting.roll()))
+        .map(roll -> new LogRecovery.Result(roll.endOffset(), getEndState(log, roll)))
+        .findFirst()
+        .orElse(null);
   }
 
   private void advanceRecovery(WrittenLog log) {
     if (recovery == null || recovery.getEpoch() != log.epoch()) {
       recovery = new LogRecovery(context.getNetwork(), context.getLoop(), log, getAwaitedOffset());
     }
-    LogRecovery.Result result = recovery.getResult();
+    LogRecovery.Result result =
+        recovery.getResult() != null ? recovery.getResult() : findEndOfWriter(log, recovery);
     if (result != null) {
       LOGGER.debug("Log {} is recovered with end offset {}", id, result.endOffset());
       closedNanos = context.getLoop().getMonotonicNanos();

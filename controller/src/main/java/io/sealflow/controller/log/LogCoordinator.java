@@ -36,6 +36,7 @@ public final class LogCoordinator implements LogCloser {
   private final ProducerAdmission admission;
   private final ReplicaSelector selector;
   private final SegmentMover mover;
+  private final LogBalancer balancer;
   private final Map<LogId, LogController> controllers = new LinkedHashMap<>();
   private long nextOptionalRollNanos = Long.MIN_VALUE;
 
@@ -44,7 +45,8 @@ public final class LogCoordinator implements LogCloser {
     this.context = context;
     this.admission = admission;
     metadata = context.getMetadata();
-    selector = new ReplicaSelector(metadata);
+    selector = new ReplicaSelector(context);
+    balancer = new LogBalancer(context, selector, controllers);
     mover = new SegmentMover(context, selector);
     for (WrittenLog log : metadata.getWrittenLogs()) {
       selector.recordAssignment(log);
@@ -122,7 +124,9 @@ public final class LogCoordinator implements LogCloser {
   private void handleRollCheck(
       LogRequests.CheckRoll request, IncomingCall<LogRequests.RollAdvice> call) {
     long nowNanos = context.getLoop().getMonotonicNanos();
-    boolean isOptional = request.suspectedNodes().size() == 1;
+    boolean isOptional =
+        request.suspectedNodes().size() == 1
+            && metadata.isLive(request.suspectedNodes().getFirst());
     boolean isDeferred = isOptional && nowNanos < nextOptionalRollNanos;
     LogRequests.RollAdvice advice =
         getWritableLog(request.session().log(), call)
@@ -197,24 +201,10 @@ public final class LogCoordinator implements LogCloser {
   }
 
   private void runMaintenance() {
+    selector.refreshNodes();
     for (WrittenLog changed : mover.runRound(metadata.getWrittenLogs())) {
       getController(changed.id()).commitRecord(changed);
     }
-    balanceOpenSegments();
-  }
-
-  /** Moves one open segment at a time, so that added and returning nodes take their share. */
-  private void balanceOpenSegments() {
-    Integer nodeId = selector.findOverloadedNode();
-    if (nodeId == null
-        || controllers.values().stream()
-            .anyMatch(controller -> controller.getMonitor().isRollPending())) {
-      return;
-    }
-    for (LogController controller : controllers.values()) {
-      if (controller.getMonitor().moveOffNode(nodeId)) {
-        return;
-      }
-    }
+    balancer.runRound();
   }
 }

@@ -12,6 +12,7 @@ import io.sealflow.protocol.log.WrittenLog.Replica;
 import io.sealflow.protocol.log.WrittenLog.Segment;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -23,9 +24,9 @@ import org.slf4j.LoggerFactory;
  * Finds the end of a log's open segment: fences the replicas, takes the longest tail, and has it
  * copied to two of them.
  *
- * <p>Each acknowledged entry is on two replicas, so two trusted tails include it. A restarted
- * replica may have an old or empty disk, so its tail counts only if all three answer. So does a
- * tail that corruption has shortened.
+ * <p>Each acknowledged entry is on two voters, so the trusted tails of all voters but one include
+ * it. A restarted replica may have an old or empty disk, so its tail counts only if all voters
+ * answer. So does a tail that corruption has shortened.
  */
 final class LogRecovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogRecovery.class);
@@ -138,8 +139,9 @@ final class LogRecovery {
   }
 
   private boolean hasEnoughReports() {
+    List<Replica> voters = segment.replicas().stream().filter(Replica::isVoter).toList();
     int trustedCount = 0;
-    for (Replica replica : segment.replicas()) {
+    for (Replica replica : voters) {
       TailReport report = reports.get(replica.nodeId());
       if (report != null
           && report.incarnation() == replica.incarnation()
@@ -147,7 +149,8 @@ final class LogRecovery {
         trustedCount++;
       }
     }
-    return trustedCount >= QUORUM || reports.size() == segment.replicas().size();
+    return trustedCount > voters.size() - QUORUM
+        || voters.stream().map(Replica::nodeId).allMatch(reports::containsKey);
   }
 
   private void sendUpdates() {
@@ -157,7 +160,11 @@ final class LogRecovery {
 
   private Blockage findBlockage() {
     List<Integer> absentNodes =
-        segment.getNodeIds().stream().filter(id -> !reports.containsKey(id)).sorted().toList();
+        segment.replicas().stream()
+            .sorted(Comparator.comparing(replica -> !replica.isVoter()))
+            .map(Replica::nodeId)
+            .filter(id -> !reports.containsKey(id))
+            .toList();
     if (!absentNodes.isEmpty()) {
       return new Blockage("the nodes " + absentNodes + " do not answer", absentNodes, null);
     }

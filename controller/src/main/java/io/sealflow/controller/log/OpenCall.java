@@ -32,6 +32,13 @@ record OpenCall(
       call.fail(refusal.getCode(), String.valueOf(refusal.getMessage()));
       return true;
     }
+    if (isRollOf(log)
+        && log.status() == Status.RECOVERING
+        && !requireNonNull(roll).keptNodes().isEmpty()) {
+      // The writer then stops committing, and names its final offset.
+      call.reply(new OpenedSegment(requireNonNull(log.getOpenSegment()), log.baseState()));
+      return true;
+    }
     if (log.status() != Status.OPEN || log.writerId() != session.writerId()) {
       return false;
     }
@@ -42,15 +49,36 @@ record OpenCall(
       call.reply(new OpenedSegment(open, log.baseState()));
       return true;
     }
-    long minEndOffset = Math.max(log.baseOffset(), awaitedOffset);
-    if (roll.endOffset() < minEndOffset || roll.endOffset() == Segment.NO_END) {
+    if (!hasValidEnd(roll, log, awaitedOffset)) {
       call.fail(
           ControlException.Code.INVALID_REQUEST,
           "log %s is committed up to offset %d and cannot roll at offset %d"
-              .formatted(log.id(), minEndOffset, roll.endOffset()));
+              .formatted(log.id(), Math.max(log.baseOffset(), awaitedOffset), roll.endOffset()));
       return true;
     }
     return false;
+  }
+
+  /**
+   * Returns whether the writer of the open segment commits nothing beyond the roll's end offset.
+   */
+  boolean hasFinalOffset(WrittenLog log, long awaitedOffset) {
+    return isRollOf(log)
+        && requireNonNull(roll).keptNodes().isEmpty()
+        && hasValidEnd(roll, log, awaitedOffset);
+  }
+
+  private boolean isRollOf(WrittenLog log) {
+    Segment open = log.getOpenSegment();
+    return roll != null
+        && open != null
+        && open.number() == session.segmentNumber()
+        && log.writerId() == session.writerId();
+  }
+
+  private static boolean hasValidEnd(RollLog roll, WrittenLog log, long awaitedOffset) {
+    return roll.endOffset() >= Math.max(log.baseOffset(), awaitedOffset)
+        && roll.endOffset() != Segment.NO_END;
   }
 
   /**

@@ -10,6 +10,7 @@ import io.sealflow.protocol.log.WrittenLog.Replica;
 import io.sealflow.protocol.log.WrittenLog.Segment;
 import io.sealflow.protocol.log.WrittenLog.Status;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,9 @@ final class OpenSegmentMonitor {
     OVERDUE
   }
 
+  /** The replacement of one healthy replica, to even out the load. */
+  record Move(int fromNodeId, int toNodeId) {}
+
   private final LeaderContext context;
   private final ReplicaSelector selector;
   private final LogId id;
@@ -35,8 +39,11 @@ final class OpenSegmentMonitor {
   // The remaining fields concern only the open segment with this number.
   private long observedSegmentNumber;
   private final Map<Integer, Long> silenceReportNanos = new HashMap<>();
-  private List<Integer> overloadedNodes = List.of();
+  private @Nullable Move move;
   private @Nullable Long rollAdvisedNanos;
+
+  /** The version of the selector with which no better replicas were found, or 0. */
+  private long checkedVersion;
 
   OpenSegmentMonitor(LeaderContext context, ReplicaSelector selector, LogId id) {
     this.context = context;
@@ -51,14 +58,24 @@ final class OpenSegmentMonitor {
     if (log.status() != Status.OPEN || open == null || open.number() != session.segmentNumber()) {
       return new RollAdvice(log.version() > session.segmentNumber(), List.of());
     }
-    return selector.hasBetterReplicas(open, getAvoidedNodes(open, suspectedNodes))
-        ? new RollAdvice(true, open.getSharedNodeIds(selectNextReplicas(open, suspectedNodes)))
-        : RollAdvice.NONE;
+    List<Replica> next = selectNextReplicas(open, suspectedNodes);
+    return next.equals(open.replicas())
+        ? RollAdvice.NONE
+        : new RollAdvice(true, open.getSharedNodeIds(next));
   }
 
   /** Returns the replicas of the segment that would follow {@code open}. */
   List<Replica> selectNextReplicas(Segment open, List<Integer> suspectedNodes) {
-    return selector.selectReplicas(open.getNodeIds(), getAvoidedNodes(open, suspectedNodes));
+    Move planned = move;
+    if (planned == null
+        || open.number() != observedSegmentNumber
+        || !suspectedNodes.isEmpty()
+        || !selector.isAvailable(open)) {
+      return selector.selectNextReplicas(open, suspectedNodes);
+    }
+    List<Integer> nodeIds = new ArrayList<>(open.getNodeIds());
+    nodeIds.set(open.indexOfNode(planned.fromNodeId()), planned.toNodeId());
+    return selector.selectReplicas(nodeIds, List.of());
   }
 
   /** Records a replica's report, and returns whether two say that the writer is silent. */
@@ -73,13 +90,17 @@ final class OpenSegmentMonitor {
     return silenceReportNanos.size() >= 2;
   }
 
-  /** Advises a roll away from {@code nodeId}; returns false if the open segment is not on it. */
-  boolean moveOffNode(int nodeId) {
+  /** Advises a roll; returns false if the open segment lacks a replica or does not fit the move. */
+  boolean planMove(Move newMove) {
     Segment open = observeOpenSegment();
-    if (open == null || open.indexOfNode(nodeId) < 0) {
+    if (open == null
+        || open.indexOfNode(newMove.fromNodeId()) < 0
+        || open.indexOfNode(newMove.toNodeId()) >= 0
+        || !selector.isAvailable(open)) {
       return false;
     }
-    overloadedNodes = List.of(nodeId);
+    move = newMove;
+    checkedVersion = 0;
     return true;
   }
 
@@ -90,7 +111,11 @@ final class OpenSegmentMonitor {
   /** Advises a roll while better replicas exist; the first advice starts the timeout. */
   RollStatus updateRollAdvice() {
     Segment open = observeOpenSegment();
-    if (open == null || !selector.hasBetterReplicas(open, overloadedNodes)) {
+    if (open == null
+        || checkedVersion == selector.getVersion()
+        || selectNextReplicas(open, List.of()).equals(open.replicas())) {
+      checkedVersion = selector.getVersion();
+      move = null;
       rollAdvisedNanos = null;
       return RollStatus.NONE;
     }
@@ -103,12 +128,6 @@ final class OpenSegmentMonitor {
         : RollStatus.OVERDUE;
   }
 
-  private List<Integer> getAvoidedNodes(Segment open, List<Integer> suspectedNodes) {
-    return suspectedNodes.isEmpty() && open.number() == observedSegmentNumber
-        ? overloadedNodes
-        : suspectedNodes;
-  }
-
   /** Returns the segment of the live writer, and forgets what concerned an earlier one. */
   private @Nullable Segment observeOpenSegment() {
     WrittenLog log = context.getMetadata().getWrittenLog(id);
@@ -116,7 +135,8 @@ final class OpenSegmentMonitor {
     if (open != null && open.number() != observedSegmentNumber) {
       observedSegmentNumber = open.number();
       silenceReportNanos.clear();
-      overloadedNodes = List.of();
+      move = null;
+      checkedVersion = 0;
       rollAdvisedNanos = null;
     }
     return open;

@@ -2,6 +2,9 @@ package io.sealflow.controller.log;
 
 import static java.util.Objects.requireNonNull;
 
+import io.sealflow.controller.leader.LeaderContext;
+import io.sealflow.controller.leader.NodeLoads;
+import io.sealflow.controller.leader.NodeOutages;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.WrittenLog;
@@ -9,37 +12,59 @@ import io.sealflow.protocol.log.WrittenLog.Replica;
 import io.sealflow.protocol.log.WrittenLog.Segment;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.NodeRecord;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the ingest nodes of a segment: available, in different zones, and evenly loaded. */
 final class ReplicaSelector {
   static final int REPLICA_COUNT = 3;
 
+  /** The interval over which the load of an ingest node is measured. */
+  static final Duration LOAD_WINDOW = Duration.ofSeconds(10);
+
   private final ClusterMetadata metadata;
+  private final NodeOutages outages;
+  private final NodeLoads loads;
 
   /** By log, the nodes of its open segment, including one that is being committed. */
   private final Map<LogId, List<Integer>> assignments = new LinkedHashMap<>();
 
   private final Map<Integer, Integer> openSegmentCounts = new HashMap<>();
   private List<NodeRecord> ingestNodes = List.of();
+  private Set<Integer> overloadedNodes = Set.of();
+  private long version;
 
-  ReplicaSelector(ClusterMetadata metadata) {
-    this.metadata = metadata;
+  ReplicaSelector(LeaderContext context) {
+    metadata = context.getMetadata();
+    outages = context.getOutages();
+    loads = context.getLoads();
     refreshNodes();
   }
 
+  /** Reads the nodes' states and loads again. */
   void refreshNodes() {
+    version++;
     ingestNodes = metadata.getNodes().stream().filter(n -> n.hasRole(NodeRole.INGEST)).toList();
+    overloadedNodes =
+        ingestNodes.stream()
+            .map(node -> node.spec().id())
+            .filter(nodeId -> loads.getIngestLoad(nodeId, LOAD_WINDOW) > NodeLoads.HIGH_LOAD)
+            .collect(Collectors.toSet());
+  }
+
+  /** Returns a number that changes with {@link #refreshNodes}. */
+  long getVersion() {
+    return version;
   }
 
   /** Counts the open segment of {@code log} toward the load of its nodes. */
@@ -60,7 +85,8 @@ final class ReplicaSelector {
   }
 
   /**
-   * Returns the best three replicas. Unavailable nodes are included if no others exist.
+   * Returns the best three replicas. One may be a dead node, as a non-voter: if no other exists, or
+   * if its zone is awaited.
    *
    * @param presentNodes kept unless another node is better for a reason other than load
    * @param avoidedNodes replaced if that costs no zone diversity
@@ -68,86 +94,93 @@ final class ReplicaSelector {
   List<Replica> selectReplicas(Collection<Integer> presentNodes, Collection<Integer> avoidedNodes) {
     List<Integer> selected = new ArrayList<>();
     while (selected.size() < Math.min(REPLICA_COUNT, ingestNodes.size())) {
-      selected.add(requireNonNull(selectNode(selected, presentNodes, avoidedNodes)).spec().id());
+      boolean canWait = selected.stream().allMatch(metadata::isLive);
+      selected.add(
+          requireNonNull(selectNode(selected, presentNodes, avoidedNodes, canWait)).spec().id());
     }
     return selected.stream().sorted().map(this::getReplica).toList();
   }
 
-  /** Returns whether a roll of {@code segment} would change a node or an incarnation. */
-  boolean hasBetterReplicas(Segment segment, Collection<Integer> avoidedNodes) {
-    if (avoidedNodes.isEmpty() && isIdeal(segment)) {
-      return false;
-    }
-    return canOpenSegment()
-        && !selectReplicas(segment.getNodeIds(), avoidedNodes).equals(segment.replicas());
+  /** Returns the replicas of the segment that would follow {@code segment}. */
+  List<Replica> selectNextReplicas(Segment segment, Collection<Integer> suspectedNodes) {
+    // A writer also suspects a non-voter and a restarted node, which are no worse than others.
+    List<Integer> avoidedNodes =
+        segment.replicas().stream()
+            .filter(replica -> suspectedNodes.contains(replica.nodeId()) && isCurrent(replica))
+            .map(Replica::nodeId)
+            .toList();
+    return !canOpenSegment() || (avoidedNodes.isEmpty() && isIdeal(segment))
+        ? segment.replicas()
+        : selectReplicas(segment.getNodeIds(), avoidedNodes);
   }
 
   /** Returns an available node to add to {@code keptNodes}, or null if there is none. */
   @Nullable Replica selectAdditionalReplica(Collection<Integer> keptNodes) {
-    NodeRecord node = selectNode(keptNodes, List.of(), List.of());
+    // A segment that has lost two replicas waits for no zone.
+    boolean canWait = keptNodes.size() >= REPLICA_COUNT - 1;
+    NodeRecord node = selectNode(keptNodes, List.of(), List.of(), canWait);
     return node != null && node.isEligibleFor(NodeRole.INGEST)
         ? getReplica(node.spec().id())
         : null;
   }
 
-  /** Returns the node whose load most exceeds another's in its zone, if by two or more. */
-  @Nullable Integer findOverloadedNode() {
-    List<NodeRecord> available =
-        ingestNodes.stream().filter(node -> node.isEligibleFor(NodeRole.INGEST)).toList();
-    Map<String, Integer> minLoads = new HashMap<>();
-    available.forEach(node -> minLoads.merge(node.spec().zone(), getLoad(node), Math::min));
-    Integer overloadedNode = null;
-    int maxExcess = 1;
-    for (NodeRecord node : available) {
-      int excess = getLoad(node) - requireNonNull(minLoads.get(node.spec().zone()));
-      if (excess > maxExcess) {
-        maxExcess = excess;
-        overloadedNode = node.spec().id();
-      }
-    }
-    return overloadedNode;
+  List<NodeRecord> getAvailableNodes() {
+    return ingestNodes.stream().filter(node -> node.isEligibleFor(NodeRole.INGEST)).toList();
   }
 
-  private boolean isIdeal(Segment segment) {
-    Set<String> zones = new HashSet<>();
-    for (Replica replica : segment.replicas()) {
-      NodeRecord node = metadata.getNode(replica.nodeId());
-      if (node == null
-          || !node.isEligibleFor(NodeRole.INGEST)
-          || node.incarnation() != replica.incarnation()
-          || !zones.add(node.spec().zone())) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private @Nullable NodeRecord selectNode(
-      Collection<Integer> selectedNodes,
-      Collection<Integer> presentNodes,
-      Collection<Integer> avoidedNodes) {
-    List<String> usedZones =
-        ingestNodes.stream()
-            .filter(node -> selectedNodes.contains(node.spec().id()))
-            .map(node -> node.spec().zone())
-            .toList();
-    return ingestNodes.stream()
-        .filter(node -> !selectedNodes.contains(node.spec().id()))
-        .min(
-            Comparator.comparing((NodeRecord node) -> !node.live())
-                .thenComparing(NodeRecord::draining)
-                .thenComparingInt(node -> Collections.frequency(usedZones, node.spec().zone()))
-                .thenComparing(node -> avoidedNodes.contains(node.spec().id()))
-                .thenComparing(node -> !presentNodes.contains(node.spec().id()))
-                .thenComparingInt(this::getLoad))
-        .orElse(null);
-  }
-
-  private int getLoad(NodeRecord node) {
+  int getOpenSegmentCount(NodeRecord node) {
     return openSegmentCounts.getOrDefault(node.spec().id(), 0);
   }
 
+  /** Returns whether all replicas are present starts of available nodes. */
+  boolean isAvailable(Segment segment) {
+    return segment.replicas().stream()
+        .allMatch(
+            replica ->
+                isCurrent(replica) && getNode(replica.nodeId()).isEligibleFor(NodeRole.INGEST));
+  }
+
+  private boolean isCurrent(Replica replica) {
+    return replica.isVoter() && replica.equals(getReplica(replica.nodeId()));
+  }
+
+  private boolean isIdeal(Segment segment) {
+    return isAvailable(segment)
+        && Set.copyOf(getZones(segment.getNodeIds())).size() == REPLICA_COUNT;
+  }
+
+  private List<String> getZones(Collection<Integer> nodeIds) {
+    return nodeIds.stream().map(nodeId -> getNode(nodeId).spec().zone()).toList();
+  }
+
+  /** With {@code canWait}, an awaited node is better than a live one in a zone that is in use. */
+  private @Nullable NodeRecord selectNode(
+      Collection<Integer> selectedNodes,
+      Collection<Integer> presentNodes,
+      Collection<Integer> avoidedNodes,
+      boolean canWait) {
+    List<String> usedZones = getZones(selectedNodes);
+    return ingestNodes.stream()
+        .filter(node -> !selectedNodes.contains(node.spec().id()))
+        .min(
+            Comparator.comparing(
+                    (NodeRecord node) -> !node.live() && !(canWait && outages.isAwaited(node)))
+                .thenComparing(NodeRecord::draining)
+                .thenComparingInt(node -> Collections.frequency(usedZones, node.spec().zone()))
+                .thenComparing(node -> !node.live() && !outages.isZoneReturning(node))
+                .thenComparing(node -> avoidedNodes.contains(node.spec().id()))
+                .thenComparing(node -> !presentNodes.contains(node.spec().id()))
+                .thenComparing(node -> overloadedNodes.contains(node.spec().id()))
+                .thenComparingInt(this::getOpenSegmentCount))
+        .orElse(null);
+  }
+
+  private NodeRecord getNode(int nodeId) {
+    return requireNonNull(metadata.getNode(nodeId));
+  }
+
   private Replica getReplica(int nodeId) {
-    return new Replica(nodeId, requireNonNull(metadata.getNode(nodeId)).incarnation());
+    NodeRecord node = getNode(nodeId);
+    return node.live() ? new Replica(nodeId, node.incarnation()) : Replica.createNonVoter(nodeId);
   }
 }

@@ -3,6 +3,7 @@ package io.sealflow.controller.log;
 import static java.util.Objects.requireNonNull;
 
 import io.sealflow.controller.leader.LeaderContext;
+import io.sealflow.controller.leader.NodeOutages;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.id.LogId;
@@ -28,11 +29,11 @@ import java.util.stream.Stream;
  */
 final class SegmentMover {
   /** Longer than a restart, after which the node repairs its own copy. */
-  private static final long MIN_DOWNTIME_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final Duration MIN_DOWNTIME = Duration.ofSeconds(10);
 
   private final LeaderContext context;
   private final ReplicaSelector selector;
-  private final Map<Integer, Long> deadSinceNanos = new HashMap<>();
+
   private final Set<Integer> leavingNodes = new HashSet<>();
   private final Map<Integer, List<SegmentId>> queries = new TreeMap<>();
 
@@ -65,19 +66,14 @@ final class SegmentMover {
   }
 
   private void findLeavingNodes() {
-    long nowNanos = context.getLoop().getMonotonicNanos();
     leavingNodes.clear();
+    NodeOutages outages = context.getOutages();
     for (NodeRecord node : context.getMetadata().getNodes()) {
-      int nodeId = node.spec().id();
-      if (node.live()) {
-        deadSinceNanos.remove(nodeId);
-      }
       if (node.draining()
           || !node.hasRole(NodeRole.INGEST)
-          || (!node.live()
-              && nowNanos - deadSinceNanos.computeIfAbsent(nodeId, _ -> nowNanos)
-                  >= MIN_DOWNTIME_NANOS)) {
-        leavingNodes.add(nodeId);
+          || (outages.isDownFor(node.spec().id(), MIN_DOWNTIME)
+              && !outages.isZoneReturning(node))) {
+        leavingNodes.add(node.spec().id());
       }
     }
   }

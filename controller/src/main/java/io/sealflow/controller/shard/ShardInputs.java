@@ -9,8 +9,10 @@ import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.Truncation;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +83,18 @@ final class ShardInputs {
       vector[index] = GroupOffsets.getMinOffset(checkpoint.inputs(), logs.get(index));
     }
     vector[logs.size()] = checkpoint.appliedStep();
+    return vector;
+  }
+
+  /** Converts a vector from the time when the shard read {@code earlierLogs}; new logs are at 0. */
+  long[] convertVector(long[] earlierVector, List<LogId> earlierLogs) {
+    Map<LogId, Long> offsets = new HashMap<>();
+    earlierLogs.forEach(log -> offsets.put(log, earlierVector[offsets.size()]));
+    long[] vector = new long[logs.size() + 1];
+    for (int index = 0; index < logs.size(); index++) {
+      vector[index] = offsets.getOrDefault(logs.get(index), 0L);
+    }
+    vector[logs.size()] = earlierVector[earlierLogs.size()];
     return vector;
   }
 

@@ -2,6 +2,7 @@ package io.sealflow.controller.shard;
 
 import io.sealflow.controller.agent.Throttle;
 import io.sealflow.controller.leader.LeaderContext;
+import io.sealflow.controller.leader.NodeOutages;
 import io.sealflow.controller.store.Transaction;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
@@ -13,25 +14,19 @@ import io.sealflow.protocol.topology.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Places shards on workers, and moves replicas off dead, draining and overloaded ones. A replica
- * moves only while its peers hold the state from which the new one starts.
+ * Places shards on workers, and moves replicas off dead and draining ones. A replica moves only
+ * while its peers hold the state from which the new one starts.
  */
 public final class ShardPlacer {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ShardPlacer.class);
+
   private static final Duration CHECK_PERIOD = Duration.ofSeconds(1);
   private static final Duration REGISTRATION_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration REPLACEMENT_DELAY = Duration.ofSeconds(5);
-  // Before a replacement that shares a zone with a peer, or has only one peer to start from.
+  // Before a replacement that has only one peer to start from.
   private static final Duration DEGRADED_REPLACEMENT_DELAY = Duration.ofSeconds(60);
   private static final Duration REBALANCE_PERIOD = Duration.ofSeconds(10);
 
@@ -39,11 +34,9 @@ public final class ShardPlacer {
   private final ClusterMetadata metadata;
   private final ShardReports reports;
   private final List<NodeSpec> declaredWorkers;
-  private final Map<Integer, Long> deadSinceNanos = new HashMap<>();
-
-  /** By zone, when a dead worker last became live. */
-  private final Map<String, Long> returnNanos = new HashMap<>();
-
+  private final NodeOutages outages;
+  private final ReplicaMoves moves;
+  private final ShardRebalancer rebalancer;
   private long placementDeadlineNanos = Long.MAX_VALUE;
   private long nextRebalanceNanos;
   private boolean isCommitting;
@@ -52,6 +45,9 @@ public final class ShardPlacer {
     this.context = context;
     this.reports = reports;
     metadata = context.getMetadata();
+    outages = context.getOutages();
+    moves = new ReplicaMoves(context.getLoop(), reports);
+    rebalancer = new ShardRebalancer(context, moves);
     declaredWorkers =
         declaredNodes.stream().filter(node -> node.roles().contains(NodeRole.WORKER)).toList();
     nextRebalanceNanos = getNowNanos() + REBALANCE_PERIOD.toNanos();
@@ -75,25 +71,16 @@ public final class ShardPlacer {
     if (topology == null || isCommitting) {
       return;
     }
-    for (NodeRecord node : metadata.getNodes()) {
-      if (node.live()) {
-        if (deadSinceNanos.remove(node.spec().id()) != null && node.hasRole(NodeRole.WORKER)) {
-          returnNanos.put(node.spec().zone(), getNowNanos());
-        }
-      } else {
-        deadSinceNanos.putIfAbsent(node.spec().id(), getNowNanos());
-      }
-    }
     Transaction transaction = context.getStore().beginTransaction();
     List<ShardPlacement> placements = metadata.getShardPlacements();
-    WorkerLoads loads = new WorkerLoads(metadata);
+    WorkerLoads loads = new WorkerLoads(context, reports);
     if (placements.isEmpty()) {
       placeShards(topology, loads, transaction);
     } else {
-      placements.forEach(placement -> replaceReplica(topology, placement, loads, transaction));
+      placements.forEach(placement -> replaceReplica(placement, loads, transaction));
       if (transaction.isEmpty() && getNowNanos() >= nextRebalanceNanos) {
         nextRebalanceNanos = getNowNanos() + REBALANCE_PERIOD.toNanos();
-        rebalanceReplicas(topology, placements, loads, transaction);
+        rebalancer.runRound(placements, loads, transaction);
       }
     }
     if (!transaction.isEmpty()) {
@@ -132,112 +119,36 @@ public final class ShardPlacer {
   }
 
   private void replaceReplica(
-      Topology topology, ShardPlacement placement, WorkerLoads loads, Transaction transaction) {
+      ShardPlacement placement, WorkerLoads loads, Transaction transaction) {
     for (int nodeId : placement.nodes()) {
       NodeRecord node = Objects.requireNonNull(metadata.getNode(nodeId));
-      long deadNanos = getNowNanos() - deadSinceNanos.getOrDefault(nodeId, getNowNanos());
       boolean isRetired = node.draining() || !node.hasRole(NodeRole.WORKER);
-      if (!isRetired && (deadNanos < REPLACEMENT_DELAY.toNanos() || isZoneReturning(node))) {
-        continue;
-      }
-      List<Integer> peers = getPeers(placement, nodeId);
-      NodeSpec spare = loads.selectWorker(placement.stage(), peers, loads.getEligibleWorkers());
-      if (spare == null) {
-        return;
-      }
-      long healthyCount =
-          getHealthyNodes(topology, placement).stream().filter(peers::contains).count();
-      boolean keepsZones = isRetired || getZoneGain(loads, placement, peers, spare) >= 0;
-      if ((healthyCount == peers.size() && keepsZones)
-          || (healthyCount > 0 && deadNanos >= DEGRADED_REPLACEMENT_DELAY.toNanos())) {
-        moveReplica(placement, nodeId, spare, loads, transaction);
+      boolean isLost =
+          outages.isDownFor(nodeId, REPLACEMENT_DELAY) && !outages.isZoneReturning(node);
+      NodeSpec spare =
+          isRetired || isLost
+              ? loads.selectWorker(placement, nodeId, loads.getEligibleWorkers())
+              : null;
+      if (spare != null
+          && ((isRetired && moves.canMove(placement, nodeId))
+              || (isLost
+                  && canReplace(placement, node, loads.getZoneGain(placement, nodeId, spare))))) {
+        moves.moveReplica(placement, nodeId, spare.id(), loads, transaction);
         return;
       }
     }
   }
 
-  /** The first worker that returns from an outage must not get the replicas of all the others. */
-  private boolean isZoneReturning(NodeRecord deadNode) {
-    Long nanos = returnNanos.get(deadNode.spec().zone());
-    return nanos != null && getNowNanos() - nanos < REPLACEMENT_DELAY.toNanos();
-  }
-
-  /** Moves replicas of healthy shards to a missing zone or to a worker with two fewer replicas. */
-  private void rebalanceReplicas(
-      Topology topology,
-      List<ShardPlacement> placements,
-      WorkerLoads loads,
-      Transaction transaction) {
-    // Each worker receives at most one replica in a round.
-    List<NodeRecord> candidates = new ArrayList<>(loads.getEligibleWorkers());
-    int minCount =
-        candidates.stream().mapToInt(node -> loads.getTotalCount(node.spec().id())).min().orElse(0);
-    for (ShardPlacement placement : placements) {
-      boolean sharesZone = loads.getZones(placement.nodes()).size() < ShardPlacement.REPLICA_COUNT;
-      for (int nodeId : placement.nodes()) {
-        if (!sharesZone && loads.getTotalCount(nodeId) < minCount + 2) {
-          continue;
-        }
-        List<Integer> peers = getPeers(placement, nodeId);
-        NodeSpec target = loads.selectWorker(placement.stage(), peers, candidates);
-        if (target == null) {
-          continue;
-        }
-        int zoneGain = getZoneGain(loads, placement, peers, target);
-        boolean hasLowerLoad = loads.getTotalCount(target.id()) + 2 <= loads.getTotalCount(nodeId);
-        if ((zoneGain > 0 || (zoneGain == 0 && hasLowerLoad))
-            && getHealthyNodes(topology, placement).size() == ShardPlacement.REPLICA_COUNT) {
-          moveReplica(placement, nodeId, target, loads, transaction);
-          candidates.removeIf(node -> node.spec().id() == target.id());
-          break;
-        }
-      }
+  private boolean canReplace(ShardPlacement placement, NodeRecord deadNode, int zoneGain) {
+    int nodeId = deadNode.spec().id();
+    List<Integer> peers = placement.getPeers(nodeId);
+    boolean hasSecondFailure =
+        peers.stream().anyMatch(peer -> outages.isDownFor(peer, REPLACEMENT_DELAY));
+    if (zoneGain < 0 && outages.isAwaited(deadNode) && !hasSecondFailure) {
+      return false;
     }
-  }
-
-  private static List<Integer> getPeers(ShardPlacement placement, int nodeId) {
-    return placement.nodes().stream().filter(peer -> peer != nodeId).toList();
-  }
-
-  private static int getZoneGain(
-      WorkerLoads loads, ShardPlacement placement, List<Integer> peers, NodeSpec target) {
-    Set<String> zones = new HashSet<>(loads.getZones(peers));
-    zones.add(target.zone());
-    return zones.size() - loads.getZones(placement.nodes()).size();
-  }
-
-  /** Returns the nodes whose replica runs and could resume from its checkpoint. */
-  private List<Integer> getHealthyNodes(Topology topology, ShardPlacement placement) {
-    ShardInputs inputs =
-        new ShardInputs(
-            topology, metadata.createLogLocator(null), placement.stage(), placement.shard());
-    long[] truncation = inputs.getTruncationVector(metadata);
-    return reports.getReports(placement).stream()
-        .filter(report -> report.status().alarm() == null)
-        .filter(
-            report ->
-                ShardInputs.isUsable(
-                    inputs.getCheckpointVector(report.status().checkpoint()), truncation))
-        .map(ShardReports.Report::nodeId)
-        .toList();
-  }
-
-  private static void moveReplica(
-      ShardPlacement placement,
-      int nodeId,
-      NodeSpec target,
-      WorkerLoads loads,
-      Transaction transaction) {
-    LOGGER.info(
-        "Moving a replica of stage {} shard {} from node {} to node {}",
-        placement.stage(),
-        placement.shard(),
-        nodeId,
-        target.id());
-    List<Integer> nodes = new ArrayList<>(placement.nodes());
-    nodes.set(nodes.indexOf(nodeId), target.id());
-    loads.addReplicas(placement.stage(), nodeId, -1);
-    loads.addReplicas(placement.stage(), target.id(), 1);
-    transaction.put(new ShardPlacement(placement.stage(), placement.shard(), List.copyOf(nodes)));
+    int healthyCount = reports.getHealthyReports(placement).size();
+    return healthyCount == peers.size()
+        || (healthyCount > 0 && outages.isDownFor(nodeId, DEGRADED_REPLACEMENT_DELAY));
   }
 }

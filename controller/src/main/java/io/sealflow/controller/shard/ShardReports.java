@@ -19,8 +19,21 @@ import java.util.Map;
 public final class ShardReports {
   private record ReplicaId(int stage, int shard, int nodeId) {}
 
-  /** A status, and when the replica's checkpoint last changed or its rebuild last advanced. */
-  record Report(int nodeId, long incarnation, ShardStatus status, long progressNanos) {}
+  /**
+   * A replica's latest status.
+   *
+   * @param progressNanos when its checkpoint last changed or its rebuild last advanced
+   * @param busyShare the moving average of its share of its node's time
+   */
+  record Report(
+      int nodeId,
+      long incarnation,
+      ShardStatus status,
+      long receivedNanos,
+      long progressNanos,
+      double busyShare) {}
+
+  private static final double BUSY_AVERAGE_NANOS = 10e9;
 
   private final LeaderContext context;
   private final ClusterMetadata metadata;
@@ -46,14 +59,22 @@ public final class ShardReports {
       ReplicaId replica = new ReplicaId(status.stage(), status.shard(), report.nodeId());
       if (isPlaced(replica)) {
         Report previous = reports.get(replica);
+        long nowNanos = context.getLoop().getMonotonicNanos();
         long progressNanos =
             previous != null
                     && hasSameCheckpoint(previous.status(), status)
                     && previous.status().rebuildProgress() == status.rebuildProgress()
                 ? previous.progressNanos()
-                : context.getLoop().getMonotonicNanos();
+                : nowNanos;
         reports.put(
-            replica, new Report(report.nodeId(), report.incarnation(), status, progressNanos));
+            replica,
+            new Report(
+                report.nodeId(),
+                report.incarnation(),
+                status,
+                nowNanos,
+                progressNanos,
+                previous == null ? 0 : averageBusyShare(previous, status, nowNanos)));
       }
     }
   }
@@ -104,6 +125,20 @@ public final class ShardReports {
       }
     }
     return false;
+  }
+
+  /** Returns the reports of the replicas that run and could resume from their checkpoints. */
+  List<Report> getHealthyReports(ShardPlacement placement) {
+    return getReports(placement).stream()
+        .filter(report -> report.status().alarm() == null)
+        .filter(report -> ShardRepairCheck.canResume(metadata, report.status()))
+        .toList();
+  }
+
+  private static double averageBusyShare(Report previous, ShardStatus status, long nowNanos) {
+    long busyNanos = Math.max(0, status.busyNanos() - previous.status().busyNanos());
+    return (previous.busyShare() * BUSY_AVERAGE_NANOS + (double) busyNanos)
+        / (BUSY_AVERAGE_NANOS + (double) (nowNanos - previous.receivedNanos()));
   }
 
   private boolean isPlaced(ReplicaId replica) {

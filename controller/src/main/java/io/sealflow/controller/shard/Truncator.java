@@ -16,7 +16,6 @@ import io.sealflow.protocol.metadata.WrittenLogRecord;
 import io.sealflow.protocol.topology.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,8 +28,6 @@ public final class Truncator {
   private static final Duration PERIOD = Duration.ofSeconds(1);
   // Lets all replicas report to a new leader, so that none is taken for absent.
   private static final Duration REPORT_DELAY = Duration.ofSeconds(2);
-  // A third replica holds truncation back for as long as its checkpoints or its rebuild advance.
-  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
 
   private final LeaderContext context;
   private final ClusterMetadata metadata;
@@ -38,6 +35,7 @@ public final class Truncator {
   private final ShardReports reports;
   private final SealProgress progress;
   private final SinkRetention retention;
+  private final Map<RecordKey, ShardTruncation> shards = new HashMap<>();
   private boolean isCommitting;
 
   public Truncator(LeaderContext context, ShardReports reports, SealProgress progress) {
@@ -98,60 +96,15 @@ public final class Truncator {
   private long addShardLimits(
       Topology topology, ShardPlacement placement, Map<LogId, Long> limits) {
     ShardInputs inputs = new ShardInputs(topology, locator, placement.stage(), placement.shard());
-    long[] allowed = getAllowedVector(placement, inputs);
+    long[] allowed =
+        shards
+            .computeIfAbsent(placement.getKey(), _ -> new ShardTruncation(context, reports))
+            .updateAllowedVector(placement, inputs);
     List<LogId> logs = inputs.getLogs();
     for (int index = 0; index < logs.size(); index++) {
       limits.merge(logs.get(index), allowed[index], Math::min);
     }
     return inputs.readsSteps() ? allowed[logs.size()] : Long.MAX_VALUE;
-  }
-
-  private long[] getAllowedVector(ShardPlacement placement, ShardInputs inputs) {
-    long[] truncation = inputs.getTruncationVector(metadata);
-    long staleNanos = context.getLoop().getMonotonicNanos() - PROGRESS_TIMEOUT.toNanos();
-    if (reports.hasUnreachableRebuild(placement, staleNanos)) {
-      return truncation;
-    }
-    List<long[]> checkpoints = new ArrayList<>();
-    long[] limit = new long[truncation.length];
-    Arrays.fill(limit, Long.MAX_VALUE);
-    for (ShardReports.Report report : reports.getReports(placement)) {
-      long[] checkpoint = inputs.getCheckpointVector(report.status().checkpoint());
-      boolean isRecent = report.progressNanos() > staleNanos;
-      if (ShardInputs.isUsable(checkpoint, truncation)) {
-        checkpoints.add(checkpoint);
-        limit = isRecent ? getMinimum(limit, checkpoint) : limit;
-      } else if (isRecent) {
-        // The replica is copying a peer's checkpoint, which must stay usable until it is done.
-        return truncation;
-      }
-    }
-    return selectMostAdvancedPair(checkpoints, limit, truncation);
-  }
-
-  /**
-   * Returns the highest vector up to {@code limit} that two checkpoints allow. Ranking them singly
-   * could pair a stalled replica, ahead in one log, with one that waits for truncation of another.
-   */
-  private static long[] selectMostAdvancedPair(
-      List<long[]> checkpoints, long[] limit, long[] truncation) {
-    long[] highest = truncation;
-    for (int first = 0; first < checkpoints.size(); first++) {
-      for (int second = 0; second < first; second++) {
-        long[] allowed =
-            getMinimum(limit, getMinimum(checkpoints.get(first), checkpoints.get(second)));
-        if (Arrays.stream(allowed).sum() > Arrays.stream(highest).sum()) {
-          highest = allowed;
-        }
-      }
-    }
-    return highest;
-  }
-
-  private static long[] getMinimum(long[] left, long[] right) {
-    long[] minimum = new long[left.length];
-    Arrays.setAll(minimum, index -> Math.min(left[index], right[index]));
-    return minimum;
   }
 
   private void addSinkLimits(

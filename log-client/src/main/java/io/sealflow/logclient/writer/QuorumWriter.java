@@ -150,7 +150,7 @@ public final class QuorumWriter implements LogWriter {
       case FENCED -> {
         // During a roll, its reply names the next segment.
         if (phase == Phase.WRITING) {
-          changeSegment(new LogRequests.OpenLog(getSession(), writerId));
+          changeSegment(createRoll(List.of()));
         }
       }
       case ACCEPTED, RESTARTED -> {
@@ -303,8 +303,8 @@ public final class QuorumWriter implements LogWriter {
     epoch = segment.epoch();
     channels.forEach(ReplicaChannel::close);
     channels =
-        segment.getNodeIds().stream()
-            .map(nodeId -> new ReplicaChannel(writers, nodeId, getLog(), segmentNumber, window))
+        segment.replicas().stream()
+            .map(replica -> new ReplicaChannel(writers, replica, getLog(), segmentNumber, window))
             .toList();
     rollAdvised = false;
     keepingRoll = null;

@@ -6,6 +6,7 @@ import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.log.LogMessages;
 import io.sealflow.protocol.log.LogMessages.Acknowledgement;
 import io.sealflow.protocol.log.LogMessages.Append;
+import io.sealflow.protocol.log.WrittenLog;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,12 +43,19 @@ final class ReplicaChannel {
   private long lastProgressNanos;
   private long retransmissionNanos = MIN_RETRANSMISSION_NANOS;
   private boolean hasCredit = true;
-  private boolean restarted;
+
+  /** False if the segment lists no incarnation of the node, or an earlier one. */
+  private boolean isVoter;
 
   ReplicaChannel(
-      LogWriters writers, int nodeId, LogId log, long segmentNumber, WriteWindow window) {
+      LogWriters writers,
+      WrittenLog.Replica replica,
+      LogId log,
+      long segmentNumber,
+      WriteWindow window) {
     this.writers = writers;
-    this.nodeId = nodeId;
+    nodeId = replica.nodeId();
+    isVoter = replica.isVoter();
     this.log = log;
     this.segmentNumber = segmentNumber;
     this.window = window;
@@ -131,7 +139,7 @@ final class ReplicaChannel {
 
   void handleAcknowledgement(Acknowledgement acknowledgement, long nowNanos) {
     if (acknowledgement.status() == LogMessages.AppendStatus.RESTARTED) {
-      restarted = true;
+      isVoter = false;
       return;
     }
     boolean wasSilent = nowNanos - lastAnswerNanos >= SUSPICION_NANOS;
@@ -155,7 +163,7 @@ final class ReplicaChannel {
   }
 
   boolean isSuspected(long nowNanos) {
-    return restarted || nowNanos - lastAnswerNanos >= SUSPICION_NANOS;
+    return !isVoter || nowNanos - lastAnswerNanos >= SUSPICION_NANOS;
   }
 
   /** Skips the entries that others have committed; returns whether any entry is left to send. */
@@ -164,7 +172,7 @@ final class ReplicaChannel {
       lastProgressNanos = nowNanos;
     }
     sentOffset = Math.max(sentOffset, window.getCommittedOffset());
-    return sentOffset < window.getNextOffset() && !restarted;
+    return sentOffset < window.getNextOffset() && isVoter;
   }
 
   private void sendAppend(

@@ -37,6 +37,7 @@ import io.sealflow.protocol.topology.Source;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
 import io.sealflow.protocol.wire.RecordCodec;
+import io.sealflow.simulator.ScriptedLoadLoop;
 import io.sealflow.simulator.SimulatedClient;
 import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.Simulation;
@@ -53,6 +54,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -81,6 +83,9 @@ final class LogCluster {
   private final Map<LogId, TreeMap<Long, LogEntry>> servedEntries = new TreeMap<>();
   private final Map<Integer, NodeAgent> agents = new HashMap<>();
   private LeaderContext leader;
+
+  /** By node id, the busy share that the event loop of an ingest node reports. */
+  IntToDoubleFunction busyShare = _ -> 0;
 
   LogCluster(long seed, int ingestCount) {
     this(seed, ingestCount, JournalSettings.SMALL, Source.NO_TIMEOUT);
@@ -285,12 +290,18 @@ final class LogCluster {
         List.of());
   }
 
-  private void bootIngest(NodeContext context) {
+  private void bootIngest(NodeContext simulatedContext) {
+    ScriptedLoadLoop loop = new ScriptedLoadLoop(simulatedContext.loop());
+    NodeContext context = loop.replaceLoop(simulatedContext);
+    loop.scheduleRepeating(
+        Duration.ofMillis(100),
+        () -> loop.addBusyNanos((long) (busyShare.applyAsDouble(context.node().id()) * 1e8)));
     NodeAgent agent = new NodeAgent(context, CONTROLLER_IDS);
     FileJournal journal = FileJournal.open(context.loop(), context.disk(), journalSettings);
     IngestRole role =
         new IngestRole(context, agent.getMetadata(), agent.getControllerClient(), journal);
     agent.setProgressProvider(role);
+    agent.setIngestLoadSource(role::pollLoad);
     roles.put(context.node().id(), role);
     agents.put(context.node().id(), agent);
     Map<LogId, Long> readOffsets = new HashMap<>();

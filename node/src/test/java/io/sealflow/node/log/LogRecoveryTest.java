@@ -187,6 +187,24 @@ class LogRecoveryTest {
   }
 
   @Test
+  void busyPeersServeARepairOnlyAtTheGuaranteedRate() {
+    int entryCount = 60;
+    for (int index = 0; index < entryCount; index++) {
+      writer.appendEntry(new LogEntry.Rows(new byte[256 << 10]));
+      cluster.runFor(20);
+    }
+    writer.process.crash();
+    cluster.runUntil(() -> cluster.getRecord(CUT_LOG).status() == WrittenLog.Status.CLOSED);
+    cluster.busyShare = _ -> 0.9;
+    cluster.runFor(200);
+    getNode(2).getDisk().wipe();
+    getNode(2).restart();
+    cluster.runFor(1200);
+    assertThat(getNode(2).getMetric("sealflow_ingest_repaired_entries_total")).isBetween(5.0, 30.0);
+    cluster.runUntil(() -> cluster.isFullyReplicated(CUT_LOG, entryCount));
+  }
+
+  @Test
   void reportsARepairUntilTheLastEntryIsCopied() {
     int entryCount = 60;
     for (int index = 0; index < entryCount; index++) {

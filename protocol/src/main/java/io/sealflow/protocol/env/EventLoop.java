@@ -16,6 +16,11 @@ public interface EventLoop extends Executor {
 
   long getMonotonicNanos();
 
+  /** Returns the total time for which the loop has not been waiting for work; 0 if unknown. */
+  default long getBusyNanos() {
+    return 0;
+  }
+
   long getWallClockMillis();
 
   RandomGenerator getRandom();

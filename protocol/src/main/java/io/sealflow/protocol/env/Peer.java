@@ -18,4 +18,11 @@ public interface Peer {
 
   /** Returns false while so much is queued that a sender of bulk data should wait. */
   boolean isWritable();
+
+  /**
+   * Returns whether the peer's host refuses connections, which shows that its process has ended.
+   */
+  default boolean isRefused() {
+    return false;
+  }
 }

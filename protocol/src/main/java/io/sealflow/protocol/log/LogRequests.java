@@ -82,7 +82,7 @@ public final class LogRequests implements MessageCatalog {
   }
 
   /**
-   * Ends the session's segment at {@code endOffset} unless it has ended or is being recovered, then
+   * Ends the session's segment at {@code endOffset} unless it has ended or a recovery ends it, then
    * acts like {@link OpenLog}. From the first copy on, the writer commits in that segment only what
    * both {@code keptNodes} have synced.
    *

@@ -38,8 +38,23 @@ public record WrittenLog(
     CLOSED
   }
 
-  /** One start of an ingest node. */
-  public record Replica(int nodeId, long incarnation) {}
+  /** One start of an ingest node, or a node that was down when the segment began. */
+  public record Replica(int nodeId, long incarnation) {
+    /** No start has this incarnation. */
+    private static final long NO_INCARNATION = 0;
+
+    /**
+     * Returns a replica that copies the segment's entries but never acknowledges one. Every commit
+     * then needs both other replicas, so either of them holds all committed entries.
+     */
+    public static Replica createNonVoter(int nodeId) {
+      return new Replica(nodeId, NO_INCARNATION);
+    }
+
+    public boolean isVoter() {
+      return incarnation != NO_INCARNATION;
+    }
+  }
 
   /**
    * The entries from {@code startOffset} to {@code endOffset - 1}.
@@ -61,9 +76,13 @@ public record WrittenLog(
       return replicas.stream().map(Replica::nodeId).toList();
     }
 
-    /** Returns the nodes that {@code otherReplicas} lists too, with the same incarnation. */
+    /** Returns the voters that {@code otherReplicas} lists too, with the same incarnation. */
     public List<Integer> getSharedNodeIds(List<Replica> otherReplicas) {
-      return replicas.stream().filter(otherReplicas::contains).map(Replica::nodeId).toList();
+      return replicas.stream()
+          .filter(Replica::isVoter)
+          .filter(otherReplicas::contains)
+          .map(Replica::nodeId)
+          .toList();
     }
 
     /** Returns the index in {@link #replicas} of {@code nodeId}, or -1. */

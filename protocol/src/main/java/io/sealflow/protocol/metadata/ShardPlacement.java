@@ -18,4 +18,9 @@ public record ShardPlacement(int stage, int shard, List<Integer> nodes) implemen
   public RecordKey getKey() {
     return RecordKey.of(RecordKey.Kind.SHARD_PLACEMENT, stage, shard);
   }
+
+  /** Returns the nodes other than {@code nodeId}. */
+  public List<Integer> getPeers(int nodeId) {
+    return nodes.stream().filter(peer -> peer != nodeId).toList();
+  }
 }

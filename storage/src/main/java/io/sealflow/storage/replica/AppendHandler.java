@@ -3,6 +3,7 @@ package io.sealflow.storage.replica;
 import static java.util.Objects.requireNonNull;
 
 import io.sealflow.logclient.writer.PeerOutbox;
+import io.sealflow.protocol.control.NodeLoad;
 import io.sealflow.protocol.env.Metrics;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.env.Peer;
@@ -50,6 +51,7 @@ final class AppendHandler {
     long segmentNumber;
     long silentSinceNanos;
     long advisedSegmentNumber;
+    long unreportedBytes;
     boolean acknowledgementQueued;
 
     WriterSession(LogReplica replica) {
@@ -69,6 +71,8 @@ final class AppendHandler {
   private long refusedEventCount;
   private long acknowledgementCount;
   private long acknowledgementNanos;
+  private long reportedAcknowledgementCount;
+  private long reportedAcknowledgementNanos;
 
   AppendHandler(NodeContext context, ClusterMetadata metadata, Journal journal) {
     this.context = context;
@@ -114,6 +118,22 @@ final class AppendHandler {
 
   long getLastContactNanos(LogId log) {
     return requireNonNull(sessions.get(log)).lastContactNanos;
+  }
+
+  NodeLoad.Ingest pollLoad() {
+    List<NodeLoad.LogTraffic> logs = new ArrayList<>();
+    for (WriterSession session : sessions.getValues()) {
+      if (session.unreportedBytes > 0) {
+        logs.add(new NodeLoad.LogTraffic(session.replica.log, session.unreportedBytes));
+        session.unreportedBytes = 0;
+      }
+    }
+    long meanNanos =
+        (acknowledgementNanos - reportedAcknowledgementNanos)
+            / Math.max(1, acknowledgementCount - reportedAcknowledgementCount);
+    reportedAcknowledgementNanos = acknowledgementNanos;
+    reportedAcknowledgementCount = acknowledgementCount;
+    return new NodeLoad.Ingest(meanNanos, logs);
   }
 
   void collectMetrics(Metrics.Samples samples) {
@@ -191,7 +211,7 @@ final class AppendHandler {
       rejectAppend(peer, append, AppendStatus.RESTARTED, "");
       return true;
     }
-    storeEntries(tail, append);
+    storeEntries(session, tail, append);
     // The tail may have passed a gap, and reached entries that are committed.
     session.replica.commitEntries(append.committedOffset());
     String violation = tail.getViolation();
@@ -211,13 +231,14 @@ final class AppendHandler {
         && known.writerId() != replica.getRecord().writerId();
   }
 
-  private void storeEntries(SegmentTail tail, Append append) {
+  private void storeEntries(WriterSession session, SegmentTail tail, Append append) {
     long offset = append.firstOffset();
     for (LogEntry entry : append.entries()) {
       boolean isBulk = entry instanceof LogEntry.Events || entry instanceof LogEntry.Rows;
       if (!isBulk || !journal.isFull(append.log(), offset)) {
         tail.storeEntry(offset, entry);
         entryCount++;
+        session.unreportedBytes += EntrySizes.estimateBytes(entry);
         refusedEventCount +=
             entry instanceof LogEntry.Events events ? events.refusedSequences().length : 0;
       }

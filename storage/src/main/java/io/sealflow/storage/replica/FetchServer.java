@@ -1,5 +1,6 @@
 package io.sealflow.storage.replica;
 
+import io.sealflow.protocol.env.BusyMeter;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.env.Peer;
@@ -15,11 +16,19 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Answers the fetches of peers, one in each iteration of the event loop. While a peer catches up,
- * every acknowledgement needs this node, so appends must not wait behind a burst of fetches.
+ * every acknowledgement needs this node, so appends must not wait behind a burst of fetches. No
+ * quorum waits for the entries of a closed segment, so a busy node serves few fetches of them, and
+ * refuses the others.
  */
 final class FetchServer {
   /** Ends a reply early when its entries are small, or must be read from the disk. */
   private static final long MAX_READ_NANOS = Duration.ofMillis(1).toNanos();
+
+  private static final Duration LOAD_PERIOD = Duration.ofMillis(100);
+  private static final double MAX_BUSY_SHARE = 0.7;
+
+  /** Guarantees a repair up to 5 MiB/s, for about a twentieth of a busy node's time. */
+  private static final int MIN_REPAIR_FETCHES_PER_PERIOD = 2;
 
   private final EventLoop loop;
   private final LogMap<LogReplica> replicas;
@@ -32,11 +41,20 @@ final class FetchServer {
   private final BooleanSupplier hasReadTime = this::hasReadTime;
 
   private long readStartNanos;
+  private int remainingRepairFetchCount = Integer.MAX_VALUE;
 
   FetchServer(NodeContext context, LogMap<LogReplica> replicas) {
     loop = context.loop();
     this.replicas = replicas;
     context.network().setHandler(FetchEntries.class, this::handleFetch);
+    BusyMeter meter = new BusyMeter(loop);
+    loop.scheduleRepeating(
+        LOAD_PERIOD,
+        () ->
+            remainingRepairFetchCount =
+                meter.pollBusyShare() > MAX_BUSY_SHARE
+                    ? MIN_REPAIR_FETCHES_PER_PERIOD
+                    : Integer.MAX_VALUE);
   }
 
   private void handleFetch(Peer peer, FetchEntries request) {
@@ -56,9 +74,14 @@ final class FetchServer {
     LogReplica replica = replicas.get(request.log());
     readStartNanos = loop.getMonotonicNanos();
     peer.send(
-        replica == null || !peer.isWritable()
+        replica == null || !peer.isWritable() || !admitFetch(replica, request)
             ? new FetchedEntries(request, List.of(), null)
             : replica.serveFetch(request, hasReadTime));
+  }
+
+  private boolean admitFetch(LogReplica replica, FetchEntries request) {
+    return request.fromOffset() >= replica.getRecord().baseOffset()
+        || remainingRepairFetchCount-- > 0;
   }
 
   private boolean hasReadTime() {

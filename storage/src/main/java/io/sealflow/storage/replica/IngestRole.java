@@ -3,6 +3,7 @@ package io.sealflow.storage.replica;
 import static java.util.Objects.requireNonNull;
 
 import io.sealflow.logclient.control.ControllerClient;
+import io.sealflow.protocol.control.NodeLoad;
 import io.sealflow.protocol.env.Metrics;
 import io.sealflow.protocol.env.Network;
 import io.sealflow.protocol.env.NodeContext;
@@ -134,6 +135,11 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
             .filter(replica -> !replica.isRepaired(context.incarnation()))
             .count()
         : Math.max(1, journal.getLogs().size());
+  }
+
+  /** Returns the appends since the previous call. */
+  public NodeLoad.Ingest pollLoad() {
+    return appendHandler.pollLoad();
   }
 
   private void handleMetadataChange(MetadataChange change) {

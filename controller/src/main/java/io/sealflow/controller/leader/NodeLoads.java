@@ -1,0 +1,80 @@
+package io.sealflow.controller.leader;
+
+import io.sealflow.protocol.control.NodeLoad;
+import io.sealflow.protocol.env.EventLoop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+
+/** The recent loads that the nodes have reported to this leader. */
+public final class NodeLoads {
+  /** The longest interval over which a load can be averaged. */
+  public static final Duration MAX_WINDOW = Duration.ofSeconds(30);
+
+  /** Placement takes work from a node whose load stays above this. */
+  public static final double HIGH_LOAD = 0.7;
+
+  /**
+   * Placement evens out counts only if the receiving node stays below this. The distance to {@link
+   * #HIGH_LOAD} keeps the two kinds of moves from undoing each other.
+   */
+  public static final double LOW_LOAD = 0.5;
+
+  /** A wait for the disk of this length counts like a saturated event loop. */
+  private static final double FULL_ACKNOWLEDGEMENT_NANOS = 20e6;
+
+  private record Sample(long nanos, NodeLoad load) {}
+
+  private final EventLoop loop;
+  private final Map<Integer, Deque<Sample>> samples = new HashMap<>();
+
+  NodeLoads(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  public void addLoad(int nodeId, NodeLoad load) {
+    long nowNanos = loop.getMonotonicNanos();
+    Deque<Sample> nodeSamples = samples.computeIfAbsent(nodeId, _ -> new ArrayDeque<>());
+    nodeSamples.removeIf(sample -> nowNanos - sample.nanos() >= MAX_WINDOW.toNanos());
+    nodeSamples.add(new Sample(nowNanos, load));
+  }
+
+  /** Returns the median busy share of the node's event loop, so that a burst has no effect. */
+  public double getBusyShare(int nodeId, Duration window) {
+    return getMedian(nodeId, window, NodeLoad::busyShare);
+  }
+
+  /** Returns the greater of the busy share and the load that the wait for the disk implies. */
+  public double getIngestLoad(int nodeId, Duration window) {
+    return getMedian(
+        nodeId,
+        window,
+        load ->
+            Math.max(
+                load.busyShare(),
+                (double) load.ingest().acknowledgementNanos() / FULL_ACKNOWLEDGEMENT_NANOS));
+  }
+
+  /** Returns the traffic of the node's logs in its latest report. */
+  public List<NodeLoad.LogTraffic> getLogTraffic(int nodeId) {
+    Deque<Sample> nodeSamples = samples.get(nodeId);
+    return nodeSamples == null ? List.of() : nodeSamples.getLast().load().ingest().logs();
+  }
+
+  /** Returns 0 unless the reports cover half of {@code window}. */
+  private double getMedian(int nodeId, Duration window, ToDoubleFunction<NodeLoad> measure) {
+    long startNanos = loop.getMonotonicNanos() - window.toNanos();
+    double[] values =
+        samples.getOrDefault(nodeId, new ArrayDeque<>()).stream()
+            .filter(sample -> sample.nanos() > startNanos)
+            .map(Sample::load)
+            .mapToDouble(measure)
+            .sorted()
+            .toArray();
+    return 2L * values.length < window.dividedBy(NodeLoad.PERIOD) ? 0 : values[values.length / 2];
+  }
+}

@@ -1,0 +1,60 @@
+package io.sealflow.controller.leader;
+
+import io.sealflow.protocol.env.EventLoop;
+import io.sealflow.protocol.metadata.NodeRecord;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** For how long nodes have been down, as far as this leader has seen. */
+public final class NodeOutages {
+  /**
+   * How long a dead node keeps its replicas if their replacements would share a zone with a peer.
+   * The other zones already commit without slack, and a move would add half to their load.
+   */
+  private static final Duration ZONE_TIMEOUT = Duration.ofMinutes(5);
+
+  /** The nodes of a zone return within about this time of each other. */
+  private static final Duration RETURN_PERIOD = Duration.ofSeconds(10);
+
+  private final EventLoop loop;
+  private final Map<Integer, Long> deadSinceNanos = new HashMap<>();
+
+  /** By zone, when a dead node last became live. */
+  private final Map<String, Long> returnNanos = new HashMap<>();
+
+  NodeOutages(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  void updateNodes(List<NodeRecord> nodes) {
+    for (NodeRecord node : nodes) {
+      if (!node.live()) {
+        deadSinceNanos.putIfAbsent(node.spec().id(), loop.getMonotonicNanos());
+      } else if (deadSinceNanos.remove(node.spec().id()) != null) {
+        returnNanos.put(node.spec().zone(), loop.getMonotonicNanos());
+      }
+    }
+  }
+
+  /** Returns whether the node is down, and has been for at least {@code duration}. */
+  public boolean isDownFor(int nodeId, Duration duration) {
+    Long nanos = deadSinceNanos.get(nodeId);
+    return nanos != null && loop.getMonotonicNanos() - nanos >= duration.toNanos();
+  }
+
+  /** Returns whether a dead node is still preferred to a live one in the zone of a peer. */
+  public boolean isAwaited(NodeRecord node) {
+    return !node.live() && !node.draining() && !isDownFor(node.spec().id(), ZONE_TIMEOUT);
+  }
+
+  /**
+   * Returns whether a dead node is preferred even to a live one in its own zone. The first node
+   * that returns from an outage must not get the replicas of all the others.
+   */
+  public boolean isZoneReturning(NodeRecord node) {
+    Long nanos = returnNanos.get(node.spec().zone());
+    return nanos != null && loop.getMonotonicNanos() - nanos < RETURN_PERIOD.toNanos();
+  }
+}

@@ -1,0 +1,71 @@
+package io.sealflow.controller.shard;
+
+import io.sealflow.controller.store.Transaction;
+import io.sealflow.protocol.env.EventLoop;
+import io.sealflow.protocol.metadata.RecordKey;
+import io.sealflow.protocol.metadata.ShardPlacement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Moves shard replicas, and knows when a shard can afford a move that no failure forces. */
+final class ReplicaMoves {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaMoves.class);
+
+  /** Longer than the interval between the checkpoints of a replica that gets input. */
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(45);
+
+  private final EventLoop loop;
+  private final ShardReports reports;
+  private final Map<RecordKey, Long> lastMoveNanos = new HashMap<>();
+
+  ReplicaMoves(EventLoop loop, ShardReports reports) {
+    this.loop = loop;
+    this.reports = reports;
+  }
+
+  /**
+   * Returns whether both peers of the replica on {@code nodeId} have a usable checkpoint. A shard
+   * without input never takes one, so it qualifies once its latest move is old.
+   */
+  boolean canMove(ShardPlacement placement, int nodeId) {
+    List<ShardReports.Report> peers =
+        reports.getHealthyReports(placement).stream()
+            .filter(report -> report.nodeId() != nodeId)
+            .toList();
+    Long moveNanos = lastMoveNanos.get(placement.getKey());
+    boolean isIdle =
+        reports.getReports(placement).stream()
+                .allMatch(report -> report.status().checkpoint() == null)
+            && (moveNanos == null
+                || loop.getMonotonicNanos() - moveNanos >= IDLE_TIMEOUT.toNanos());
+    return peers.size() == ShardPlacement.REPLICA_COUNT - 1
+        && (isIdle || peers.stream().allMatch(report -> report.status().checkpoint() != null));
+  }
+
+  void moveReplica(
+      ShardPlacement placement,
+      int nodeId,
+      int targetId,
+      WorkerLoads loads,
+      Transaction transaction) {
+    LOGGER.info(
+        "Moving a replica of stage {} shard {} from node {} to node {}",
+        placement.stage(),
+        placement.shard(),
+        nodeId,
+        targetId);
+    List<Integer> nodes = new ArrayList<>(placement.nodes());
+    nodes.set(nodes.indexOf(nodeId), targetId);
+    double cost = loads.estimateCost(placement, nodeId, targetId);
+    loads.addReplicas(placement.stage(), nodeId, -1);
+    loads.addReplicas(placement.stage(), targetId, 1);
+    loads.addBusyShare(targetId, cost);
+    lastMoveNanos.put(placement.getKey(), loop.getMonotonicNanos());
+    transaction.put(new ShardPlacement(placement.stage(), placement.shard(), List.copyOf(nodes)));
+  }
+}

@@ -1,0 +1,132 @@
+package io.sealflow.controller.shard;
+
+import io.sealflow.controller.leader.LeaderContext;
+import io.sealflow.controller.leader.NodeLoads;
+import io.sealflow.controller.store.Transaction;
+import io.sealflow.protocol.env.NodeSpec;
+import io.sealflow.protocol.metadata.NodeRecord;
+import io.sealflow.protocol.metadata.ShardPlacement;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves replicas that no failure forces to move: back into a missing zone, off a worker whose
+ * measured load is high, and toward equal counts. In one round, a worker receives at most one
+ * replica and a shard loses at most one.
+ */
+final class ShardRebalancer {
+  /** A move copies the replica's state, so it must lower the higher of two loads by this much. */
+  private static final double MIN_GAIN = 0.05;
+
+  private final LeaderContext context;
+  private final ReplicaMoves moves;
+
+  /** By node id, when its measured load will reflect its latest move. */
+  private final Map<Integer, Long> settledNanos = new HashMap<>();
+
+  ShardRebalancer(LeaderContext context, ReplicaMoves moves) {
+    this.context = context;
+    this.moves = moves;
+  }
+
+  void runRound(List<ShardPlacement> placements, WorkerLoads loads, Transaction transaction) {
+    List<ShardPlacement> unmoved = new ArrayList<>(placements);
+    List<NodeRecord> targets = new ArrayList<>(loads.getEligibleWorkers());
+    for (NodeRecord worker : loads.getEligibleWorkers()) {
+      int nodeId = worker.spec().id();
+      Move move =
+          isSettled(nodeId) && loads.getBusyShare(nodeId) > NodeLoads.HIGH_LOAD
+              ? findLoadMove(nodeId, unmoved, targets, loads)
+              : null;
+      if (move != null) {
+        moves.moveReplica(move.placement(), nodeId, move.targetId(), loads, transaction);
+        unmoved.remove(move.placement());
+        long nanos = context.getLoop().getMonotonicNanos() + NodeLoads.MAX_WINDOW.toNanos();
+        settledNanos.put(nodeId, nanos);
+        settledNanos.put(move.targetId(), nanos);
+      }
+    }
+    targets.removeIf(node -> !isSettled(node.spec().id()));
+    int minCount =
+        targets.stream().mapToInt(node -> loads.getTotalCount(node.spec().id())).min().orElse(0);
+    unmoved.forEach(placement -> balanceCounts(placement, targets, minCount, loads, transaction));
+  }
+
+  private record Move(ShardPlacement placement, int targetId) {}
+
+  /** Returns the move off {@code nodeId} that leaves the busier of the two nodes least busy. */
+  private @Nullable Move findLoadMove(
+      int nodeId, List<ShardPlacement> placements, List<NodeRecord> targets, WorkerLoads loads) {
+    Move best = null;
+    double bestShare = loads.getBusyShare(nodeId) - MIN_GAIN;
+    for (ShardPlacement placement : placements) {
+      if (!placement.nodes().contains(nodeId) || !moves.canMove(placement, nodeId)) {
+        continue;
+      }
+      double remainingShare =
+          loads.getBusyShare(nodeId) - loads.estimateCost(placement, nodeId, nodeId);
+      for (NodeRecord target : targets) {
+        int targetId = target.spec().id();
+        if (placement.nodes().contains(targetId)
+            || !isSettled(targetId)
+            || loads.getZoneGain(placement, nodeId, target.spec()) < 0) {
+          continue;
+        }
+        double targetShare =
+            loads.getBusyShare(targetId) + loads.estimateCost(placement, nodeId, targetId);
+        if (Math.max(remainingShare, targetShare) < bestShare) {
+          bestShare = Math.max(remainingShare, targetShare);
+          best = new Move(placement, targetId);
+        }
+      }
+    }
+    return best;
+  }
+
+  /** Moves one replica to a missing zone, or to a lightly loaded worker with two fewer replicas. */
+  private void balanceCounts(
+      ShardPlacement placement,
+      List<NodeRecord> targets,
+      int minCount,
+      WorkerLoads loads,
+      Transaction transaction) {
+    boolean sharesZone = loads.getZones(placement.nodes()).size() < ShardPlacement.REPLICA_COUNT;
+    // A replica that shares a zone goes first.
+    List<Integer> nodeIds = new ArrayList<>(placement.nodes());
+    if (sharesZone) {
+      nodeIds.sort(
+          Comparator.comparingInt(nodeId -> -loads.getZones(placement.getPeers(nodeId)).size()));
+    }
+    for (int nodeId : nodeIds) {
+      if (!sharesZone && loads.getTotalCount(nodeId) < minCount + 2) {
+        continue;
+      }
+      NodeSpec target = loads.selectWorker(placement, nodeId, targets);
+      if (target == null) {
+        continue;
+      }
+      int zoneGain = loads.getZoneGain(placement, nodeId, target);
+      boolean evensOutCounts =
+          loads.getTotalCount(target.id()) + 2 <= loads.getTotalCount(nodeId)
+              && loads.getBusyShare(target.id())
+                      + loads.estimateCost(placement, nodeId, target.id())
+                  < NodeLoads.LOW_LOAD;
+      if ((zoneGain > 0 || (zoneGain == 0 && evensOutCounts))
+          && context.getMetadata().isLive(nodeId)
+          && moves.canMove(placement, nodeId)) {
+        moves.moveReplica(placement, nodeId, target.id(), loads, transaction);
+        targets.removeIf(node -> node.spec().id() == target.id());
+        return;
+      }
+    }
+  }
+
+  private boolean isSettled(int nodeId) {
+    return context.getLoop().getMonotonicNanos()
+        >= settledNanos.getOrDefault(nodeId, Long.MIN_VALUE);
+  }
+}

@@ -1,0 +1,120 @@
+package io.sealflow.node.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealflow.client.Producer;
+import io.sealflow.client.ProducerOptions;
+import io.sealflow.protocol.log.WrittenLog;
+import io.sealflow.protocol.log.WrittenLog.Segment;
+import io.sealflow.simulator.SimulatedClient;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Twelve busy logs on nine ingest nodes; a node's zone is its id modulo 3. */
+class LogPlacementTest {
+  private static final List<Integer> FIRST_ZONE = List.of(0, 3, 6);
+
+  private final LogCluster cluster = new LogCluster(7, 9);
+
+  @BeforeEach
+  void startProducers() {
+    for (int index = 0; index < 12; index++) {
+      SimulatedClient process = cluster.simulation.addClient();
+      Producer producer =
+          cluster.openProducer(process, ProducerOptions.of(LogCluster.SOURCE, "producer-" + index));
+      AtomicLong sealedTime = new AtomicLong();
+      process
+          .getLoop()
+          .scheduleRepeating(
+              Duration.ofMillis(500), () -> producer.seal(sealedTime.addAndGet(100)));
+    }
+    cluster.runFor(2000);
+    assertThat(IntStream.range(0, 9).map(this::countOpenSegments)).containsOnly(4);
+  }
+
+  @Test
+  void movesNothingOutOfALostZoneAndKeepsItsLogsSpreadWhenItReturns() {
+    FIRST_ZONE.forEach(nodeId -> cluster.simulation.getNode(nodeId).crash());
+    cluster.runFor(90_000);
+    assertThat(getSegments())
+        .allMatch(segment -> countZones(segment) == 3 && segment.replicas().size() == 3);
+
+    for (int nodeId : FIRST_ZONE) {
+      cluster.simulation.getNode(nodeId).restart();
+      cluster.runFor(4000);
+      assertThat(countOpenSegments(nodeId)).isBetween(3, 5);
+    }
+    for (WrittenLog log : cluster.getMetadata().getWrittenLogs()) {
+      cluster.runUntil(
+          () ->
+              cluster.hasCurrentReplicas(log.id())
+                  && cluster.isFullyReplicated(log.id(), log.baseOffset()));
+    }
+  }
+
+  @Test
+  void movesOutOfAZoneThatStaysDown() {
+    FIRST_ZONE.forEach(nodeId -> cluster.simulation.getNode(nodeId).crash());
+    cluster.runFor(290_000);
+    assertThat(getSegments()).allMatch(segment -> countLiveNodes(segment) == 2);
+    // A new controller leader starts the timeout again.
+    cluster.simulation.runUntil(
+        () -> cluster.hasCurrentReplicas(LogCluster.FIRST_LOG), Duration.ofSeconds(320));
+    cluster.runFor(20_000);
+    assertThat(getSegments()).allMatch(segment -> countLiveNodes(segment) == 3);
+  }
+
+  @Test
+  void restoresTwoCopiesAtOnceWhenASecondReplicaFails() {
+    FIRST_ZONE.forEach(nodeId -> cluster.simulation.getNode(nodeId).crash());
+    cluster.runFor(20_000);
+    cluster.simulation.getNode(1).crash();
+    cluster.runFor(20_000);
+    assertThat(getSegments()).allMatch(segment -> countLiveNodes(segment) == 2);
+  }
+
+  @Test
+  void aSlowNodeHandsOverLogsUntilItsLoadIsNormalAndDoesNotGetThemBack() {
+    cluster.busyShare = nodeId -> countOpenSegments(nodeId) * (nodeId == 0 ? 0.26 : 0.1);
+    cluster.runFor(60_000);
+    assertThat(FIRST_ZONE.stream().map(this::countOpenSegments)).containsExactly(2, 5, 5);
+    List<Segment> segments = getSegments();
+    cluster.runFor(60_000);
+    assertThat(getSegments()).isEqualTo(segments);
+  }
+
+  @Test
+  void aNodeWithASlowDiskHandsOverLogs() {
+    cluster
+        .simulation
+        .getNode(0)
+        .getDisk()
+        .setSyncLatency(Duration.ofMillis(30), Duration.ofMillis(40));
+    cluster.runUntil(() -> countOpenSegments(0) <= 2);
+  }
+
+  private List<Segment> getSegments() {
+    return cluster.getMetadata().getWrittenLogs().stream()
+        .flatMap(log -> log.segments().stream())
+        .toList();
+  }
+
+  private int countOpenSegments(int nodeId) {
+    return (int)
+        getSegments().stream()
+            .filter(segment -> !segment.hasEnd() && segment.indexOfNode(nodeId) >= 0)
+            .count();
+  }
+
+  private long countLiveNodes(Segment segment) {
+    return segment.getNodeIds().stream().filter(cluster.getMetadata()::isLive).count();
+  }
+
+  private static long countZones(Segment segment) {
+    return segment.getNodeIds().stream().map(nodeId -> nodeId % 3).distinct().count();
+  }
+}

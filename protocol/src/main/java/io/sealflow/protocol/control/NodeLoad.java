@@ -1,0 +1,26 @@
+package io.sealflow.protocol.control;
+
+import io.sealflow.protocol.id.LogId;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * What a node has measured during one {@link #PERIOD}.
+ *
+ * @param busyShare the share of time, from 0 to 1, for which its event loop was not waiting
+ */
+public record NodeLoad(double busyShare, Ingest ingest) {
+  public static final Duration PERIOD = Duration.ofSeconds(2);
+
+  /**
+   * The appends to the node's written logs.
+   *
+   * @param acknowledgementNanos the mean wait of an acknowledgement for the disk
+   */
+  public record Ingest(long acknowledgementNanos, List<LogTraffic> logs) {
+    public static final Ingest NONE = new Ingest(0, List.of());
+  }
+
+  /** The size of the entries that the writer of {@code log} has sent. */
+  public record LogTraffic(LogId log, long byteCount) {}
+}
