@@ -52,7 +52,7 @@ final class PipelineOptions {
     if (!report.isPassed()) {
       throw new CommandException(
           ExitStatus.INVALID_INPUT,
-          "a custom component contradicts its annotations (--no-verify skips this test)\n"
+          "a custom component fails its verification (--no-verify skips this test)\n"
               + report.render().stripTrailing());
     }
   }

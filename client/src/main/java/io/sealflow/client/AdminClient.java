@@ -13,6 +13,7 @@ import io.sealflow.protocol.control.AdminRequests.GetClusterStatus;
 import io.sealflow.protocol.control.AdminRequests.SealSource;
 import io.sealflow.protocol.control.AdminRequests.SetDraining;
 import io.sealflow.protocol.control.AdminRequests.SetMembership;
+import io.sealflow.protocol.control.AdminRequests.SkipRecord;
 import io.sealflow.protocol.control.AdminRequests.UploadChunk;
 import io.sealflow.protocol.control.BlockedLogs;
 import io.sealflow.protocol.control.ClusterStatus;
@@ -210,6 +211,11 @@ public final class AdminClient {
   /** Gives up the entries of the blocked log named {@code log} that no replica holds. */
   public CompletableFuture<Done> acceptLoss(String log) {
     return sendCall(new AcceptLoss(log));
+  }
+
+  /** Sends the poison record that an alarm names {@code id} to the sink {@code errors}. */
+  public CompletableFuture<Done> skipRecord(String id) {
+    return sendCall(new SkipRecord(id));
   }
 
   /** Deletes a subscription, so that the sink is no longer retained for it. */

@@ -19,6 +19,7 @@ import io.sealflow.controller.seal.SealProgress;
 import io.sealflow.controller.seal.SessionMonitor;
 import io.sealflow.controller.seal.SourceStalls;
 import io.sealflow.controller.seal.StepCommitter;
+import io.sealflow.controller.shard.PoisonRecordService;
 import io.sealflow.controller.shard.ShardPlacer;
 import io.sealflow.controller.shard.ShardReports;
 import io.sealflow.controller.shard.StorageAlarmService;
@@ -116,6 +117,7 @@ public final class ControllerRole implements AutoCloseable {
     new SealExplainer(leader, progress);
     new ProducerService(leader, progress);
     new ShardPlacer(leader, shardReports, declaredNodes);
+    new PoisonRecordService(leader, shardReports);
     new Truncator(leader, shardReports, progress);
     new SubscriptionService(leader);
     new StorageAlarmService(leader);

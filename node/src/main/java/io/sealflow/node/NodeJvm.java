@@ -26,10 +26,7 @@ public final class NodeJvm {
   static final List<String> OUT_OF_MEMORY_OPTIONS =
       List.of(
           "-XX:+ExitOnOutOfMemoryError",
-          "-XX:OnOutOfMemoryError=echo "
-              + NodeServer.FAILURE_PREFIX
-              + "the node is out of memory, and a restart alone will not help. "
-              + HeapMonitor.REMEDY);
+          "-XX:OnOutOfMemoryError=echo " + NodeServer.OUT_OF_MEMORY_MESSAGE);
 
   /** A controller's code runs too rarely to repay profiling, or to leave the interpreter soon. */
   private static final List<String> CONTROLLER_COMPILER_OPTIONS =
@@ -118,7 +115,10 @@ public final class NodeJvm {
         // HeapPrefaulter maps only committed pages. Those that are never used take no memory.
         "-Xms" + (node.roles().contains(NodeRole.WORKER) ? heapBytes : 2 * youngBytes),
         "-Xmn" + youngBytes);
-    options.addAll(OUT_OF_MEMORY_OPTIONS);
+    // A worker survives the error in a component's callback, and halts by itself on any other.
+    if (!node.roles().contains(NodeRole.WORKER)) {
+      options.addAll(OUT_OF_MEMORY_OPTIONS);
+    }
     if (System.getProperty("os.name").equals("Linux")) {
       options.add("-XX:+UseTransparentHugePages");
     }

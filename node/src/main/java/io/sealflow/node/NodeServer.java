@@ -22,6 +22,7 @@ import io.sealflow.transport.NettyEventLoop;
 import io.sealflow.transport.NettyNetwork;
 import io.sealflow.worker.WorkerSettings;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Map;
@@ -38,6 +39,15 @@ public final class NodeServer {
 
   /** Precedes the reason for an exit in the log. */
   static final String FAILURE_PREFIX = "error: ";
+
+  static final String OUT_OF_MEMORY_MESSAGE =
+      FAILURE_PREFIX
+          + "the node is out of memory, and a restart alone will not help. "
+          + HeapMonitor.REMEDY;
+
+  /** Encoded in advance, because it is written while the heap is full. */
+  private static final byte[] OUT_OF_MEMORY_LINE =
+      (OUT_OF_MEMORY_MESSAGE + "\n").getBytes(StandardCharsets.UTF_8);
 
   private static final int FAILURE_EXIT_STATUS = 3;
 
@@ -75,8 +85,13 @@ public final class NodeServer {
   /** Ends the process at once, so that nothing more is acknowledged after {@code failure}. */
   static void haltProcess(Throwable failure) {
     try {
-      LoggerFactory.getLogger(NodeServer.class).error("The node stops", failure);
-      System.err.println(FAILURE_PREFIX + failure);
+      if (failure instanceof OutOfMemoryError) {
+        System.err.write(OUT_OF_MEMORY_LINE, 0, OUT_OF_MEMORY_LINE.length);
+        System.err.println(failure);
+      } else {
+        LoggerFactory.getLogger(NodeServer.class).error("The node stops", failure);
+        System.err.println(FAILURE_PREFIX + failure);
+      }
     } finally {
       Runtime.getRuntime().halt(FAILURE_EXIT_STATUS);
     }
@@ -106,7 +121,7 @@ public final class NodeServer {
             bundle -> new PipelineCompiler().compile(ReleasedBundles.addMissingPlan(bundle)),
             backgroundThreads,
             JournalSettings.DEFAULT.withBudgetBytes(settings.diskBudgetBytes()),
-            WorkerSettings.DEFAULT);
+            WorkerSettings.DEFAULT.withCallbackTimeout(settings.callbackTimeout()));
     metrics.addCollector(samples -> collectMetrics(samples, disk));
     var httpServer = NodeHttpServer.start(cluster, node, credential, loop, metrics, this::isReady);
     if (node.roles().contains(NodeRole.GATEWAY)) {

@@ -1,9 +1,12 @@
 package io.sealflow.node;
 
+import io.sealflow.model.Durations;
+import io.sealflow.protocol.engine.CallbackPolicy;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.storage.journal.JournalSettings;
 import io.sealflow.transport.ClusterFile;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -21,21 +24,25 @@ record NodeSettings(
     Path dataDirectory,
     @Nullable Long memoryBytes,
     long diskBudgetBytes,
+    Duration callbackTimeout,
     List<String> javaOptions) {
   private static final String DATA_DIRECTORY = "data_directory";
   private static final String MEMORY = "memory";
   private static final String DISK_BUDGET = "disk_budget";
+  private static final String CALLBACK_TIMEOUT = "callback_timeout";
   static final String JAVA_OPTIONS = "java_options";
   private static final List<String> KEYS =
       List.of(
           DATA_DIRECTORY,
           MEMORY,
           DISK_BUDGET,
+          CALLBACK_TIMEOUT,
           JAVA_OPTIONS,
           ClusterFile.ENCRYPT_LOOPBACK,
           ClusterFile.LISTEN_HOST);
   private static final Pattern SIZE = Pattern.compile("(\\d{1,6}) ?([MGT])iB");
   private static final long MIN_SIZE_BYTES = 64 << 20;
+  private static final long MIN_TIMEOUT_MILLIS = 100;
 
   static NodeSettings parse(ClusterFile cluster) {
     Map<String, String> values = cluster.settings();
@@ -47,12 +54,14 @@ record NodeSettings(
     }
     String memory = values.get(MEMORY);
     String diskBudget = values.get(DISK_BUDGET);
+    String callbackTimeout = values.get(CALLBACK_TIMEOUT);
     return new NodeSettings(
         cluster.path().resolveSibling(values.getOrDefault(DATA_DIRECTORY, "data")),
         memory == null ? null : parseSize(MEMORY, memory),
         diskBudget == null
             ? JournalSettings.DEFAULT.budgetBytes()
             : parseSize(DISK_BUDGET, diskBudget),
+        callbackTimeout == null ? CallbackPolicy.DEFAULT_TIMEOUT : parseTimeout(callbackTimeout),
         Pattern.compile("\\s+")
             .splitAsStream(values.getOrDefault(JAVA_OPTIONS, ""))
             .filter(option -> !option.isEmpty())
@@ -75,5 +84,15 @@ record NodeSettings(
               .formatted(key, text));
     }
     return bytes;
+  }
+
+  private static Duration parseTimeout(String text) {
+    long millis = Durations.parseMillis(text).orElse(0);
+    if (millis < MIN_TIMEOUT_MILLIS) {
+      throw new IllegalArgumentException(
+          "the setting %s must be a duration of at least 100ms, such as 30s, but is '%s'"
+              .formatted(CALLBACK_TIMEOUT, text));
+    }
+    return Duration.ofMillis(millis);
   }
 }

@@ -8,16 +8,21 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OutOfMemoryTest {
   /** Stands in for a worker whose component state grows without a limit. */
   static final class GrowingState {
+    private static final List<byte[]> STATE = new ArrayList<>();
+
     private GrowingState() {}
 
     public static void main(String[] arguments) {
+      Thread.setDefaultUncaughtExceptionHandler((_, failure) -> NodeServer.haltProcess(failure));
+      NodeServer.configureLogging();
       HeapMonitor monitor = new HeapMonitor();
-      List<byte[]> state = new ArrayList<>();
-      while (state.add(new byte[1 << 16])) {
+      while (STATE.add(new byte[1 << 16])) {
         monitor.checkUsage();
       }
     }
@@ -53,16 +58,17 @@ class OutOfMemoryTest {
   private static Process startJvm(Class<?> mainClass, String... options) throws IOException {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(NodeJvm.OUT_OF_MEMORY_OPTIONS);
     command.addAll(List.of(options));
     command.addAll(List.of("-XX:+UseSerialGC", "-Xmx64m", "-cp"));
     command.addAll(List.of(System.getProperty("java.class.path"), mainClass.getName()));
     return new ProcessBuilder(command).redirectErrorStream(true).start();
   }
 
-  @Test
-  void fullHeapEndsTheProcessWithTheCauseAndTheRemedy() throws Exception {
-    Process process = startJvm(GrowingState.class);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fullHeapEndsTheProcessWithTheCauseAndTheRemedy(boolean isWorker) throws Exception {
+    List<String> options = isWorker ? List.of() : NodeJvm.OUT_OF_MEMORY_OPTIONS;
+    Process process = startJvm(GrowingState.class, options.toArray(String[]::new));
     String log = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
 
     assertThat(process.waitFor()).isEqualTo(3);

@@ -1,5 +1,6 @@
 package io.sealflow.operators;
 
+import io.sealflow.protocol.engine.CallbackPolicy;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -29,6 +30,11 @@ public interface OperatorFactory {
   /** Returns whether {@link OperatorOptions#isSpeculative} may be set. */
   default boolean canSpeculate() {
     return false;
+  }
+
+  /** Returns a factory whose operators run custom code, if they have any, under {@code policy}. */
+  default OperatorFactory withCallbackPolicy(CallbackPolicy policy) {
+    return this;
   }
 
   StatefulOperator createOperator(OperatorOptions options, OperatorOutput output);

@@ -10,6 +10,7 @@ import io.sealflow.operators.custom.CustomFactory;
 import io.sealflow.operators.custom.ViolationException;
 import io.sealflow.operators.row.ErrorCode;
 import io.sealflow.operators.row.Rows;
+import io.sealflow.protocol.engine.CallbackPolicy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +27,7 @@ final class ComponentVerifier {
   private final CaseGenerator generator;
   private final ExperimentPlanner planner;
   private final VerificationOptions options;
+  private final CallbackPolicy policy;
   private long recordCount;
   private long outputCount;
   private long failureCount;
@@ -35,7 +37,9 @@ final class ComponentVerifier {
       Analysis analysis,
       Component.Custom component,
       ClassLoader classLoader,
-      VerificationOptions options) {
+      VerificationOptions options,
+      CallbackPolicy policy) {
+    this.policy = policy;
     this.options = options;
     signature = component.signature();
     TimerRules timerRules = analysis.getComponent(component.getName()).timerRules();
@@ -43,7 +47,7 @@ final class ComponentVerifier {
         OperatorOptions.DEFAULT.withTimerRules(
             new TimerRules(MAX_TIMER_CHAIN_LENGTH, timerRules.outputTimes()));
     InstrumentingLoader loader = new InstrumentingLoader(classLoader);
-    factory = CustomFactory.load(component, loader);
+    factory = CustomFactory.load(component, loader).withCallbackPolicy(policy);
     generator = new CaseGenerator(analysis.pipeline(), component, loader.getConstants(), options);
     planner = new ExperimentPlanner(signature, factory.isMergeable(), options.seed());
   }
@@ -169,6 +173,6 @@ final class ComponentVerifier {
   }
 
   private Outcome execute(Experiment.Run run) {
-    return Outcome.execute(signature, factory, operatorOptions, run);
+    return Outcome.execute(signature, factory, operatorOptions, policy, run);
   }
 }

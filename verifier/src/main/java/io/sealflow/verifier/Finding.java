@@ -12,6 +12,8 @@ public record Finding(Kind kind, String message, List<Trace> runs) {
   public enum Kind {
     /** The class cannot be loaded or configured. */
     CONFIGURATION,
+    /** A callback exceeds its time or memory. */
+    TIMEOUT,
     DETERMINISM,
     CHECKPOINT,
     CONFLUENCE,

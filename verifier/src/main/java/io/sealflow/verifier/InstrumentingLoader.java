@@ -1,10 +1,9 @@
 package io.sealflow.verifier;
 
+import io.sealflow.operators.guard.AbortInstrumentation;
+import io.sealflow.operators.guard.AbortPoints;
 import java.io.IOException;
 import java.io.InputStream;
-import java.lang.classfile.ClassFile;
-import java.lang.classfile.ClassHierarchyResolver;
-import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.instruction.ConstantInstruction;
@@ -25,7 +24,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class InstrumentingLoader extends ClassLoader {
   private static final List<String> SHARED_PREFIXES =
-      List.of("io.sealflow.api.", "org.slf4j.", SimulatedClock.class.getName());
+      List.of(
+          "io.sealflow.api.",
+          "org.slf4j.",
+          SimulatedClock.class.getName(),
+          AbortPoints.class.getName());
   private static final ClassDesc SIMULATED_CLOCK = ClassDesc.of(SimulatedClock.class.getName());
   private static final ClassDesc CLOCK = ClassDesc.of("java.time.Clock");
   private static final MethodTypeDesc RETURNS_LONG = MethodTypeDesc.of(ConstantDescs.CD_long);
@@ -57,22 +60,8 @@ final class InstrumentingLoader extends ClassLoader {
       if (input == null) {
         throw new ClassNotFoundException(name);
       }
-      ClassFile classFile =
-          ClassFile.of(
-              ClassFile.ClassHierarchyResolverOption.of(
-                  ClassHierarchyResolver.defaultResolver()
-                      .orElse(ClassHierarchyResolver.ofResourceParsing(source))));
-      byte[] original = input.readAllBytes();
-      byte[] bytes;
-      try {
-        bytes =
-            classFile.transformClass(
-                classFile.parse(original),
-                ClassTransform.transformingMethodBodies(this::rewriteElement));
-      } catch (IllegalArgumentException _) {
-        // A library class may name an absent optional dependency. It then reads the real clock.
-        bytes = original;
-      }
+      byte[] bytes =
+          AbortInstrumentation.instrumentClass(input.readAllBytes(), source, this::rewriteElement);
       return defineClass(name, bytes, 0, bytes.length);
     } catch (IOException exception) {
       throw new ClassNotFoundException(name, exception);

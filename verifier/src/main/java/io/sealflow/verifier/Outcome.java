@@ -6,10 +6,13 @@ import io.sealflow.operators.OperatorOptions;
 import io.sealflow.operators.custom.CustomFactory;
 import io.sealflow.operators.custom.CustomOperator;
 import io.sealflow.operators.custom.ViolationException;
+import io.sealflow.operators.guard.CallbackMonitor;
 import io.sealflow.operators.row.ErrorCode;
 import io.sealflow.operators.row.Rows;
 import io.sealflow.operators.testing.ComponentHarness;
 import io.sealflow.protocol.batch.BatchBuilder;
+import io.sealflow.protocol.engine.CallbackPolicy;
+import io.sealflow.protocol.engine.PoisonRecordException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,7 +31,11 @@ import java.util.stream.Stream;
 record Outcome(Map<String, List<String>> records, List<Throwable> failures) {
   /** Runs a new instance of the component on {@code run}, and closes all partitions. */
   static Outcome execute(
-      Signature signature, CustomFactory factory, OperatorOptions options, Experiment.Run run) {
+      Signature signature,
+      CustomFactory factory,
+      OperatorOptions options,
+      CallbackPolicy policy,
+      Experiment.Run run) {
     SimulatedClock.setMillis(run.clockMillis());
     List<Throwable> failures = new ArrayList<>();
     Supplier<ComponentHarness> harnesses =
@@ -41,16 +48,22 @@ record Outcome(Map<String, List<String>> records, List<Throwable> failures) {
     try {
       for (Step step : run.steps()) {
         switch (step.input()) {
-          case Step.RESTART -> instances.getLast().restartComponent();
+          case Step.RESTART ->
+              CallbackMonitor.runGuarded(
+                  policy, signature.name(), "a codec", instances.getLast()::restartComponent);
           case Step.SPLIT -> instances.add(harnesses.get());
           default -> instances.getLast().getOperator().process(step.input(), Rows.of(step.row()));
         }
       }
       if (instances.size() > 1) {
-        ((CustomOperator) instances.getFirst().getOperator())
-            .mergeState((CustomOperator) instances.getLast().getOperator());
+        CustomOperator target = (CustomOperator) instances.getFirst().getOperator();
+        CustomOperator source = (CustomOperator) instances.getLast().getOperator();
+        CallbackMonitor.runGuarded(
+            policy, signature.name(), "merge", () -> target.mergeState(source));
       }
       instances.getFirst().closePartitions();
+    } catch (PoisonRecordException exception) {
+      throw exception;
     } catch (RuntimeException exception) {
       errors.add("a codec or merge threw " + exception);
     }

@@ -5,7 +5,12 @@ import io.sealflow.analyzer.Analyzer;
 import io.sealflow.model.Component;
 import io.sealflow.model.Pipeline;
 import io.sealflow.operators.InvalidComponentException;
+import io.sealflow.protocol.engine.CallbackPolicy;
+import io.sealflow.protocol.engine.PoisonRecordException;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 
 /** Tests custom components against their annotations. A pass is evidence, not proof. */
 public final class Verifier {
@@ -38,12 +43,27 @@ public final class Verifier {
       return new VerificationReport.ComponentResult(
           component.getName(), 0, 0, 0, null, List.of("the component has no class"));
     }
+    CompletableFuture<VerificationReport.ComponentResult> result = new CompletableFuture<>();
+    CallbackPolicy policy =
+        new CallbackPolicy(
+            options.callbackTimeout(), List.of(), null, result::completeExceptionally);
+    // A callback that cannot be aborted keeps its thread, which must not keep the process alive.
+    result.completeAsync(
+        () ->
+            new ComponentVerifier(analysis, component, classLoader, options, policy)
+                .verifyComponent(),
+        task -> Thread.ofPlatform().name("verify-" + component.getName()).daemon().start(task));
     try {
-      return new ComponentVerifier(analysis, component, classLoader, options).verifyComponent();
-    } catch (InvalidComponentException exception) {
-      Finding finding =
-          new Finding(
-              Finding.Kind.CONFIGURATION, String.valueOf(exception.getMessage()), List.of());
+      return result.join();
+    } catch (CompletionException exception) {
+      Throwable cause = Objects.requireNonNull(exception.getCause());
+      Finding.Kind kind =
+          switch (cause) {
+            case InvalidComponentException _ -> Finding.Kind.CONFIGURATION;
+            case PoisonRecordException _ -> Finding.Kind.TIMEOUT;
+            default -> throw exception;
+          };
+      Finding finding = new Finding(kind, String.valueOf(cause.getMessage()), List.of());
       return new VerificationReport.ComponentResult(
           component.getName(), 0, 0, 0, finding, List.of());
     }

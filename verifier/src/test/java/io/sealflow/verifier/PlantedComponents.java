@@ -148,4 +148,14 @@ public final class PlantedComponents {
       emitValue(++count);
     }
   }
+
+  /** Never returns for a large amount. */
+  public static class EndlessLoop extends Base {
+    @Override
+    public void onRecord(Row row, State state) {
+      while (row.getLong(amount) > 1000) {
+        Thread.onSpinWait();
+      }
+    }
+  }
 }

@@ -7,6 +7,7 @@ import io.sealflow.model.load.PipelineLoader;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -67,6 +68,17 @@ class VerifierTest {
           .hasSizeBetween(minStepCount, 8);
       assertThat(finding.runs().stream().map(Finding.Trace::output)).doesNotHaveDuplicates();
     }
+  }
+
+  @Test
+  void endlessCallbackFailsWithTheComponentAndTheRecord() {
+    VerificationReport report =
+        Verifier.verifyPipeline(
+            PipelineLoader.loadText(PIPELINE.formatted("EndlessLoop", "events", "CR")),
+            getClass().getClassLoader(),
+            new VerificationOptions(1, 60, null, Map.of(), Duration.ofMillis(200)));
+    assertThat(report.render())
+        .contains("FAIL subject (timeout): component 'subject' ran for more than", "\"amount\":");
   }
 
   @Test

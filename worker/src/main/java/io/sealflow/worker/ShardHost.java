@@ -2,6 +2,7 @@ package io.sealflow.worker;
 
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.CorruptFileException;
+import io.sealflow.protocol.engine.PoisonRecordException;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.id.LogId;
@@ -41,7 +42,12 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   private final ShardScheduler.Task task;
   private final StateTransfer transfer;
   private final ShardReport report;
+  private final PoisonRecords poisonRecords;
   private ShardState state = new Loading();
+
+  /** Whether the uncommitted local output may include that of a record which is now skipped. */
+  private boolean hasVoidOutput;
+
   private boolean isClosed;
 
   ShardHost(
@@ -59,12 +65,26 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
             directory,
             resources.settings().diskReserveBytes() / 2);
     task = resources.scheduler().createTask(() -> callGuarded(this::runTurn));
+    poisonRecords = new PoisonRecords(context, store, resources.settings().callbackTimeout());
     report = new ShardReport(context, store, task, this::getState);
     transfer = new StateTransfer(context, store, resources.scheduler(), report, this);
   }
 
+  /** Ends the current run, if there is one, and starts another from the stored checkpoint. */
   void start() {
-    runGuarded(() -> store.loadManifest(() -> runGuarded(this::startReplica)));
+    runGuarded(
+        () -> {
+          closeReplica();
+          transfer.releaseFiles();
+          poisonRecords.load();
+          store.loadManifest(() -> runGuarded(this::startReplica));
+        });
+  }
+
+  void onSkipDecision() {
+    if (poisonRecords.hasNewDecision()) {
+      start();
+    }
   }
 
   void close() {
@@ -90,6 +110,9 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     report.onTick();
     transfer.onTick(isDiskShort || !resources.hasSpillSpace().getAsBoolean());
     task.setBackground(!transfer.isNeededForQuorum());
+    if (state instanceof Stopped stopped && stopped.marker() != null && transfer.isOvertaken()) {
+      startDownload("its peers have processed the record that stopped it");
+    }
     if (!(state instanceof Running running)) {
       return;
     }
@@ -114,13 +137,14 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   @Override
   public void onDiverged(LogId log, String detail) {
     String output = context.topology().outputs().get(log.group().index()).name();
-    stopReplica("output " + output + " is not deterministic: " + detail, null);
+    stopReplica("output " + output + " is not deterministic: " + detail, null, null);
   }
 
   @Override
   public void onDownloaded(Manifest manifest) {
     closeReplica();
     transfer.releaseFiles();
+    poisonRecords.deleteMarker();
     if (!context.getStage().mode().hasWrittenOutputs()) {
       List<LogId> logs = context.getOutputLogs();
       long[] committedOffsets = report.getCommittedOffsets();
@@ -129,8 +153,12 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
             .computedLogs()
             .discardUnverifiedEntries(
                 logs.get(index), committedOffsets[index], manifest.outputs().get(index));
+        if (hasVoidOutput) {
+          resources.journal().dropSuffix(logs.get(index), manifest.outputs().get(index).offset());
+        }
       }
     }
+    hasVoidOutput = false;
     Runnable install =
         () -> store.installStagedFiles(manifest, () -> runGuarded(this::startReplica));
     resources.journal().sync(store.guardCallback(install));
@@ -155,22 +183,24 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
 
   private void startReplica() {
     Manifest manifest = store.getManifest();
-    if (manifest != null && !manifest.fingerprint().equals(context.getFingerprint())) {
-      throw new IllegalStateException(
-          "the checkpoint belongs to pipeline %s, but pipeline %s is deployed"
-              .formatted(manifest.fingerprint(), context.getFingerprint()));
-    }
+    hasVoidOutput = !poisonRecords.isLocalStateValid(manifest);
     Frontier frontier = manifest == null ? context.getInitialFrontier() : manifest.frontier();
     List<OutputPosition> positions =
         manifest == null
             ? Collections.nCopies(context.getStage().outputs().size(), OutputPosition.START)
             : manifest.outputs();
     report.setCommittedOffsets(positions.stream().mapToLong(OutputPosition::offset).toArray());
-    if (ResumeOffsets.isExpired(context, frontier, positions)) {
+    if (hasVoidOutput) {
+      startDownload("it may have processed a record that has been skipped since");
+      transfer.deleteOwnCheckpoint();
+    } else if (ResumeOffsets.isExpired(context, frontier, positions)) {
       startDownload("it has no checkpoint within the retained input");
     } else if (manifest == null) {
       store.deleteCheckpoint();
       startRunning(createReplica(frontier, positions));
+    } else if (!manifest.fingerprint().equals(context.getFingerprint())) {
+      store.installManifest(
+          manifest.withFingerprint(context.getFingerprint()), () -> runGuarded(this::startReplica));
     } else {
       store.deleteUnusedFiles(List.of());
       SlicedIo slices =
@@ -182,7 +212,33 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
 
   private ShardReplica createReplica(Frontier frontier, List<OutputPosition> positions) {
     return new ShardReplica(
-        context, resources, pipeline, store.getDirectory(), frontier, positions);
+        context,
+        resources,
+        pipeline,
+        store.getDirectory(),
+        frontier,
+        positions,
+        poisonRecords.createPolicy(this::isRecordSkippable));
+  }
+
+  private boolean isRecordSkippable() {
+    ShardReplica replica = state.replica();
+    return replica == null || !replica.isRecomputing();
+  }
+
+  /**
+   * The first failure restarts the replica, which frees whatever the callback has retained. The new
+   * run stops before the callback.
+   */
+  private void onPoisonRecord(PoisonRecordException failure) {
+    if (poisonRecords.isKnown(failure.getRecord())) {
+      PoisonRecords.Marker marker = poisonRecords.getMarker();
+      stopReplica(PoisonRecords.describeMarker(marker), null, marker);
+    } else {
+      LOGGER.warn("{}: {}", context.getDescription(), failure.getMessage());
+      poisonRecords.writeMarker(failure, isRecordSkippable());
+      start();
+    }
   }
 
   private SlicedIo readState(Manifest manifest, DataInput input) throws IOException {
@@ -251,13 +307,17 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
       startDownload(String.valueOf(e.getMessage()));
       transfer.deleteOwnCheckpoint();
       return false;
+    } catch (PoisonRecordException e) {
+      onPoisonRecord(e);
+      return false;
     } catch (RuntimeException | LinkageError | AssertionError | StackOverflowError e) {
-      stopReplica(e.toString(), e);
+      stopReplica(e.toString(), e, null);
       return false;
     }
   }
 
-  private void stopReplica(String reason, @Nullable Throwable cause) {
+  private void stopReplica(
+      String reason, @Nullable Throwable cause, PoisonRecords.@Nullable Marker marker) {
     if (state instanceof Stopped || isClosed) {
       return;
     }
@@ -269,7 +329,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     if (download != null) {
       download.cancel();
     }
-    state = new Stopped(replica, alarm);
+    state = new Stopped(replica, alarm, marker);
     // The engine may be on the call stack.
     if (replica != null) {
       context.node().loop().execute(() -> runGuarded(replica::stop));

@@ -2,6 +2,7 @@ package io.sealflow.worker;
 
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchSizes;
+import io.sealflow.protocol.engine.CallbackPolicy;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.engine.SlicedIo;
@@ -57,7 +58,8 @@ final class ShardReplica implements Checkpointer.Target {
       CompiledPipeline pipeline,
       Disk directory,
       Frontier start,
-      List<OutputPosition> outputPositions) {
+      List<OutputPosition> outputPositions,
+      CallbackPolicy callbackPolicy) {
     this.context = context;
     memoryBudget = resources.memoryBudget();
     this.directory = directory;
@@ -65,7 +67,7 @@ final class ShardReplica implements Checkpointer.Target {
         pipeline.createEngine(
             context.id().stage(),
             context.id().shard(),
-            new StageEngine.Context(this::emitRows, directory, memoryBudget));
+            new StageEngine.Context(this::emitRows, directory, memoryBudget, callbackPolicy));
     steps = new StepRunner(context, engine, start.step(), this::emitMarkers);
     Stage.Mode mode = context.getStage().mode();
     int windowBytes = resources.settings().getFeedWindowBytes(context.topology());
@@ -156,6 +158,10 @@ final class ShardReplica implements Checkpointer.Target {
 
   boolean isOutputComplete() {
     return outputs.stream().allMatch(OutputLog::isComplete);
+  }
+
+  boolean isRecomputing() {
+    return outputs.stream().anyMatch(OutputLog::isRecomputing);
   }
 
   long getRepairedEntryCount() {

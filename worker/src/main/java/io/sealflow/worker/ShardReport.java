@@ -5,6 +5,7 @@ import io.sealflow.protocol.control.ShardStatus.GroupOffsets;
 import io.sealflow.protocol.env.Metrics;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogPosition;
+import io.sealflow.protocol.id.PoisonRecord;
 import io.sealflow.worker.ShardState.Running;
 import io.sealflow.worker.ShardState.Stopped;
 import io.sealflow.worker.checkpoint.CheckpointStore;
@@ -132,7 +133,7 @@ final class ShardReport {
         getReportedCheckpoint(state.replica()),
         getRebuildProgress(state.replica()),
         task.getBusyNanos(),
-        null,
+        getSkippableRecord(state),
         getAlarm(state));
   }
 
@@ -170,6 +171,11 @@ final class ShardReport {
     return rebuildWorkCount == 0 || replica == null
         ? rebuildWorkCount
         : rebuildWorkCount + replica.getRepairedEntryCount();
+  }
+
+  private static @Nullable PoisonRecord getSkippableRecord(ShardState state) {
+    PoisonRecords.Marker marker = state instanceof Stopped stopped ? stopped.marker() : null;
+    return marker != null && marker.isSkippable() ? marker.record() : null;
   }
 
   private @Nullable String getAlarm(ShardState state) {

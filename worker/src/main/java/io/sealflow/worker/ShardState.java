@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * Running     to Loading      the download has overtaken the replay
  * Downloading to Loading      the download is complete
  * any state   to Downloading  a local file is corrupt
+ * any state   to Loading      a callback has exceeded its limits, or a record is skipped
+ * Stopped     to Downloading  both peers have processed its poison record
  * any state   to Stopped      a failure that a restart would repeat
  * </pre>
  */
@@ -45,6 +47,11 @@ sealed interface ShardState {
       ShardReplica replica, Checkpointer checkpointer, @Nullable CheckpointDownload download)
       implements ShardState {}
 
-  /** The replica has failed, and still serves its committed output. */
-  record Stopped(@Nullable ShardReplica replica, String alarm) implements ShardState {}
+  /**
+   * The replica has failed, at the poison record {@code marker} if there is one. It still serves
+   * its committed output.
+   */
+  record Stopped(
+      @Nullable ShardReplica replica, String alarm, PoisonRecords.@Nullable Marker marker)
+      implements ShardState {}
 }

@@ -76,6 +76,11 @@ final class StateTransfer implements CheckpointDownload.Listener {
     return lag.isNeededForQuorum(getPosition());
   }
 
+  /** Returns whether both peers run and have a checkpoint beyond this replica's position. */
+  boolean isOvertaken() {
+    return lag.findNodesWithLaterCheckpoint(getPosition()).size() >= 2;
+  }
+
   /** Returns null unless the replica runs and can vote. */
   @Nullable ReplicaProgress getProgress() {
     if (!(owner.getState() instanceof Running running) || !running.replica().isOutputComplete()) {

@@ -142,6 +142,9 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
       hasPlacementChanged = true;
       node.loop().execute(this::updateShards);
     }
+    if (change.affects(RecordKey.Kind.SKIPPED_RECORDS)) {
+      shards.values().forEach(ShardHost::onSkipDecision);
+    }
     if (change.hasNewSteps()) {
       shards.values().forEach(ShardHost::onReady);
     }

@@ -1,5 +1,6 @@
 package io.sealflow.worker;
 
+import io.sealflow.protocol.engine.CallbackPolicy;
 import io.sealflow.protocol.topology.Topology;
 import java.time.Duration;
 
@@ -13,13 +14,15 @@ import java.time.Duration;
  *     also take at most 64 bytes of memory for each row of this limit.
  * @param diskReserveBytes the free space that spill files leave, besides room for a checkpoint. The
  *     default keeps the journal of an ingest role on the same disk open for marks.
+ * @param callbackTimeout after which a callback of a custom component stops its replica
  */
 public record WorkerSettings(
     long memoryBudgetBytes,
     Duration checkpointInterval,
     long orderBufferBytes,
     int maxPendingRows,
-    long diskReserveBytes) {
+    long diskReserveBytes,
+    Duration callbackTimeout) {
   private static final int MAX_FEED_WINDOW_BYTES = 16 << 20;
 
   public static final WorkerSettings DEFAULT =
@@ -33,5 +36,31 @@ public record WorkerSettings(
   /** Returns the size of the encoded chunks that may wait at a shard, for each of its feeds. */
   int getFeedWindowBytes(Topology topology) {
     return (int) Math.min(MAX_FEED_WINDOW_BYTES, memoryBudgetBytes / 2 / topology.feeds().size());
+  }
+
+  /** Creates settings with the default {@code callbackTimeout}. */
+  public WorkerSettings(
+      long memoryBudgetBytes,
+      Duration checkpointInterval,
+      long orderBufferBytes,
+      int maxPendingRows,
+      long diskReserveBytes) {
+    this(
+        memoryBudgetBytes,
+        checkpointInterval,
+        orderBufferBytes,
+        maxPendingRows,
+        diskReserveBytes,
+        CallbackPolicy.DEFAULT_TIMEOUT);
+  }
+
+  public WorkerSettings withCallbackTimeout(Duration timeout) {
+    return new WorkerSettings(
+        memoryBudgetBytes,
+        checkpointInterval,
+        orderBufferBytes,
+        maxPendingRows,
+        diskReserveBytes,
+        timeout);
   }
 }

@@ -74,7 +74,10 @@ public final class ShardEngine implements StageEngine {
   private List<TaskRunner> createRunners(StagePlan stagePlan, Context context) {
     List<Task> tasks = stagePlan.tasks();
     List<OperatorFactory> factories =
-        tasks.stream().map(task -> plan.catalog().createFactory(task.component())).toList();
+        tasks.stream()
+            .map(task -> plan.catalog().createFactory(task.component()))
+            .map(factory -> factory.withCallbackPolicy(context.callbackPolicy()))
+            .toList();
     Speculations speculations = stagePlan.speculations();
     Map<Integer, TaskRunner> created = new TreeMap<>();
     BiConsumer<Integer, TaskRunner.Sharing> create =

@@ -2,9 +2,11 @@ package io.sealflow.operators.custom;
 
 import io.sealflow.api.Component;
 import io.sealflow.operators.InvalidComponentException;
+import io.sealflow.operators.guard.AbortInstrumentation;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.classfile.CodeTransform;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -64,6 +66,7 @@ public final class ComponentJars extends ClassLoader {
     if (bytes == null) {
       throw new ClassNotFoundException(name);
     }
+    bytes = AbortInstrumentation.instrumentClass(bytes, this, CodeTransform.ACCEPT_ALL);
     return defineClass(name, bytes, 0, bytes.length);
   }
 

@@ -8,22 +8,44 @@ import io.sealflow.operators.InvalidComponentException;
 import io.sealflow.operators.OperatorFactory;
 import io.sealflow.operators.OperatorOptions;
 import io.sealflow.operators.OperatorOutput;
+import io.sealflow.operators.guard.CallbackMonitor;
 import io.sealflow.operators.keyed.OperatorContext;
+import io.sealflow.protocol.engine.CallbackPolicy;
+import io.sealflow.protocol.engine.PoisonRecordException;
 import java.lang.reflect.InvocationTargetException;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The factory of a custom component. Every operator gets its own instance of the class. */
 public final class CustomFactory implements OperatorFactory {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CustomFactory.class);
+
+  /** Loading happens once and may read a large resource, so it has more time than a callback. */
+  private static final CallbackPolicy LOADING_POLICY =
+      new CallbackPolicy(
+          Duration.ofSeconds(20), List.of(), null, stuck -> LOGGER.error("{}", stuck.getMessage()));
+
   private final Custom definition;
   private final Class<? extends Component> componentClass;
   private final List<BitSet> readColumns;
+  private final CallbackPolicy policy;
 
   private CustomFactory(Custom definition, Class<? extends Component> componentClass) {
     this.definition = definition;
     this.componentClass = componentClass;
     readColumns = configureInstance(TimerRules.DEFAULT).getReadColumns();
+    policy = CallbackPolicy.UNLIMITED;
+  }
+
+  private CustomFactory(CustomFactory original, CallbackPolicy policy) {
+    definition = original.definition;
+    componentClass = original.componentClass;
+    readColumns = original.readColumns;
+    this.policy = policy;
   }
 
   /** Loads the class and configures one instance, to learn which columns it reads. */
@@ -34,8 +56,15 @@ public final class CustomFactory implements OperatorFactory {
       throw new InvalidComponentException(prefix + " has no class, so it can only be analyzed");
     }
     try {
-      return new CustomFactory(
-          definition, ComponentJars.loadComponentClass(className, classLoader));
+      return CallbackMonitor.callGuarded(
+          LOADING_POLICY,
+          definition.getName(),
+          "its initializers or configure",
+          () ->
+              new CustomFactory(
+                  definition, ComponentJars.loadComponentClass(className, classLoader)));
+    } catch (PoisonRecordException exception) {
+      throw new InvalidComponentException(String.valueOf(exception.getMessage()), exception);
     } catch (InvalidComponentException exception) {
       throw new InvalidComponentException(prefix + ": " + exception.getMessage(), exception);
     }
@@ -66,6 +95,11 @@ public final class CustomFactory implements OperatorFactory {
         binding.slotTypes, binding.hasTimers(), binding.getTimeToLiveMillis() > 0);
   }
 
+  @Override
+  public CustomFactory withCallbackPolicy(CallbackPolicy newPolicy) {
+    return new CustomFactory(this, newPolicy);
+  }
+
   public boolean isMergeable() {
     return MergeableComponent.class.isAssignableFrom(componentClass);
   }
@@ -80,7 +114,7 @@ public final class CustomFactory implements OperatorFactory {
       OperatorOptions options, OperatorOutput output, Consumer<Throwable> failureListener) {
     OperatorContext context = new OperatorContext(definition.signature(), options, output);
     CustomLogic logic =
-        new CustomLogic(configureInstance(options.timerRules()), context, failureListener);
+        new CustomLogic(configureInstance(options.timerRules()), context, policy, failureListener);
     return new CustomOperator(context, readColumns, logic);
   }
 

@@ -14,6 +14,7 @@ import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.engine.CallbackPolicy;
 import io.sealflow.protocol.engine.SlicedIo;
 import java.util.List;
 import java.util.function.Consumer;
@@ -30,6 +31,7 @@ final class CustomLogic implements OperatorLogic {
   private final ComponentBinding binding;
   private final Component component;
   private final Invocation invocation;
+  private final CallbackGuard guard;
   private final Consumer<Throwable> failureListener;
   private final boolean[] isWriter;
   private final StateLayout.Flag hasState;
@@ -38,13 +40,17 @@ final class CustomLogic implements OperatorLogic {
   private final PartitionTable table;
 
   CustomLogic(
-      ComponentBinding binding, OperatorContext context, Consumer<Throwable> failureListener) {
+      ComponentBinding binding,
+      OperatorContext context,
+      CallbackPolicy policy,
+      Consumer<Throwable> failureListener) {
     this.context = context;
     this.binding = binding;
     this.failureListener = failureListener;
     component = binding.instance;
     invocation = binding.invocation;
     Signature signature = context.getSignature();
+    guard = new CallbackGuard(policy, signature, context.getGate().getSchema(), invocation);
     isWriter = new boolean[signature.inputs().size()];
     signature.getWriters().forEach(input -> isWriter[signature.inputs().indexOf(input)] = true);
     hasState = binding.layout.addFlag();
@@ -252,6 +258,9 @@ final class CustomLogic implements OperatorLogic {
 
   /** Returns the error of the callback, or null if it succeeded. */
   private @Nullable ErrorCode invokeCallback() {
+    if (!guard.beginCallback()) {
+      return ErrorCode.POISON_RECORD;
+    }
     try {
       if (invocation.callback == Invocation.Callback.RECORD) {
         component.onRecord(invocation.record, state);
@@ -261,12 +270,9 @@ final class CustomLogic implements OperatorLogic {
         component.onClose(state);
       }
       state.commitChanges();
-      endCallback(true);
-      return null;
-    } catch (OutOfMemoryError error) {
-      // It depends on the node and not on the record, so an error row would differ among replicas.
-      throw error;
     } catch (Throwable failure) {
+      // This throws for a failure that depends on the node, whose error row would differ.
+      guard.endCallback(failure);
       state.rollBackChanges();
       endCallback(false);
       failureListener.accept(failure);
@@ -274,6 +280,9 @@ final class CustomLogic implements OperatorLogic {
           ? violation.getCode()
           : ErrorCode.COMPONENT_EXCEPTION;
     }
+    guard.endCallback(null);
+    endCallback(true);
+    return null;
   }
 
   private void endCallback(boolean isSuccessful) {

@@ -16,6 +16,8 @@ public enum ErrorCode {
   INVALID_OUTPUT,
   /** The strings of a record that would be stored in an output log exceed the limit. */
   RECORD_TOO_LARGE,
+  /** An operator has skipped the record, because a callback exceeded its limits on it. */
+  POISON_RECORD,
   /** A partition's timers kept setting further timers, up to the limit of such a chain. */
   TIMER_CHAIN_TOO_LONG
 }

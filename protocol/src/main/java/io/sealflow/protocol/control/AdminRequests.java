@@ -111,6 +111,15 @@ public final class AdminRequests implements MessageCatalog {
     }
   }
 
+  /** Sends the poison record {@code id} to the sink errors, in each shard that it has stopped. */
+  @MessageType(id = 441, senders = Role.ADMIN)
+  public record SkipRecord(String id) implements ControlRequest<Done> {
+    @Override
+    public Class<Done> getReplyType() {
+      return Done.class;
+    }
+  }
+
   /** Asks any node directly, not through a call, for its {@link NodeStatus}. */
   @MessageType(id = 238, senders = Role.CONSUMER)
   public record GetNodeStatus(long queryId) implements Message {}

@@ -29,7 +29,16 @@ public interface StageEngine extends AutoCloseable {
    *     syncs them for a checkpoint, and deletes those that neither the engine nor a checkpoint
    *     uses.
    */
-  record Context(Emitter emitter, Disk spillDirectory, MemoryBudget memoryBudget) {}
+  record Context(
+      Emitter emitter,
+      Disk spillDirectory,
+      MemoryBudget memoryBudget,
+      CallbackPolicy callbackPolicy) {
+    /** Creates a context that does not limit callbacks. */
+    public Context(Emitter emitter, Disk spillDirectory, MemoryBudget memoryBudget) {
+      this(emitter, spillDirectory, memoryBudget, CallbackPolicy.UNLIMITED);
+    }
+  }
 
   /**
    * Accepts rows of a feed. Always succeeds, if necessary by spilling. Retains no array of them.

@@ -23,6 +23,7 @@ public sealed interface MetadataRecord
         Timeline,
         PipelineVersion,
         Replacement,
-        Handover {
+        Handover,
+        SkippedRecords {
   RecordKey getKey();
 }

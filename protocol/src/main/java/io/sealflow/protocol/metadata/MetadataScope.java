@@ -22,6 +22,7 @@ public enum MetadataScope {
           RETENTION_SAMPLE,
           RETENTION_CLOCK,
           RETIRED_PRODUCER,
+          SKIPPED_RECORDS,
           REPLACEMENT,
           HANDOVER ->
           this == NODE;

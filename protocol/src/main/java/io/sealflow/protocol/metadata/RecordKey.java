@@ -27,7 +27,8 @@ public record RecordKey(Kind kind, int first, int second, String name)
     TIMELINE,
     PIPELINE_VERSION,
     REPLACEMENT,
-    HANDOVER
+    HANDOVER,
+    SKIPPED_RECORDS
   }
 
   private static final Comparator<RecordKey> ORDER =

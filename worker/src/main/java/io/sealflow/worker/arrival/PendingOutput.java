@@ -3,8 +3,8 @@ package io.sealflow.worker.arrival;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchCodec;
 import io.sealflow.protocol.batch.BatchSizes;
+import io.sealflow.protocol.engine.Hashes;
 import io.sealflow.protocol.log.LogEntry;
-import io.sealflow.worker.shard.Hashes;
 import java.nio.ByteBuffer;
 
 /**

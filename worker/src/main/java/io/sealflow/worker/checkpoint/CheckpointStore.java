@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * other names. Creating the staged manifest is its atomic step; the renames that follow are
  * repeated after a crash.
  *
- * <pre>manifest: checksum(4) version(4) record</pre>
+ * <pre>manifest, poison-record: checksum(4) version(4) record</pre>
  */
 public final class CheckpointStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointStore.class);
@@ -40,6 +40,7 @@ public final class CheckpointStore {
   private static final String MANIFEST_NAME = "manifest";
   private static final String TEMPORARY_NAME = "manifest.tmp";
   private static final String STAGED_MANIFEST_NAME = "manifest.staged";
+  private static final String MARKER_NAME = "poison-record";
   private static final String STAGED_PREFIX = "staged-";
 
   private final EventLoop loop;
@@ -82,6 +83,7 @@ public final class CheckpointStore {
    * @throws IllegalStateException if it has an unknown format
    */
   public void loadManifest(Runnable onLoaded) {
+    manifest = null;
     Manifest staged = readManifest(STAGED_MANIFEST_NAME);
     Manifest stored = staged == null ? readManifest(MANIFEST_NAME) : staged;
     if (stored == null) {
@@ -116,7 +118,7 @@ public final class CheckpointStore {
     directory.delete(STAGED_MANIFEST_NAME);
     directory.delete(MANIFEST_NAME);
     directory.listNames().stream()
-        .filter(name -> !name.startsWith(STAGED_PREFIX))
+        .filter(name -> !name.startsWith(STAGED_PREFIX) && !name.equals(MARKER_NAME))
         .forEach(directory::delete);
   }
 
@@ -125,6 +127,7 @@ public final class CheckpointStore {
     Set<String> names = new TreeSet<>(directory.listNames());
     names.remove(MANIFEST_NAME);
     names.remove(TEMPORARY_NAME);
+    names.remove(MARKER_NAME);
     usedNames.forEach(names::remove);
     getStagedNames().forEach(names::remove);
     if (manifest != null) {
@@ -154,6 +157,20 @@ public final class CheckpointStore {
                 }));
   }
 
+  /** Returns what {@link #writeMarker} has stored, or null. */
+  public byte @Nullable [] readMarker() {
+    return readRecord(MARKER_NAME);
+  }
+
+  /** Stores the description of a poison record. It is not synced, since it only saves time. */
+  public void writeMarker(byte[] record) {
+    writeRecord(MARKER_NAME, record).close();
+  }
+
+  public void deleteMarker() {
+    directory.delete(MARKER_NAME);
+  }
+
   StateFileWriter createStateFile(SlicedIo.ItemPart<DataOutput> encoder) {
     String name = "state-" + Long.toHexString(loop.getRandom().nextLong());
     return new StateFileWriter(directory, name, this::getUsableBytes, encoder);
@@ -176,7 +193,7 @@ public final class CheckpointStore {
   }
 
   /** Makes {@code newManifest}, whose files are durable, the current checkpoint. */
-  void installManifest(Manifest newManifest, Runnable onInstalled) {
+  public void installManifest(Manifest newManifest, Runnable onInstalled) {
     writeManifest(
         MANIFEST_NAME,
         newManifest,
@@ -273,13 +290,8 @@ public final class CheckpointStore {
   }
 
   private void writeManifest(String name, Manifest written, Runnable onDurable) {
-    byte[] record = RecordCodec.of(Manifest.class).encode(written);
-    ByteBuffer bytes = ByteBuffer.allocate(HEADER_BYTES + record.length);
-    bytes.putInt(0).putInt(FORMAT_VERSION).put(record).flip();
-    bytes.putInt(0, computeChecksum(bytes));
-    try (DiskFile file = directory.openFile(TEMPORARY_NAME)) {
-      file.truncate(0);
-      file.write(0, bytes);
+    try (DiskFile file =
+        writeRecord(TEMPORARY_NAME, RecordCodec.of(Manifest.class).encode(written))) {
       file.sync(
           guardCallback(
               () -> {
@@ -290,6 +302,22 @@ public final class CheckpointStore {
   }
 
   private @Nullable Manifest readManifest(String name) {
+    byte[] record = readRecord(name);
+    return record == null ? null : RecordCodec.of(Manifest.class).decode(record);
+  }
+
+  /** Returns the file, which the caller closes. */
+  private DiskFile writeRecord(String name, byte[] record) {
+    ByteBuffer bytes = ByteBuffer.allocate(HEADER_BYTES + record.length);
+    bytes.putInt(0).putInt(FORMAT_VERSION).put(record).flip();
+    bytes.putInt(0, computeChecksum(bytes));
+    DiskFile file = directory.openFile(name);
+    file.truncate(0);
+    file.write(0, bytes);
+    return file;
+  }
+
+  private byte @Nullable [] readRecord(String name) {
     if (!directory.listNames().contains(name)) {
       return null;
     }
@@ -299,7 +327,7 @@ public final class CheckpointStore {
       file.read(0, bytes);
     }
     if (bytes.capacity() < HEADER_BYTES || bytes.getInt(0) != computeChecksum(bytes)) {
-      LOGGER.warn("{}: the checkpoint manifest is corrupt", description);
+      LOGGER.warn("{}: the file {} is corrupt", description, name);
       return null;
     }
     int version = bytes.getInt(Integer.BYTES);
@@ -308,8 +336,7 @@ public final class CheckpointStore {
           "the checkpoint has format version %d, but this release reads only version %d"
               .formatted(version, FORMAT_VERSION));
     }
-    return RecordCodec.of(Manifest.class)
-        .decode(Arrays.copyOfRange(bytes.array(), HEADER_BYTES, bytes.capacity()));
+    return Arrays.copyOfRange(bytes.array(), HEADER_BYTES, bytes.capacity());
   }
 
   private static int computeChecksum(ByteBuffer manifestBytes) {

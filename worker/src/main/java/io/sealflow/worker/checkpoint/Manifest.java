@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
  * The description of a checkpoint. A stored manifest implies that its files are durable and that
  * the output up to it is committed.
  *
- * @param fingerprint identifies the deployed pipeline
+ * @param fingerprint identifies the pipeline version and the records that the shard skips
  * @param outputs in the order of the stage's outputs
  * @param files the state file, followed by the engine's spill files
  */
@@ -28,6 +28,10 @@ public record Manifest(
 
   public List<String> getFileNames() {
     return files.stream().map(StoredFile::name).toList();
+  }
+
+  public Manifest withFingerprint(String newFingerprint) {
+    return new Manifest(newFingerprint, frontier, outputs, files);
   }
 
   public long getSizeBytes() {

@@ -2,12 +2,12 @@ package io.sealflow.worker.computed;
 
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchCodec;
+import io.sealflow.protocol.engine.Hashes;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.storage.journal.Journal;
 import io.sealflow.worker.computed.ComputedLogMessages.RepairReply;
 import io.sealflow.worker.computed.ComputedLogMessages.Vote;
-import io.sealflow.worker.shard.Hashes;
 import io.sealflow.worker.shard.OutputLog;
 import io.sealflow.worker.shard.OutputPosition;
 import io.sealflow.worker.shard.ShardContext;
@@ -85,7 +85,8 @@ final class ComputedLog implements OutputLog {
   }
 
   /** Stored entries are replaced, and may be committed only once they are computed again. */
-  private boolean isRecomputing() {
+  @Override
+  public boolean isRecomputing() {
     return end.offset() < journal.getEndOffset(log);
   }
 

@@ -53,6 +53,11 @@ public interface OutputLog {
     return true;
   }
 
+  /** Returns whether an earlier run has stored entries that this one has not yet computed. */
+  default boolean isRecomputing() {
+    return false;
+  }
+
   /** Returns the number of entries that this replica has fetched from peers. */
   default long getRepairedEntryCount() {
     return 0;

@@ -6,11 +6,12 @@ import io.sealflow.protocol.id.GroupPosition;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.PipelineVersion;
+import io.sealflow.protocol.metadata.SkippedRecords;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
 import io.sealflow.protocol.wire.Message;
 import java.util.List;
-import java.util.Objects;
 
 /** The environment of one shard replica. */
 public record ShardContext(
@@ -33,9 +34,22 @@ public record ShardContext(
     return topology.stages().get(id.stage());
   }
 
-  /** Identifies the pipeline to which the shard's checkpoints belong. */
+  public PipelineVersion getVersion() {
+    return metadata.getVersions().getVersionOfStage(id.stage());
+  }
+
+  public List<SkippedRecords.Decision> getSkipDecisions() {
+    return SkippedRecords.getDecisions(metadata, id.stage(), id.shard());
+  }
+
+  /** Identifies the computation to which the shard's checkpoints belong. */
   public String getFingerprint() {
-    return Objects.requireNonNull(metadata.getDeployment()).fingerprint();
+    return getFingerprint(getSkipDecisions().size());
+  }
+
+  /** Returns the fingerprint after the first {@code skipCount} decisions to skip a record. */
+  public String getFingerprint(int skipCount) {
+    return getVersion().fingerprint() + (skipCount == 0 ? "" : "+" + skipCount);
   }
 
   public LogId getOutputLog(int output) {

@@ -1,4 +1,4 @@
-package io.sealflow.worker.shard;
+package io.sealflow.protocol.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

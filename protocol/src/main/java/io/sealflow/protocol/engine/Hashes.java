@@ -1,4 +1,4 @@
-package io.sealflow.worker.shard;
+package io.sealflow.protocol.engine;
 
 import io.sealflow.api.FieldType;
 import io.sealflow.protocol.batch.Batch;

@@ -1,0 +1,219 @@
+package io.sealflow.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sealflow.api.Component;
+import io.sealflow.api.Configuration;
+import io.sealflow.api.InputField;
+import io.sealflow.api.LongSlot;
+import io.sealflow.api.Output;
+import io.sealflow.api.Row;
+import io.sealflow.api.State;
+import io.sealflow.client.AdminClient;
+import io.sealflow.client.ConsumerOptions;
+import io.sealflow.client.Producer;
+import io.sealflow.client.ProducerOptions;
+import io.sealflow.client.SealflowClient;
+import io.sealflow.client.SinkBatch;
+import io.sealflow.client.SinkConsumer;
+import io.sealflow.engine.PipelineCompiler;
+import io.sealflow.planner.Bundles;
+import io.sealflow.protocol.batch.BatchBuilder;
+import io.sealflow.protocol.control.ClusterStatus;
+import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.env.NodeSpec;
+import io.sealflow.protocol.topology.Bundle;
+import io.sealflow.simulator.SimulatedNode;
+import io.sealflow.simulator.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A record on which a callback exceeds its limits stops one shard, until an operator skips it. */
+class PoisonRecordTest {
+  private static final long HOUR = 3_600_000;
+  private static final long POISON_ID = 13;
+  private static final String PIPELINE =
+      """
+      pipeline: poison
+      sources:
+        events:
+          fields: {time: timestamp, id: int64}
+          derived: {hour: "window(time, '1h')"}
+          seal: [hour]
+          producers: 1
+          session_timeout: never
+      components:
+        subject:
+          type: custom
+          class: io.sealflow.node.PoisonRecordTest$Counter
+          parameters: {counts: %s}
+          inputs: {events: events}
+          outputs: {out: {id: int64, number: int64}}
+          %s
+        totals: {type: aggregate, input: events, by: [hour, id], compute: {event_count: count(*)}}
+      sinks: [subject.out, totals]
+      """;
+
+  /** The number of further callbacks on {@link #POISON_ID} that fail; one for each replica. */
+  private static final AtomicInteger REMAINING_FAILURES = new AtomicInteger();
+
+  /** The ways in which a shard takes its input. */
+  enum Placement {
+    NONE("paths: [{from: events, to: out, label: CR}]"),
+    SEAL("order_by: [id]\n    paths: [{from: events, to: out, label: OW, gate: [hour]}]"),
+    ORDER("paths: [{from: events, to: out, label: OW, gate: []}]");
+
+    final String yaml;
+
+    Placement(String yaml) {
+      this.yaml = yaml;
+    }
+  }
+
+  /** Emits each id, and numbers the records if the parameter {@code counts} is set. */
+  public static final class Counter implements Component {
+    private InputField id;
+    private LongSlot count;
+    private Output out;
+
+    @Override
+    public void configure(Configuration configuration) {
+      id = configuration.getInput("events").getField("id");
+      count =
+          configuration.getParameters().get("counts").equals(true)
+              ? configuration.declareLong()
+              : null;
+      out = configuration.getOutput("out");
+    }
+
+    @Override
+    public void onRecord(Row row, State state) {
+      if (row.getLong(id) == POISON_ID && REMAINING_FAILURES.getAndDecrement() > 0) {
+        throw new OutOfMemoryError("Requested array size exceeds VM limit");
+      }
+      if (count != null) {
+        state.setLong(count, state.getLong(count) + 1);
+      }
+      out.setLong(out.getField("id"), row.getLong(id));
+      out.setLong(out.getField("number"), count == null ? 0 : state.getLong(count)).emit();
+    }
+  }
+
+  private final Simulation simulation = new Simulation(1);
+  private final List<NodeSpec> nodes = ClusterLayout.DEFAULT.createNodes();
+  private final SealflowClient client =
+      new AssembledCluster(simulation, nodes).connect(simulation.addClient());
+  private final AdminClient admin = client.getAdminClient();
+  private Producer producer;
+
+  @ParameterizedTest
+  @EnumSource
+  void shardStopsAcrossRestartsUntilTheRecordIsSkipped(Placement placement) {
+    startPipeline(placement, 100);
+    getWorkers().forEach(SimulatedNode::restart);
+    sendHour(2);
+    assertThat(REMAINING_FAILURES).as("one callback on each replica").hasValue(97);
+    assertThat(getAlarms())
+        .hasSize(3)
+        .allMatch(alarm -> alarm.contains("component 'subject'") && alarm.contains("\"id\":13"));
+    assertThat(readColumn("totals", "event_count")).hasSize(30);
+    assertThatThrownBy(() -> await(admin.skipRecord("0123"))).hasMessageContaining("0123");
+
+    skipRecord();
+    getWorkers().forEach(SimulatedNode::restart);
+    assertResults(placement, true);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void replicaThatHasProcessedASkippedRecordDiscardsItsResult(Placement placement) {
+    startPipeline(placement, 2);
+    assertThat(getAlarms()).hasSize(2);
+    skipRecord();
+    sendHour(2);
+    assertResults(placement, true);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void replicaThatFailsAloneCopiesAPeerAndSkipsNothing(Placement placement) {
+    startPipeline(placement, 1);
+    sendHour(2);
+    assertResults(placement, false);
+  }
+
+  private void startPipeline(Placement placement, int failureCount) {
+    REMAINING_FAILURES.set(failureCount);
+    Bundle bundle =
+        Bundles.create(PIPELINE.formatted(placement != Placement.NONE, placement.yaml), Map.of());
+    await(admin.deploy(bundle, new PipelineCompiler().compile(bundle).getTopology()));
+    producer = await(client.openProducer(ProducerOptions.of("events", "0")));
+    sendHour(0);
+    sendHour(1);
+  }
+
+  private void sendHour(int hour) {
+    BatchBuilder events = new BatchBuilder(producer.getSchema());
+    LongStream.range(10L * hour, 10L * hour + 10)
+        .forEach(id -> events.addRow(List.of(hour * HOUR, id)));
+    await(producer.sendBatch(events.build()));
+    await(producer.seal((hour + 1) * HOUR));
+    simulation.runFor(Duration.ofSeconds(10));
+  }
+
+  private void skipRecord() {
+    String id = getAlarms().getFirst().replaceAll(".*skip-record (\\w+).*", "$1");
+    await(admin.skipRecord(id));
+    await(admin.skipRecord(id));
+    simulation.runFor(Duration.ofSeconds(5));
+  }
+
+  private void assertResults(Placement placement, boolean isSkipped) {
+    simulation.runFor(Duration.ofSeconds(5));
+    await(admin.waitUntilReplicated(Duration.ofSeconds(30)));
+    assertThat(getAlarms()).isEmpty();
+    assertThat(getWorkers()).allMatch(worker -> worker.getMetric("sealflow_shard_mismatch") == 0);
+    assertThat(readColumn("subject.out", "id"))
+        .containsExactlyInAnyOrderElementsOf(
+            LongStream.range(0, 30).filter(id -> !isSkipped || id != POISON_ID).boxed().toList());
+    assertThat(readColumn("errors", "code"))
+        .isEqualTo(isSkipped ? List.of("POISON_RECORD") : List.of());
+    if (placement == Placement.ORDER) {
+      assertThat(readColumn("subject.out", "number")).endsWith(isSkipped ? 29L : 30L);
+    }
+  }
+
+  private List<String> getAlarms() {
+    return await(admin.getStatus()).alarms().stream().map(ClusterStatus.Alarm::message).toList();
+  }
+
+  private List<SimulatedNode> getWorkers() {
+    return simulation.getNodes().stream()
+        .filter(node -> node.getSpec().roles().contains(NodeRole.WORKER))
+        .toList();
+  }
+
+  private List<Object> readColumn(String sink, String column) {
+    SinkConsumer consumer = await(client.openConsumer(ConsumerOptions.of(sink)));
+    List<Object> values = new ArrayList<>();
+    simulation.runFor(Duration.ofSeconds(2));
+    for (SinkBatch batch; (batch = HourlyTotalsJob.pollBatch(consumer)) != null; ) {
+      for (int row = 0; row < batch.getRowCount(); row++) {
+        values.add(batch.getColumn(column).getObject(row));
+      }
+    }
+    return values;
+  }
+
+  private <T> T await(CompletableFuture<T> future) {
+    return simulation.runUntilDone(future, Duration.ofMinutes(2));
+  }
+}

@@ -1,0 +1,137 @@
+package io.sealflow.operators.custom;
+
+import io.sealflow.api.FieldType;
+import io.sealflow.api.Schema;
+import io.sealflow.model.Signature;
+import io.sealflow.operators.ErrorReporter;
+import io.sealflow.operators.guard.CallbackMonitor;
+import io.sealflow.operators.guard.GuardedCode;
+import io.sealflow.operators.row.Rows;
+import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.engine.CallbackPolicy;
+import io.sealflow.protocol.engine.Hashes;
+import io.sealflow.protocol.engine.PoisonRecordException;
+import io.sealflow.protocol.id.PoisonRecord;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Applies a {@link CallbackPolicy} to the callbacks of one custom operator. */
+final class CallbackGuard implements GuardedCode {
+  private static final int MAX_DESCRIPTION_LENGTH = 1000;
+
+  private final CallbackPolicy policy;
+  private final Signature signature;
+  private final Schema keySchema;
+  private final Invocation invocation;
+
+  /** The sorted hashes of the component's skipped and known records. */
+  private final long[] listedHashes;
+
+  private CallbackMonitor monitor = CallbackMonitor.getCurrent();
+
+  CallbackGuard(
+      CallbackPolicy policy, Signature signature, Schema keySchema, Invocation invocation) {
+    this.policy = policy;
+    this.signature = signature;
+    this.keySchema = keySchema;
+    this.invocation = invocation;
+    listedHashes =
+        Stream.concat(policy.skippedRecords().stream(), Stream.ofNullable(policy.knownRecord()))
+            .filter(record -> record.component().equals(signature.name()))
+            .mapToLong(PoisonRecord::hash)
+            .sorted()
+            .toArray();
+  }
+
+  /**
+   * Begins the invocation's callback, or returns false if it is to be skipped.
+   *
+   * @throws PoisonRecordException if it is known to exceed the limits
+   */
+  boolean beginCallback() {
+    if (listedHashes.length > 0 && Arrays.binarySearch(listedHashes, computeHash()) >= 0) {
+      PoisonRecord known = policy.knownRecord();
+      if (known != null && known.equals(describeCallback())) {
+        throw new PoisonRecordException(known, "has exceeded its limits before");
+      }
+      return false;
+    }
+    if (!monitor.isCurrent()) {
+      monitor = CallbackMonitor.getCurrent();
+    }
+    monitor.beginCallback(this);
+    return true;
+  }
+
+  /** See {@link CallbackMonitor#endCallback}. */
+  void endCallback(@Nullable Throwable failure) {
+    monitor.endCallback(failure);
+  }
+
+  @Override
+  public CallbackPolicy getPolicy() {
+    return policy;
+  }
+
+  @Override
+  public PoisonRecord describeCallback() {
+    Signature.Input input = signature.inputs().get(invocation.input);
+    String description =
+        switch (invocation.callback) {
+          case RECORD -> "the record of input '" + input.name() + "' " + formatRow(input.schema());
+          case TIMER ->
+              "the timer at %s of partition %s"
+                  .formatted(Instant.ofEpochMilli(invocation.timeMillis), formatRow(keySchema));
+          case CLOSE, NONE -> "the close of partition " + formatRow(keySchema);
+        };
+    if (description.codePointCount(0, description.length()) > MAX_DESCRIPTION_LENGTH) {
+      description =
+          description.substring(0, description.offsetByCodePoints(0, MAX_DESCRIPTION_LENGTH))
+              + "...";
+    }
+    return new PoisonRecord(signature.name(), computeHash(), description);
+  }
+
+  private String formatRow(Schema schema) {
+    return ErrorReporter.formatRow(schema, getView().getRows(), invocation.row);
+  }
+
+  private ValuesView getView() {
+    return invocation.callback == Invocation.Callback.RECORD ? invocation.record : invocation.key;
+  }
+
+  /** The metadata stores this hash for skipped records, so it is part of that format. */
+  private long computeHash() {
+    long hash =
+        switch (invocation.callback) {
+          case RECORD -> Hashes.combine(1, invocation.input);
+          case TIMER -> Hashes.combine(2, invocation.timeMillis);
+          case CLOSE, NONE -> 3;
+        };
+    ValuesView view = getView();
+    Rows rows = view.getRows();
+    for (int index = 0; index < rows.getColumnCount(); index++) {
+      if (rows.hasColumn(index)) {
+        hash = addValue(hash, view.getColumn(index), invocation.row);
+      }
+    }
+    return hash;
+  }
+
+  private static long addValue(long previous, Column column, int row) {
+    if (column.isNull(row)) {
+      return Hashes.combine(previous, 0);
+    }
+    long hash = Hashes.combine(previous, 1);
+    if (column.type() != FieldType.STRING) {
+      return Hashes.combine(hash, column.values()[row]);
+    }
+    String text = column.getString(row);
+    for (int index = 0; index < text.length(); index++) {
+      hash = Hashes.combine(hash, text.charAt(index));
+    }
+    return Hashes.combine(hash, -1L - text.length());
+  }
+}

@@ -1,0 +1,188 @@
+package io.sealflow.operators.guard;
+
+import io.sealflow.protocol.engine.CallbackPolicy;
+import io.sealflow.protocol.engine.PoisonRecordException;
+import io.sealflow.protocol.id.PoisonRecord;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shows the {@link Watchdog} which callback a thread is running, and receives its abort. A callback
+ * costs two stores and one load; it reads no clock.
+ */
+public final class CallbackMonitor {
+  private static final ThreadLocal<CallbackMonitor> MONITORS =
+      ThreadLocal.withInitial(() -> Watchdog.addMonitor(new CallbackMonitor()));
+  private static final VarHandle SEQUENCE = findSequenceHandle();
+
+  /** Unwinds the stack of an aborted callback. */
+  private static final class AbortError extends Error {
+    private static final long serialVersionUID = 1;
+  }
+
+  private record Abort(long sequence, String reason) {}
+
+  /**
+   * A class whose initializer was aborted stays unusable in this process, although it may work on
+   * other replicas.
+   */
+  private static volatile boolean hasAbortedInitializer;
+
+  final Thread thread = Thread.currentThread();
+
+  /** Odd while a callback runs. Its release store publishes {@link #code} and the invocation. */
+  private long sequence;
+
+  private @Nullable GuardedCode code;
+  private volatile @Nullable Abort abort;
+
+  private CallbackMonitor() {}
+
+  /** Returns the monitor of the calling thread. */
+  public static CallbackMonitor getCurrent() {
+    return MONITORS.get();
+  }
+
+  /**
+   * Runs rarely used component code, such as {@code configure}, under the limits of {@code policy}.
+   *
+   * @throws PoisonRecordException if it exceeds them
+   */
+  public static <T> T callGuarded(
+      CallbackPolicy policy, String component, String description, Supplier<T> action) {
+    record NamedCode(CallbackPolicy getPolicy, PoisonRecord describeCallback)
+        implements GuardedCode {}
+    CallbackMonitor monitor = getCurrent();
+    if (isInCallback(monitor.sequence)) {
+      return action.get();
+    }
+    monitor.beginCallback(new NamedCode(policy, new PoisonRecord(component, 0, description)));
+    T result;
+    try {
+      result = action.get();
+    } catch (RuntimeException | Error failure) {
+      monitor.endCallback(failure);
+      throw failure;
+    }
+    monitor.endCallback(null);
+    return result;
+  }
+
+  /** See {@link #callGuarded}. */
+  public static void runGuarded(
+      CallbackPolicy policy, String component, String description, Runnable action) {
+    callGuarded(
+        policy,
+        component,
+        description,
+        () -> {
+          action.run();
+          return true;
+        });
+  }
+
+  public boolean isCurrent() {
+    return thread.equals(Thread.currentThread());
+  }
+
+  @SuppressWarnings("ReferenceEquality") // It only saves the write barrier.
+  public void beginCallback(GuardedCode source) {
+    if (code != source) {
+      code = source;
+    }
+    SEQUENCE.setRelease(this, sequence + 1);
+  }
+
+  /**
+   * Ends a callback that has returned, or has thrown {@code failure}.
+   *
+   * @throws PoisonRecordException if it was aborted, even if the component caught the abort
+   * @throws OutOfMemoryError if the heap is full for another reason than this callback
+   */
+  public void endCallback(@Nullable Throwable failure) {
+    SEQUENCE.setRelease(this, sequence + 1);
+    if (abort != null || failure != null) {
+      checkOutcome(failure);
+    }
+  }
+
+  static boolean isInCallback(long sequence) {
+    return (sequence & 1) == 1;
+  }
+
+  long getSequence() {
+    return (long) SEQUENCE.getAcquire(this);
+  }
+
+  @Nullable GuardedCode getCode() {
+    return code;
+  }
+
+  /** Makes the callback {@code abortedSequence} fail, unless it has ended. */
+  void abortCallback(long abortedSequence, String reason) {
+    abort = new Abort(abortedSequence, reason);
+  }
+
+  /**
+   * Wakes a callback that was aborted a tick ago. Its end therefore sees the abort, takes the lock
+   * and clears the interrupt, which would otherwise close the next file that the thread uses.
+   */
+  synchronized void interruptCallback(long abortedSequence) {
+    if (getSequence() == abortedSequence) {
+      thread.interrupt();
+    }
+  }
+
+  void throwIfAborted() {
+    Abort current = abort;
+    if (current != null && current.sequence == sequence) {
+      if (StackWalker.getInstance()
+          .walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals("<clinit>")))) {
+        hasAbortedInitializer = true;
+      }
+      throw new AbortError();
+    }
+  }
+
+  private void checkOutcome(@Nullable Throwable failure) {
+    GuardedCode source = Objects.requireNonNull(code);
+    String reason = takeAbortReason();
+    if (reason == null && failure instanceof OutOfMemoryError error) {
+      if (source.getPolicy().timeout() == null || HeapUsage.isNearlyFull()) {
+        throw error;
+      }
+      reason = "ran out of memory";
+    } else if (reason == null && failure instanceof NoClassDefFoundError && hasAbortedInitializer) {
+      reason = "needs a class whose initialization was aborted";
+    }
+    if (reason != null) {
+      throw new PoisonRecordException(source.describeCallback(), reason);
+    }
+  }
+
+  private @Nullable String takeAbortReason() {
+    Abort current = abort;
+    if (current == null) {
+      return null;
+    }
+    synchronized (this) {
+      abort = null;
+      if (current.sequence != sequence - 1) {
+        return null;
+      }
+      Thread.interrupted();
+      return current.reason;
+    }
+  }
+
+  private static VarHandle findSequenceHandle() {
+    try {
+      return MethodHandles.lookup().findVarHandle(CallbackMonitor.class, "sequence", long.class);
+    } catch (ReflectiveOperationException exception) {
+      throw new LinkageError("the field sequence is missing", exception);
+    }
+  }
+}

@@ -1,0 +1,12 @@
+package io.sealflow.operators.guard;
+
+import io.sealflow.protocol.engine.CallbackPolicy;
+import io.sealflow.protocol.id.PoisonRecord;
+
+/** The source of the callbacks that a {@link CallbackMonitor} watches. */
+public interface GuardedCode {
+  CallbackPolicy getPolicy();
+
+  /** Describes the running callback. The watchdog calls it only while that callback is stuck. */
+  PoisonRecord describeCallback();
+}

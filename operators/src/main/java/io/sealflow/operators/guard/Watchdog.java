@@ -1,0 +1,112 @@
+package io.sealflow.operators.guard;
+
+import io.sealflow.protocol.engine.CallbackPolicy;
+import io.sealflow.protocol.engine.PoisonRecordException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The thread that aborts callbacks which run or allocate without bound. It counts its own ticks and
+ * reads no clock, so a pause of the process, however long, counts as one tick.
+ */
+final class Watchdog {
+  private static final Duration TICK = Duration.ofMillis(20);
+
+  /** The time after an abort from which the callback counts as uninterruptible; 5 s. */
+  private static final int UNWIND_TICKS = 250;
+
+  private static final List<Observer> OBSERVERS = new CopyOnWriteArrayList<>();
+
+  static {
+    Thread.ofPlatform().name("callback-watchdog").daemon().start(Watchdog::runTicks);
+  }
+
+  private Watchdog() {}
+
+  static CallbackMonitor addMonitor(CallbackMonitor monitor) {
+    OBSERVERS.add(new Observer(monitor));
+    return monitor;
+  }
+
+  private static void runTicks() {
+    // Loads the management classes now, because a callback can fill the heap faster than that.
+    var unused = HeapUsage.getAllocatedBytes(Thread.currentThread()) + HeapUsage.getFreeBytes();
+    while (true) {
+      LockSupport.parkNanos(TICK.toNanos());
+      OBSERVERS.removeIf(observer -> !observer.monitor.thread.isAlive());
+      boolean hasAbort = false;
+      for (Observer observer : OBSERVERS) {
+        observer.onTick();
+        hasAbort |= observer.abortReason != null;
+      }
+      AbortPoints.setArmed(hasAbort);
+    }
+  }
+
+  /** What the watchdog has seen of one thread's current callback. */
+  private static final class Observer {
+    final CallbackMonitor monitor;
+    @Nullable String abortReason;
+    private long sequence;
+    private long tickCount;
+    private long startAllocatedBytes;
+    private long minUsedBytes;
+    private long maxGrowthBytes;
+
+    Observer(CallbackMonitor monitor) {
+      this.monitor = monitor;
+    }
+
+    void onTick() {
+      long current = monitor.getSequence();
+      GuardedCode code = monitor.getCode();
+      if (current != sequence || code == null || !CallbackMonitor.isInCallback(current)) {
+        sequence = current;
+        tickCount = 0;
+        abortReason = null;
+        return;
+      }
+      CallbackPolicy policy = code.getPolicy();
+      tickCount++;
+      if (abortReason != null) {
+        monitor.interruptCallback(sequence);
+        if (tickCount == UNWIND_TICKS) {
+          String reason = abortReason + " and could not be aborted";
+          policy
+              .onUninterruptible()
+              .accept(new PoisonRecordException(code.describeCallback(), reason));
+        }
+      } else if (policy.timeout() != null) {
+        abortReason = findExceededLimit(policy.timeout());
+        if (abortReason != null) {
+          tickCount = 0;
+          monitor.abortCallback(sequence, abortReason);
+        }
+      }
+    }
+
+    /**
+     * Growth counts only as far as this thread has allocated, and short-lived objects cause none.
+     */
+    private @Nullable String findExceededLimit(Duration timeout) {
+      long allocatedBytes = HeapUsage.getAllocatedBytes(monitor.thread);
+      long usedBytes = HeapUsage.getUsedBytes();
+      if (tickCount == 1) {
+        startAllocatedBytes = allocatedBytes;
+        minUsedBytes = usedBytes;
+        maxGrowthBytes = HeapUsage.getFreeBytes() / 2;
+      }
+      minUsedBytes = Math.min(minUsedBytes, usedBytes);
+      if (Math.min(usedBytes - minUsedBytes, allocatedBytes - startAllocatedBytes)
+          > maxGrowthBytes) {
+        return "filled more than half of the free heap (%d MiB)".formatted(maxGrowthBytes >> 20);
+      }
+      return tickCount > timeout.dividedBy(TICK)
+          ? "ran for more than %d ms".formatted(timeout.toMillis())
+          : null;
+    }
+  }
+}

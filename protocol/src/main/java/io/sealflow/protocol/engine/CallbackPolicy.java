@@ -1,0 +1,28 @@
+package io.sealflow.protocol.engine;
+
+import io.sealflow.protocol.id.PoisonRecord;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How an engine treats the callbacks of custom components.
+ *
+ * @param timeout for one callback; null to limit neither its time nor its memory
+ * @param skippedRecords go to the sink {@code errors} without a callback
+ * @param knownRecord causes a {@link PoisonRecordException} at once, without a callback
+ * @param onUninterruptible called on another thread if a callback cannot be aborted, in which case
+ *     the engine's thread may never return
+ */
+public record CallbackPolicy(
+    @Nullable Duration timeout,
+    List<PoisonRecord> skippedRecords,
+    @Nullable PoisonRecord knownRecord,
+    Consumer<PoisonRecordException> onUninterruptible) {
+  public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(5);
+
+  /** For tests in process, which may run under a debugger. */
+  public static final CallbackPolicy UNLIMITED =
+      new CallbackPolicy(null, List.of(), null, unused -> {});
+}

@@ -1,0 +1,23 @@
+package io.sealflow.protocol.engine;
+
+import io.sealflow.protocol.id.PoisonRecord;
+
+/**
+ * A callback of a custom component has exceeded its time or memory. That depends on the machine as
+ * well as on the record, so it never becomes output: the engine that throws it is unusable.
+ */
+public final class PoisonRecordException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  private final transient PoisonRecord record;
+
+  /** Creates an exception; {@code reason} is a predicate, such as "ran for more than 5 s". */
+  public PoisonRecordException(PoisonRecord record, String reason) {
+    super("component '%s' %s in %s".formatted(record.component(), reason, record.description()));
+    this.record = record;
+  }
+
+  public PoisonRecord getRecord() {
+    return record;
+  }
+}
