@@ -150,10 +150,9 @@ final class DrainCheck {
         stage.feeds().stream()
             .map(feed -> topology.feeds().get(feed).origin())
             .collect(Collectors.toSet());
-    boolean readsOneLog = stage.mode().readsOneLog();
     return ends.entrySet().stream()
         .filter(end -> origins.contains(end.getKey().group()))
-        .filter(end -> !readsOneLog || end.getKey().index() == placement.shard())
+        .filter(end -> stage.readsLog(placement.shard(), end.getKey().index()))
         .allMatch(
             end -> ShardStatus.GroupOffsets.getMinOffset(inputs, end.getKey()) >= end.getValue());
   }

@@ -30,13 +30,10 @@ final class ShardInputs {
     Set<LogId> readLogs = new LinkedHashSet<>();
     for (int feed : stage.feeds()) {
       LogGroup origin = topology.feeds().get(feed).origin();
-      if (stage.mode().readsOneLog()) {
-        readLogs.add(origin.getLog(shard));
-      } else {
-        IntStream.range(0, locator.getLogCount(origin))
-            .mapToObj(origin::getLog)
-            .forEach(readLogs::add);
-      }
+      IntStream.range(0, locator.getLogCount(origin))
+          .filter(logIndex -> stage.readsLog(shard, logIndex))
+          .mapToObj(origin::getLog)
+          .forEach(readLogs::add);
     }
     if (stage.mode().readsCuts()) {
       readLogs.add(new LogGroup(LogGroup.Kind.CUTS, stageIndex).getLog(0));

@@ -8,7 +8,6 @@ import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.seal.SealStep;
-import io.sealflow.protocol.topology.Stage;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,10 +30,6 @@ final class LocalLogs {
 
   List<SealStep> getSteps() {
     return steps;
-  }
-
-  static boolean isNeeded(SealStep step, Stage stage) {
-    return step.advances().stream().anyMatch(each -> stage.stepSources().contains(each.source()));
   }
 
   /** Returns the rows of {@code feed} for {@code shard}, encoded and decoded as on the network. */

@@ -1,14 +1,15 @@
 package io.sealflow.engine.local;
 
 import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.id.GroupPosition;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.seal.SealStep;
-import io.sealflow.protocol.topology.Feed;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -49,9 +50,8 @@ final class LocalReader {
     this.replicas = replicas;
     for (int feed : stage.feeds()) {
       LogGroup origin = topology.feeds().get(feed).origin();
-      int logCount = origin.kind() == LogGroup.Kind.SOURCE ? 1 : getWriter(origin).shardCount();
-      for (int log = 0; log < logCount; log++) {
-        if (!stage.mode().readsOneLog() || log == shard) {
+      for (int log = 0; log < getLogCount(origin); log++) {
+        if (stage.readsLog(shard, log)) {
           cursors.add(new Cursor(feed, origin.getLog(log)));
         }
       }
@@ -103,29 +103,37 @@ final class LocalReader {
 
   private @Nullable SealStep findReadyStep() {
     List<SealStep> steps = logs.getSteps();
-    while (nextStepIndex < steps.size() && !LocalLogs.isNeeded(steps.get(nextStepIndex), stage)) {
+    while (nextStepIndex < steps.size() && !stage.needsStep(steps.get(nextStepIndex))) {
       nextStepIndex++;
     }
     if (nextStepIndex == steps.size()) {
       return null;
     }
     SealStep step = steps.get(nextStepIndex);
-    return cursors.stream().allMatch(cursor -> hasReached(cursor, step)) ? step : null;
+    return stage.feeds().stream()
+            .filter(feed -> topology.feeds().get(feed).awaited())
+            .allMatch(feed -> topology.coversStep(getPosition(feed), step))
+        ? step
+        : null;
   }
 
-  private boolean hasReached(Cursor cursor, SealStep step) {
-    Feed feed = topology.feeds().get(cursor.feed);
-    if (!feed.awaited()) {
-      return true;
+  /** The logs that the shard does not read count as having every marker. */
+  private GroupPosition getPosition(int feed) {
+    LogGroup origin = topology.feeds().get(feed).origin();
+    long[] offsets = new long[getLogCount(origin)];
+    long[] completedSteps = new long[offsets.length];
+    Arrays.fill(completedSteps, Long.MAX_VALUE);
+    for (Cursor cursor : cursors) {
+      if (cursor.feed == feed) {
+        offsets[cursor.log.index()] = cursor.readOffsets.nextClearBit(0);
+        completedSteps[cursor.log.index()] = cursor.completedStep;
+      }
     }
-    if (feed.origin().kind() == LogGroup.Kind.OUTPUT) {
-      return !LocalLogs.isNeeded(step, getWriter(feed.origin()))
-          || cursor.completedStep >= step.number();
-    }
-    return step.advances().stream()
-        .flatMap(advance -> advance.positions().stream())
-        .filter(position -> position.log().equals(cursor.log))
-        .allMatch(position -> cursor.readOffsets.nextClearBit(0) >= position.offset());
+    return new GroupPosition(origin, offsets, completedSteps);
+  }
+
+  private int getLogCount(LogGroup origin) {
+    return origin.kind() == LogGroup.Kind.SOURCE ? 1 : getWriter(origin).shardCount();
   }
 
   private Stage getWriter(LogGroup output) {

@@ -18,8 +18,13 @@ public record GroupPosition(LogGroup group, long[] offsets, long[] completedStep
 
   /** Returns whether no log's offset is below its offset in {@code other}. */
   public boolean hasReached(GroupPosition other) {
-    for (int logIndex = 0; logIndex < other.offsets.length; logIndex++) {
-      if (getOffset(logIndex) < other.offsets[logIndex]) {
+    return hasReached(other.offsets);
+  }
+
+  /** Returns whether no log's offset is below its element of {@code endOffsets}. */
+  public boolean hasReached(long[] endOffsets) {
+    for (int logIndex = 0; logIndex < endOffsets.length; logIndex++) {
+      if (getOffset(logIndex) < endOffsets[logIndex]) {
         return false;
       }
     }

@@ -8,6 +8,16 @@ import java.util.List;
  * without gaps, covers all sources.
  */
 public record SealStep(long number, List<SourceAdvance> advances) {
+  /** Returns by log index the offsets that the step names in {@code source}; 0 for other logs. */
+  public long[] getOffsets(int source) {
+    for (SourceAdvance advance : advances) {
+      if (advance.source() == source) {
+        return advance.getOffsets();
+      }
+    }
+    return new long[0];
+  }
+
   /**
    * The part of a step that concerns one source.
    *
@@ -15,5 +25,15 @@ public record SealStep(long number, List<SourceAdvance> advances) {
    * @param positions for each log that advanced, a position that precedes no event in the region
    */
   public record SourceAdvance(
-      int source, SealMap region, long membershipVersion, List<LogPosition> positions) {}
+      int source, SealMap region, long membershipVersion, List<LogPosition> positions) {
+    private long[] getOffsets() {
+      int logCount = 0;
+      for (LogPosition position : positions) {
+        logCount = Math.max(logCount, position.log().index() + 1);
+      }
+      long[] offsets = new long[logCount];
+      positions.forEach(position -> offsets[position.log().index()] = position.offset());
+      return offsets;
+    }
+  }
 }

@@ -1,5 +1,6 @@
 package io.sealflow.protocol.topology;
 
+import io.sealflow.protocol.seal.SealStep;
 import java.util.List;
 
 /**
@@ -17,6 +18,16 @@ public record Stage(
     List<Integer> feeds,
     List<Integer> outputs,
     List<Integer> stepSources) {
+  /** Returns whether {@code shard} reads log {@code logIndex} of the origins of the feeds. */
+  public boolean readsLog(int shard, int logIndex) {
+    return !mode.readsOneLog() || logIndex == shard;
+  }
+
+  /** Returns whether {@code step} advances one of the step sources. */
+  public boolean needsStep(SealStep step) {
+    return step.advances().stream().anyMatch(advance -> stepSources.contains(advance.source()));
+  }
+
   /** How replicas agree on their output. */
   public enum Mode {
     /** Rows are processed on arrival. Replicas emit equal multisets, into written logs. */

@@ -1,6 +1,10 @@
 package io.sealflow.protocol.topology;
 
+import io.sealflow.protocol.id.GroupPosition;
+import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.seal.SealStep;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * What the runtime knows of a planned pipeline. Elements refer to each other by list index. The
@@ -12,4 +16,21 @@ public record Topology(
     List<Stage> stages,
     List<Feed> feeds,
     List<Output> outputs,
-    List<Sink> sinks) {}
+    List<Sink> sinks) {
+  /**
+   * Returns whether every row of its group that {@code step} closes lies below {@code position},
+   * given that the same holds for all earlier steps. A step is ready for a shard when this holds for
+   * every awaited feed.
+   */
+  public boolean coversStep(GroupPosition position, SealStep step) {
+    LogGroup group = position.group();
+    if (group.kind() == LogGroup.Kind.SOURCE) {
+      return position.hasReached(step.getOffsets(group.index()));
+    }
+    Stage upstream = stages.get(outputs.get(group.index()).stage());
+    long[] markers = position.completedSteps();
+    return !upstream.needsStep(step)
+        || IntStream.range(0, upstream.shardCount())
+            .allMatch(shard -> shard < markers.length && markers[shard] >= step.number());
+  }
+}

@@ -3,9 +3,7 @@ package io.sealflow.worker.input;
 import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.id.GroupPosition;
 import io.sealflow.protocol.id.LogGroup;
-import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.seal.SealStep;
-import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
 import java.util.Arrays;
 
@@ -19,16 +17,6 @@ public final class InputTracker {
     group = start.group();
     offsets = start.offsets().clone();
     completedSteps = start.completedSteps().clone();
-  }
-
-  /** Returns whether {@code step} advances a source whose steps {@code stage} needs. */
-  static boolean isStepRelevant(SealStep step, Stage stage) {
-    for (SealStep.SourceAdvance advance : step.advances()) {
-      if (stage.stepSources().contains(advance.source())) {
-        return true;
-      }
-    }
-    return false;
   }
 
   public LogGroup getGroup() {
@@ -64,49 +52,17 @@ public final class InputTracker {
     offsets[logIndex] = offset;
   }
 
-  /**
-   * Returns whether every row that {@code step} closes lies below this position, given that the
-   * same holds for all earlier steps.
-   */
   public boolean coversStep(SealStep step, Topology topology) {
-    return isSource()
-        ? hasReached(getStepOffsets(step))
-        : coversMarkers(step, topology.stages().get(topology.outputs().get(group.index()).stage()));
+    return topology.coversStep(new GroupPosition(group, offsets, completedSteps), step);
   }
 
-  /** Returns the offsets that {@code step} names in this source; 0 for the other logs. */
+  /** Returns the offsets that {@code step} names in this source. */
   long[] getStepOffsets(SealStep step) {
-    long[] stepOffsets = new long[offsets.length];
-    for (SealStep.SourceAdvance advance : step.advances()) {
-      if (advance.source() == group.index()) {
-        for (LogPosition position : advance.positions()) {
-          stepOffsets = extendTo(stepOffsets, position.log().index());
-          stepOffsets[position.log().index()] = position.offset();
-        }
-      }
-    }
-    return stepOffsets;
+    return step.getOffsets(group.index());
   }
 
   boolean hasReached(long[] endOffsets) {
-    for (int logIndex = 0; logIndex < endOffsets.length; logIndex++) {
-      if (getOffset(logIndex) < endOffsets[logIndex]) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private boolean coversMarkers(SealStep step, Stage upstream) {
-    if (!isStepRelevant(step, upstream)) {
-      return true;
-    }
-    for (int shard = 0; shard < upstream.shardCount(); shard++) {
-      if (shard >= completedSteps.length || completedSteps[shard] < step.number()) {
-        return false;
-      }
-    }
-    return true;
+    return new GroupPosition(group, offsets, completedSteps).hasReached(endOffsets);
   }
 
   private static long[] extendTo(long[] values, int index) {

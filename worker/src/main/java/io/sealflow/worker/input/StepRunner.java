@@ -48,7 +48,7 @@ public final class StepRunner {
   }
 
   boolean isRelevant(SealStep step) {
-    return InputTracker.isStepRelevant(step, context.getStage());
+    return context.getStage().needsStep(step);
   }
 
   /** Starts or skips the next step; returns false if it is not known yet. */
