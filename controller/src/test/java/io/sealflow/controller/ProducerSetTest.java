@@ -22,6 +22,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rules of the producer set and of seal steps, with production producers and ingest nodes. */
 class ProducerSetTest {
@@ -116,15 +118,39 @@ class ProducerSetTest {
     processes.get(2).crash();
     long firstStepMillis = 0;
     for (long millis = 100; millis <= SESSION_TIMEOUT_MILLIS + 2000; millis += 100) {
-      long closedTime = Math.max(0, cluster.getClosedRegion().getMinTime());
       producers.get(0).seal(millis);
       producers.get(1).seal(millis);
       cluster.simulation.runFor(Duration.ofMillis(100));
-      assertThat(Math.max(0, cluster.getClosedRegion().getMinTime()) - closedTime).isLessThan(3500);
       firstStepMillis = cluster.getMetadata().getLastStep() == 0 ? millis : firstStepMillis;
+    }
+    long closedTime = 0;
+    for (long step = 1; step <= cluster.getMetadata().getLastStep(); step++) {
+      long endTime =
+          cluster.getMetadata().getStep(step).advances().getFirst().region().getMaxTime();
+      assertThat(endTime - closedTime).isLessThan(1000);
+      closedTime = endTime;
     }
     assertThat(firstStepMillis).isLessThan(SESSION_TIMEOUT_MILLIS + 500);
     assertThat(cluster.getClosedRegion().getMinTime()).isGreaterThan(SESSION_TIMEOUT_MILLIS + 1700);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {20, 400})
+  void theBacklogOfAProducerThatDoesNotSealClosesInShortSteps(int backlogSeconds) {
+    start(2, SESSION_TIMEOUT_MILLIS);
+    long endMillis = backlogSeconds * 1000L;
+    for (long millis = 100; millis <= endMillis; millis += 100) {
+      producers.get(0).seal(millis);
+      cluster.simulation.runFor(Duration.ofMillis(100));
+    }
+    producers.get(1).seal(endMillis);
+
+    cluster.simulation.runUntil(
+        () -> cluster.getClosedRegion().getMinTime() == endMillis,
+        Duration.ofMillis(endMillis / 20));
+
+    assertThat(cluster.getMetadata().getLastStep())
+        .isBetween(backlogSeconds / 2L, backlogSeconds * 3L);
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.sealflow.node;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.controller.consensus.InMemoryConsensusGroup;
 import io.sealflow.engine.PipelineCompiler;
+import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.simulator.SimulatedClient;
@@ -13,6 +14,7 @@ import io.sealflow.storage.journal.JournalSettings;
 import io.sealflow.worker.WorkerSettings;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** Assembled nodes in a simulation. */
@@ -34,6 +36,15 @@ final class AssembledCluster {
       List<NodeSpec> nodes,
       WorkerSettings workerSettings,
       JournalSettings journalSettings) {
+    this(simulation, nodes, workerSettings, journalSettings, _ -> new PipelineCompiler());
+  }
+
+  AssembledCluster(
+      Simulation simulation,
+      List<NodeSpec> nodes,
+      WorkerSettings workerSettings,
+      JournalSettings journalSettings,
+      Function<NodeSpec, CompiledPipeline.Compiler> compilers) {
     this.simulation = simulation;
     this.nodes = nodes;
 
@@ -46,7 +57,7 @@ final class AssembledCluster {
                   new NodeAssembly.Configuration(
                       nodes,
                       consensus::createMember,
-                      new PipelineCompiler(),
+                      compilers.apply(node),
                       context.loop(),
                       journalSettings,
                       workerSettings)));

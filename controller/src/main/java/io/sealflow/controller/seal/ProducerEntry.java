@@ -2,18 +2,12 @@ package io.sealflow.controller.seal;
 
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.seal.SealMap;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 
 /** What the leader knows of one producer. Times are monotonic nanoseconds. */
 final class ProducerEntry {
   static final long NEVER = Long.MIN_VALUE;
 
-  private static final int MAX_MARK_OFFSET_COUNT = 1024;
-
-  /** By the time that they had sealed for all keys, earlier values of {@link #marksOffset}. */
-  private final NavigableMap<Long, Long> markOffsets = new TreeMap<>();
+  final MarkHistory history = new MarkHistory();
 
   ProducerRecord record;
 
@@ -40,12 +34,10 @@ final class ProducerEntry {
   }
 
   /** Adds {@code newMarks}, which with the known ones make up all marks below {@code offset}. */
-  void addMarks(SealMap newMarks, long offset) {
+  void addMarks(SealMap newMarks, long offset, long nowNanos) {
     marks = marks.union(newMarks);
     marksOffset = offset;
-    if (markOffsets.size() < MAX_MARK_OFFSET_COUNT) {
-      markOffsets.putIfAbsent(marks.getMinTime(), offset);
-    }
+    history.addMark(marks.getMinTime(), offset, nowNanos);
   }
 
   /**
@@ -54,13 +46,7 @@ final class ProducerEntry {
    * slowest one (journal/catching-up.md).
    */
   long findCoveringOffset(SealMap region) {
-    Map.Entry<Long, Long> covering = markOffsets.ceilingEntry(region.getMaxTime());
-    return covering == null ? marksOffset : covering.getValue();
-  }
-
-  /** Forgets the offsets that no later step can name. */
-  void dropMarkOffsets(SealMap closedRegion) {
-    markOffsets.headMap(closedRegion.getMinTime(), true).clear();
+    return history.findCoveringOffset(region.getMaxTime(), marksOffset);
   }
 
   /** Returns whether the producer has sealed everything, so that nothing ever waits for it. */

@@ -28,7 +28,6 @@ public final class SessionMonitor {
   private final long termStartNanos;
   private final ProducerMembership membership;
   private final Map<Integer, Long> lastPauseNanos = new HashMap<>();
-  private final Map<Integer, Long> nextBacklogSampleNanos = new HashMap<>();
 
   public SessionMonitor(
       LeaderContext context, SealProgress progress, ProducerMembership membership) {
@@ -60,16 +59,6 @@ public final class SessionMonitor {
       return;
     }
     removeFinishedMembers(members, nowNanos - timeoutNanos);
-    if (!unreachable.isEmpty()
-        && nowNanos >= nextBacklogSampleNanos.getOrDefault(progress.getIndex(), nowNanos)) {
-      nextBacklogSampleNanos.put(
-          progress.getIndex(), nowNanos + timeoutNanos / SourceProgress.BACKLOG_STEP_COUNT);
-      members.stream()
-          .filter(member -> member.lastContactNanos >= nowNanos - unreachableNanos)
-          .mapToLong(member -> member.getSealedRegion().getMinTime())
-          .min()
-          .ifPresent(progress::addBacklogTime);
-    }
     long resumeNanos = lastPauseNanos.getOrDefault(progress.getIndex(), ProducerEntry.NEVER);
     for (ProducerEntry member : unreachable) {
       long silentSinceNanos =

@@ -9,9 +9,7 @@ import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.seal.SealStep;
 import io.sealflow.protocol.topology.SealSpec;
 import io.sealflow.protocol.topology.Source;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,9 +20,6 @@ import org.jspecify.annotations.Nullable;
 final class SourceProgress {
   private static final long CLOCK_RESOLUTION_MILLIS = 1000;
 
-  /** The steps in which a backlog is closed, about one for each tenth of the session timeout. */
-  static final int BACKLOG_STEP_COUNT = 10;
-
   private final int index;
   private final Source source;
   private final List<ProducerEntry> producers = new ArrayList<>();
@@ -32,9 +27,6 @@ final class SourceProgress {
   private final IntersectionTree memberMarks = new IntersectionTree();
   private final Set<String> declaredNames;
   private int memberCount;
-
-  /** Ascending times that the other members had sealed while one was unreachable. */
-  private final Deque<Long> backlogTimes = new ArrayDeque<>();
 
   SourceProgress(int index, Source source) {
     this.index = index;
@@ -120,7 +112,7 @@ final class SourceProgress {
   /** Adds {@code marks}, which with the known ones make up all marks below {@code offset}. */
   void addMarks(ProducerEntry producer, SealMap marks, long offset, long nowNanos) {
     SealMap previous = producer.marks;
-    producer.addMarks(marks, offset);
+    producer.addMarks(marks, offset, nowNanos);
     if (!producer.marks.equals(previous)) {
       producer.lastMarkNanos = nowNanos;
       updateMemberMarks(producer);
@@ -154,24 +146,24 @@ final class SourceProgress {
     return seal != null && seal.mayReleaseOutput(closed, region);
   }
 
-  /** Notes that all reachable members have sealed {@code time}. */
-  void addBacklogTime(long time) {
-    if (backlogTimes.size() < BACKLOG_STEP_COUNT
-        && (backlogTimes.isEmpty() || time > backlogTimes.getLast())) {
-      backlogTimes.add(time);
-    }
-  }
-
   /**
-   * Returns the oldest part of {@code closable} if that holds a backlog, and otherwise all of it. A
-   * step emits nothing before it has folded all its rows, so one step for the whole backlog would
-   * delay the windows that have waited longest.
+   * Returns the oldest part of {@code closable} if that holds a backlog, and otherwise all of it.
+   * One step for a whole backlog would delay the windows that have waited longest, and make workers
+   * hold the state of all of them.
    */
-  SealMap takeNextRegion(SealMap closable, SealMap closed) {
-    backlogTimes.removeIf(time -> time <= closed.getMinTime());
-    return backlogTimes.isEmpty() || closable.getMinTime() <= backlogTimes.getFirst()
-        ? closable
-        : SealMap.ofAllKeys(backlogTimes.removeFirst());
+  SealMap getNextRegion(SealMap closable, SourceClosure closure) {
+    SealSpec seal = source.seal();
+    long closedTime = closure.region().getMinTime();
+    long endTime = closable.getMinTime();
+    if (seal == null || !seal.isTimed() || endTime <= closedTime) {
+      return closable;
+    }
+    for (ProducerEntry member : getMembers()) {
+      member.history.estimateEarlierMarks(
+          closedTime, closure.getOffset(member.record.index()), seal.granularityMillis());
+      endTime = Math.min(endTime, member.history.findStepEnd(closedTime));
+    }
+    return endTime < closable.getMinTime() ? SealMap.ofAllKeys(endTime) : closable;
   }
 
   /**
@@ -186,7 +178,7 @@ final class SourceProgress {
     }
     List<LogPosition> positions = new ArrayList<>();
     for (ProducerEntry producer : producers) {
-      producer.dropMarkOffsets(closure.region());
+      producer.history.dropMarks(closure.region().getMinTime());
       long offset = Math.max(producer.findCoveringOffset(newRegion), producer.record.endOffset());
       if (offset > closure.getOffset(producer.record.index())) {
         positions.add(new LogPosition(producer.record.getLog(), offset));

@@ -20,7 +20,8 @@ import java.util.List;
 
 /**
  * Commits a seal step for all sources whenever more is closable, at most about 10 times a second. A
- * step that releases no output only lets workers free their rows, so it can wait longer.
+ * step that releases no output only lets workers free their rows, so it can wait longer. The steps
+ * of a backlog follow each other without a pause.
  */
 public final class StepCommitter {
   // Slightly less than two periods of the ingest nodes' reports, so that a report seldom waits.
@@ -36,6 +37,7 @@ public final class StepCommitter {
   private final Throttle throttle;
   private boolean isCommitting;
   private boolean isDeferred;
+  private boolean hasBacklog;
   private long lastStepNanos;
   private boolean hasUnexaminedChange = true;
 
@@ -82,18 +84,19 @@ public final class StepCommitter {
       return;
     }
     long wallClockMillis = context.getLoop().getWallClockMillis();
-    if (!isStepDue(wallClockMillis)) {
+    if (!hasBacklog && !isStepDue(wallClockMillis)) {
       throttle.shortenInterval();
       return;
     }
     hasUnexaminedChange = false;
+    hasBacklog = false;
     List<SealStep.SourceAdvance> advances = new ArrayList<>();
     for (SourceProgress source : progress.getSources()) {
       SealMap closable = source.getClosableRegion(wallClockMillis);
       SealMap region =
-          source.takeNextRegion(
-              closable, context.getMetadata().getClosure(source.getIndex()).region());
-      hasUnexaminedChange |= !region.equals(closable);
+          source.getNextRegion(closable, context.getMetadata().getClosure(source.getIndex()));
+      hasBacklog |= !region.equals(closable);
+      hasUnexaminedChange |= hasBacklog;
       SealStep.SourceAdvance advance = source.createAdvance(region, context.getMetadata());
       if (advance != null) {
         advances.add(advance);
@@ -134,6 +137,9 @@ public final class StepCommitter {
 
   private void handleOutcome(boolean isApplied) {
     isCommitting = false;
+    if (hasBacklog && isApplied) {
+      proposeStep();
+    }
     if (hasUnexaminedChange || !isApplied) {
       requestStep();
     }

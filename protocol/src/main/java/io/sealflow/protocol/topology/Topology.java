@@ -19,8 +19,8 @@ public record Topology(
     List<Sink> sinks) {
   /**
    * Returns whether every row of its group that {@code step} closes lies below {@code position},
-   * given that the same holds for all earlier steps. A step is ready for a shard when this holds for
-   * every awaited feed.
+   * given that the same holds for all earlier steps. A step is ready for a shard when this holds
+   * for every awaited feed.
    */
   public boolean coversStep(GroupPosition position, SealStep step) {
     LogGroup group = position.group();

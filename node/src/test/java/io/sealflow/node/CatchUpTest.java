@@ -1,0 +1,246 @@
+package io.sealflow.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealflow.api.FieldType;
+import io.sealflow.client.ConsumerOptions;
+import io.sealflow.client.Producer;
+import io.sealflow.client.ProducerOptions;
+import io.sealflow.client.SealflowClient;
+import io.sealflow.client.SinkBatch;
+import io.sealflow.client.SinkConsumer;
+import io.sealflow.engine.PipelineCompiler;
+import io.sealflow.planner.Bundles;
+import io.sealflow.planner.plan.PlannerOptions;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.engine.CompiledPipeline;
+import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.topology.Bundle;
+import io.sealflow.simulator.SimulatedNode;
+import io.sealflow.simulator.Simulation;
+import io.sealflow.storage.journal.JournalSettings;
+import io.sealflow.worker.WorkerSettings;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Backlogs on production nodes whose rows cost CPU time. The workers can apply {@link #CAPACITY}
+ * events a second, and an ingest node can evaluate twice as many.
+ */
+class CatchUpTest {
+  private static final int CAPACITY = 48_000;
+  private static final int PRODUCER_COUNT = 12;
+  private static final int KEY_COUNT = 64;
+  private static final int PERIODS_PER_SECOND = 10;
+  private static final long SECOND_NANOS = 1_000_000_000;
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  /** Each sink's column 0 sums to the number of events that it has processed. */
+  private enum Job {
+    ARRIVAL(1, "counts: {type: map, input: events, select: {count: 1, id: id}}"),
+    SEAL(1, SEALED_COUNTS),
+    ORDER(
+        1,
+        NUMBERED,
+        "counts: {type: map, input: numbered, select: {count: 1, number: sequence_number}}"),
+    ALL_MODES(
+        3,
+        SEALED_COUNTS,
+        NUMBERED,
+        "numbers: {type: map, input: numbered, select: {count: 1, number: sequence_number}}",
+        "copies: {type: map, input: events, select: {count: 1, id: id}}");
+
+    final int fullRateStageCount;
+    final String components;
+
+    Job(int fullRateStageCount, String... components) {
+      this.fullRateStageCount = fullRateStageCount;
+      this.components = String.join("\n", components).indent(2);
+    }
+
+    List<String> getSinks() {
+      return this == ALL_MODES ? List.of("counts", "numbers", "copies") : List.of("counts");
+    }
+  }
+
+  private static final String NUMBERED = "numbered: {type: sequence, input: events}";
+  private static final String SEALED_COUNTS =
+      """
+      totals: {type: aggregate, input: events, by: [key, second], compute: {count: count(*)}}
+      counts: {type: map, input: totals, select: {count: count, key: key}}""";
+  private static final String PIPELINE =
+      """
+      pipeline: backlog
+      sources:
+        events:
+          fields: {id: int64, time: timestamp, key: int64}
+          derived: {second: "window(time, '1s')"}
+          seal: [key, second]
+          producers: %d
+      components:
+      %s
+      sinks: %s
+      """;
+
+  private final Simulation simulation = new Simulation(1);
+  private final List<Producer> producers = new ArrayList<>();
+  private final Map<SinkConsumer, Long> deliveredCounts = new LinkedHashMap<>();
+  private long sentCount;
+  private long eventTimeMillis;
+
+  @ParameterizedTest
+  @EnumSource(Job.class)
+  void aBurstOfThreeTimesTheCapacityDrainsAtFullSpeed(Job job) {
+    startJob(job);
+    runLoad(CAPACITY / 2, 2);
+    runLoad(3 * CAPACITY, 4);
+    long startCount = getDeliveredCount();
+
+    runLoad(CAPACITY / 2, 10);
+
+    assertThat(getDeliveredCount() - startCount).isGreaterThan(10L * CAPACITY * 8 / 10);
+    runLoad(CAPACITY / 2, 14);
+    assertCurrent();
+    // During the burst no reader catches up, so none is waited for.
+    assertEvaluationCountBelow(1.8);
+  }
+
+  @Test
+  void catchesUpAfterAPowerLossWithOneEvaluation() {
+    startJob(Job.ALL_MODES);
+    runLoad(CAPACITY / 3, 3);
+    simulation.getNodes().forEach(SimulatedNode::losePower);
+    runLoad(CAPACITY / 3, 15);
+    simulation.getNodes().forEach(SimulatedNode::restart);
+
+    runLoad(CAPACITY / 3, 15);
+
+    assertCurrent();
+    assertEvaluationCountBelow(1.3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void outputsStayCurrentWhileOneWorkerIsTooSlow(int workerIndex) {
+    startJob(Job.ALL_MODES);
+    getNodes(NodeRole.WORKER).get(workerIndex).setCpuSpeed(0.3);
+
+    for (int second = 0; second < 15; second++) {
+      runLoad(CAPACITY / 2, 1);
+      assertThat(sentCount - getDeliveredCount()).isLessThan(3L * CAPACITY / 2);
+    }
+  }
+
+  private void startJob(Job job) {
+    CompiledPipeline.Compiler compiler = new PipelineCompiler();
+    SealflowClient client =
+        new AssembledCluster(
+                simulation,
+                ClusterLayout.DEFAULT.createNodes(),
+                new WorkerSettings(64 << 20, Duration.ofSeconds(2), 1 << 20, 1 << 15, 0),
+                new JournalSettings(1 << 20, 1 << 20, 1L << 30, 0, Duration.ofMillis(2)),
+                node ->
+                    bundle ->
+                        new CostlyPipeline(
+                            compiler.compile(bundle),
+                            nanos -> simulation.getNode(node.id()).consumeCpu(nanos),
+                            SECOND_NANOS / CAPACITY / 2,
+                            SECOND_NANOS / CAPACITY / job.fullRateStageCount))
+            .connect(simulation.addClient());
+    Bundle bundle =
+        Bundles.create(
+            PIPELINE.formatted(PRODUCER_COUNT, job.components, job.getSinks()),
+            Map.of(PlannerOptions.COMBINE, "false"));
+    await(client.getAdminClient().deploy(bundle, compiler.compile(bundle).getTopology()));
+    for (String sink : job.getSinks()) {
+      deliveredCounts.put(await(client.openConsumer(ConsumerOptions.of(sink))), 0L);
+    }
+    for (int index = 0; index < PRODUCER_COUNT; index++) {
+      producers.add(await(client.openProducer(ProducerOptions.of("events", "" + index))));
+    }
+  }
+
+  private void runLoad(int eventsPerSecond, int seconds) {
+    for (int period = 0; period < seconds * PERIODS_PER_SECOND; period++) {
+      long endMillis = eventTimeMillis + 1000 / PERIODS_PER_SECOND;
+      for (Producer producer : producers) {
+        if (eventsPerSecond > 0) {
+          sendEvents(producer, eventsPerSecond / PERIODS_PER_SECOND / PRODUCER_COUNT);
+        }
+        if (endMillis % 1000 == 0) {
+          var _ = producer.seal(endMillis);
+        }
+      }
+      eventTimeMillis = endMillis;
+      simulation.runFor(Duration.ofSeconds(1).dividedBy(PERIODS_PER_SECOND));
+      deliveredCounts.replaceAll((consumer, count) -> count + readCounts(consumer));
+    }
+  }
+
+  private void sendEvents(Producer producer, int count) {
+    long[] ids = LongStream.range(sentCount, sentCount + count).toArray();
+    long[] times = new long[count];
+    Arrays.fill(times, eventTimeMillis);
+    var _ =
+        producer.sendBatch(
+            Batch.of(
+                count,
+                Column.of(FieldType.INT64, ids),
+                Column.of(FieldType.TIMESTAMP, times),
+                Column.of(
+                    FieldType.INT64, simulation.getRandom().longs(count, 0, KEY_COUNT).toArray())));
+    sentCount += count;
+  }
+
+  private static long readCounts(SinkConsumer consumer) {
+    long count = 0;
+    try {
+      for (SinkBatch batch; (batch = consumer.poll(Duration.ZERO)) != null; ) {
+        count += Arrays.stream(batch.getRows().getColumn(0).values(), 0, batch.getRowCount()).sum();
+      }
+    } catch (InterruptedException e) {
+      throw new IllegalStateException(e);
+    }
+    return count;
+  }
+
+  /** Returns the events that all sinks have processed. */
+  private long getDeliveredCount() {
+    return Collections.min(deliveredCounts.values());
+  }
+
+  /** Stops the load, after which every sink must have each event once within a second. */
+  private void assertCurrent() {
+    runLoad(0, 1);
+    assertThat(deliveredCounts.values()).containsOnly(sentCount);
+  }
+
+  private void assertEvaluationCountBelow(double maxCountPerEvent) {
+    for (SimulatedNode node : getNodes(NodeRole.INGEST)) {
+      assertThat(node.getMetric("sealflow_feed_evaluated_rows_total") / (double) sentCount)
+          .isLessThan(maxCountPerEvent);
+    }
+  }
+
+  private List<SimulatedNode> getNodes(NodeRole role) {
+    return simulation.getNodes().stream()
+        .filter(node -> node.getSpec().roles().contains(role))
+        .toList();
+  }
+
+  private <T> T await(CompletableFuture<T> future) {
+    return simulation.runUntilDone(future, TIMEOUT);
+  }
+}
