@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -26,8 +27,15 @@ final class PipelineOptions {
   @Option(
       names = "--shards",
       paramLabel = "N",
-      description = "The shards of each keyed stage. Default: one for every three workers.")
+      description =
+          "The shards of each keyed stage with a high rate. Default: one for every three workers.")
   private @Nullable Integer shardCount;
+
+  @Option(
+      names = "--stage-shards",
+      paramLabel = "COMPONENT=N",
+      description = "The shards of the stage that runs this component.")
+  private Map<String, Integer> stageShardCounts = new TreeMap<>();
 
   @Option(names = "--no-verify", description = "Skip the quick test of custom components.")
   private boolean isVerificationSkipped;
@@ -37,8 +45,11 @@ final class PipelineOptions {
   }
 
   Bundle loadBundle(int defaultShardCount) throws IOException {
-    String shards = Integer.toString(getShardCount(defaultShardCount));
-    Bundle bundle = Bundles.load(pipelineFile, jars, Map.of(PlannerOptions.SHARDS, shards));
+    Map<String, String> options = new TreeMap<>();
+    options.put(PlannerOptions.SHARDS, Integer.toString(getShardCount(defaultShardCount)));
+    stageShardCounts.forEach(
+        (name, count) -> options.put(PlannerOptions.STAGE_SHARDS_PREFIX + name, count.toString()));
+    Bundle bundle = Bundles.load(pipelineFile, jars, options);
     if (!isVerificationSkipped) {
       verifyComponents(bundle);
     }

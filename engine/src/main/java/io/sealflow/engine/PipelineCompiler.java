@@ -21,6 +21,11 @@ public final class PipelineCompiler implements CompiledPipeline.Compiler {
     }
 
     @Override
+    public boolean keepsSharding(String component) {
+      return plan.keptShardings().contains(component);
+    }
+
+    @Override
     public CompiledPipeline startAfter(Map<String, Long> lastEventTimes) {
       return new Compiled(plan.startAfter(lastEventTimes));
     }

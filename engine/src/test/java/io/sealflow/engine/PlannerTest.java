@@ -81,7 +81,6 @@ class PlannerTest {
         .containsExactly("card_velocity", "impossible_travel", "tested_cards");
     assertThat(findStage(topology, "card_velocity").feeds()).hasSize(1);
     assertThat(findStage(topology, "hold_versions").mode()).isEqualTo(Stage.Mode.INHERITED_ORDER);
-    assertThat(findStage(topology, "hold_versions").shardCount()).isEqualTo(4);
     assertThat(findStage(topology, "hold_ledger").stepSources()).isEmpty();
     assertThat(findStage(topology, "case_numbers").shardCount()).isEqualTo(1);
     assertThat(topology).isEqualTo(planPivara("planned"));

@@ -6,13 +6,17 @@ import java.util.Map;
 
 /**
  * The topology, and for each of its stages and feeds the details that the runtime need not know.
+ *
+ * @param keptShardings the components whose rows go to shards by the same hash as in the plan that
+ *     this one replaces
  */
 public record Plan(
     StreamGraph graph,
     OperatorCatalog catalog,
     Topology topology,
     List<StagePlan> stages,
-    List<FeedPlan> feeds) {
+    List<FeedPlan> feeds,
+    List<String> keptShardings) {
   /**
    * What a feed computes.
    *
@@ -23,6 +27,11 @@ public record Plan(
 
   /** Returns this plan with the graph of {@link StreamGraph#startAfter}. */
   public Plan startAfter(Map<String, Long> lastEventTimes) {
-    return new Plan(graph.startAfter(lastEventTimes), catalog, topology, stages, feeds);
+    return new Plan(
+        graph.startAfter(lastEventTimes), catalog, topology, stages, feeds, keptShardings);
+  }
+
+  public Plan withKeptShardings(List<String> components) {
+    return new Plan(graph, catalog, topology, stages, feeds, components);
   }
 }

@@ -30,7 +30,8 @@ public final class StoredPlans {
       StreamGraph.Definition graph,
       Topology topology,
       List<StagePlan> stages,
-      List<Plan.FeedPlan> feeds) {}
+      List<Plan.FeedPlan> feeds,
+      List<String> keptShardings) {}
 
   private StoredPlans() {}
 
@@ -43,7 +44,8 @@ public final class StoredPlans {
             plan.graph().getDefinition(),
             plan.topology(),
             plan.stages(),
-            plan.feeds());
+            plan.feeds(),
+            plan.keptShardings());
     try {
       return bundle.withPlan(MAPPER.writeValueAsString(document));
     } catch (JacksonException exception) {
@@ -70,7 +72,8 @@ public final class StoredPlans {
           new OperatorCatalog(classLoader, bundle.options()),
           document.topology(),
           document.stages(),
-          document.feeds());
+          document.feeds(),
+          document.keptShardings());
     } catch (JacksonException exception) {
       throw createReadError(exception.getOriginalMessage());
     }

@@ -93,12 +93,24 @@ public final class ChangeAnalyzer {
             .toList();
     Plan plan =
         Planner.createPlan(
-            after.analysis(),
-            after.plan().catalog(),
-            PlannerOptions.parse(after.bundle().options()),
-            windowStarts);
+                after.analysis(),
+                after.plan().catalog(),
+                PlannerOptions.parse(after.bundle().options()),
+                windowStarts)
+            .withKeptShardings(
+                changes.values().stream()
+                    .filter(this::keepsSharding)
+                    .map(ComponentChange::name)
+                    .toList());
     return new ChangeReport(
         List.copyOf(changes.values()), StoredPlans.attach(after.bundle(), plan), plan.graph());
+  }
+
+  private boolean keepsSharding(ComponentChange change) {
+    Set<List<String>> fields = before.findShardFields(change.name());
+    return change.start() == ComponentStart.RESTORED
+        && fields != null
+        && fields.equals(after.findShardFields(change.name()));
   }
 
   private void checkName(String name) {

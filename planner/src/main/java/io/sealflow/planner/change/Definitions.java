@@ -38,6 +38,9 @@ final class Definitions {
 
   private record FieldKey(String stream, String field, Constants constants) {}
 
+  /** Record components with the rules of a release or a time zone, which an upgrade may change. */
+  private static final Set<String> RULE_PARTS = Set.of("rules", "hasStrictSyntax");
+
   private final Analysis analysis;
   private final Map<Object, Integer> ids;
   private final Map<Object, Object> definitions = new HashMap<>();
@@ -207,7 +210,7 @@ final class Definitions {
     List<Object> parts = new ArrayList<>(List.of(value.getClass()));
     for (RecordComponent part : value.getClass().getRecordComponents()) {
       try {
-        if (!ignoredNames.contains(part.getName())) {
+        if (!ignoredNames.contains(part.getName()) && !RULE_PARTS.contains(part.getName())) {
           parts.add(describePart.apply(part.getAccessor().invoke(value)));
         }
       } catch (ReflectiveOperationException exception) {

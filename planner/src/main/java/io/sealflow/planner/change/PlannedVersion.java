@@ -4,6 +4,8 @@ import io.sealflow.analyzer.Analysis;
 import io.sealflow.model.Component;
 import io.sealflow.model.Signature;
 import io.sealflow.plan.Plan;
+import io.sealflow.plan.Shuffle;
+import io.sealflow.plan.StagePlan;
 import io.sealflow.plan.StoredPlans;
 import io.sealflow.plan.Task;
 import io.sealflow.planner.Bundles;
@@ -11,11 +13,13 @@ import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.protocol.topology.Stage;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** One of the two compared pipelines. */
 record PlannedVersion(Bundle bundle, Analysis analysis, Plan plan, Definitions definitions) {
@@ -58,6 +62,29 @@ record PlannedVersion(Bundle bundle, Analysis analysis, Plan plan, Definitions d
         .mapToInt(Stage::shardCount)
         .findFirst()
         .orElse(0);
+  }
+
+  /**
+   * Returns the fields whose hash selects the shard, for each input of a component with state; null
+   * if the shard is that of an upstream stage.
+   */
+  @Nullable Set<List<String>> findShardFields(String name) {
+    Set<List<String>> fields = new HashSet<>();
+    for (int index = 0; index < plan.stages().size(); index++) {
+      StagePlan stage = plan.stages().get(index);
+      for (Shuffle shuffle : stage.shuffles()) {
+        if (shuffle.getPorts().stream()
+            .anyMatch(port -> stage.tasks().get(port.task()).getName().equals(name))) {
+          if (plan.topology().stages().get(index).mode().readsOneLog()) {
+            return null;
+          }
+          Shuffle records =
+              shuffle instanceof Shuffle.Partials partials ? partials.records() : shuffle;
+          fields.add(((Shuffle.Records) records).shardFields());
+        }
+      }
+    }
+    return fields;
   }
 
   /**

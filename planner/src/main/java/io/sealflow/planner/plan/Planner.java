@@ -44,6 +44,7 @@ public final class Planner {
   private final PlannerOptions options;
   private final List<Task> tasks = new ArrayList<>();
   private final StepDemand demand;
+  private final ShardCounts shardCounts;
   private final Set<String> readOrigins = new HashSet<>();
   private final Map<String, LogGroup> logGroups = new HashMap<>();
   private final Map<String, Sink> sinks = new LinkedHashMap<>();
@@ -74,6 +75,7 @@ public final class Planner {
       }
     }
     demand = new StepDemand(graph, tasks);
+    shardCounts = new ShardCounts(analysis, graph, options);
   }
 
   /** Plans an analysis that has no errors. Equal arguments give equal plans. */
@@ -101,8 +103,9 @@ public final class Planner {
     for (int source = 0; source < sources.size(); source++) {
       logGroups.put(sources.get(source).name(), new LogGroup(LogGroup.Kind.SOURCE, source));
     }
-    new StageGrouper(graph, options, demand).groupTasks(tasks).forEach(this::addStage);
+    new StageGrouper(graph, options, demand).groupTasks(tasks, shardCounts).forEach(this::addStage);
     sources.forEach(source -> addSourceStage(source.name()));
+    shardCounts.checkAllNamesUsed();
     List<Feed> topologyFeeds =
         feeds.stream()
             .map(feed -> new Feed(getLogGroup(feed.plan().origin()), feed.stage(), feed.awaited()))
@@ -115,7 +118,8 @@ public final class Planner {
         catalog,
         topology,
         stagePlans,
-        feeds.stream().map(PendingFeed::plan).toList());
+        feeds.stream().map(PendingFeed::plan).toList(),
+        List.of());
   }
 
   private Source createSource(io.sealflow.model.Source source) {
@@ -248,7 +252,7 @@ public final class Planner {
         shuffles.add(new Shuffle.SinkRecords(stream, addSinkOutput(stream, source)));
       }
     }
-    int shardCount = shuffles.isEmpty() ? 1 : options.shardCount();
+    int shardCount = shuffles.isEmpty() ? 1 : shardCounts.chooseSourceCount(source);
     if (needsErrorOutput(source, false)) {
       shuffles.add(new Shuffle.Errors(addSinkOutput(Sink.ERRORS, source)));
     }

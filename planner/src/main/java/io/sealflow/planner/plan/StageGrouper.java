@@ -58,19 +58,24 @@ final class StageGrouper {
     return keys.isEmpty() ? gate : keys;
   }
 
-  List<Group> groupTasks(List<Task> tasks) {
+  List<Group> groupTasks(List<Task> tasks, ShardCounts shardCounts) {
     tasks.forEach(task -> task.outputs().forEach(output -> producers.put(output.stream(), task)));
     tasks.forEach(this::inheritOrder);
-    Map<Object, Group> groups = new LinkedHashMap<>();
+    Map<Object, List<Task>> stages = new LinkedHashMap<>();
     for (Task task : tasks) {
-      groups
-          .computeIfAbsent(
-              getStageKey(task, tasks),
-              _ -> new Group(getMode(task), getShardCount(task), new ArrayList<>()))
-          .tasks()
-          .add(task);
+      stages.computeIfAbsent(getStageKey(task, tasks), _ -> new ArrayList<>()).add(task);
     }
-    return List.copyOf(groups.values());
+    List<Group> groups = new ArrayList<>();
+    for (List<Task> stage : stages.values()) {
+      Task owner = getOrderOwner(stage.getFirst());
+      List<Task> related =
+          tasks.stream()
+              .filter(task -> stage.contains(task) || getOrderOwner(task).equals(owner))
+              .toList();
+      groups.add(
+          new Group(getMode(stage.getFirst()), shardCounts.chooseCount(owner, related), stage));
+    }
+    return groups;
   }
 
   /** Links the task, and the stateless tasks before it, to the task whose order they reuse. */
@@ -168,17 +173,5 @@ final class StageGrouper {
               ? Mode.ARRIVAL
               : Mode.SEAL;
     };
-  }
-
-  private int getShardCount(Task task) {
-    Task owner = getOrderOwner(task);
-    boolean isIndependentPerRow =
-        graph.getAnalysis(owner).isStateless()
-            && graph.getAnalysis(owner).coordination() == Coordination.NONE;
-    boolean isGlobal =
-        options.coordination() == PlannerOptions.CoordinationMode.GLOBAL_ORDER
-            || (!isIndependentPerRow
-                && (graph.getAnalysis(owner).isStateless() || owner.gate().isEmpty()));
-    return isGlobal ? 1 : options.shardCount();
   }
 }

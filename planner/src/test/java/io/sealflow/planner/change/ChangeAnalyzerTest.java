@@ -9,6 +9,7 @@ import io.sealflow.api.State;
 import io.sealflow.model.RuleVersion;
 import io.sealflow.model.load.PipelineFiles;
 import io.sealflow.model.load.PipelineLoader;
+import io.sealflow.plan.StoredPlans;
 import io.sealflow.planner.Bundles;
 import io.sealflow.planner.change.ComponentChange.Kind;
 import io.sealflow.protocol.metadata.ComponentStart;
@@ -216,6 +217,9 @@ class ChangeAnalyzerTest {
     assertThat(findNames(report, Kind.CHANGED))
         .containsExactly("with_fx_rate", "refund_holds", "card_testing_alerts");
     assertThat(report.getStarts()).containsEntry("hold_ledger", ComponentStart.RESTORED);
+    assertThat(StoredPlans.read(report.bundle()).keptShardings())
+        .contains("hourly_totals", "currency_minutes", "hold_ledger")
+        .doesNotContain("hold_versions", "purchase_scores");
   }
 
   @ParameterizedTest

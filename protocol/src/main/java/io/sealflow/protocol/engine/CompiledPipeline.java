@@ -33,4 +33,9 @@ public interface CompiledPipeline {
   FeedEvaluator createEvaluator(LogGroup origin);
 
   StageEngine createEngine(int stage, int shard, StageEngine.Context context);
+
+  /** Returns true only if the previous version sharded the component's rows by the same hash. */
+  default boolean keepsSharding(String component) {
+    return false;
+  }
 }

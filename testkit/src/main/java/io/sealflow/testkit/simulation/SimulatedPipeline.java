@@ -187,9 +187,14 @@ record SimulatedPipeline(
         Bundles.create(
             text,
             Map.of(
-                PlannerOptions.SHARDS, String.valueOf(variant.shardCount()),
-                PlannerOptions.COMBINE, String.valueOf(variant.combines()),
-                PlannerOptions.RECORD_ORDER, "true"));
+                PlannerOptions.SHARDS,
+                String.valueOf(variant.shardCount()),
+                PlannerOptions.COMBINE,
+                String.valueOf(variant.combines()),
+                PlannerOptions.ESTIMATE_RATES,
+                "false",
+                PlannerOptions.RECORD_ORDER,
+                "true"));
     return new SimulatedPipeline(
         variant,
         bundle,

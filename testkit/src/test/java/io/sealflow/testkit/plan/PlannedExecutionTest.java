@@ -154,6 +154,8 @@ class PlannedExecutionTest {
             String.valueOf(shardCount),
             "coordination",
             coordination,
+            "estimate_rates",
+            String.valueOf(settings.seed() % 4 == 0),
             "record_order",
             "true");
     CompiledPipeline compiled = new PipelineCompiler().compile(Bundles.create(text, options));
