@@ -69,6 +69,23 @@ class ControllerRestartTest {
     closeNextSecond();
   }
 
+  @Test
+  void sealsContinueAfterARestartWhileAnotherControllerIsGone() throws InterruptedException {
+    List<Integer> ids = cluster.getControllerIds();
+    cluster.nodes.kill(ids.get(2));
+    Thread.sleep(Duration.ofSeconds(3));
+    closeNextSecond();
+    cluster.nodes.kill(ids.get(1));
+    assertThat(cluster.runCommand(3, "cluster status"))
+        .contains("No controller leads", "sealflow cluster start --node controller-2");
+    cluster.nodes.wipe(ids.get(1));
+    cluster.nodes.restart(ids.get(1));
+    closeNextSecond();
+    cluster.nodes.restart(ids.get(2));
+    cluster.nodes.waitUntilReady();
+    assertThat(cluster.getClosedTime()).isEqualTo(sealedTime);
+  }
+
   /** Ratis shuts a server down after a pause of a minute, which the property can provoke. */
   private void pauseControllers() throws InterruptedException {
     int leaderId = cluster.admin.getStatus().join().leaderId();

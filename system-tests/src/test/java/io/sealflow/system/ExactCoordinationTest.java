@@ -75,6 +75,28 @@ class ExactCoordinationTest {
     }
   }
 
+  @Test
+  void allOutputsContinueAfterRestartsWhileAnIngestNodeIsGone() throws InterruptedException {
+    try (var pipeline = new DeployedPipeline(directory, PIPELINE);
+        SinkRecords copies = pipeline.openSink("copies");
+        SinkRecords counts = pipeline.openSink("counts");
+        SinkRecords numbered = pipeline.openSink("numbered")) {
+      List<SinkRecords> sinks = List.of(copies, counts, numbered);
+      List<Integer> nodeIds = pipeline.getNodeIds(NodeRole.INGEST);
+      List<Producer> producers = pipeline.openProducers("events", 2);
+      sendRound(producers, sinks);
+      pipeline.cluster.kill(nodeIds.get(2));
+      copies.readFor(OUTAGE);
+      sendRound(producers, sinks);
+
+      pipeline.cluster.kill(nodeIds.get(1));
+      pipeline.cluster.wipe(nodeIds.get(1));
+      pipeline.cluster.restart(nodeIds.get(1));
+      sendRound(pipeline.openProducers("events", 2), sinks);
+      pipeline.cluster.restart(nodeIds.get(2));
+    }
+  }
+
   private void assertStopsAlone(
       SinkRecords stopped, List<Producer> producers, List<SinkRecords> flowing)
       throws InterruptedException {

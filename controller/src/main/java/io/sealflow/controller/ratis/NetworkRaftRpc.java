@@ -65,6 +65,7 @@ public final class NetworkRaftRpc implements RaftServerRpc, ServerFactory {
   }
 
   private final NodeContext context;
+  private final ControllerLinks links;
   private final Map<SessionId, Long> lastReplyNanos = new ConcurrentHashMap<>();
   private final Map<Long, CompletableFuture<RaftReply>> pendingCalls = new ConcurrentHashMap<>();
   private final ThreadPoolExecutor requestExecutor =
@@ -79,7 +80,8 @@ public final class NetworkRaftRpc implements RaftServerRpc, ServerFactory {
   private volatile @Nullable RaftServer server;
   private volatile Runnable admissionCheck = () -> {};
 
-  NetworkRaftRpc(NodeContext context) {
+  NetworkRaftRpc(NodeContext context, ControllerLinks links) {
+    this.links = links;
     this.context = context;
   }
 
@@ -100,7 +102,8 @@ public final class NetworkRaftRpc implements RaftServerRpc, ServerFactory {
 
   boolean hasRepliedWithin(SessionId peer, Duration duration) {
     Long replyNanos = lastReplyNanos.get(peer);
-    return replyNanos != null && System.nanoTime() - replyNanos < duration.toNanos();
+    return replyNanos != null
+        && System.nanoTime() - replyNanos < links.scaleTimeout(duration).toNanos();
   }
 
   void handleRequest(Peer peer, RaftRequest request) {
@@ -146,7 +149,9 @@ public final class NetworkRaftRpc implements RaftServerRpc, ServerFactory {
     pendingCalls.put(callId, call);
     try {
       context.loop().execute(() -> context.network().getPeer(target.nodeId()).send(request));
-      RaftReply reply = call.get(RatisSettings.CALL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+      RaftReply reply =
+          call.get(
+              links.scaleTimeout(RatisSettings.CALL_TIMEOUT).toMillis(), TimeUnit.MILLISECONDS);
       if (reply.error() != null) {
         throw new IOException(method + " failed on node " + target.nodeId() + ": " + reply.error());
       }

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -40,6 +41,9 @@ import org.slf4j.LoggerFactory;
  *       that log. The others join it, and it takes commands once all have.
  * </ul>
  *
+ * <p>The leader of three voters removes one that is gone. Every commit then needs both others, so
+ * if one of them restarts, the other holds all commands, and the two found a group by themselves.
+ *
  * <p>A running session ends, and the next one waits, when too few voters are left for an election.
  */
 public final class RatisConsensus implements Consensus {
@@ -56,17 +60,25 @@ public final class RatisConsensus implements Consensus {
   private final ExecutorService executor =
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().name("raft-lifecycle").daemon().factory());
+  private final ControllerLinks links;
   private final RestartPoll poll;
   private final Map<Integer, SessionId> joiningSessions = new TreeMap<>();
   private @Nullable Listener listener;
   private @Nullable CommandDelivery delivery;
   private long session;
+
+  /** See {@link SessionState#partnerId}. It is kept in memory, because a disk may be old. */
+  private @Nullable Integer partnerId;
+
+  /** The other participants of the poll that made this session a founder. */
+  private List<SessionId> awaitedSessions = List.of();
+
   private SessionDirectories.@Nullable Contents waitingContents;
   private @Nullable RatisServer server;
   // The server that the executor has started and not closed; it runs ahead of the field above.
   private @Nullable RatisServer startedServer;
   private boolean hasDeletedPredecessors;
-  private boolean isAdmitting;
+  private boolean isChangingVoters;
   private long ledTerm;
   private int pollCount;
   private volatile boolean isClosed;
@@ -82,7 +94,8 @@ public final class RatisConsensus implements Consensus {
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
-    poll = new RestartPoll(context, this.controllerIds, new PollListener());
+    links = new ControllerLinks(context, controllerIds);
+    poll = new RestartPoll(context, this.controllerIds, links, new PollListener());
   }
 
   @Override
@@ -91,15 +104,14 @@ public final class RatisConsensus implements Consensus {
     delivery = new CommandDelivery(context.loop(), newListener);
     setHandler(RaftRequest.class, this::handleRequest);
     setHandler(RaftReply.class, this::handleReply);
-    setHandler(
-        GetSessionState.class,
-        (peer, query) -> peer.send(new SessionStateReply(query.round(), getState())));
+    setHandler(GetSessionState.class, this::handleStateQuery);
     setHandler(SessionStateReply.class, this::handleState);
     setHandler(JoinGroup.class, this::handleJoin);
     context
         .metrics()
         .addCollector(
             samples -> samples.add("sealflow_controller_voter", Map.of(), isVoter() ? 1 : 0));
+    links.start();
     context.loop().scheduleRepeating(CHECK_PERIOD, this::checkSession);
     checkSession();
   }
@@ -133,7 +145,7 @@ public final class RatisConsensus implements Consensus {
 
   @Override
   public boolean isVoter() {
-    return server != null && server.isInFormedGroup(controllerIds.size());
+    return server != null && server.isInFormedGroup(Math.min(2, controllerIds.size()));
   }
 
   /** Stops the server and waits for it. May be called from any thread. */
@@ -162,8 +174,14 @@ public final class RatisConsensus implements Consensus {
     return new SessionState(
         session,
         waitingContents == null ? null : waitingContents.summary(),
+        waitingContents == null ? null : partnerId,
         server != null && server.isVoter(),
-        server != null && server.isLeader() ? server.getGeneration() : null);
+        server != null && server.isLeader() ? server.getGeneration() : null,
+        getAwaitedSessions().stream().map(SessionId::session).toList());
+  }
+
+  private List<SessionId> getAwaitedSessions() {
+    return server != null && server.isFoundingAlone() ? awaitedSessions : List.of();
   }
 
   private void checkSession() {
@@ -171,8 +189,22 @@ public final class RatisConsensus implements Consensus {
       restartSession("Ratis has stopped its server");
     }
     updateRole();
+    removeAbsentVoter();
     if (pollCount == 0) {
       pollUntilSettled();
+    }
+  }
+
+  private void removeAbsentVoter() {
+    RatisServer current = server;
+    if (current != null && ledTerm != 0 && !isChangingVoters) {
+      List<SessionId> survivors = current.findSurvivors(links::isGone);
+      if (survivors != null) {
+        LOGGER.info(
+            "Continuing with the controllers {}",
+            survivors.stream().map(SessionId::nodeId).toList());
+        changeVoters(current, survivors);
+      }
     }
   }
 
@@ -195,12 +227,13 @@ public final class RatisConsensus implements Consensus {
 
   private void updateRole() {
     RatisServer current = server;
-    if (isClosed || current == null || !current.isInFormedGroup(controllerIds.size())) {
+    if (isClosed || current == null || !isVoter()) {
       endLeadership();
       return;
     }
     if (!hasDeletedPredecessors) {
       hasDeletedPredecessors = true;
+      partnerId = null;
       Path directory = directories.getDirectory(current.getGeneration().number(), session);
       runBlocking(() -> directories.deleteAllExcept(directory));
     }
@@ -236,22 +269,42 @@ public final class RatisConsensus implements Consensus {
     }
   }
 
+  private void handleStateQuery(Peer peer, GetSessionState query) {
+    SessionId partner = server == null ? null : server.findPartner();
+    if (partner != null
+        && partner.nodeId() == peer.getNodeId()
+        && partner.session() != query.session()) {
+      restartSession("the only other voter has restarted");
+    }
+    peer.send(new SessionStateReply(query.round(), getState()));
+  }
+
   private void handleState(Peer peer, SessionStateReply reply) {
-    Generation ledGeneration = reply.state().ledGeneration();
-    if (ledGeneration != null && waitingContents != null) {
-      startServer(ledGeneration, null);
-    } else if (ledGeneration != null
-        && server != null
-        && !server.isVoter()
-        && server.getGeneration().equals(ledGeneration)) {
-      peer.send(new JoinGroup(ledGeneration, session));
-    } else if (ledGeneration != null
-        && server != null
-        && !server.getGeneration().equals(ledGeneration)
-        && !isVoter()) {
-      restartSession("another group has a leader");
+    SessionState state = reply.state();
+    if (poll.isCurrent(reply)
+        && getAwaitedSessions().stream()
+            .anyMatch(
+                awaited ->
+                    awaited.nodeId() == peer.getNodeId() && awaited.session() != state.session())) {
+      restartSession("a controller has restarted before it joined");
+    } else if (state.ledGeneration() != null) {
+      followLeader(peer, state.ledGeneration(), state.awaitedSessions());
     }
     poll.handleReply(peer.getNodeId(), reply);
+  }
+
+  private void followLeader(Peer leader, Generation generation, List<Long> invitedSessions) {
+    if (waitingContents != null) {
+      if (invitedSessions.isEmpty() || invitedSessions.contains(session)) {
+        startServer(generation, null);
+      }
+    } else if (server != null && server.getGeneration().equals(generation)) {
+      if (!server.isVoter()) {
+        leader.send(new JoinGroup(generation, session));
+      }
+    } else if (server != null && !isVoter()) {
+      restartSession("another group has a leader");
+    }
   }
 
   private void handleJoin(Peer peer, JoinGroup join) {
@@ -262,21 +315,29 @@ public final class RatisConsensus implements Consensus {
       return;
     }
     joiningSessions.put(peer.getNodeId(), new SessionId(peer.getNodeId(), join.session()));
-    if (!isAdmitting) {
-      isAdmitting = true;
-      EventLoop.Timer timer =
-          context.loop().scheduleRepeating(POLL_PERIOD, () -> advanceAdmission(current));
-      var _ =
-          current
-              .admitSessions(List.copyOf(joiningSessions.values()))
-              .thenRunAsync(
-                  () -> {
-                    timer.cancel();
-                    isAdmitting = false;
-                  },
-                  context.loop());
+    // A founder admits exactly the sessions that elected it, and all at once. Each of them joins
+    // only one group, so two founders cannot both succeed.
+    List<SessionId> awaited = getAwaitedSessions();
+    if (!isChangingVoters && joiningSessions.values().containsAll(awaited)) {
+      changeVoters(
+          current, current.addSessions(awaited.isEmpty() ? joiningSessions.values() : awaited));
       joiningSessions.clear();
     }
+  }
+
+  private void changeVoters(RatisServer current, Collection<SessionId> voters) {
+    isChangingVoters = true;
+    EventLoop.Timer timer =
+        context.loop().scheduleRepeating(POLL_PERIOD, () -> advanceAdmission(current));
+    var _ =
+        current
+            .setVoters(voters)
+            .thenRunAsync(
+                () -> {
+                  timer.cancel();
+                  isChangingVoters = false;
+                },
+                context.loop());
   }
 
   private void advanceAdmission(RatisServer admitting) {
@@ -302,7 +363,8 @@ public final class RatisConsensus implements Consensus {
             foundingHistory);
     runBlocking(
         () -> {
-          RatisServer started = new RatisServer(context, id, generation, directory, stateMachine);
+          RatisServer started =
+              new RatisServer(context, links, id, generation, directory, stateMachine);
           startedServer = started;
           context
               .loop()
@@ -317,16 +379,26 @@ public final class RatisConsensus implements Consensus {
   private void restartSession(String reason) {
     LOGGER.info("Stopping the controller's Ratis server: {}", reason);
     endLeadership();
+    RatisServer stopped = Objects.requireNonNull(server);
     server = null;
-    isAdmitting = false;
+    isChangingVoters = false;
     joiningSessions.clear();
     session = context.loop().getRandom().nextLong();
     runBlocking(
         () -> {
           closeServer();
           SessionDirectories.Contents contents = directories.readContents();
-          context.loop().execute(() -> waitingContents = contents);
+          context.loop().execute(() -> startWaiting(stopped, contents));
         });
+  }
+
+  private void startWaiting(RatisServer stopped, SessionDirectories.Contents contents) {
+    waitingContents = contents;
+    // A group that needed this session, and that it never joined, has committed nothing.
+    if (stopped.hasJoined()) {
+      SessionId partner = stopped.findPartner();
+      partnerId = partner == null ? null : partner.nodeId();
+    }
   }
 
   private void closeServer() {
@@ -373,8 +445,10 @@ public final class RatisConsensus implements Consensus {
     }
 
     @Override
-    public void onElectedFounder(long generationNumber) {
+    public void onElectedFounder(long generationNumber, List<SessionId> participants) {
       if (waitingContents != null) {
+        awaitedSessions =
+            participants.stream().filter(other -> other.nodeId() != context.node().id()).toList();
         startServer(new Generation(generationNumber, session), waitingContents.history());
       }
     }

@@ -4,6 +4,7 @@ import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCatalog;
 import io.sealflow.protocol.wire.MessageType;
 import java.util.Comparator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The messages between controllers: Ratis's own calls, and the restart protocol. */
@@ -25,9 +26,9 @@ public final class RatisMessages implements MessageCatalog {
   @MessageType(id = 251)
   public record RaftReply(long callId, byte[] body, @Nullable String error) implements Message {}
 
-  /** Asks a controller for its {@link SessionState}. */
+  /** Asks a controller for its {@link SessionState}; {@code session} is the sender's. */
   @MessageType(id = 252)
-  public record GetSessionState(long round) implements Message {}
+  public record GetSessionState(long round, long session) implements Message {}
 
   /** Answers {@link GetSessionState}. */
   @MessageType(id = 253)
@@ -36,6 +37,14 @@ public final class RatisMessages implements MessageCatalog {
   /** Asks the leader to replace the sender's earlier peer by that of {@code session}. */
   @MessageType(id = 254)
   public record JoinGroup(Generation generation, long session) implements Message {}
+
+  /** Measures the round trip to another controller's event loop. */
+  @MessageType(id = 270)
+  public record Ping(long sentNanos) implements Message {}
+
+  /** Answers {@link Ping}. */
+  @MessageType(id = 271)
+  public record Pong(long sentNanos) implements Message {}
 
   /**
    * One Ratis group. A restart without a live majority founds the next.
@@ -66,12 +75,17 @@ public final class RatisMessages implements MessageCatalog {
    * The state of a controller's session, which is one Ratis peer id.
    *
    * @param disk set only while the session waits; a session never waits a second time
+   * @param partnerId set only while the session waits, if this process was one of the only two
+   *     voters of the last group and so holds all committed commands; the other voter's node
    * @param voter whether the session is in its group's committed configuration
    * @param ledGeneration the generation that the session leads
+   * @param awaitedSessions while it founds that generation, the only sessions that may join
    */
   public record SessionState(
       long session,
       @Nullable DiskSummary disk,
+      @Nullable Integer partnerId,
       boolean voter,
-      @Nullable Generation ledGeneration) {}
+      @Nullable Generation ledGeneration,
+      List<Long> awaitedSessions) {}
 }

@@ -13,6 +13,8 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
@@ -25,6 +27,7 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
@@ -34,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 /** The Ratis server of one session. Starting and closing block; the other methods do not. */
 final class RatisServer implements AutoCloseable {
   private static final Duration MAJORITY_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration PARTNER_TIMEOUT = Duration.ofMillis(500);
 
   private final SessionId id;
   private final Generation generation;
@@ -48,6 +52,7 @@ final class RatisServer implements AutoCloseable {
   /** Starts on an empty directory: a founder as the only member, any other with no peers. */
   RatisServer(
       NodeContext context,
+      ControllerLinks links,
       SessionId id,
       Generation generation,
       Path directory,
@@ -56,7 +61,7 @@ final class RatisServer implements AutoCloseable {
     this.id = id;
     this.generation = generation;
     this.stateMachine = stateMachine;
-    rpc = new NetworkRaftRpc(context);
+    rpc = new NetworkRaftRpc(context, links);
     groupId = RaftGroupId.valueOf(new UUID(generation.number(), generation.founderSession()));
     boolean isFounder = generation.founderSession() == id.session();
     server =
@@ -68,8 +73,9 @@ final class RatisServer implements AutoCloseable {
             .setProperties(RatisSettings.createProperties(directory, isFounder))
             .setParameters(rpc.createParameters())
             .build();
-    server.start();
     division = server.getDivision(groupId);
+    ScaledElectionTimeouts.install(division, links);
+    server.start();
   }
 
   Generation getGeneration() {
@@ -102,8 +108,7 @@ final class RatisServer implements AutoCloseable {
 
   private boolean hasMajority(Collection<RaftPeer> peers) {
     long responsiveCount =
-        peers.stream()
-            .map(peer -> SessionId.parse(peer.getId()))
+        getSessions(peers).stream()
             .filter(peer -> peer.equals(id) || rpc.hasRepliedWithin(peer, MAJORITY_TIMEOUT))
             .count();
     return peers.isEmpty() || responsiveCount > peers.size() / 2;
@@ -143,6 +148,48 @@ final class RatisServer implements AutoCloseable {
             || configuration.getOldPeersCount() >= memberCount);
   }
 
+  /** Returns whether the latest configuration in the log has this session and another one. */
+  boolean hasJoined() {
+    Collection<RaftPeer> peers = division.getRaftConf().getCurrentPeers();
+    return peers.size() > 1 && peers.contains(id.toPeer());
+  }
+
+  /**
+   * Returns the other voter if the latest configuration in the log has only two. Nothing can then
+   * be committed without this session, so its log holds every committed entry.
+   */
+  @Nullable SessionId findPartner() {
+    RaftConfiguration configuration = division.getRaftConf();
+    Collection<RaftPeer> peers = configuration.getCurrentPeers();
+    Collection<RaftPeer> previousPeers = configuration.getPreviousPeers();
+    if (peers.size() != 2
+        || !peers.contains(id.toPeer())
+        || previousPeers.size() > 2
+        || !(previousPeers.isEmpty() || previousPeers.contains(id.toPeer()))) {
+      return null;
+    }
+    return getSessions(peers).stream().filter(peer -> !peer.equals(id)).findFirst().orElseThrow();
+  }
+
+  /** Returns the two of three voters that remain if one is gone and the other answers, or null. */
+  @Nullable List<SessionId> findSurvivors(IntPredicate isGone) {
+    RaftConfiguration configuration = division.getRaftConf();
+    List<SessionId> voters = getSessions(configuration.getCurrentPeers());
+    List<SessionId> survivors =
+        voters.stream().filter(voter -> !isGone.test(voter.nodeId())).toList();
+    return voters.size() == 3
+            && survivors.size() == 2
+            && configuration.getPreviousPeers().isEmpty()
+            && survivors.stream()
+                .allMatch(voter -> voter.equals(id) || rpc.hasRepliedWithin(voter, PARTNER_TIMEOUT))
+        ? survivors
+        : null;
+  }
+
+  private static List<SessionId> getSessions(Collection<RaftPeer> peers) {
+    return peers.stream().map(peer -> SessionId.parse(peer.getId())).toList();
+  }
+
   private boolean contains(List<RaftPeerProto> peers) {
     ByteString localId = id.toPeer().getId().toByteString();
     return peers.stream().anyMatch(peer -> peer.getId().equals(localId));
@@ -177,16 +224,25 @@ final class RatisServer implements AutoCloseable {
     return data.isEmpty() ? null : data.toByteArray();
   }
 
-  /** Replaces the peers of the joining controllers. Ratis catches the new ones up first. */
-  CompletableFuture<Boolean> admitSessions(Collection<SessionId> joiningSessions) {
-    Map<Integer, RaftPeer> peers = new TreeMap<>();
-    for (RaftPeer peer : division.getRaftConf().getCurrentPeers()) {
-      peers.put(SessionId.parse(peer.getId()).nodeId(), peer);
-    }
-    joiningSessions.forEach(session -> peers.put(session.nodeId(), session.toPeer()));
+  /** Returns the present voters, with {@code joiningSessions} in place of their predecessors. */
+  Collection<SessionId> addSessions(Collection<SessionId> joiningSessions) {
+    Map<Integer, SessionId> voters = new TreeMap<>();
+    Stream.concat(
+            getSessions(division.getRaftConf().getCurrentPeers()).stream(),
+            joiningSessions.stream())
+        .forEach(session -> voters.put(session.nodeId(), session));
+    return voters.values();
+  }
+
+  /** Changes the configuration. Ratis catches new voters up first. */
+  CompletableFuture<Boolean> setVoters(Collection<SessionId> voters) {
     SetConfigurationRequest request =
         new SetConfigurationRequest(
-            clientId, server.getId(), groupId, ++callCount, List.copyOf(peers.values()));
+            clientId,
+            server.getId(),
+            groupId,
+            ++callCount,
+            voters.stream().map(SessionId::toPeer).toList());
     return getSuccess(() -> server.setConfigurationAsync(request));
   }
 

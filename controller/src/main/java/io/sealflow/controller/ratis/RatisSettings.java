@@ -18,6 +18,10 @@ final class RatisSettings {
       SizeInBytes.valueOf(Consensus.MAX_COMMAND_BYTES + 4096);
 
   static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
+
+  /** Must exceed the longest scaled election timeout, which Ratis counts as time already spent. */
+  static final Duration ADMISSION_TIMEOUT = Duration.ofSeconds(8);
+
   static final int SNAPSHOT_ENTRY_COUNT = 4096;
 
   private RatisSettings() {}
@@ -28,6 +32,7 @@ final class RatisSettings {
     RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
 
     // A follower notices the loss of the leader after at most twice the greater timeout.
+    // ScaledElectionTimeouts lengthens both on a slow network.
     RaftServerConfigKeys.Rpc.setTimeoutMin(properties, ofMillis(300));
     RaftServerConfigKeys.Rpc.setTimeoutMax(properties, ofMillis(500));
     if (isFounder) {
@@ -36,7 +41,7 @@ final class RatisSettings {
     }
     RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, ofMillis(1000));
     RaftServerConfigKeys.LeaderElection.setMemberMajorityAdd(properties, true);
-    RaftServerConfigKeys.setStagingTimeout(properties, ofMillis(3000));
+    RaftServerConfigKeys.setStagingTimeout(properties, ofMillis(ADMISSION_TIMEOUT.toMillis()));
 
     // The commit index is recomputed after a restart, so it needs no entry and fsync of its own.
     RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);

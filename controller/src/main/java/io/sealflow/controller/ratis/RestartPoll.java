@@ -12,22 +12,26 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 
-/** Collects the states of all controllers in rounds, and draws the conclusions that need all. */
+/**
+ * Collects the controllers' states in rounds, and draws the conclusions that need all participants.
+ * Those are all controllers, or the last group's only two voters if one of them has kept running.
+ */
 final class RestartPoll {
   private static final Duration ROUND_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration LEADERLESS_TIMEOUT = Duration.ofSeconds(10);
 
   /** What a complete round allows. */
   interface Listener {
-    /** All controllers are present, none leads, and the running ones cannot elect a leader. */
+    /** All participants are present, none leads, and the running ones cannot elect a leader. */
     void onMajorityLost();
 
-    /** All controllers were waiting at one instant, and this one has the most advanced log. */
-    void onElectedFounder(long generationNumber);
+    /** All participants were waiting at one instant, and this one has the most advanced log. */
+    void onElectedFounder(long generationNumber, List<SessionId> participants);
   }
 
   private final NodeContext context;
   private final List<Integer> controllerIds;
+  private final ControllerLinks links;
   private final Listener listener;
   private Map<Integer, SessionState> states = new TreeMap<>();
   private Map<Integer, SessionState> previousStates = Map.of();
@@ -35,7 +39,9 @@ final class RestartPoll {
   private long roundStartNanos;
   private long leaderlessSinceNanos;
 
-  RestartPoll(NodeContext context, List<Integer> controllerIds, Listener listener) {
+  RestartPoll(
+      NodeContext context, List<Integer> controllerIds, ControllerLinks links, Listener listener) {
+    this.links = links;
     this.context = context;
     this.controllerIds = controllerIds;
     this.listener = listener;
@@ -60,27 +66,35 @@ final class RestartPoll {
         .toList();
   }
 
-  /** Asks the controllers that have not answered in this round. */
+  /** Asks all controllers, so that a joining session follows its leader while another is absent. */
   void pollControllers(SessionState localState) {
-    if (context.loop().getMonotonicNanos() - roundStartNanos > ROUND_TIMEOUT.toNanos()) {
+    if (context.loop().getMonotonicNanos() - roundStartNanos
+        > links.scaleTimeout(ROUND_TIMEOUT).toNanos()) {
       reset();
     }
     for (int nodeId : controllerIds) {
-      if (nodeId != context.node().id() && !states.containsKey(nodeId)) {
-        context.network().getPeer(nodeId).send(new GetSessionState(round));
+      if (nodeId != context.node().id()) {
+        context.network().getPeer(nodeId).send(new GetSessionState(round, localState.session()));
       }
     }
     handleReply(context.node().id(), new SessionStateReply(round, localState));
   }
 
+  /** Returns whether {@code reply} answers a query of the present round. */
+  boolean isCurrent(SessionStateReply reply) {
+    return reply.round() == round;
+  }
+
   void handleReply(int nodeId, SessionStateReply reply) {
-    if (reply.round() != round) {
+    if (!isCurrent(reply)) {
       return;
     }
     states.put(nodeId, reply.state());
-    if (states.size() < controllerIds.size()) {
+    List<Integer> participantIds = getParticipantIds();
+    if (!states.keySet().containsAll(participantIds)) {
       return;
     }
+    states.keySet().retainAll(participantIds);
     boolean isRepeated = states.equals(previousStates);
     previousStates = states;
     startRound();
@@ -93,9 +107,20 @@ final class RestartPoll {
         electFounder();
       }
     } else if (all.stream().filter(SessionState::voter).count() <= all.size() / 2
-        || roundStartNanos - leaderlessSinceNanos > LEADERLESS_TIMEOUT.toNanos()) {
+        || roundStartNanos - leaderlessSinceNanos
+            > links.scaleTimeout(LEADERLESS_TIMEOUT).toNanos()) {
       listener.onMajorityLost();
     }
+  }
+
+  private List<Integer> getParticipantIds() {
+    for (Map.Entry<Integer, SessionState> entry : states.entrySet()) {
+      Integer partnerId = entry.getValue().partnerId();
+      if (partnerId != null) {
+        return List.of(entry.getKey(), partnerId);
+      }
+    }
+    return controllerIds;
   }
 
   private void electFounder() {
@@ -117,7 +142,11 @@ final class RestartPoll {
           "the controller data is damaged on every controller that has any; restore one from a copy");
     }
     if (founderId == context.node().id()) {
-      listener.onElectedFounder(highestGeneration + 1);
+      listener.onElectedFounder(
+          highestGeneration + 1,
+          previousStates.entrySet().stream()
+              .map(entry -> new SessionId(entry.getKey(), entry.getValue().session()))
+              .toList());
     }
   }
 

@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs real Ratis servers on real files through restarts with old, empty and damaged disks. */
@@ -132,6 +133,77 @@ class RatisConsensusTest {
     verifyAllNodes();
   }
 
+  @ParameterizedTest
+  @CsvSource({"intact, true", "old, false", "empty, true"})
+  void twoControllersSurviveEachOthersRestartsWhileTheThirdIsGone(
+      String disk, boolean restartsLeader) throws Exception {
+    for (int nodeId = 0; nodeId < 2; nodeId++) {
+      copyTree(getDirectory(nodeId), directory.resolve("copy" + nodeId));
+    }
+    stopNode(2);
+    commitValuesFor(Duration.ofSeconds(2));
+    int nodeId = restartsLeader ? findLeader() : 1 - findLeader();
+    for (int restartedId : List.of(nodeId, nodeId, 1 - nodeId)) {
+      stopNode(restartedId);
+      if (!disk.equals("intact")) {
+        FileUtils.deleteFully(getDirectory(restartedId));
+      }
+      if (disk.equals("old")) {
+        copyTree(directory.resolve("copy" + restartedId), getDirectory(restartedId));
+      }
+      startNode(restartedId);
+      verifyAllNodes();
+    }
+    startNode(2);
+    verifyAllNodes();
+    stopNode(0);
+    commitValues(5);
+  }
+
+  /** Node 0 cannot know whether the other two have already committed more. */
+  @Test
+  void aSurvivorWaitsIfTheAbsentControllerWasStillAVoter() throws Exception {
+    group.get(0).setIsolated(true);
+    waitUntil(() -> !group.get(0).isLeader());
+    commitValues(5);
+    stopNode(2);
+    stopNode(1);
+    FileUtils.deleteFully(getDirectory(1));
+    startNode(1);
+    group.get(0).setIsolated(false);
+    Thread.sleep(3000);
+    assertThat(group.values()).noneMatch(ThreadedController::isLeader);
+    startNode(2);
+    verifyAllNodes();
+  }
+
+  @Test
+  void aControllerThatWasRemovedWhileCutOffJoinsAgain() {
+    int nodeId = findLeader();
+    group.get(nodeId).setIsolated(true);
+    waitUntil(() -> !group.get(nodeId).isLeader());
+    commitValuesFor(Duration.ofSeconds(12));
+    group.get(nodeId).setIsolated(false);
+    verifyAllNodes();
+    stopNode((nodeId + 1) % 3);
+    commitValues(5);
+  }
+
+  @Test
+  void electsAndKeepsALeaderWithARoundTripOf800Millis() {
+    int leaderId = findLeader();
+    group.values().forEach(node -> node.setSendDelay(Duration.ofMillis(400)));
+    stopNode(leaderId);
+    commitValues(1);
+    ThreadedController leader = group.get(findLeader());
+    for (int round = 0; round < 4; round++) {
+      assertThat(leader.proposeValue(nextValue++).join()).isTrue();
+    }
+    startNode(leaderId);
+    group.get(leaderId).setSendDelay(Duration.ofMillis(400));
+    verifyAllNodes();
+  }
+
   @Test
   void aSurvivorRestartsItsServerWhenTheOtherTwoReturnEmpty() throws IOException {
     int survivorId = findLeader();
@@ -164,7 +236,7 @@ class RatisConsensusTest {
     nodeIds = List.of(0, 1, 2, 3, 4);
     nodeIds.forEach(this::startNode);
     group.get(4).setDropsRaftRequests(true);
-    Thread.sleep(8000);
+    Thread.sleep(RatisSettings.ADMISSION_TIMEOUT.plusSeconds(3));
     group.get(4).setDropsRaftRequests(false);
     verifyAllNodes();
   }
@@ -285,16 +357,25 @@ class RatisConsensusTest {
         });
   }
 
+  private void commitValuesFor(Duration duration) {
+    long endNanos = System.nanoTime() + duration.toNanos();
+    waitUntil(
+        () -> {
+          commitValues(1);
+          return System.nanoTime() >= endNanos;
+        });
+  }
+
   private void verifyAllNodes() {
     commitValues(1);
     waitUntil(
         () -> group.values().stream().map(ThreadedController::getValues).distinct().count() == 1);
-    List<Long> values = group.get(0).getValues();
+    List<Long> values = group.get(findLeader()).getValues();
     assertThat(values).doesNotHaveDuplicates();
     assertThat(new HashSet<>(values).containsAll(acknowledged))
         .as("acknowledged values survive")
         .isTrue();
-    nodeIds.forEach(this::waitUntilJoined);
+    group.keySet().forEach(this::waitUntilJoined);
   }
 
   private void waitUntilJoined(int nodeId) {

@@ -11,6 +11,7 @@ import io.sealflow.simulator.Simulation;
 import io.sealflow.transport.NettyEventLoop;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -33,6 +34,7 @@ final class ThreadedController implements Consensus.Listener, Network, AutoClose
   private volatile boolean isLeader;
   private volatile boolean isIsolated;
   private volatile boolean dropsRaftRequests;
+  private volatile Duration sendDelay = Duration.ZERO;
 
   ThreadedController(
       int nodeId,
@@ -66,6 +68,10 @@ final class ThreadedController implements Consensus.Listener, Network, AutoClose
 
   void setDropsRaftRequests(boolean drops) {
     dropsRaftRequests = drops;
+  }
+
+  void setSendDelay(Duration delay) {
+    sendDelay = delay;
   }
 
   void setIsolated(boolean isolated) {
@@ -162,6 +168,19 @@ final class ThreadedController implements Consensus.Listener, Network, AutoClose
 
     @Override
     public void send(Message message) {
+      if (sender.sendDelay.isZero()) {
+        deliverMessage(message);
+      } else {
+        sender.loop.schedule(sender.sendDelay, () -> deliverMessage(message));
+      }
+    }
+
+    @Override
+    public boolean isRefused() {
+      return !sender.group.containsKey(peerId);
+    }
+
+    private void deliverMessage(Message message) {
       ThreadedController receiver = sender.group.get(peerId);
       if (receiver != null
           && !receiver.isIsolated

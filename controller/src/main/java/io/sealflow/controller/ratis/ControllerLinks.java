@@ -1,0 +1,92 @@
+package io.sealflow.controller.ratis;
+
+import io.sealflow.controller.ratis.RatisMessages.Ping;
+import io.sealflow.controller.ratis.RatisMessages.Pong;
+import io.sealflow.protocol.env.NodeContext;
+import io.sealflow.protocol.env.Peer;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Pings the other controllers, and scales the consensus timeouts to the slowest round trip. */
+final class ControllerLinks {
+  private static final Duration PING_PERIOD = Duration.ofMillis(250);
+
+  /** The round trip up to which the unscaled timeouts apply. */
+  private static final Duration NOMINAL_ROUND_TRIP = Duration.ofMillis(120);
+
+  private static final double MAX_SCALE = 10;
+
+  /** The median of this many round trips counts, so that one pause of a peer has no effect. */
+  private static final int SAMPLE_COUNT = 5;
+
+  /** About 10 s. Silence is counted in pings, so a pause of this node does not add to it. */
+  private static final int MAX_UNANSWERED_COUNT = 40;
+
+  private static final class Link {
+    final long[] roundTripNanos = new long[SAMPLE_COUNT];
+    int nextSampleIndex;
+    int unansweredCount;
+  }
+
+  private final NodeContext context;
+  private final Map<Integer, Link> links = new TreeMap<>();
+  private volatile double scale = 1;
+
+  ControllerLinks(NodeContext context, List<Integer> controllerIds) {
+    this.context = context;
+    controllerIds.stream()
+        .filter(nodeId -> nodeId != context.node().id())
+        .forEach(nodeId -> links.put(nodeId, new Link()));
+  }
+
+  void start() {
+    context.network().setHandler(Ping.class, (peer, ping) -> peer.send(new Pong(ping.sentNanos())));
+    context.network().setHandler(Pong.class, this::handlePong);
+    context.loop().scheduleRepeating(PING_PERIOD, this::sendPings);
+  }
+
+  /**
+   * Returns {@code timeout}, lengthened for the present round trips. May be called on any thread.
+   */
+  Duration scaleTimeout(Duration timeout) {
+    return Duration.ofNanos((long) ((double) timeout.toNanos() * scale));
+  }
+
+  /**
+   * Returns whether the controller's process has ended or has long been silent. The session of an
+   * ended process never votes again, whereas a silent one may still stand in for another.
+   */
+  boolean isGone(int nodeId) {
+    Link link = links.get(nodeId);
+    return link != null
+        && (link.unansweredCount > MAX_UNANSWERED_COUNT
+            || context.network().getPeer(nodeId).isRefused());
+  }
+
+  private void sendPings() {
+    long slowestNanos = 0;
+    for (Map.Entry<Integer, Link> entry : links.entrySet()) {
+      Link link = entry.getValue();
+      link.unansweredCount = Math.min(link.unansweredCount, MAX_UNANSWERED_COUNT) + 1;
+      context.network().getPeer(entry.getKey()).send(new Ping(context.loop().getMonotonicNanos()));
+      if (!isGone(entry.getKey())) {
+        long[] sorted = Arrays.stream(link.roundTripNanos).sorted().toArray();
+        slowestNanos = Math.max(slowestNanos, sorted[SAMPLE_COUNT / 2]);
+      }
+    }
+    scale = Math.clamp((double) slowestNanos / (double) NOMINAL_ROUND_TRIP.toNanos(), 1, MAX_SCALE);
+  }
+
+  private void handlePong(Peer peer, Pong pong) {
+    Link link = links.get(peer.getNodeId());
+    if (link != null) {
+      link.unansweredCount = 0;
+      link.roundTripNanos[link.nextSampleIndex] =
+          context.loop().getMonotonicNanos() - pong.sentNanos();
+      link.nextSampleIndex = (link.nextSampleIndex + 1) % SAMPLE_COUNT;
+    }
+  }
+}
