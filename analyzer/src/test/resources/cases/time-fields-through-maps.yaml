@@ -15,7 +15,7 @@ components:
   shifted:
     type: map
     input: events
-    select: {card_id: card_id, hour: hour + 3600000}
+    select: {card_id: card_id, hour: hour + card_id}
   after_shift:
     type: deduplicate
     input: shifted

@@ -1,12 +1,15 @@
 package io.sealflow.analyzer;
 
+import io.sealflow.analyzer.range.StreamRanges;
 import io.sealflow.model.Component;
 import io.sealflow.model.ComponentPath;
 import io.sealflow.model.PathLabel;
 import io.sealflow.model.Pipeline;
+import io.sealflow.model.RuleVersion;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Decides the final labels of each component's paths. */
@@ -21,6 +24,7 @@ final class ConfluenceRule {
   private final Map<String, Labelling> labellings = new HashMap<>();
   private final Pipeline pipeline;
   private final StreamGraph graph;
+  private @Nullable StreamRanges ranges;
   private @Nullable NonNegativeFields nonNegativeFields;
 
   ConfluenceRule(Pipeline pipeline, StreamGraph graph) {
@@ -46,12 +50,27 @@ final class ConfluenceRule {
 
   private Labelling labelThreshold(Component.Threshold threshold) {
     List<ComponentPath> paths = threshold.signature().paths();
-    return new MonotoneThresholdRule(
-            threshold,
-            () -> getNonNegativeFields().getFields(threshold.getInputs().getFirst().stream()))
-        .findViolation()
+    return findViolation(threshold)
         .map(violation -> new Labelling(paths, violation))
         .orElseGet(() -> new Labelling(List.of(paths.getFirst().withLabel(PathLabel.CW)), null));
+  }
+
+  private Optional<String> findViolation(Component.Threshold threshold) {
+    String stream = threshold.getInputs().getFirst().stream();
+    return pipeline.rules() == RuleVersion.V1
+        ? new ReleasedThresholdRule(threshold, () -> getNonNegativeFields().getFields(stream))
+            .findViolation()
+        : new MonotoneThresholdRule(threshold, getRanges().getRanges(stream)).findViolation();
+  }
+
+  private StreamRanges getRanges() {
+    if (ranges == null) {
+      StreamRanges fixedPoint = new StreamRanges(pipeline);
+      graph.iterateToFixedPoint(
+          origin -> fixedPoint.updateOutput(origin.component(), origin.output()));
+      ranges = fixedPoint;
+    }
+    return ranges;
   }
 
   private NonNegativeFields getNonNegativeFields() {

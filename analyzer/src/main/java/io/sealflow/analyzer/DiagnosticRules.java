@@ -25,7 +25,8 @@ record DiagnosticRules(
             checkFinality(),
             checkDefaultOrder().or(this::checkRequestedOrder),
             checkGate(),
-            checkBuffer())
+            checkBuffer(),
+            checkState())
         .flatMap(Optional::stream)
         .toList();
   }
@@ -163,6 +164,27 @@ record DiagnosticRules(
             + " of input before it sorts by `"
             + first
             + "`; filter or aggregate first, or start `order_by` with the sealed time");
+  }
+
+  private Optional<Diagnostic> checkState() {
+    StateGrowth growth = new StateGrowth(component, streams);
+    if (!growth.growsForever() || checkFinality().isPresent()) {
+      return Optional.empty();
+    }
+    String remedy =
+        switch (component.component()) {
+          case Component.Custom _ ->
+              "add a sealed window to the gate, unless the class expires or clears its state";
+          case Component.Join _ -> "add a sealed window to `on`";
+          default -> "add a sealed window to `by`, unless it has few values";
+        };
+    return createDiagnostic(
+        Diagnostic.Severity.WARNING,
+        "UNBOUNDED_STATE",
+        "has state that grows forever, because "
+            + growth.findRetentionCause().orElseThrow()
+            + "; "
+            + remedy);
   }
 
   private List<SealTerm> getTerms(String stream) {

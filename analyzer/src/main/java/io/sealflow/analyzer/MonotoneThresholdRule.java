@@ -1,99 +1,137 @@
 package io.sealflow.analyzer;
 
+import io.sealflow.analyzer.range.ExpressionRanges;
+import io.sealflow.analyzer.range.Monotonicity;
+import io.sealflow.analyzer.range.Range;
 import io.sealflow.api.FieldType;
 import io.sealflow.model.Component;
 import io.sealflow.model.expression.AggregateFunction;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expression.Aggregate;
-import io.sealflow.model.expression.Expression.Comparison;
-import io.sealflow.model.expression.Expression.ComparisonOperator;
+import io.sealflow.model.expression.Expressions;
+import io.sealflow.model.expression.NamedExpression;
 import io.sealflow.model.expression.ThresholdBounds;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Supplier;
 
 /**
- * A threshold is confluent only if {@code when} can never turn false again and {@code select} is
- * the same whichever record crosses it.
+ * A threshold is confluent if every order of a group's records makes {@code when} true at some
+ * record or none does, the same records fail in each, and {@code select} is the same whichever
+ * record crosses.
  *
- * <p>Counterexamples: the amounts +120, -50 cross a limit of 100 in one order only; and 60, 50, 70
- * cross it in every order, but with a running total of 110, 120 or 130.
+ * <p>Counterexamples: the amounts +120, -50 cross a limit of 100 in one order only; 60, 50, 70
+ * cross it in every order, but with a running total of 110, 120 or 130; and in {@code 100 / x > 9}
+ * a 0 fails only if it precedes the crossing record.
  */
 final class MonotoneThresholdRule {
   private final Component.Threshold threshold;
-  private final Supplier<Set<String>> nonNegativeFields;
+  private final ExpressionRanges ranges;
+  private final Monotonicity monotonicity;
 
-  MonotoneThresholdRule(Component.Threshold threshold, Supplier<Set<String>> nonNegativeFields) {
+  /** The bounds that every record evaluates first. */
+  private final Set<Expression> strictBounds;
+
+  MonotoneThresholdRule(Component.Threshold threshold, ExpressionRanges ranges) {
     this.threshold = threshold;
-    this.nonNegativeFields = nonNegativeFields;
+    this.ranges = ranges;
+    this.strictBounds =
+        Set.copyOf(ThresholdBounds.findStrictBounds(threshold.when(), threshold.by()));
+    this.monotonicity = new Monotonicity(ranges, threshold.by());
   }
 
-  /** Returns why the threshold depends on order, or nothing if it is monotone. */
+  /** Returns why the threshold depends on order, or nothing if it is confluent. */
   Optional<String> findViolation() {
-    return threshold.select().stream()
-        .filter(named -> !isConstantInGroup(named.expression()))
-        .findFirst()
-        .map(
-            named ->
-                "the selected `" + named.name() + "` depends on which record crosses the threshold")
-        .or(() -> findViolation(threshold.when()));
-  }
-
-  private Optional<String> findViolation(Expression condition) {
-    if (condition instanceof Expression.And || condition instanceof Expression.Or) {
-      return condition.getOperands().stream()
-          .flatMap(operand -> findViolation(operand).stream())
-          .findFirst();
-    }
-    if (condition
-        instanceof Comparison(ComparisonOperator operator, Expression left, Expression right)) {
-      if (NonNegativeFields.removeWidening(left) instanceof Aggregate aggregate
-          && isConstantInGroup(right)) {
-        return findViolation(aggregate, operator);
-      }
-      if (NonNegativeFields.removeWidening(right) instanceof Aggregate aggregate
-          && isConstantInGroup(left)) {
-        return findViolation(aggregate, operator.swapOperands());
+    for (NamedExpression named : threshold.select()) {
+      if (!isConstantInGroup(named.expression())) {
+        return Optional.of(
+            "the selected `" + named.name() + "` depends on which record crosses the threshold");
       }
     }
-    return Optional.of(
-        "`when` does not compare an aggregate with a fixed bound, so it may turn false again");
-  }
-
-  private Optional<String> findViolation(Aggregate aggregate, ComparisonOperator operator) {
-    boolean above =
-        operator == ComparisonOperator.GREATER || operator == ComparisonOperator.GREATER_OR_EQUAL;
-    boolean below =
-        operator == ComparisonOperator.LESS || operator == ComparisonOperator.LESS_OR_EQUAL;
-    boolean stable =
-        switch (aggregate.function()) {
-          case COUNT, COUNT_DISTINCT, MAX, SUM -> above;
-          case MIN -> below;
-          case AVG -> false;
-        };
-    if (!stable) {
-      return Optional.of("a later record can make `when` false again");
+    if (!isReachedInEveryOrder(threshold.when())) {
+      return Optional.of(describeViolation());
     }
-    return aggregate.function() == AggregateFunction.SUM
-        ? findSumViolation(aggregate)
+    return canFailInSomeOrders(threshold.when(), true)
+        ? Optional.of(
+            "`when` can fail, as by an overflow of fields without `min` and `max`, and which records fail depends on their order")
         : Optional.empty();
   }
 
-  private Optional<String> findSumViolation(Aggregate sum) {
-    if (sum.type() != FieldType.INT64) {
-      return Optional.of("the rounding of a float64 sum depends on the order of its values");
+  /** Returns whether the order cannot decide if {@code condition} is ever true. */
+  private boolean isReachedInEveryOrder(Expression condition) {
+    if (Expressions.getAggregates(condition).isEmpty()
+        || monotonicity.staysTrue(condition)
+        || readsOneCount(condition)) {
+      return true;
     }
-    if (!(sum.argument() instanceof Expression.FieldReference reference)) {
-      return Optional.of("the summed expression may be negative, so the sum can fall again");
+    List<Expression> varying =
+        condition.getOperands().stream().filter(operand -> !isConstantInGroup(operand)).toList();
+    return (condition instanceof Expression.Or
+            || (condition instanceof Expression.And && varying.size() == 1))
+        && varying.stream().allMatch(this::isReachedInEveryOrder);
+  }
+
+  /** A count takes each value from 1 to its last in every order. It may be 0 in only some. */
+  private boolean readsOneCount(Expression condition) {
+    Set<Aggregate> aggregates = Expressions.getAggregates(condition);
+    Aggregate count = aggregates.iterator().next();
+    if (aggregates.size() > 1
+        || readsCurrentRecord(condition)
+        || (count.function() != AggregateFunction.COUNT
+            && count.function() != AggregateFunction.COUNT_DISTINCT)) {
+      return false;
     }
-    String name = reference.field().name();
-    Expression filter = sum.filter();
-    boolean proven =
-        (filter != null && NonNegativeFields.findBounded(filter).contains(name))
-            || nonNegativeFields.get().contains(name);
-    return proven
-        ? Optional.empty()
-        : Optional.of("`" + name + "` may be negative, so its sum can fall again");
+    return !ranges.assume(count, Range.of(0, 0)).mayBeTrue(condition);
+  }
+
+  private boolean readsCurrentRecord(Expression expression) {
+    return expression instanceof Expression.FieldReference
+        ? !isConstantInGroup(expression)
+        : !(expression instanceof Aggregate)
+            && expression.getOperands().stream().anyMatch(this::readsCurrentRecord);
+  }
+
+  /**
+   * Returns whether the order can decide which records fail. An aggregate's argument is evaluated
+   * for every record. A constant is harmless if all records of a group reach it or none does.
+   */
+  private boolean canFailInSomeOrders(Expression expression, boolean isReachedUniformly) {
+    if (expression instanceof Aggregate
+        || strictBounds.contains(expression)
+        || (isReachedUniformly && isConstantInGroup(expression))) {
+      return false;
+    }
+    boolean isLazy =
+        expression instanceof Expression.And
+            || expression instanceof Expression.Or
+            || expression instanceof Expression.Case
+            || expression instanceof Expression.Coalesce
+            || expression instanceof Expression.In;
+    boolean isNextUniform = isReachedUniformly;
+    for (Expression operand : expression.getOperands()) {
+      if (canFailInSomeOrders(operand, isNextUniform)) {
+        return true;
+      }
+      isNextUniform &= !isLazy || isConstantInGroup(operand);
+    }
+    return ranges.canOperationFail(expression);
+  }
+
+  private String describeViolation() {
+    for (Aggregate aggregate : Expressions.getAggregates(threshold.when())) {
+      if (aggregate.function() == AggregateFunction.SUM && aggregate.type() != FieldType.INT64) {
+        return "the rounding of a float64 sum depends on the order of its values";
+      }
+      if (aggregate.function() == AggregateFunction.SUM
+          && !ranges.getArgumentRange(aggregate).isNonNegative()) {
+        return aggregate.argument() instanceof Expression.FieldReference reference
+            ? "`" + reference.field().name() + "` may be negative, so its sum can fall again"
+            : "the summed expression may be negative, so the sum can fall again";
+      }
+    }
+    return readsCurrentRecord(threshold.when())
+        ? "`when` combines aggregates with the current record, so it may be true in only some orders"
+        : "a later record can make `when` false again";
   }
 
   private boolean isConstantInGroup(Expression expression) {

@@ -19,9 +19,9 @@ import java.util.Objects;
 import java.util.Set;
 
 /**
- * Proves that fields are never negative: by a declared {@code min}, or by a filter. The proof
- * passes through built-ins that copy the field, and not through custom components or computed
- * values.
+ * Proves, for {@link ReleasedThresholdRule}, that fields are never negative: by a declared {@code
+ * min}, or by a filter. The proof passes through built-ins that copy the field, and not through
+ * custom components or computed values.
  */
 final class NonNegativeFields {
   private final Map<String, Set<String>> fieldsByStream = new HashMap<>();
@@ -87,19 +87,9 @@ final class NonNegativeFields {
 
   /** The right side of these joins causes no output and so preserves nothing, but it is copied. */
   private Set<String> findRightCopies(Component.Join join) {
-    Signature.Input right = join.getInputs().get(1);
-    Schema output = join.getOutputs().getFirst().schema();
-    int outputIndex = join.getInputs().getFirst().schema().size();
-    Set<String> copies = new HashSet<>();
-    for (String name : right.schema().getNames()) {
-      if (!join.on().contains(name)) {
-        String copy = output.getField(outputIndex++).name();
-        if (getFields(right.stream()).contains(name)) {
-          copies.add(copy);
-        }
-      }
-    }
-    return copies;
+    Map<String, String> copies = new HashMap<>(join.getRightCopies());
+    copies.values().retainAll(getFields(join.getInputs().getLast().stream()));
+    return copies.keySet();
   }
 
   private static Set<String> findDeclared(Schema schema) {

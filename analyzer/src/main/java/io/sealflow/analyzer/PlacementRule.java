@@ -6,6 +6,7 @@ import io.sealflow.model.RuleVersion;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
 import io.sealflow.model.SortKey;
+import io.sealflow.model.expression.TimeMapping;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -22,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  *       Every writer counts: with sealed events and unsealed exemptions, only one replica may have
  *       the exemption when the hour closes. A reader's seal does not protect the state it reads.
  *   <li>{@code order_by} starts with a sealed time of all inputs: seal, by prefix. Readers count,
- *       because a late read would see writes that follow it. A {@code latest} join has a default
- *       order.
+ *       because a late read would see writes that follow it. A reference stream delays the first
+ *       release until its end. A {@code latest} join has a default order.
  *   <li>Otherwise: order.
  * </ol>
  */
@@ -63,7 +64,7 @@ final class PlacementRule {
         LatestJoinRule.needsDefaultOrder(component, streamTerms, rules)
             ? LatestJoinRule.findDefaultOrder(signature, streamTerms)
             : orderBy;
-    List<SealTerm> prefixTerms = getPrefixTerms(prefixOrder);
+    List<SealTerm> prefixTerms = getPrefixTerms(prefixOrder, partitionTerms.isEmpty());
     boolean byPartition = signature.release() != Release.PREFIX && !partitionTerms.isEmpty();
     boolean needsOrder = !confluent && !byPartition && prefixTerms.isEmpty();
     if (signature.forceOrder() || needsOrder) {
@@ -91,16 +92,31 @@ final class PlacementRule {
         prefixOrder);
   }
 
-  private List<SealTerm> getPrefixTerms(List<SortKey> orderBy) {
+  /**
+   * Returns the terms of release by prefix, or none if that is impossible.
+   *
+   * @param isStateKept whether no partition closes. If one does, a reference stream's record with
+   *     any time may belong to it, so no sealed time tells when all its writes have been applied
+   */
+  private List<SealTerm> getPrefixTerms(List<SortKey> orderBy, boolean isStateKept) {
     if (orderBy.isEmpty() || orderBy.getFirst().descending()) {
       return List.of();
     }
-    List<SealTerm> terms = restrictTerms(signature.inputs(), List.of(orderBy.getFirst().field()));
-    boolean allTimed =
+    String field = orderBy.getFirst().field();
+    List<SealTerm> terms =
         signature.inputs().stream()
             .flatMap(input -> streamTerms.apply(input.stream()).stream())
-            .allMatch(SealTerm::isTimed);
-    return allTimed ? terms : List.of();
+            .toList();
+    boolean mayAwaitEnd =
+        rules != RuleVersion.V1
+            && isStateKept
+            && SealTerms.canAwaitEndOfStream(signature, terms, field);
+    if (!terms.stream().allMatch(term -> term.isTimed() || (mayAwaitEnd && term.isEndOfStream()))) {
+      return List.of();
+    }
+    return restrictTerms(signature.inputs(), List.of(field)).stream()
+        .map(term -> term.convertToTimed(field, TimeMapping.IDENTITY))
+        .toList();
   }
 
   /**

@@ -4,6 +4,7 @@ import io.sealflow.api.FieldType;
 import io.sealflow.model.ComponentPath;
 import io.sealflow.model.PathLabel;
 import io.sealflow.model.Release;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
 import java.util.ArrayList;
@@ -71,17 +72,7 @@ final class PlanChecker {
         component.paths().stream()
             .anyMatch(path -> path.label() == PathLabel.OR || path.label() == PathLabel.OW);
     boolean partitionsClose = signature.release() != Release.PREFIX && doPartitionsClose(component);
-    boolean prefixAdvances =
-        !component.orderBy().isEmpty()
-            && !component.orderBy().getFirst().descending()
-            && signature.inputs().stream()
-                .allMatch(
-                    input ->
-                        doAllTermsMatch(
-                            input,
-                            term ->
-                                hasTimeField(
-                                    term, List.of(component.orderBy().getFirst().field()))));
+    boolean prefixAdvances = doesPrefixAdvance(component);
     boolean automatic = !signature.forceOrder();
     boolean valid =
         switch (component.coordination()) {
@@ -98,6 +89,29 @@ final class PlanChecker {
         valid && (component.release() != null) == (component.coordination() == Coordination.SEAL),
         component.getName(),
         "has too little or too much coordination");
+  }
+
+  private boolean doesPrefixAdvance(ComponentAnalysis component) {
+    if (component.orderBy().isEmpty() || component.orderBy().getFirst().descending()) {
+      return false;
+    }
+    String field = component.orderBy().getFirst().field();
+    List<Signature.Input> inputs = component.component().getInputs();
+    boolean mayAwaitEnd =
+        analysis.pipeline().rules() != RuleVersion.V1
+            && !doPartitionsClose(component)
+            && inputs.stream()
+                .noneMatch(
+                    input -> input.schema().getField(input.schema().requireIndex(field)).optional())
+            && !inputs.stream().allMatch(input -> doAllTermsMatch(input, SealTerm::isEndOfStream));
+    return inputs.stream()
+        .allMatch(
+            input ->
+                doAllTermsMatch(
+                    input,
+                    term ->
+                        hasTimeField(term, List.of(field))
+                            || (mayAwaitEnd && term.isEndOfStream())));
   }
 
   private static @Nullable Release getPossibleRelease(

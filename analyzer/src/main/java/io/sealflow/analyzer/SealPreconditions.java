@@ -1,5 +1,6 @@
 package io.sealflow.analyzer;
 
+import io.sealflow.model.Release;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
 import io.sealflow.model.SortKey;
@@ -44,6 +45,9 @@ public final class SealPreconditions {
   public static Optional<String> findPrefixViolation(
       ComponentAnalysis component, Map<String, StreamAnalysis> streams) {
     Signature signature = component.component().signature();
+    if (component.release() == Release.PREFIX) {
+      return Optional.empty();
+    }
     if (signature.orderBy().isEmpty()) {
       return Optional.of("it has no `order_by`");
     }

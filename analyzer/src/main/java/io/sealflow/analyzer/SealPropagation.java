@@ -50,7 +50,7 @@ final class SealPropagation {
       if (seal == null) {
         losses.put(source.name(), new SealLoss("`" + source.name() + "` has no seal", null));
       } else {
-        termsByStream.put(source.name(), List.of(SealTerms.createSourceTerm(source, seal)));
+        termsByStream.put(source.name(), List.of(SealTerms.createSourceTerm(source, seal, rules)));
       }
     }
     for (String stream : graph.getTopologicalOrder()) {
@@ -98,7 +98,9 @@ final class SealPropagation {
   private @Nullable SealLoss deriveTerms(Component component, Signature.Output output) {
     List<SealTerm> carried = new ArrayList<>();
     for (ComponentPath path : component.signature().paths()) {
-      if (path.emits() && path.to().equals(output.name())) {
+      if (path.emits()
+          && path.to().equals(output.name())
+          && !isRepresentedByOtherPath(component, path)) {
         SealLoss loss = carryTerms(component, path, carried);
         if (loss != null) {
           return loss;
@@ -141,9 +143,14 @@ final class SealPropagation {
       termsByWindows
           .values()
           .forEach(
-              related -> required.add(SealTerms.extendTerm(awaited, related, commonTimeFields)));
+              related ->
+                  required.add(
+                      SealTerms.extendTerm(
+                          addTimeField(awaited, related, commonTimeFields),
+                          related,
+                          commonTimeFields)));
     }
-    Map<String, Lineage> lineage = SealTerms.getLineage(component, path);
+    Map<String, Lineage> lineage = SealTerms.getLineage(component, path, rules);
     for (SealTerm term : required) {
       SealTerm result = SealTerms.carryTerm(term, lineage);
       if (result == null) {
@@ -162,9 +169,41 @@ final class SealPropagation {
     return null;
   }
 
+  /** Records that wait for the end of a reference stream keep their time fields. */
+  private SealTerm addTimeField(SealTerm awaited, SealTerm related, List<String> names) {
+    return rules == RuleVersion.V1 || names.isEmpty()
+        ? awaited
+        : awaited.convertToTimed(names.getFirst(), related.getTimeField(names.getFirst()).window());
+  }
+
+  /** Returns whether the other side of an inner join carries the terms of {@code path}. */
+  private boolean isRepresentedByOtherPath(Component component, ComponentPath path) {
+    return component.signature().paths().stream()
+        .anyMatch(other -> !other.equals(path) && !getPartnerTerms(component, other).isEmpty());
+  }
+
+  /**
+   * Returns the terms of an inner join's other input, if they can be stated for the records of
+   * {@code path}. Every output has the fields of both sides, whichever arrives last.
+   */
+  private List<SealTerm> getPartnerTerms(Component component, ComponentPath path) {
+    if (rules == RuleVersion.V1
+        || !(component instanceof Component.Join join)
+        || join.kind() != Component.JoinKind.INNER) {
+      return List.of();
+    }
+    int index = join.signature().paths().indexOf(path);
+    List<SealTerm> ownTerms = getTerms(join.getInputs().get(index).stream());
+    List<SealTerm> partnerTerms = getTerms(join.getInputs().get(1 - index).stream());
+    return !SealTerms.getCommonTimeFields(ownTerms).isEmpty()
+            && partnerTerms.stream().allMatch(SealTerm::isEndOfStream)
+        ? partnerTerms
+        : List.of();
+  }
+
   private List<SealTerm> getAwaitedTerms(Component component, ComponentPath path) {
     if (ConfluenceRule.isConfluent(confluence.getLabelling(component).paths())) {
-      return List.of();
+      return getPartnerTerms(component, path);
     }
     Placement placement = getPlacement(component);
     return (path.isFinal() || placement.release() == Release.PARTITION)

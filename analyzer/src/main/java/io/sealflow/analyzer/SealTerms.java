@@ -2,8 +2,10 @@ package io.sealflow.analyzer;
 
 import io.sealflow.model.Component;
 import io.sealflow.model.ComponentPath;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.SealTerm.TimeField;
+import io.sealflow.model.Signature;
 import io.sealflow.model.Source;
 import io.sealflow.model.expression.Expressions;
 import io.sealflow.model.expression.Expressions.Lineage;
@@ -21,10 +23,10 @@ public final class SealTerms {
   private SealTerms() {}
 
   /**
-   * Returns the only term of a sealed source. All copies and windows of its timestamp are time
-   * fields.
+   * Returns the only term of a sealed source. All copies, windows and shifts of its timestamp are
+   * time fields.
    */
-  static SealTerm createSourceTerm(Source source, Source.Seal seal) {
+  static SealTerm createSourceTerm(Source source, Source.Seal seal, RuleVersion rules) {
     Map<String, Lineage> origins = new LinkedHashMap<>();
     source
         .schema()
@@ -41,7 +43,9 @@ public final class SealTerms {
     Source.SealTime time = seal.time();
     origins.forEach(
         (name, origin) -> {
-          if (time != null && origin.field().equals(time.timestampField())) {
+          if (time != null
+              && origin.field().equals(time.timestampField())
+              && keepsSeal(origin, rules)) {
             timeFields.add(new TimeField(name, origin.mapping(), origin.mapping()));
           }
         });
@@ -49,14 +53,13 @@ public final class SealTerms {
   }
 
   /**
-   * Returns, for each output field that {@code path} preserves or computes as a window, its
-   * lineage.
+   * Returns, for each output field that {@code path} preserves or computes as a window or a shift,
+   * its lineage.
    */
-  public static Map<String, Lineage> getLineage(Component component, ComponentPath path) {
+  public static Map<String, Lineage> getLineage(
+      Component component, ComponentPath path, RuleVersion rules) {
     Map<String, Lineage> lineage = new LinkedHashMap<>();
-    path.preserves()
-        .forEach(
-            (copy, original) -> lineage.put(copy, new Lineage(original, TimeMapping.IDENTITY)));
+    path.preserves().forEach((copy, original) -> lineage.put(copy, Lineage.createCopy(original)));
     List<NamedExpression> computed =
         switch (component) {
           case Component.Mapping mapping -> mapping.fields();
@@ -66,11 +69,15 @@ public final class SealTerms {
         };
     for (NamedExpression named : computed) {
       Lineage origin = Expressions.findLineage(named.expression());
-      if (origin != null) {
+      if (origin != null && keepsSeal(origin, rules)) {
         lineage.put(named.name(), origin);
       }
     }
     return lineage;
+  }
+
+  private static boolean keepsSeal(Lineage origin, RuleVersion rules) {
+    return rules != RuleVersion.V1 || !origin.hasOffset();
   }
 
   /** Returns {@code term} in the names of the output, or null if the path does not carry it. */
@@ -103,6 +110,17 @@ public final class SealTerms {
     return carried
         ? new SealTerm(term.source(), hasAllKeys ? List.copyOf(keyCopies) : List.of(), timeFields)
         : null;
+  }
+
+  /**
+   * Returns whether release by the prefix of {@code field} can wait for the end of a stream among
+   * {@code terms}. A null time would be closed before that end.
+   */
+  static boolean canAwaitEndOfStream(Signature signature, List<SealTerm> terms, String field) {
+    return terms.stream().anyMatch(SealTerm::isTimed)
+        && signature.inputs().stream()
+            .map(Signature.Input::schema)
+            .noneMatch(schema -> schema.getField(schema.requireIndex(field)).optional());
   }
 
   /** Returns the names that are time fields of every one of {@code terms}. */
@@ -181,6 +199,8 @@ public final class SealTerms {
 
   /** Returns true only if {@code first} is at most {@code second} at every time. */
   private static boolean isNeverAhead(TimeMapping first, TimeMapping second) {
-    return first.equals(second) || second.appendWindow(first.getGranularityMillis()).equals(first);
+    return first.equals(second)
+        || first.equals(TimeMapping.END_OF_STREAM)
+        || second.appendWindow(first.getGranularityMillis()).equals(first);
   }
 }

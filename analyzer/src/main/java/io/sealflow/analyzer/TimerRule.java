@@ -50,8 +50,12 @@ final class TimerRule {
 
   private static Map<String, TimeMapping> getTimes(
       ComponentPath path, List<SealTerm> terms, String orderField) {
-    List<String> timeFields = SealTerms.getCommonTimeFields(terms);
-    SealTerm term = terms.getFirst();
+    List<SealTerm> timed = terms.stream().filter(SealTerm::isTimed).toList();
+    if (timed.isEmpty()) {
+      return Map.of();
+    }
+    List<String> timeFields = SealTerms.getCommonTimeFields(timed);
+    SealTerm term = timed.getFirst();
     TimeMapping timestamp = term.getTimeField(orderField).window().invert();
     Map<String, TimeMapping> times = new TreeMap<>();
     path.preserves()

@@ -8,6 +8,7 @@ import io.sealflow.analyzer.report.JsonReport;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,8 +26,10 @@ class ConformanceTest {
 
     assertThat(expected.path("components")).isNotEmpty();
     assertContains("components", expected.path("components"), actual.path("components"));
-    if (expected.has("streams")) {
-      assertContains("streams", expected.get("streams"), actual.path("streams"));
+    for (String section : List.of("streams", "sinks")) {
+      if (expected.has(section)) {
+        assertContains(section, expected.get(section), actual.path(section));
+      }
     }
     assertThat(getErrors(actual)).isEqualTo(getErrors(expected));
   }

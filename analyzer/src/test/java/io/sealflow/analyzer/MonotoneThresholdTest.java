@@ -25,10 +25,25 @@ class MonotoneThresholdTest {
       sum(amount) FILTER (WHERE amount >= 0 OR card = 1) > 10          | ORDER
       sum(amount) FILTER (WHERE amount NOT BETWEEN 0 AND 5) > 10       | ORDER
       sum(amount) FILTER (WHERE amount >= card) > 10                   | ORDER
-      sum(fee + 1) > 10                                                | ORDER
+      sum(amount) FILTER (WHERE amount >= fee) > 10                    | NONE
+      sum(amount) FILTER (WHERE amount < 0) <= -10                     | NONE
+      sum(abs(amount)) + count(*) * 100 > 10                           | NONE
+      sum(fee) - count(*) > 10                                         | ORDER
+      max(amount) - min(amount) > 10                                   | ORDER
+      max(fee) - min(fee) > 10                                         | NONE
+      coalesce(sum(fee) FILTER (WHERE card = 1), 0) > 10               | NONE
+      coalesce(sum(fee) FILTER (WHERE card = 1), 20) > 10              | ORDER
+      NOT (count(*) < 3)                                               | NONE
+      count(*) = 3 OR amount > 9                                       | NONE
+      count(*) = 3 AND max(amount) > 9                                 | ORDER
+      count(*) FILTER (WHERE card = 1) = 0                             | ORDER
+      100 / amount > 9                                                 | ORDER
+      100 / merchant > 9 AND amount > 9                                | NONE
+      amount > 9 AND 100 / merchant > 9                                | ORDER
+      sum(fee + 1) > 10                                                | NONE
       sum(fee) < 10                                                    | ORDER
-      count(*) = 3                                                     | ORDER
-      count(*) BETWEEN 3 AND 5                                         | ORDER
+      count(*) = 3                                                     | NONE
+      count(*) BETWEEN 3 AND 5                                         | NONE
       NOT (count(*) > 3)                                               | ORDER
       count(*) > card                                                  | ORDER
       count(*) > max(card)                                             | ORDER
@@ -57,14 +72,15 @@ class MonotoneThresholdTest {
       {type: union, inputs: [sales, unsealed]}                                    | amount       | ORDER
       {type: union, inputs: [again, sales]}                                       | amount       | NONE
       {type: union, inputs: [again, unsealed]}                                    | amount       | ORDER
-      {type: map, input: sales, select: {card: card, amount: amount + 0}}         | amount       | ORDER
+      {type: map, input: sales, select: {card: card, amount: amount + 0}}         | amount       | NONE
+      {type: map, input: sales, select: {card: card, amount: amount - 2}}         | amount       | ORDER
       {type: distinct, input: sales, by: [card, amount]}                          | amount       | NONE
       {type: join, kind: inner, inputs: {left: events, right: sales}, on: [card]} | right_amount | NONE
       {type: join, kind: latest, inputs: {left: events, right: sales}, on: [card]} | right_amount | NONE
       {type: join, kind: latest, inputs: {left: events, right: sales}, on: [amount]} | amount    | ORDER
-      {type: aggregate, input: events, by: [card, hour], compute: {n: count(*)}}  | n            | ORDER
+      {type: aggregate, input: events, by: [card, hour], compute: {n: count(*)}}  | n            | NONE
       """)
-  void proofPassesOnlyThroughCopies(String middle, String field, Coordination expected) {
+  void rangePassesThroughBuiltIns(String middle, String field, Coordination expected) {
     Analysis analysis =
         TestPipelines.analyzeComponents(
             """
@@ -92,5 +108,22 @@ class MonotoneThresholdTest {
         """);
 
     assertThat(analysis.getComponent("alerts").coordination()).isEqualTo(Coordination.ORDER);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"amount + 1, NONE", "amount - 1, ORDER"})
+  void rangeOfCycleCoversEveryIteration(String step, Coordination expected) {
+    Analysis analysis =
+        TestPipelines.analyzeComponents(
+            """
+      sales: {type: filter, input: unsealed, where: amount BETWEEN 1000 AND 2000}
+      first: {type: map, input: sales, select: {card: card, amount: amount}}
+      all: {type: union, inputs: [first, next]}
+      next: {type: map, input: all, select: {card: card, amount: %s}}
+      alerts: {type: threshold, input: all, by: [card], when: sum(amount) > 10}
+      """
+                .formatted(step));
+
+    assertThat(analysis.getComponent("alerts").coordination()).isEqualTo(expected);
   }
 }

@@ -1,6 +1,7 @@
 package io.sealflow.analyzer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.sealflow.model.Diagnostic;
 import io.sealflow.model.Release;
@@ -189,6 +190,23 @@ class PlanDetailsTest {
                 .diagnostics())
         .extracting(Diagnostic::code)
         .containsExactly("LARGE_BUFFER");
+  }
+
+  @Test
+  void warnsAboutStateThatGrowsForever() {
+    Analysis analysis =
+        TestPipelines.analyzeComponents(
+            """
+    cards: {type: distinct, input: events, by: [card]}
+    hourly_cards: {type: distinct, input: events, by: [card, hour]}
+    numbered: {type: sequence, input: events}
+    pairs: {type: join, inputs: {left: events, right: events}, on: [card]}
+    """);
+
+    assertThat(analysis.diagnostics())
+        .extracting(Diagnostic::code, Diagnostic::component, Diagnostic::isError)
+        .containsExactly(
+            tuple("UNBOUNDED_STATE", "cards", false), tuple("UNBOUNDED_STATE", "pairs", false));
   }
 
   @Test

@@ -58,7 +58,8 @@ final class AnalyzeCommand implements Callable<Integer> {
   @Option(
       names = "--baseline",
       paramLabel = "REPORT.json",
-      description = "Fail if a component needs more coordination than in this JSON report.")
+      description =
+          "Fail on more coordination, a longer wait or new unbounded state, against this JSON report.")
   @Nullable Path baselineFile;
 
   @Option(names = "--no-advice", description = "Do not search for changes that avoid an order.")
@@ -100,7 +101,7 @@ final class AnalyzeCommand implements Callable<Integer> {
     List<String> regressions = baseline == null ? List.of() : baseline.findRegressions(report);
     regressions.forEach(
         regression ->
-            error.println("error: more coordination than in " + baselineFile + ": " + regression));
+            error.println("error: worse than the baseline " + baselineFile + ": " + regression));
     return (analysis.hasErrors() || !regressions.isEmpty())
         ? ExitStatus.INVALID_INPUT
         : ExitStatus.SUCCESS;

@@ -28,6 +28,13 @@ final class PipelineFixture {
           derived: {second: "window(time, '1s')", hour: "window(time, '1h')"}
           seal: [key, second]
           producers: 1
+        local:
+          fields: {time: timestamp, key: int64, value: int64}
+          derived: {shifted: "window(time - 1500, '1h') + 1500", day: "window(time, '1d', 'America/New_York')"}
+          seal: [time]
+        reference:
+          fields: {time: timestamp, key: int64, value: int64}
+          seal: []
         others:
           fields: {time: timestamp, key: int64, value: int64}
           derived: {second: "window(time, '1s')", hour: "window(time, '1h')"}

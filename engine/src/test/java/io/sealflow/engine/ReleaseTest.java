@@ -5,15 +5,22 @@ import static io.sealflow.engine.PipelineFixture.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sealflow.model.Pipeline;
+import io.sealflow.model.Source;
+import io.sealflow.model.load.PipelineFiles;
+import io.sealflow.model.load.PipelineLoader;
 import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.seal.KeyRange;
 import io.sealflow.protocol.seal.SealMap;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 /** Output appears at the first step that allows it, and not earlier. */
@@ -123,12 +130,65 @@ class ReleaseTest {
   }
 
   @Test
+  void releasesLocalDayExactlyAtItsEnd() {
+    PipelineFixture test =
+        new PipelineFixture(
+            """
+      components:
+        counts: {type: aggregate, input: local, by: [day], compute: {row_count: count(*)}}
+      sinks: [counts]
+      """);
+    long start = Instant.parse("2026-11-01T04:00:00Z").toEpochMilli();
+    long end = start + 25 * HOUR;
+    test.append("local", start, 1, 1, end - 1, 1, 1, end, 1, 1);
+
+    test.pipeline.seal("local", SealMap.ofAllKeys(end - 1));
+    assertThat(test.drainAndRead("counts")).isEmpty();
+    test.pipeline.seal("local", SealMap.ofAllKeys(end));
+    assertThat(test.drainAndRead("counts")).containsExactly(createRow(start, 2));
+  }
+
+  @Test
+  void loadsZoneRulesFromTheBundle() {
+    String text = PipelineFixture.getText("sinks: [local]\n");
+    Map<String, byte[]> files = new TreeMap<>(Bundles.create(text, Map.of()).tables());
+    assertThat(files).containsOnlyKeys("zone:America/New_York");
+    files.put("zone:America/New_York", "3600".getBytes(StandardCharsets.UTF_8));
+
+    Pipeline pipeline = PipelineLoader.load(new PipelineFiles("pipeline.yaml", text, files));
+
+    assertThat(Source.traceField("day", pipeline.getSource("local").derived()).mapping().apply(0))
+        .isEqualTo(-HOUR);
+  }
+
+  @Test
+  void releasesByPrefixOnceTheReferenceStreamHasEnded() {
+    PipelineFixture test =
+        new PipelineFixture(
+            """
+      components:
+        known: {type: join, inputs: {left: events, right: reference}, on: [key]}
+        first: {type: deduplicate, input: known, by: [key], order_by: [time]}
+        times: {type: map, input: first, select: {time: time}}
+      sinks: [times]
+      """);
+    test.append("events", 900, 1, 0, 100, 1, 0, 1500, 2, 0);
+    test.append("reference", 0, 1, 0, 0, 2, 0);
+    test.pipeline.seal("events", SealMap.ofAllKeys(1000));
+    assertThat(test.drainAndRead("times")).isEmpty();
+
+    test.pipeline.seal("reference", SealMap.FULL);
+
+    assertThat(test.drainAndRead("times")).containsExactly(createRow(100));
+  }
+
+  @Test
   void namesAComputedSealTimestamp() {
     String text =
         """
         pipeline: test
         sources:
-          events: {fields: {time: timestamp}, derived: {shifted: time + 1000}, seal: [shifted]}
+          events: {fields: {time: timestamp, time_offset: int64}, derived: {shifted: time + time_offset}, seal: [shifted]}
         components:
           counts: {type: aggregate, input: events, by: [shifted], compute: {rows: count(*)}}
         sinks: [counts]

@@ -3,6 +3,8 @@ package io.sealflow.model;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.NamedExpression;
 import io.sealflow.model.expression.ThresholdBounds;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -64,7 +66,23 @@ public sealed interface Component {
    * Emits the left fields, then (unless ANTI) the right fields other than {@code on}, in schema
    * order. Input 0 is left and input 1 is right. A null in {@code on} matches nothing.
    */
-  record Join(Signature signature, JoinKind kind, List<String> on) implements Component {}
+  record Join(Signature signature, JoinKind kind, List<String> on) implements Component {
+    /**
+     * Maps each output field that comes from the right input, other than {@code on}, to its origin.
+     */
+    public Map<String, String> getRightCopies() {
+      List<String> outputNames = getOutputs().getFirst().schema().getNames();
+      Iterator<String> originals =
+          getInputs().getLast().schema().getNames().stream()
+              .filter(name -> !on.contains(name))
+              .iterator();
+      Map<String, String> copies = new LinkedHashMap<>();
+      outputNames
+          .subList(getInputs().getFirst().schema().size(), outputNames.size())
+          .forEach(name -> copies.put(name, originals.next()));
+      return copies;
+    }
+  }
 
   /**
    * Emits {@code by}, then {@code compute}.

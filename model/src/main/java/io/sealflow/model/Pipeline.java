@@ -1,16 +1,22 @@
 package io.sealflow.model;
 
 import io.sealflow.api.Schema;
+import io.sealflow.model.expression.StoredZone;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** A valid, fully resolved pipeline. All lists have the order of the file. */
+/**
+ * A valid, fully resolved pipeline. All lists have the order of the file.
+ *
+ * @param zones the time zones of its windows, by id
+ */
 public record Pipeline(
     String name,
     List<Source> sources,
     List<Component> components,
     List<Sink> sinks,
+    List<StoredZone> zones,
     RuleVersion rules) {
   /** The name of the implicit sink of records that make a component fail. */
   public static final String ERRORS_SINK = "errors";

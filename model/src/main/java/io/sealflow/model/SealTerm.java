@@ -35,17 +35,7 @@ public record SealTerm(String source, List<List<String>> keyCopies, List<TimeFie
   public record TimeField(String name, TimeMapping window, TimeMapping closing) {
     /** Returns the least sealed time that closes {@code value}. */
     public long findClosingTime(long value) {
-      long low = Long.MIN_VALUE;
-      long high = Long.MAX_VALUE;
-      while (low < high) {
-        long middle = low + ((high - low) >>> 1);
-        if (value < closing.apply(middle)) {
-          high = middle;
-        } else {
-          low = middle + 1;
-        }
-      }
-      return low;
+      return closing.findFirstTimeAbove(value);
     }
   }
 
@@ -72,6 +62,28 @@ public record SealTerm(String source, List<List<String>> keyCopies, List<TimeFie
         .orElse(0);
   }
 
+  /** Returns whether this term is untimed and has no key, so that it closes all at once. */
+  public boolean isEndOfStream() {
+    return !isTimed() && keyCopies.isEmpty();
+  }
+
+  /**
+   * Returns this term, but one that closes at the end of the stream as a timed term. That is
+   * equivalent if the field {@code name} is never null.
+   */
+  public SealTerm convertToTimed(String name, TimeMapping window) {
+    return isEndOfStream()
+        ? new SealTerm(
+            source, List.of(), List.of(new TimeField(name, window, TimeMapping.END_OF_STREAM)))
+        : this;
+  }
+
+  /** Returns whether nothing closes before the end of the source, with or without time fields. */
+  public boolean awaitsEndOfStream() {
+    return keyCopies.isEmpty()
+        && timeFields.stream().allMatch(field -> field.closing().equals(TimeMapping.END_OF_STREAM));
+  }
+
   public boolean isTimed() {
     return !timeFields.isEmpty();
   }
@@ -81,10 +93,10 @@ public record SealTerm(String source, List<List<String>> keyCopies, List<TimeFie
    * sealedTime} leaves open. If nothing is sealed ({@code Long.MIN_VALUE}), any mark does.
    */
   public long getNextRequiredTime(long sealedTime) {
-    if (sealedTime == Long.MIN_VALUE) {
+    TimeField finest = timeFields.getFirst();
+    if (sealedTime == Long.MIN_VALUE && !finest.closing().equals(TimeMapping.END_OF_STREAM)) {
       return Long.MIN_VALUE + 1;
     }
-    TimeField finest = timeFields.getFirst();
     return finest.findClosingTime(finest.closing().apply(sealedTime));
   }
 

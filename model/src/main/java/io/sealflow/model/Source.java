@@ -36,25 +36,34 @@ public record Source(
     @Nullable Duration sessionTimeout) {
 
   /**
-   * Follows copies and windows among {@code derived} from {@code field} to the underlying field.
+   * Follows copies, windows and shifts among {@code derived} from {@code field} to the underlying
+   * field.
    */
   public static Lineage traceField(String field, List<NamedExpression> derived) {
-    Lineage origin = new Lineage(field, TimeMapping.IDENTITY);
+    Lineage origin = Lineage.createCopy(field);
     for (NamedExpression named : derived.reversed()) {
       Lineage step =
           named.name().equals(origin.field()) ? Expressions.findLineage(named.expression()) : null;
       if (step != null) {
-        origin = new Lineage(step.field(), step.mapping().append(origin.mapping()));
+        origin =
+            new Lineage(
+                step.field(),
+                step.mapping().append(origin.mapping()),
+                step.hasOffset() || origin.hasOffset());
       }
     }
     return origin;
   }
 
-  /** Returns whether {@code field} is the timestamp of the seal, a copy of it or a window of it. */
+  /**
+   * Returns whether {@code field} is the timestamp of the seal, a copy of it or a UTC window of it.
+   */
   public boolean isSealedTime(String field) {
+    Lineage origin = traceField(field, derived);
     return seal != null
         && seal.time() != null
-        && seal.time().timestampField().equals(traceField(field, derived).field());
+        && !origin.hasOffset()
+        && seal.time().timestampField().equals(origin.field());
   }
 
   /**
@@ -95,9 +104,14 @@ public record Source(
    * @param mapping computes {@code field} from {@code timestampField}
    */
   public record SealTime(String field, String timestampField, TimeMapping mapping) {
-    /** Returns the window size of {@code field}, or 1 for a plain timestamp. */
+    /**
+     * Returns the multiple to which marks are rounded down: the window size of {@code field}, or a
+     * divisor of its boundaries if they have an offset from UTC. It is 1 for a plain timestamp.
+     */
     public long getGranularityMillis() {
-      return mapping.getGranularityMillis();
+      return mapping.steps().stream().allMatch(TimeMapping.Rounding.class::isInstance)
+          ? mapping.getGranularityMillis()
+          : mapping.getPeriodMillis();
     }
   }
 }

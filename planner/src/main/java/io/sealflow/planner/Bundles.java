@@ -65,7 +65,10 @@ public final class Bundles {
         new OperatorCatalog(classLoader, Map.of())
             .describeCustomReads(analysis.pipeline().components()));
     return addPlan(
-        new Bundle(files.text(), files.tables(), jars, allOptions), analysis, classLoader);
+        new Bundle(
+            files.text(), files.addZones(analysis.pipeline().zones()).tables(), jars, allOptions),
+        analysis,
+        classLoader);
   }
 
   /** Plans {@code bundle} anew, with its options and by {@code rules}. Runs no custom code. */

@@ -1,10 +1,8 @@
 package io.sealflow.planner;
 
-import static java.util.Objects.requireNonNull;
-
 import io.sealflow.analyzer.Analysis;
+import io.sealflow.analyzer.report.SealDelays;
 import io.sealflow.model.SealTerm;
-import io.sealflow.model.Source;
 import io.sealflow.plan.OperatorCatalog;
 import io.sealflow.plan.Plan;
 import io.sealflow.plan.Shuffle;
@@ -124,13 +122,10 @@ public final class StageReport {
   private long getWaitMillis(Task.Input input) {
     long longest = 0;
     for (SealTerm term : input.waitTerms()) {
-      if (!term.isTimed()) {
+      if (!term.isTimed() || term.awaitsEndOfStream()) {
         return Long.MAX_VALUE;
       }
-      Source source = analysis.pipeline().getSource(term.source());
-      long sealMillis = requireNonNull(requireNonNull(source.seal()).time()).getGranularityMillis();
-      long windowMillis = term.timeFields().getFirst().closing().getGranularityMillis();
-      longest = Math.max(longest, Math.max(sealMillis, windowMillis));
+      longest = Math.max(longest, new SealDelays(analysis.pipeline()).getDelayMillis(term));
     }
     return longest;
   }

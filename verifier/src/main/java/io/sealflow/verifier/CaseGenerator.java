@@ -60,7 +60,7 @@ final class CaseGenerator {
     constants.addAll(component.parameters().values());
     for (Source source : pipeline.sources()) {
       for (NamedExpression field : source.derived()) {
-        if (field.expression() instanceof Expression.Window window) {
+        if (field.expression() instanceof Expression.Window window && window.zone() == null) {
           windowSizes.put(field.name(), window.sizeMillis());
         }
       }

@@ -131,7 +131,8 @@ final class SourceChanges {
     Component component = analysis.getComponent(producer).component();
     List<StreamField> parents = new ArrayList<>();
     for (ComponentPath path : UpstreamChanges.getEmittingPaths(component, child.stream())) {
-      Lineage lineage = SealTerms.getLineage(component, path).get(child.field());
+      Lineage lineage =
+          SealTerms.getLineage(component, path, analysis.pipeline().rules()).get(child.field());
       if (lineage != null) {
         parents.add(
             new StreamField(component.signature().getInput(path.from()).stream(), lineage.field()));

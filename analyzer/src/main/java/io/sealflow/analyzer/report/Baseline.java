@@ -3,9 +3,12 @@ package io.sealflow.analyzer.report;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.sealflow.analyzer.Analysis;
 import io.sealflow.analyzer.ComponentAnalysis;
 import io.sealflow.analyzer.Coordination;
 import io.sealflow.analyzer.Phrases;
+import io.sealflow.analyzer.StateGrowth;
+import io.sealflow.model.Sink;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,25 +17,33 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
-/** The placements of an earlier JSON report, against which a changed pipeline is checked. */
+/**
+ * The placements, state and waits of an earlier JSON report, against which a changed pipeline is
+ * checked.
+ */
 public final class Baseline {
-  private record Placement(Coordination coordination, List<String> partitionKey) {}
+  private record Placement(
+      Coordination coordination, List<String> partitionKey, boolean isStateKept) {}
 
   private final Map<String, Placement> placements = new HashMap<>();
+
+  private final Map<String, Wait> sinkWaits = new HashMap<>();
 
   private Baseline() {}
 
   /** Reads a report, and throws {@link IllegalArgumentException} if {@code file} is not one. */
   public static Baseline read(Path file) throws IOException {
     String advice = "; create it with 'sealflow analyze FILE --format json'";
-    JsonNode components;
+    JsonNode root;
     try {
-      components = new ObjectMapper().readTree(Files.readAllBytes(file)).path("components");
+      root = new ObjectMapper().readTree(Files.readAllBytes(file));
     } catch (JacksonException exception) {
       throw new IllegalArgumentException(
           "the baseline " + file + " is not JSON" + advice, exception);
     }
+    JsonNode components = root.path("components");
     if (!components.isObject()) {
       throw new IllegalArgumentException(
           "the baseline " + file + " has no 'components' object" + advice);
@@ -57,16 +68,76 @@ public final class Baseline {
               name,
               new Placement(
                   coordination,
-                  entry.path("partition_key").valueStream().map(JsonNode::asText).toList()));
+                  entry.path("partition_key").valueStream().map(JsonNode::asText).toList(),
+                  entry.path("state_bound").asText().equals("unbounded")));
         });
+    root.path("sinks")
+        .forEachEntry(
+            (name, entry) ->
+                baseline.sinkWaits.put(
+                    name,
+                    new Wait(
+                        Wait.parseUntimed(entry.path("longest_wait").asText())
+                            .orElse(entry.path("longest_wait_ms").asLong()),
+                        null)));
     return baseline;
+  }
+
+  /** Returns a sentence for each costlier placement, new unbounded state and longer wait. */
+  public List<String> findRegressions(Report report) {
+    return Stream.of(
+            findCostlierPlacements(report), findGrowingState(report), findLongerWaits(report))
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private List<String> findGrowingState(Report report) {
+    Analysis analysis = report.getAnalysis();
+    List<String> regressions = new ArrayList<>();
+    for (ComponentAnalysis component : analysis.components().values()) {
+      Placement before = placements.get(component.getName());
+      StateGrowth growth = new StateGrowth(component, analysis.streams());
+      // Without a key, state that is kept need not have been growing.
+      boolean wasGrowing =
+          before != null
+              && before.isStateKept()
+              && (!before.partitionKey().isEmpty() || component.gate().isEmpty());
+      if (growth.growsForever() && !wasGrowing) {
+        regressions.add(
+            "`"
+                + component.getName()
+                + "` now has state that grows forever, because "
+                + growth.findRetentionCause().orElseThrow()
+                + ".");
+      }
+    }
+    return regressions;
+  }
+
+  private List<String> findLongerWaits(Report report) {
+    List<String> regressions = new ArrayList<>();
+    for (Sink sink : report.getAnalysis().pipeline().sinks()) {
+      Wait before = sinkWaits.get(sink.stream());
+      Wait wait = report.getWait(sink.stream());
+      if (before != null && wait.millis() > before.millis()) {
+        regressions.add(
+            "the wait of the sink `"
+                + sink.stream()
+                + "` was "
+                + before
+                + " and is now "
+                + wait
+                + ".");
+      }
+    }
+    return regressions;
   }
 
   /**
    * Returns a sentence for each component that needs more coordination than before: a costlier
    * placement, an order over a coarser key, or an order in a component that is new.
    */
-  public List<String> findRegressions(Report report) {
+  private List<String> findCostlierPlacements(Report report) {
     List<String> regressions = new ArrayList<>();
     for (ComponentAnalysis component : report.getAnalysis().components().values()) {
       Placement before = placements.get(component.getName());

@@ -4,7 +4,7 @@ import io.sealflow.analyzer.Analysis;
 import io.sealflow.analyzer.ComponentAnalysis;
 import io.sealflow.analyzer.Phrases;
 import io.sealflow.analyzer.SealPreconditions;
-import io.sealflow.analyzer.StreamAnalysis;
+import io.sealflow.analyzer.StateGrowth;
 import io.sealflow.analyzer.report.Explanation.AwaitedSource;
 import io.sealflow.analyzer.report.Explanation.StateBound;
 import io.sealflow.model.Component;
@@ -27,12 +27,14 @@ final class Explainer {
   private final ComponentAnalysis component;
   private final Signature signature;
   private final String key;
+  private final StateGrowth growth;
 
   Explainer(Analysis analysis, Waits waits, ComponentAnalysis component) {
     this.analysis = analysis;
     this.waits = waits;
     this.component = component;
     this.signature = component.component().signature();
+    this.growth = new StateGrowth(component, analysis.streams());
     this.key = Phrases.formatKey(component.gate());
   }
 
@@ -75,7 +77,7 @@ final class Explainer {
             signature.inputs().stream().map(Signature.Input::stream).distinct().toList(), "and");
     return switch (component.component()) {
       case Component.Threshold _ ->
-          "`when` can never turn false again and the output depends only on "
+          "Whether `when` is ever true depends on no order, and the output depends only on "
               + key
               + ", so every arrival order gives the same alerts.";
       case Component.Distinct _ ->
@@ -200,41 +202,24 @@ final class Explainer {
     if (component.isStateless()) {
       return StateBound.STATELESS;
     }
-    return (component.partitionTerms().isEmpty() || findOpenReader().isPresent())
+    return growth.findRetentionCause().isPresent()
         ? StateBound.UNBOUNDED
         : StateBound.FREED_BY_SEAL;
   }
 
-  /** Returns a reader that can ask for a partition at any time after the writers have closed it. */
-  private Optional<StreamAnalysis> findOpenReader() {
-    return signature.inputs().stream()
-        .filter(input -> !component.writers().contains(input.name()))
-        .map(input -> analysis.getStream(input.stream()))
-        .filter(
-            stream ->
-                !stream.isSealed()
-                    || stream.terms().stream()
-                        .anyMatch(term -> term.restrictTo(component.gate()) == null))
-        .findFirst();
-  }
-
   private String describeState(StateBound bound) {
-    String subject = component.gate().isEmpty() ? "its single partition" : "each " + key;
     return switch (bound) {
       case STATELESS -> "None.";
-      case FREED_BY_SEAL -> "Freed when a seal closes " + subject + ".";
+      case FREED_BY_SEAL ->
+          "Freed when a seal closes "
+              + (component.gate().isEmpty() ? "its single partition." : "each " + key + ".");
       case UNBOUNDED ->
-          (component.gate().isEmpty() ? "Kept forever" : "Grows forever")
+          (growth.growsForever() ? "Grows forever" : "Kept forever")
               + (component.component() instanceof Component.Custom
                   ? " unless the class expires it: "
                   : ": ")
-              + findOpenReader()
-                  .filter(_ -> !component.partitionTerms().isEmpty())
-                  .map(reader -> "`" + reader.name() + "` can read a closed partition at any time.")
-                  .orElse(
-                      "no seal closes "
-                          + (component.gate().isEmpty() ? subject : "a " + key)
-                          + ".");
+              + growth.findRetentionCause().orElseThrow()
+              + ".";
     };
   }
 

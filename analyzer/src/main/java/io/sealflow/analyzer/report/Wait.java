@@ -1,6 +1,8 @@
 package io.sealflow.analyzer.report;
 
 import io.sealflow.model.Durations;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +16,16 @@ public record Wait(long millis, @Nullable String component) {
   static final long UNTIL_KEY_IS_SEALED = Long.MAX_VALUE - 2;
   static final long UNTIL_END_OF_STREAM = Long.MAX_VALUE - 1;
   static final long FOREVER = Long.MAX_VALUE;
+
+  /**
+   * Returns the wait of which {@link #describeDuration} says {@code description}, if no clock
+   * bounds it.
+   */
+  static OptionalLong parseUntimed(String description) {
+    return LongStream.of(UNTIL_KEY_IS_SEALED, UNTIL_END_OF_STREAM, FOREVER)
+        .filter(millis -> new Wait(millis, null).describeDuration().equals(description))
+        .findFirst();
+  }
 
   /** Returns the longer wait, or this one if they are equal. */
   Wait getLonger(Wait other) {
@@ -30,7 +42,10 @@ public record Wait(long millis, @Nullable String component) {
       return millis == 0 ? "none" : "until the next seal mark";
     }
     if (isTimed()) {
-      return "up to " + Durations.formatMillis(millis);
+      long fractionMillis = millis < 60_000 ? 0 : millis % 1000;
+      return "up to "
+          + Durations.formatMillis(millis - fractionMillis)
+          + (fractionMillis == 0 ? "" : " " + Durations.formatMillis(fractionMillis));
     }
     if (millis == FOREVER) {
       return "forever";

@@ -7,25 +7,19 @@ import io.sealflow.model.ComponentPath;
 import io.sealflow.model.PathLabel;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
-import io.sealflow.model.Source;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /**
  * Computes the longest wait on the way to each stream. Of equal waits, the first one is the cause.
  */
 final class Waits {
-  private final Map<String, Long> sealGranularities = new HashMap<>();
+  private final SealDelays delays;
   private final Map<String, Wait> waits = new HashMap<>();
 
   Waits(Analysis analysis) {
-    for (Source source : analysis.pipeline().sources()) {
-      Optional.ofNullable(source.seal())
-          .map(Source.Seal::time)
-          .ifPresent(time -> sealGranularities.put(source.name(), time.getGranularityMillis()));
-    }
+    delays = new SealDelays(analysis.pipeline());
     // The streams are in topological order, so only cycles need further passes.
     boolean changed = true;
     while (changed) {
@@ -50,10 +44,7 @@ final class Waits {
 
   /** Returns how long {@code term} stays open after a record has arrived, at most. */
   long getWaitMillis(SealTerm term) {
-    if (!term.isTimed()) {
-      return term.keyCopies().isEmpty() ? Wait.UNTIL_END_OF_STREAM : Wait.UNTIL_KEY_IS_SEALED;
-    }
-    return Math.max(term.getGranularityMillis(), sealGranularities.getOrDefault(term.source(), 1L));
+    return delays.getDelayMillis(term);
   }
 
   private Wait computeWait(ComponentAnalysis component, String stream) {

@@ -6,7 +6,9 @@ import io.sealflow.analyzer.TestPipelines;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -105,14 +107,17 @@ class ReportTest {
       textBlock =
           """
       a: {type: sequence, input: unsealed, by: [card, hour]} | a: {type: sequence, input: events, by: [card, hour]}   | 0
-      a: {type: sequence, input: events, by: [card, hour]}   | a: {type: sequence, input: unsealed, by: [card, hour]} | 1
+      a: {type: sequence, input: events, by: [card, hour]}   | a: {type: sequence, input: unsealed, by: [card, hour]} | 2
       a: {type: distinct, input: events, by: [card, hour]}   | a: {type: sequence, input: events, by: [card, hour]}   | 1
       a: {type: sequence, input: events, by: [card]}         | a: {type: sequence, input: events}                     | 1
-      a: {type: sequence, input: events}                     | a: {type: sequence, input: events, by: [card]}         | 0
+      a: {type: sequence, input: events}                     | a: {type: sequence, input: events, by: [card]}         | 1
       a: {type: sequence, input: events}                     | b: {type: sequence, input: events}                     | 1
       a: {type: sequence, input: events}                     | b: {type: sequence, input: events, by: [hour]}         | 0
+      a: {type: distinct, input: events, by: [card, hour]}   | a: {type: distinct, input: events, by: [card]}         | 1
+      a: {type: distinct, input: events, by: [card]}         | a: {type: distinct, input: events, by: [merchant]}     | 0
+      a: {type: distinct, input: events, by: [card]}         | b: {type: distinct, input: events, by: [card]}         | 1
       """)
-  void baselineFailsOnlyOnMoreCoordination(
+  void baselineFailsOnMoreCoordinationOrGrowingState(
       String before, String after, int regressionCount, @TempDir Path directory)
       throws IOException {
     Path file =
@@ -124,5 +129,33 @@ class ReportTest {
             Baseline.read(file)
                 .findRegressions(new Report(TestPipelines.analyzeComponents(after), Map.of())))
         .hasSize(regressionCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "minute, hour, 1",
+    "hour, minute, 0",
+    "hour, hour, 0",
+    "hour, merchant, 1",
+    "merchant, merchant, 0",
+    "merchant, hour, 0"
+  })
+  void baselineFailsOnLongerWait(
+      String before, String after, int regressionCount, @TempDir Path directory)
+      throws IOException {
+    Function<String, Report> createReport =
+        key ->
+            TestPipelines.createReport(
+                TestPipelines.parseComponents(
+                        "a: {type: sequence, input: %s, by: [%s]}"
+                            .formatted(key.equals("merchant") ? "by_merchant" : "events", key))
+                    .withValue(List.of("sinks"), List.of("a")));
+    Path file =
+        Files.writeString(
+            directory.resolve("baseline.json"), JsonReport.render(createReport.apply(before)));
+
+    assertThat(Baseline.read(file).findRegressions(createReport.apply(after)))
+        .hasSize(regressionCount)
+        .allMatch(text -> text.startsWith("the wait of the sink `a`"));
   }
 }

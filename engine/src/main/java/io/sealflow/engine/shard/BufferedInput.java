@@ -110,7 +110,8 @@ final class BufferedInput {
     return !orderBy.isEmpty()
         && member.input().waitTerms().stream()
             .map(term -> term.findTimeField(orderBy.getFirst().field()))
-            .allMatch(field -> field != null && field.window().roundings().isEmpty());
+            .allMatch(
+                field -> field != null && field.window().getWindowSizes().findAny().isEmpty());
   }
 
   /** A reader may lack the time field by which the writers are ordered by default. */

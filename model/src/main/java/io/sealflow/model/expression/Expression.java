@@ -114,6 +114,21 @@ public sealed interface Expression {
    */
   record Comparison(ComparisonOperator operator, Expression left, Expression right)
       implements Condition {
+    /** Returns the comparison that is true exactly if this one is false. */
+    public Comparison negate() {
+      return new Comparison(
+          switch (operator) {
+            case EQUAL -> ComparisonOperator.NOT_EQUAL;
+            case NOT_EQUAL -> ComparisonOperator.EQUAL;
+            case LESS -> ComparisonOperator.GREATER_OR_EQUAL;
+            case LESS_OR_EQUAL -> ComparisonOperator.GREATER;
+            case GREATER -> ComparisonOperator.LESS_OR_EQUAL;
+            case GREATER_OR_EQUAL -> ComparisonOperator.LESS;
+          },
+          left,
+          right);
+    }
+
     @Override
     public List<Expression> getOperands() {
       return List.of(left, right);
@@ -224,8 +239,12 @@ public sealed interface Expression {
     }
   }
 
-  /** {@code floorDiv(operand, sizeMillis) * sizeMillis} of a timestamp, at least Long.MIN_VALUE. */
-  record Window(Expression operand, long sizeMillis) implements Expression {
+  /**
+   * {@code floorDiv(operand, sizeMillis) * sizeMillis} of a timestamp, at least Long.MIN_VALUE.
+   * With a {@code zone}, the start of one of its {@link ZonedWindows}.
+   */
+  record Window(Expression operand, long sizeMillis, @Nullable StoredZone zone)
+      implements Expression {
     @Override
     public FieldType type() {
       return FieldType.TIMESTAMP;

@@ -1,5 +1,6 @@
 package io.sealflow.model.expression;
 
+import io.sealflow.api.FieldType;
 import io.sealflow.model.expression.Expression.Aggregate;
 import io.sealflow.model.expression.Expression.Case;
 import io.sealflow.model.expression.Expression.Coalesce;
@@ -7,7 +8,10 @@ import io.sealflow.model.expression.Expression.FieldReference;
 import io.sealflow.model.expression.Expression.IsNull;
 import io.sealflow.model.expression.Expression.Literal;
 import io.sealflow.model.expression.Expression.Window;
+import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -61,20 +65,74 @@ public final class Expressions {
     };
   }
 
-  /** A value that {@code mapping} computes from {@code field}; a copy if that is the identity. */
-  public record Lineage(String field, TimeMapping mapping) {}
-
-  /** Returns the lineage of a field reference or of windows of one, and null for anything else. */
-  public static @Nullable Lineage findLineage(Expression expression) {
-    if (expression instanceof Window window) {
-      Lineage inner = findLineage(window.operand());
-      return inner == null
-          ? null
-          : new Lineage(inner.field(), inner.mapping().appendWindow(window.sizeMillis()));
+  /**
+   * A value that {@code mapping} computes from {@code field}; a copy if that is the identity.
+   *
+   * @param hasOffset whether the computation has a shift or a time zone
+   */
+  public record Lineage(String field, TimeMapping mapping, boolean hasOffset) {
+    public static Lineage createCopy(String field) {
+      return new Lineage(field, TimeMapping.IDENTITY, false);
     }
-    return expression instanceof FieldReference reference
-        ? new Lineage(reference.field().name(), TimeMapping.IDENTITY)
-        : null;
+
+    private Lineage append(TimeMapping.Step step) {
+      return new Lineage(
+          field, mapping.append(step), hasOffset || !(step instanceof TimeMapping.Rounding));
+    }
+  }
+
+  /** Returns the lineage of a field, or of windows and constant shifts of one, or else null. */
+  public static @Nullable Lineage findLineage(Expression expression) {
+    if (expression instanceof FieldReference reference) {
+      return Lineage.createCopy(reference.field().name());
+    }
+    TimeMapping.Step step = findStep(expression);
+    Lineage inner = step == null ? null : findLineage(expression.getOperands().getFirst());
+    return step == null || inner == null ? null : inner.append(step);
+  }
+
+  private static TimeMapping.@Nullable Step findStep(Expression expression) {
+    if (expression instanceof Window window) {
+      StoredZone zone = window.zone();
+      return zone == null
+          ? new TimeMapping.Rounding(window.sizeMillis(), false)
+          : new TimeMapping.ZonedRounding(window.sizeMillis(), false, zone);
+    }
+    if (expression instanceof Expression.Arithmetic arithmetic
+        && arithmetic.type() == FieldType.TIMESTAMP) {
+      BigInteger millis = findConstant(arithmetic.right());
+      if (millis != null && millis.abs().bitLength() < Long.SIZE) {
+        boolean isAdded = arithmetic.operator() == Expression.ArithmeticOperator.ADD;
+        return new TimeMapping.Shift(isAdded ? millis.longValue() : -millis.longValue());
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns the value of arithmetic on int64 literals, such as {@code 5 * 3600000}, or else null.
+   */
+  private static @Nullable BigInteger findConstant(Expression expression) {
+    List<BigInteger> operands = new ArrayList<>();
+    for (Expression operand : expression.getOperands()) {
+      BigInteger value = findConstant(operand);
+      if (value == null || value.bitLength() >= Long.SIZE) {
+        return null;
+      }
+      operands.add(value);
+    }
+    return switch (expression) {
+      case Literal(_, Long value) -> BigInteger.valueOf(value);
+      case Expression.Negate _ -> operands.getFirst().negate();
+      case Expression.Arithmetic arithmetic ->
+          switch (arithmetic.operator()) {
+            case ADD -> operands.get(0).add(operands.get(1));
+            case SUBTRACT -> operands.get(0).subtract(operands.get(1));
+            case MULTIPLY -> operands.get(0).multiply(operands.get(1));
+            case DIVIDE, MODULO -> null;
+          };
+      default -> null;
+    };
   }
 
   private static boolean hasNullableOperand(Expression expression) {

@@ -29,18 +29,20 @@ public final class ThresholdBounds {
    * condition that first evaluates every computed bound. Otherwise returns {@code when}.
    */
   public static Expression createStrictCondition(Expression when, List<String> by) {
-    List<Expression> bounds = new ArrayList<>();
-    if (!collectBounds(when, by, bounds)) {
-      return when;
-    }
     List<Expression> operands = new ArrayList<>();
-    for (Expression bound : bounds) {
+    for (Expression bound : findStrictBounds(when, by)) {
       if (!bound.getOperands().isEmpty()) {
         operands.add(new Or(List.of(new IsNull(bound), new Literal(FieldType.BOOL, true))));
       }
     }
     operands.add(when);
     return operands.size() == 1 ? when : new And(operands);
+  }
+
+  /** Returns the bounds that {@link #createStrictCondition} evaluates first. */
+  public static List<Expression> findStrictBounds(Expression when, List<String> by) {
+    List<Expression> bounds = new ArrayList<>();
+    return collectBounds(when, by, bounds) ? bounds : List.of();
   }
 
   private static boolean collectBounds(Expression when, List<String> by, List<Expression> bounds) {

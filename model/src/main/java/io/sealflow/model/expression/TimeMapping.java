@@ -1,20 +1,36 @@
 package io.sealflow.model.expression;
 
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /**
- * A non-decreasing function on timestamps: a sequence of roundings to multiples of window sizes.
- * {@code Long.MIN_VALUE} and {@code Long.MAX_VALUE} map to themselves, and results saturate.
+ * A non-decreasing function on timestamps: a sequence of roundings and shifts. {@code
+ * Long.MIN_VALUE} and {@code Long.MAX_VALUE} map to themselves, and results saturate.
  */
-public record TimeMapping(List<Rounding> roundings) {
+public record TimeMapping(List<Step> steps) {
   public static final TimeMapping IDENTITY = new TimeMapping(List.of());
 
+  /**
+   * Maps every finite time to {@code Long.MIN_VALUE}: nothing closes before the end of the stream.
+   */
+  public static final TimeMapping END_OF_STREAM = new TimeMapping(List.of(new EndOfStream()));
+
+  /** Every offset and transition of a time zone is a whole number of seconds. */
+  private static final long ZONE_RESOLUTION_MILLIS = 1000;
+
+  /** A non-decreasing function on finite times. */
+  public sealed interface Step {
+    long apply(long time);
+  }
+
   /** Rounds down, or {@code up}, to a multiple of {@code sizeMillis}. */
-  public record Rounding(long sizeMillis, boolean up) {
-    long apply(long time) {
+  public record Rounding(long sizeMillis, boolean up) implements Step {
+    @Override
+    public long apply(long time) {
       long remainder = Math.floorMod(time, sizeMillis);
-      if (remainder == 0 || time == Long.MIN_VALUE || time == Long.MAX_VALUE) {
+      if (remainder == 0) {
         return time;
       }
       if (up) {
@@ -26,64 +42,208 @@ public record TimeMapping(List<Rounding> roundings) {
     }
   }
 
+  /** Rounds down, or {@code up}, to the start of a window of local time. */
+  public record ZonedRounding(long sizeMillis, boolean up, StoredZone zone) implements Step {
+    @Override
+    public long apply(long time) {
+      ZonedWindows windows = new ZonedWindows(zone, sizeMillis);
+      return up ? windows.roundUp(time) : windows.roundDown(time);
+    }
+  }
+
+  /** Adds {@code millis}. A finite time never becomes the end of the stream. */
+  public record Shift(long millis) implements Step {
+    @Override
+    public long apply(long time) {
+      if (millis > 0) {
+        return Math.min(time, Long.MAX_VALUE - 1 - millis) + millis;
+      }
+      return Math.max(time, Long.MIN_VALUE - millis) + millis;
+    }
+  }
+
+  /** See {@link #END_OF_STREAM}. */
+  public record EndOfStream() implements Step {
+    @Override
+    public long apply(long time) {
+      return Long.MIN_VALUE;
+    }
+  }
+
   public long apply(long time) {
     long result = time;
-    for (int index = 0; index < roundings.size(); index++) {
-      result = roundings.get(index).apply(result);
+    for (int index = 0;
+        index < steps.size() && result != Long.MIN_VALUE && result != Long.MAX_VALUE;
+        index++) {
+      result = steps.get(index).apply(result);
     }
     return result;
   }
 
-  /** Returns this mapping followed by {@code window(_, sizeMillis)}. */
-  public TimeMapping appendWindow(long sizeMillis) {
-    return append(new TimeMapping(List.of(new Rounding(sizeMillis, false))));
+  /**
+   * Returns the least time that maps to more than {@code value}, or else {@code Long.MAX_VALUE}.
+   */
+  public long findFirstTimeAbove(long value) {
+    long low = Long.MIN_VALUE;
+    long high = Long.MAX_VALUE;
+    while (low < high) {
+      long middle = low + ((high - low) >>> 1);
+      if (value < apply(middle)) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
   }
 
-  /** Returns this mapping followed by {@code next}, without redundant roundings. */
+  /** Returns this mapping followed by {@code window(_, sizeMillis)}. */
+  public TimeMapping appendWindow(long sizeMillis) {
+    return append(new Rounding(sizeMillis, false));
+  }
+
+  /** Returns this mapping followed by the addition of {@code millis}. */
+  public TimeMapping appendShift(long millis) {
+    return append(new Shift(millis));
+  }
+
+  public TimeMapping append(Step next) {
+    return append(new TimeMapping(List.of(next)));
+  }
+
+  /** Returns this mapping followed by {@code next}, without redundant steps. */
   public TimeMapping append(TimeMapping next) {
-    List<Rounding> result = new ArrayList<>(roundings);
-    for (Rounding rounding : next.roundings) {
-      while (!result.isEmpty()
-          && result.getLast().up() == rounding.up()
-          && rounding.sizeMillis() % result.getLast().sizeMillis() == 0) {
-        result.removeLast();
-      }
-      long alignment = result.isEmpty() ? 1 : result.getLast().sizeMillis();
-      if (alignment % rounding.sizeMillis() != 0) {
-        result.add(rounding);
+    if (equals(END_OF_STREAM) || next.equals(END_OF_STREAM)) {
+      return END_OF_STREAM;
+    }
+    List<Step> result = new ArrayList<>(steps);
+    for (Step step : next.steps) {
+      switch (step) {
+        case Rounding rounding -> addRounding(result, rounding);
+        case Shift shift -> addShift(result, shift.millis());
+        case ZonedRounding rounding
+            when !result.isEmpty()
+                && result.getLast() instanceof ZonedRounding last
+                && last.sizeMillis() == rounding.sizeMillis()
+                && last.zone().equals(rounding.zone()) -> {}
+        default -> result.add(step);
       }
     }
     return new TimeMapping(List.copyOf(result));
   }
 
+  private static void addRounding(List<Step> steps, Rounding rounding) {
+    while (!steps.isEmpty()
+        && steps.getLast() instanceof Rounding last
+        && last.up() == rounding.up()
+        && rounding.sizeMillis() % last.sizeMillis() == 0) {
+      steps.removeLast();
+    }
+    if (getAlignmentMillis(steps.reversed()) % rounding.sizeMillis() != 0) {
+      steps.add(rounding);
+    }
+  }
+
+  private static void addShift(List<Step> steps, long millis) {
+    long total = millis;
+    if (!steps.isEmpty()
+        && steps.getLast() instanceof Shift(long previous)
+        && BigInteger.valueOf(previous).add(BigInteger.valueOf(millis)).abs().bitLength()
+            < Long.SIZE) {
+      steps.removeLast();
+      total += previous;
+    }
+    if (total != 0) {
+      steps.add(new Shift(total));
+    }
+  }
+
   /**
-   * For a mapping that only rounds down, returns the mapping from a value to the least timestamp
-   * whose image is at least that value.
+   * Returns a divisor of the boundaries of the first rounding, as seen through the shifts before
+   * it.
+   */
+  private static long getAlignmentMillis(List<Step> steps) {
+    if (steps.isEmpty()) {
+      return 1;
+    }
+    return switch (steps.getFirst()) {
+      case Rounding rounding -> rounding.sizeMillis();
+      case ZonedRounding rounding ->
+          findCommonDivisor(rounding.sizeMillis(), ZONE_RESOLUTION_MILLIS);
+      case Shift shift ->
+          findCommonDivisor(shift.millis(), getAlignmentMillis(steps.subList(1, steps.size())));
+      case EndOfStream _ -> 1;
+    };
+  }
+
+  private static long findCommonDivisor(long first, long second) {
+    return BigInteger.valueOf(first).gcd(BigInteger.valueOf(second)).longValueExact();
+  }
+
+  /** Returns a period such that the value changes only at its multiples; 0 if it never does. */
+  public long getPeriodMillis() {
+    Step first = steps.stream().filter(step -> !(step instanceof Shift)).findFirst().orElse(null);
+    return switch (first) {
+      case EndOfStream _ -> 0;
+      case Rounding rounding when !rounding.up() -> getAlignmentMillis(steps);
+      case ZonedRounding rounding when !rounding.up() -> getAlignmentMillis(steps);
+      case null, default -> 1;
+    };
+  }
+
+  /**
+   * For a mapping that only shifts and rounds down, returns the mapping from a value to the least
+   * timestamp whose image is at least that value.
    */
   public TimeMapping invert() {
     return IDENTITY.append(
         new TimeMapping(
-            roundings.reversed().stream()
-                .map(rounding -> new Rounding(rounding.sizeMillis(), true))
+            steps.reversed().stream()
+                .<Step>map(
+                    step ->
+                        switch (step) {
+                          case Rounding rounding -> new Rounding(rounding.sizeMillis(), true);
+                          case ZonedRounding rounding ->
+                              new ZonedRounding(rounding.sizeMillis(), true, rounding.zone());
+                          case Shift shift -> new Shift(-shift.millis());
+                          case EndOfStream _ ->
+                              throw new IllegalStateException(
+                                  "the end of the stream has no inverse");
+                        })
                 .toList()));
   }
 
-  /** For a mapping that only rounds down, returns the least timestamp that does not overflow. */
+  /**
+   * For a mapping that only rounds down in UTC, returns the least timestamp that does not overflow.
+   */
   public long getMinInput() {
     long time = Long.MIN_VALUE;
-    for (Rounding rounding : roundings.reversed()) {
-      long remainder = Math.floorMod(time, rounding.sizeMillis());
-      time += remainder == 0 ? 0 : rounding.sizeMillis() - remainder;
+    for (Step step : steps.reversed()) {
+      time = new Rounding(((Rounding) step).sizeMillis(), true).apply(time);
     }
     return time;
   }
 
-  /** Returns the largest window size, or 1 for the identity. */
+  /** Returns the size of each rounding. */
+  public LongStream getWindowSizes() {
+    return steps.stream()
+        .flatMapToLong(
+            step ->
+                switch (step) {
+                  case Rounding rounding -> LongStream.of(rounding.sizeMillis());
+                  case ZonedRounding rounding -> LongStream.of(rounding.sizeMillis());
+                  case Shift _, EndOfStream _ -> LongStream.empty();
+                });
+  }
+
+  /** Returns the largest window size, or 1 if there is no window. */
   public long getGranularityMillis() {
-    long granularity = 1;
-    for (Rounding rounding : roundings) {
-      granularity = Math.max(granularity, rounding.sizeMillis());
-    }
-    return granularity;
+    return getWindowSizes().max().orElse(1);
+  }
+
+  /** Returns the shifts of this mapping, without its roundings. */
+  public TimeMapping retainShifts() {
+    return IDENTITY.append(
+        new TimeMapping(steps.stream().filter(Shift.class::isInstance).toList()));
   }
 }

@@ -19,9 +19,15 @@ import org.antlr.v4.runtime.misc.ParseCancellationException;
 final class ExpressionParser {
   private final Map<String, SqlParser.ExpressionContext> trees = new ConcurrentHashMap<>();
   private final RuleVersion rules;
+  private final ZoneReader zoneReader;
 
-  ExpressionParser(RuleVersion rules) {
+  ExpressionParser(RuleVersion rules, ZoneReader zoneReader) {
     this.rules = rules;
+    this.zoneReader = zoneReader;
+  }
+
+  ZoneReader getZoneReader() {
+    return zoneReader;
   }
 
   /** Returns the rules by which the trees are resolved. */

@@ -48,17 +48,19 @@ final class ExpressionResolver {
 
   private final Node.Scalar text;
   private final Scope scope;
+  private final ExpressionParser parser;
   private final RuleVersion rules;
   private int nodeCount;
 
-  private ExpressionResolver(Node.Scalar text, Scope scope, RuleVersion rules) {
-    this.rules = rules;
+  private ExpressionResolver(Node.Scalar text, Scope scope, ExpressionParser parser) {
+    this.parser = parser;
+    this.rules = parser.getRules();
     this.text = text;
     this.scope = scope;
   }
 
   static Expression resolveText(Node.Scalar text, Scope scope, ExpressionParser parser) {
-    ExpressionResolver resolver = new ExpressionResolver(text, scope, parser.getRules());
+    ExpressionResolver resolver = new ExpressionResolver(text, scope, parser);
     Expression expression = resolver.resolveExpression(parser.parseExpression(text));
     resolver.checkSize(expression, 1);
     return resolver.excludeNegativeZero(expression);
@@ -164,7 +166,7 @@ final class ExpressionResolver {
                       "like",
                       List.of(subject, resolveConcatenation(test.concatenation())),
                       position)
-                  .resolveScalar();
+                  .resolveScalar(parser.getZoneReader());
           default -> new Expression.IsNull(subject);
         };
     return tree.getToken(SqlParser.NOT, 0) == null ? result : new Expression.Not(result);
@@ -186,7 +188,7 @@ final class ExpressionResolver {
     return operands.size() == 1
         ? operands.getFirst()
         : new FunctionCall("concat", prepareArguments("concat", operands), getPosition(tree.start))
-            .resolveScalar();
+            .resolveScalar(parser.getZoneReader());
   }
 
   private Expression resolveSum(SqlParser.SumContext tree) {
@@ -328,7 +330,7 @@ final class ExpressionResolver {
               name,
               prepareArguments(name, tree.arguments.stream().map(this::resolveExpression).toList()),
               position)
-          .resolveScalar();
+          .resolveScalar(parser.getZoneReader());
     }
     if (!scope.allowsAggregates()) {
       throw ErrorCode.INVALID_VALUE.createException(
@@ -339,7 +341,7 @@ final class ExpressionResolver {
     }
     ExpressionResolver inner =
         new ExpressionResolver(
-            text, Scope.createScalar(scope.schema(), scope.description()), rules);
+            text, Scope.createScalar(scope.schema(), scope.description()), parser);
     Expression filter =
         tree.filter == null
             ? null

@@ -45,9 +45,9 @@ record FunctionCall(String name, List<Expression> arguments, Position position) 
     };
   }
 
-  Expression resolveScalar() {
+  Expression resolveScalar(ZoneReader zones) {
     return switch (name) {
-      case "window" -> resolveWindow();
+      case "window" -> resolveWindow(zones);
       case "coalesce" -> new Expression.Coalesce(unifyArguments());
       case "nullif" -> {
         checkCount(2, 2);
@@ -131,12 +131,9 @@ record FunctionCall(String name, List<Expression> arguments, Position position) 
     };
   }
 
-  private Expression resolveWindow() {
-    checkCount(2, 2);
-    String size =
-        arguments.get(1) instanceof Literal literal
-            ? String.valueOf(literal.value())
-            : "not a literal";
+  private Expression resolveWindow(ZoneReader zones) {
+    checkCount(2, 3);
+    String size = getLiteralText(1);
     long sizeMillis =
         Durations.parseMillis(size)
             .orElseThrow(
@@ -146,7 +143,16 @@ record FunctionCall(String name, List<Expression> arguments, Position position) 
                         "the window size must be a positive number with a unit (ms, s, m, h or d) such as '1h', but is '"
                             + size
                             + "'"));
-    return new Expression.Window(getArgument(0, FieldType.TIMESTAMP), sizeMillis);
+    return new Expression.Window(
+        getArgument(0, FieldType.TIMESTAMP),
+        sizeMillis,
+        arguments.size() == 2 ? null : zones.readZone(getLiteralText(2), position));
+  }
+
+  private String getLiteralText(int index) {
+    return arguments.get(index) instanceof Literal literal
+        ? String.valueOf(literal.value())
+        : "not a literal";
   }
 
   private Expression resolveRound() {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,7 @@ public final class PipelineDocument {
           }
           return bytes;
         },
+        new ZoneReader(files.tables()),
         resolver,
         files.rules());
   }
@@ -60,6 +62,7 @@ public final class PipelineDocument {
         file.toString(),
         PipelineLoader.readText(file),
         table -> PipelineLoader.readTable(file, table),
+        new ZoneReader(Map.of()),
         resolver,
         RuleVersion.CURRENT);
   }
@@ -68,6 +71,7 @@ public final class PipelineDocument {
       String fileName,
       String text,
       TableReader.TableSource tables,
+      ZoneReader zones,
       CustomClassResolver resolver,
       RuleVersion rules) {
     ErrorCollector errors = new ErrorCollector();
@@ -81,7 +85,7 @@ public final class PipelineDocument {
         new Context(
             fileName,
             errors,
-            new ExpressionParser(rules),
+            new ExpressionParser(rules, zones),
             new TableReader(tables, rules),
             new ComponentCache(),
             resolver,

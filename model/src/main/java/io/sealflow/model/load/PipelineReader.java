@@ -63,7 +63,9 @@ final class PipelineReader {
     }
     errors.setComponent(null);
     List<Sink> sinks = readSinks();
-    return new Pipeline(name, sources, readComponents(definitions, tables, cache), sinks, rules);
+    List<Component> components = readComponents(definitions, tables, cache);
+    return new Pipeline(
+        name, sources, components, sinks, values.parser().getZoneReader().getZones(), rules);
   }
 
   private <T> List<T> readEntries(String key, Function<Node.Entry, T> reader) {

@@ -14,6 +14,7 @@ import io.sealflow.model.expression.Expression.ArithmeticOperator;
 import io.sealflow.model.expression.Expression.Literal;
 import io.sealflow.model.expression.Expressions;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -32,7 +33,7 @@ class ExpressionTest {
     return ExpressionResolver.resolveText(
         new Node.Scalar(Position.START, text, true, 0),
         new ExpressionResolver.Scope(SCHEMA, "the test", true, null),
-        new ExpressionParser(RuleVersion.CURRENT));
+        new ExpressionParser(RuleVersion.CURRENT, new ZoneReader(Map.of())));
   }
 
   @ParameterizedTest

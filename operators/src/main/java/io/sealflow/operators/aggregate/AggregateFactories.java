@@ -2,7 +2,9 @@ package io.sealflow.operators.aggregate;
 
 import io.sealflow.api.FieldType;
 import io.sealflow.model.Component;
+import io.sealflow.model.expression.AggregateFunction;
 import io.sealflow.model.expression.Expression;
+import io.sealflow.model.expression.Expressions;
 import io.sealflow.model.expression.NamedExpression;
 import io.sealflow.operators.OperatorFactory;
 import io.sealflow.operators.expression.ExpressionProperties;
@@ -43,7 +45,11 @@ public final class AggregateFactories {
     boolean isSelectConstant =
         AggregateList.of(select).declared().isEmpty() && readsOnlyGate(gate, select);
     boolean isCombinable =
-        !canFail && list.isCombinable() && isSelectConstant && readsOnlyGate(gate, all);
+        !canFail
+            && toleratesSkippedValues(component.when())
+            && list.isCombinable()
+            && isSelectConstant
+            && readsOnlyGate(gate, all);
     return new BuiltInFactory(
         component.signature(),
         List.of(getReadColumns(gate, all)),
@@ -60,6 +66,25 @@ public final class AggregateFactories {
     Expression always = new Expression.Literal(FieldType.BOOL, true);
     return createThreshold(
         new Component.Threshold(component.signature(), component.by(), always, List.of()));
+  }
+
+  /**
+   * Partial results skip values of an aggregate. So a confluent {@code when} that is true only for
+   * some of them, such as {@code count(*) = 5}, needs each record.
+   */
+  private static boolean toleratesSkippedValues(Expression when) {
+    return switch (when) {
+      case Expression.And _, Expression.Or _ ->
+          when.getOperands().stream().allMatch(AggregateFactories::toleratesSkippedValues);
+      case Expression.Comparison(var operator, Expression.Aggregate aggregate, var bound) ->
+          Expressions.getAggregates(bound).isEmpty()
+              && switch (operator) {
+                case GREATER, GREATER_OR_EQUAL -> true;
+                case LESS, LESS_OR_EQUAL -> aggregate.function() != AggregateFunction.COUNT;
+                case EQUAL, NOT_EQUAL -> false;
+              };
+      default -> Expressions.getAggregates(when).isEmpty();
+    };
   }
 
   private static List<Expression> getExpressions(List<NamedExpression> fields) {

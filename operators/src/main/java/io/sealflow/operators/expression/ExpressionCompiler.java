@@ -5,6 +5,8 @@ import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expression.Aggregate;
 import io.sealflow.model.expression.Expression.ArithmeticOperator;
 import io.sealflow.model.expression.Expression.Literal;
+import io.sealflow.model.expression.StoredZone;
+import io.sealflow.model.expression.ZonedWindows;
 import io.sealflow.model.text.ValueText;
 import io.sealflow.operators.row.ErrorCode;
 import java.util.HashSet;
@@ -55,8 +57,7 @@ public final class ExpressionCompiler {
       case Expression.Coalesce coalesce ->
           ConditionalEvaluators.createCoalesce(coalesce.type(), compileValues(coalesce.operands()));
       case Expression.Cast cast -> compileCast(cast);
-      case Expression.Window window ->
-          new WindowEvaluator(compileValue(window.operand()), window.sizeMillis());
+      case Expression.Window window -> compileWindow(window);
       case Expression.Call call -> compileCall(call);
     };
   }
@@ -122,6 +123,14 @@ public final class ExpressionCompiler {
       constants.add(constant);
     }
     return new StringPredicateEvaluator(compileValue(in.operand()), constants::contains);
+  }
+
+  private ValueEvaluator compileWindow(Expression.Window window) {
+    StoredZone zone = window.zone();
+    ValueEvaluator operand = compileValue(window.operand());
+    return zone == null
+        ? new WindowEvaluator(operand, window.sizeMillis())
+        : new ZonedWindowEvaluator(operand, new ZonedWindows(zone, window.sizeMillis()));
   }
 
   private ValueEvaluator compileNegation(Expression operand) {

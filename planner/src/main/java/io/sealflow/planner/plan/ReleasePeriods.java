@@ -1,7 +1,6 @@
 package io.sealflow.planner.plan;
 
 import io.sealflow.model.SealTerm;
-import io.sealflow.model.expression.TimeMapping;
 import io.sealflow.plan.Task;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -17,7 +16,8 @@ final class ReleasePeriods {
         .flatMap(task -> getReleasingTerms(task).stream())
         .filter(term -> term.source().equals(source))
         .flatMap(term -> term.timeFields().stream())
-        .map(field -> BigInteger.valueOf(getPeriodMillis(field.closing())))
+        .map(field -> BigInteger.valueOf(field.closing().getPeriodMillis()))
+        .filter(period -> period.signum() > 0)
         .reduce(BigInteger::gcd)
         .orElse(BigInteger.ONE)
         .longValueExact();
@@ -32,11 +32,5 @@ final class ReleasePeriods {
       }
     }
     return terms;
-  }
-
-  /** The value of a mapping changes only where its first rounding does. */
-  private static long getPeriodMillis(TimeMapping closing) {
-    List<TimeMapping.Rounding> roundings = closing.roundings();
-    return roundings.isEmpty() || roundings.getFirst().up() ? 1 : roundings.getFirst().sizeMillis();
   }
 }

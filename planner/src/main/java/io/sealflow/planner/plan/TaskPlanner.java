@@ -9,6 +9,7 @@ import io.sealflow.model.RuleVersion;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
 import io.sealflow.model.SortKey;
+import io.sealflow.model.expression.TimeMapping;
 import io.sealflow.plan.OperatorCatalog;
 import io.sealflow.plan.Task;
 import io.sealflow.plan.Task.Handling;
@@ -186,7 +187,10 @@ final class TaskPlanner {
    */
   private List<SealTerm> getPrefixTerms(List<Signature.Input> inputs) {
     String orderField = analysis.orderBy().getFirst().field();
-    List<SealTerm> terms = getTerms(inputs);
+    List<SealTerm> terms =
+        getTerms(inputs).stream()
+            .map(term -> term.convertToTimed(orderField, TimeMapping.IDENTITY))
+            .toList();
     List<String> fields = new ArrayList<>(analysis.gate());
     // Without redundant fields, components with different windows have equal terms and one sort.
     fields.removeIf(field -> isRedundant(terms, field, orderField));
@@ -215,7 +219,7 @@ final class TaskPlanner {
     SealTerm.TimeField window = term.findTimeField(field);
     SealTerm.TimeField timestamp = Objects.requireNonNull(term.findTimeField(timestampField));
     return window != null
-        && timestamp.window().roundings().isEmpty()
+        && timestamp.window().equals(TimeMapping.IDENTITY)
         && window.closing().equals(timestamp.closing().append(window.window()));
   }
 

@@ -4,8 +4,10 @@ import io.sealflow.api.FieldType;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expression.Aggregate;
 import io.sealflow.model.expression.NamedExpression;
+import io.sealflow.model.expression.StoredZone;
 import io.sealflow.model.text.ValueText;
 import java.math.BigInteger;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -139,9 +141,13 @@ record Interpreter(Tuple row, Function<Aggregate, @Nullable Object> aggregates) 
   }
 
   private @Nullable Object evaluateWindow(Expression.Window window) {
-    return evaluateNarrow(window.operand()) instanceof Long time
-        ? (Object) Math.subtractExact(time, Math.floorMod(time, window.sizeMillis()))
-        : null;
+    if (!(evaluateNarrow(window.operand()) instanceof Long time)) {
+      return null;
+    }
+    StoredZone zone = window.zone();
+    return zone == null
+        ? Math.subtractExact(time, Math.floorMod(time, window.sizeMillis()))
+        : new LocalWindows(ZoneId.of(zone.id()).getRules(), window.sizeMillis()).findStart(time);
   }
 
   private @Nullable Object evaluateCast(Expression.Cast cast) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.analyzer.Analysis;
 import io.sealflow.analyzer.Analyzer;
+import io.sealflow.analyzer.Coordination;
 import io.sealflow.analyzer.StreamAnalysis;
 import io.sealflow.analyzer.StreamLabel;
 import io.sealflow.engine.PipelineCompiler;
@@ -71,6 +72,20 @@ class PlannedExecutionTest {
     Random random = new Random(new Random(seed).nextLong());
     String text =
         RandomPipelines.generateThreshold(random, RandomThresholds::generateSelectiveDefinition);
+    checkSeed(seed, text, random);
+  }
+
+  @ParameterizedTest
+  @MethodSource("getSeeds")
+  void confluentThresholdsMatchOracle(long seed) {
+    Random random = new Random(new Random(seed).nextLong());
+    String text;
+    do {
+      text = RandomPipelines.generateThreshold(random, RandomConditions::generateDefinition);
+    } while (Analyzer.analyze(PipelineLoader.loadText(text))
+            .getComponent("crossings")
+            .coordination()
+        != Coordination.NONE);
     checkSeed(seed, text, random);
   }
 

@@ -101,7 +101,12 @@ final class RandomPipelines {
       case 4 -> head + "distinct" + by;
       case 5, 6 -> createJoin(input, other);
       case 7, 8 -> head + createAggregate(number) + by;
-      case 9 -> head + "threshold, when: count(*) >= 3" + by;
+      case 9 ->
+          head
+              + "threshold, when: \"%s\""
+                  .formatted(
+                      choose(List.of("count(*) >= 3", "count(*) = 3", "sum(" + number + ") >= 9")))
+              + by;
       case 10 ->
           head
               + "threshold, when: sum(%s) >= 20, select: {v: sum(%s), copy: %s}%s"
@@ -121,7 +126,14 @@ final class RandomPipelines {
   private String createMap(StreamAnalysis input, String number) {
     String time = chooseField(input.schema(), field -> field.type() == FieldType.TIMESTAMP);
     String added =
-        choose(List.of("100 / " + number, "window(" + time + ", '30ms')", time + " + 5", number));
+        choose(
+            List.of(
+                "100 / " + number,
+                "window(" + time + ", '30ms')",
+                time + " + 5",
+                time + " - 2 * 20",
+                "window(" + time + ", '70ms', '+05:30')",
+                number));
     return "map, add: {m%d: \"%s\"}".formatted(streams.size(), added);
   }
 

@@ -8,6 +8,11 @@ import java.util.Random;
  * optional keys, and time fields that are derived in different ways.
  */
 final class RandomSources {
+  /** Changes of New York's offset in 2026, to which the times of a workload are shifted. */
+  private static final long SPRING_FORWARD = 1_772_953_200_000L;
+
+  private static final long FALL_BACK = 1_793_512_800_000L;
+
   /** A source of timestamps in milliseconds, with windows that do not all nest. */
   private static final TimeFields MILLISECONDS =
       new TimeFields(
@@ -16,6 +21,14 @@ final class RandomSources {
 
   private static final List<TimeFields> OTHER_TIME_FIELDS =
       List.of(
+          new TimeFields(
+              "ts: timestamp",
+              "w10: \"window(ts + 3, '10ms')\", w70: \"ts - 35\", w100: \"window(ts - 30, '100ms') + 30\""),
+          new TimeFields(
+              "ts: timestamp",
+              "w10: \"window(ts, '10ms')\", w70: \"%s\", w100: \"%s\""
+                  .formatted(
+                      formatLocalWindow(70, SPRING_FORWARD), formatLocalWindow(110, FALL_BACK))),
           new TimeFields("w100: timestamp", "ts: w100, w10: w100, w70: \"window(w100, '70ms')\""),
           new TimeFields(
               "w10: timestamp",
@@ -41,6 +54,7 @@ final class RandomSources {
           "[w70]",
           "[k]",
           "[]",
+          "[]",
           "");
 
   private record TimeFields(String sent, String derived) {}
@@ -60,6 +74,11 @@ final class RandomSources {
   /** Returns the entry of a source with timestamps in milliseconds and a required key. */
   static String formatSource(String name, String seal) {
     return formatSource(name, seal, MILLISECONDS, false);
+  }
+
+  private static String formatLocalWindow(int sizeMillis, long transition) {
+    return "window(ts + %1$d, '%2$dms', 'America/New_York') - %1$d"
+        .formatted(transition - 100, sizeMillis);
   }
 
   private static String formatSource(

@@ -1,0 +1,63 @@
+package io.sealflow.analyzer;
+
+import io.sealflow.model.Component;
+import io.sealflow.model.SealTerm;
+import io.sealflow.model.Signature;
+import io.sealflow.model.expression.AggregateFunction;
+import io.sealflow.model.expression.Expressions;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+
+/** Decides whether seals free the state of a component, and whether it grows if they do not. */
+public record StateGrowth(ComponentAnalysis component, Map<String, StreamAnalysis> streams) {
+  /** Returns why the state is never freed, or nothing if it is or if there is none. */
+  public Optional<String> findRetentionCause() {
+    if (component.isStateless()) {
+      return Optional.empty();
+    }
+    if (component.partitionTerms().isEmpty()) {
+      return Optional.of(
+          "no seal closes "
+              + (component.gate().isEmpty()
+                  ? "its single partition"
+                  : "a " + Phrases.formatKey(component.gate())));
+    }
+    return component.component().getInputs().stream()
+        .filter(input -> !component.writers().contains(input.name()))
+        .map(this::getStream)
+        .filter(
+            stream ->
+                !stream.isSealed()
+                    || stream.terms().stream()
+                        .anyMatch(term -> term.restrictTo(component.gate()) == null))
+        .findFirst()
+        .map(reader -> "`" + reader.name() + "` can read a closed partition at any time");
+  }
+
+  /** Returns whether the state is never freed, and an endless input keeps adding to it. */
+  public boolean growsForever() {
+    boolean areWritersFinite =
+        !component.partitionTerms().isEmpty()
+            && component.partitionTerms().stream().allMatch(SealTerm::awaitsEndOfStream);
+    return findRetentionCause().isPresent()
+        && !areWritersFinite
+        && (!component.gate().isEmpty() || hasGrowingPartitions());
+  }
+
+  private boolean hasGrowingPartitions() {
+    return switch (component.component()) {
+      case Component.Join join ->
+          join.kind() == Component.JoinKind.INNER || join.kind() == Component.JoinKind.LEFT;
+      case Component.Aggregate aggregate ->
+          aggregate.compute().stream()
+              .flatMap(named -> Expressions.getAggregates(named.expression()).stream())
+              .anyMatch(each -> each.function() == AggregateFunction.COUNT_DISTINCT);
+      default -> false;
+    };
+  }
+
+  private StreamAnalysis getStream(Signature.Input input) {
+    return Objects.requireNonNull(streams.get(input.stream()));
+  }
+}

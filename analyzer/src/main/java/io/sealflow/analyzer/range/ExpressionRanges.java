@@ -1,0 +1,275 @@
+package io.sealflow.analyzer.range;
+
+import io.sealflow.api.FieldType;
+import io.sealflow.model.expression.AggregateFunction;
+import io.sealflow.model.expression.Expression;
+import io.sealflow.model.expression.Expression.Aggregate;
+import io.sealflow.model.expression.Expression.Arithmetic;
+import io.sealflow.model.expression.Expression.Comparison;
+import io.sealflow.model.expression.Expression.ComparisonOperator;
+import io.sealflow.model.expression.Expression.FieldReference;
+import io.sealflow.model.expression.Expression.Literal;
+import io.sealflow.model.expression.Expressions;
+import java.math.BigInteger;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/**
+ * Interval arithmetic over expressions of type int64, timestamp or bool.
+ *
+ * @param fields the range of each integer field of the input
+ * @param assumptions narrower ranges of fields and aggregates, where a condition holds
+ */
+public record ExpressionRanges(Map<String, Range> fields, Map<Expression, Range> assumptions) {
+  /** One group would need 140 years at two million records a second to exceed it. */
+  private static final long MAX_COUNT = 1L << 53;
+
+  private static final Range ZERO = Range.of(0, 0);
+
+  public ExpressionRanges(Map<String, Range> fields) {
+    this(fields, Map.of());
+  }
+
+  /** Returns the values of {@code expression} where it neither is null nor fails. */
+  public Range getRange(Expression expression) {
+    return computeRange(expression).intersect(getLimits(expression));
+  }
+
+  /** Returns the values of an aggregate's argument in the records that it includes. */
+  public Range getArgumentRange(Aggregate aggregate) {
+    Expression filter = aggregate.filter();
+    // An assumption about the current record does not hold for the earlier ones.
+    ExpressionRanges anyRecord = new ExpressionRanges(fields);
+    return (filter == null ? anyRecord : anyRecord.assume(filter))
+        .getRange(Objects.requireNonNull(aggregate.argument()));
+  }
+
+  /** Returns these ranges for the records that make {@code condition} true. */
+  public ExpressionRanges assume(Expression condition) {
+    return switch (condition) {
+      case Expression.And and ->
+          and.operands().stream().reduce(this, ExpressionRanges::assume, (_, last) -> last);
+      case Expression.Or or ->
+          or.operands().stream().map(this::assume).reduce(ExpressionRanges::span).orElse(this);
+      case Expression.In in -> assume(expandCandidates(in));
+      case Expression.Not(Comparison comparison) -> assume(comparison.negate());
+      case Comparison comparison ->
+          narrow(comparison.left(), comparison.operator(), comparison.right())
+              .narrow(comparison.right(), comparison.operator().swapOperands(), comparison.left());
+      default -> this;
+    };
+  }
+
+  /** Returns these ranges where the field or aggregate {@code subject} is in {@code range}. */
+  public ExpressionRanges assume(Expression subject, Range range) {
+    Map<Expression, Range> narrowed = new HashMap<>(assumptions);
+    narrowed.merge(subject, range, Range::intersect);
+    return new ExpressionRanges(fields, narrowed);
+  }
+
+  /** Returns false only if {@code condition} is never true. */
+  public boolean mayBeTrue(Expression condition) {
+    return switch (condition) {
+      case Expression.And and -> and.operands().stream().allMatch(this::mayBeTrue);
+      case Expression.Or or -> or.operands().stream().anyMatch(this::mayBeTrue);
+      case Expression.In in -> mayBeTrue(expandCandidates(in));
+      case Comparison comparison when isInteger(comparison.left().type()) ->
+          !getRange(comparison.left())
+              .intersect(getSatisfying(comparison.operator(), getRange(comparison.right())))
+              .isEmpty();
+      default -> true;
+    };
+  }
+
+  /** Returns false only if the operation at the root of {@code expression} never fails. */
+  public boolean canOperationFail(Expression expression) {
+    return switch (expression) {
+      case Arithmetic arithmetic when isInteger(arithmetic.type()) ->
+          mayOverflow(arithmetic)
+              || (isDivision(arithmetic) && getRange(arithmetic.right()).contains(ZERO));
+      case Arithmetic _ -> true;
+      case Expression.Negate negate -> isInteger(negate.type()) && mayOverflow(negate);
+      case Expression.Cast cast -> canCastFail(cast);
+      case Expression.Window _ -> true;
+      case Expression.Call call ->
+          hasWideOperand(call)
+              || switch (call.function()) {
+                case ABS -> isInteger(call.type()) && mayOverflow(call);
+                case ROUND, SQRT, EXP, LN, LOG10, POWER, SUBSTRING -> true;
+                default -> false;
+              };
+      default -> false;
+    };
+  }
+
+  static boolean isInteger(FieldType type) {
+    return type == FieldType.INT64 || type == FieldType.TIMESTAMP;
+  }
+
+  private Range computeRange(Expression expression) {
+    if (!isInteger(expression.type())) {
+      return expression.type() == FieldType.BOOL ? Range.of(0, 1) : Range.INT64;
+    }
+    return switch (expression) {
+      case Literal literal ->
+          literal.value() instanceof Long value ? Range.of(value, value) : Range.EMPTY;
+      case FieldReference reference ->
+          applyAssumption(reference, fields.getOrDefault(reference.field().name(), Range.INT64));
+      case Aggregate aggregate -> applyAssumption(aggregate, computeAggregate(aggregate));
+      case Arithmetic arithmetic -> computeArithmetic(arithmetic);
+      case Expression.Negate negate -> getRange(negate.operand()).negate();
+      case Expression.Case conditional -> computeCase(conditional);
+      case Expression.Coalesce coalesce ->
+          coalesce.operands().stream().map(this::getRange).reduce(Range.EMPTY, Range::span);
+      case Expression.Cast cast -> getRange(cast.operand());
+      case Expression.Call call -> computeCall(call);
+      case Expression.Window _, Expression.Condition _ -> Range.INT64;
+    };
+  }
+
+  private Range applyAssumption(Expression subject, Range range) {
+    return range.intersect(assumptions.getOrDefault(subject, range));
+  }
+
+  private Range computeAggregate(Aggregate aggregate) {
+    return switch (aggregate.function()) {
+      case COUNT, COUNT_DISTINCT -> Range.of(0, MAX_COUNT);
+      case SUM -> getArgumentRange(aggregate).combine(Range.of(1, MAX_COUNT), BigInteger::multiply);
+      case MIN, MAX, AVG -> getArgumentRange(aggregate);
+    };
+  }
+
+  private Range computeArithmetic(Arithmetic arithmetic) {
+    Range left = getRange(arithmetic.left());
+    Range right = getRange(arithmetic.right());
+    return switch (arithmetic.operator()) {
+      case ADD -> left.combine(right, BigInteger::add);
+      case SUBTRACT -> left.subtract(right);
+      case MULTIPLY -> left.combine(right, BigInteger::multiply);
+      case DIVIDE ->
+          Stream.of(ComparisonOperator.LESS, ComparisonOperator.GREATER)
+              .map(
+                  sign ->
+                      left.combine(right.intersect(getSatisfying(sign, ZERO)), BigInteger::divide))
+              .reduce(Range.EMPTY, Range::span);
+      // The remainder has the sign of the dividend, and no greater magnitude than either operand.
+      case MODULO -> left.isEmpty() ? left : left.span(ZERO).intersect(right.span(right.negate()));
+    };
+  }
+
+  private Range computeCase(Expression.Case conditional) {
+    Range result = Range.EMPTY;
+    ExpressionRanges remaining = this;
+    for (Expression.Branch branch : conditional.branches()) {
+      result = result.span(remaining.assume(branch.condition()).getRange(branch.result()));
+      // A comparison with a constant is null only if its field is, and then has no value to bound.
+      if (branch.condition() instanceof Comparison comparison
+          && comparison.right() instanceof Literal(_, Long _)) {
+        remaining = remaining.assume(comparison.negate());
+      }
+    }
+    return result.span(remaining.getRange(conditional.otherwise()));
+  }
+
+  private Range computeCall(Expression.Call call) {
+    Stream<Range> arguments = call.arguments().stream().map(this::getRange);
+    return switch (call.function()) {
+      case ABS -> arguments.findFirst().orElseThrow().getMagnitude();
+      case SIGN ->
+          arguments
+              .findFirst()
+              .orElseThrow()
+              .combine(ZERO, (value, _) -> BigInteger.valueOf(value.signum()));
+      case LEAST ->
+          arguments.reduce((first, second) -> first.combine(second, BigInteger::min)).orElseThrow();
+      case GREATEST ->
+          arguments.reduce((first, second) -> first.combine(second, BigInteger::max)).orElseThrow();
+      case LENGTH, STRPOS -> Range.of(0, Integer.MAX_VALUE);
+      default -> Range.INT64;
+    };
+  }
+
+  private ExpressionRanges narrow(
+      Expression subject, ComparisonOperator operator, Expression bound) {
+    if (subject instanceof Expression.Cast cast
+        && cast.operand().type() == FieldType.INT64
+        && bound instanceof Literal(_, Double value)
+        && Math.abs(value) < MAX_COUNT) {
+      // No integer satisfies the comparison with a fraction without satisfying it with a neighbour.
+      Range neighbours = Range.of((long) Math.floor(value), (long) Math.ceil(value));
+      return cast.operand() instanceof FieldReference field
+          ? assume(field, getSatisfying(operator, neighbours))
+          : this;
+    }
+    // Deeper bounds could contain conditions, and so would take exponential time.
+    boolean isBoundSimple =
+        bound.getOperands().stream().allMatch(operand -> operand.getOperands().isEmpty());
+    return subject instanceof FieldReference && isInteger(subject.type()) && isBoundSimple
+        ? assume(subject, getSatisfying(operator, getRange(bound)))
+        : this;
+  }
+
+  /** Returns the values that satisfy {@code operator} with at least one value of {@code bound}. */
+  private static Range getSatisfying(ComparisonOperator operator, Range bound) {
+    return switch (operator) {
+      case EQUAL -> bound;
+      case NOT_EQUAL -> Range.INT128;
+      case LESS -> new Range(Range.INT128.min(), bound.max().subtract(BigInteger.ONE));
+      case LESS_OR_EQUAL -> new Range(Range.INT128.min(), bound.max());
+      case GREATER -> new Range(bound.min().add(BigInteger.ONE), Range.INT128.max());
+      case GREATER_OR_EQUAL -> new Range(bound.min(), Range.INT128.max());
+    };
+  }
+
+  /** Returns what holds if either this or {@code other} does. */
+  private ExpressionRanges span(ExpressionRanges other) {
+    Map<Expression, Range> common = new HashMap<>(assumptions);
+    common.keySet().retainAll(other.assumptions.keySet());
+    common.replaceAll(
+        (subject, range) -> range.span(Objects.requireNonNull(other.assumptions.get(subject))));
+    return new ExpressionRanges(fields, common);
+  }
+
+  private static Expression expandCandidates(Expression.In in) {
+    return new Expression.Or(
+        in.candidates().stream()
+            .<Expression>map(
+                candidate -> new Comparison(ComparisonOperator.EQUAL, in.operand(), candidate))
+            .toList());
+  }
+
+  private boolean canCastFail(Expression.Cast cast) {
+    FieldType from = cast.operand().type();
+    return from == FieldType.STRING
+        || (from == FieldType.FLOAT64 && cast.type() == FieldType.INT64)
+        || (cast.type() != FieldType.FLOAT64 && hasWideOperand(cast));
+  }
+
+  private boolean mayOverflow(Expression expression) {
+    return !getLimits(expression).contains(computeRange(expression));
+  }
+
+  private boolean hasWideOperand(Expression expression) {
+    return expression.getOperands().stream()
+        .anyMatch(operand -> !Range.INT64.contains(getRange(operand)));
+  }
+
+  private static boolean isDivision(Arithmetic arithmetic) {
+    return arithmetic.operator() == Expression.ArithmeticOperator.DIVIDE
+        || arithmetic.operator() == Expression.ArithmeticOperator.MODULO;
+  }
+
+  /** An integer sum, and arithmetic on it, have 128 bits. */
+  private static Range getLimits(Expression expression) {
+    boolean isWide =
+        !(expression instanceof Expression.Call)
+            && Expressions.getAggregates(expression).stream()
+                .anyMatch(
+                    aggregate ->
+                        aggregate.function() == AggregateFunction.SUM
+                            && aggregate.type() == FieldType.INT64);
+    return isWide ? Range.INT128 : Range.INT64;
+  }
+}

@@ -1,0 +1,84 @@
+package io.sealflow.analyzer.range;
+
+import io.sealflow.api.Field;
+import java.math.BigInteger;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * The integers from {@code min} to {@code max}, which contain every non-null value of something.
+ */
+public record Range(BigInteger min, BigInteger max) {
+  public static final Range EMPTY = of(1, 0);
+  public static final Range INT64 = of(Long.MIN_VALUE, Long.MAX_VALUE);
+  static final Range INT128 =
+      new Range(BigInteger.TWO.pow(127).negate(), BigInteger.TWO.pow(127).subtract(BigInteger.ONE));
+
+  public static Range of(long min, long max) {
+    return new Range(BigInteger.valueOf(min), BigInteger.valueOf(max));
+  }
+
+  /** Returns the bounds that {@code field} declares, and that the runtime enforces. */
+  static Range getDeclared(Field field) {
+    return of(
+        field.min() instanceof Long min ? min : Long.MIN_VALUE,
+        field.max() instanceof Long max ? max : Long.MAX_VALUE);
+  }
+
+  public boolean isEmpty() {
+    return min.compareTo(max) > 0;
+  }
+
+  public boolean isNonNegative() {
+    return isEmpty() || min.signum() >= 0;
+  }
+
+  public boolean isNonPositive() {
+    return isEmpty() || max.signum() <= 0;
+  }
+
+  public boolean contains(Range other) {
+    return other.isEmpty() || (min.compareTo(other.min) <= 0 && other.max.compareTo(max) <= 0);
+  }
+
+  /** Returns whether no value of this range is greater than one of {@code other}. */
+  public boolean isAtMost(Range other) {
+    return subtract(other).isNonPositive();
+  }
+
+  Range intersect(Range other) {
+    Range result = new Range(/* min= */ min.max(other.min), /* max= */ max.min(other.max));
+    return result.isEmpty() ? EMPTY : result;
+  }
+
+  /** Returns the least range that contains both. */
+  Range span(Range other) {
+    if (isEmpty() || other.isEmpty()) {
+      return isEmpty() ? other : this;
+    }
+    return new Range(min.min(other.min), max.max(other.max));
+  }
+
+  Range negate() {
+    return new Range(max.negate(), min.negate());
+  }
+
+  Range subtract(Range other) {
+    return combine(other, BigInteger::subtract);
+  }
+
+  Range getMagnitude() {
+    return span(negate()).intersect(new Range(BigInteger.ZERO, INT128.min.negate()));
+  }
+
+  /** Applies a function that is monotone in each argument while the other one is fixed. */
+  Range combine(Range other, BinaryOperator<BigInteger> function) {
+    if (isEmpty() || other.isEmpty()) {
+      return EMPTY;
+    }
+    return Stream.of(min, max)
+        .flatMap(left -> Stream.of(other.min, other.max).map(right -> function.apply(left, right)))
+        .map(value -> new Range(value, value))
+        .reduce(EMPTY, Range::span);
+  }
+}
