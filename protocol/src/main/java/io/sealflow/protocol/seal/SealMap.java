@@ -2,7 +2,6 @@ package io.sealflow.protocol.seal;
 
 import io.sealflow.protocol.batch.Column;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -27,38 +26,52 @@ public final class SealMap {
 
   private static final int MAX_PRINTED_INTERVALS = 8;
 
-  // Interval i starts at the key (heads[i], tails[i]), and interval 0 at the least key. Adjacent
-  // intervals have different times. tails is null if every tail is empty.
-  private final long[] heads;
-  private final byte @Nullable [] @Nullable [] tails;
-  private final long[] times;
+  // The first interval starts at the least key, and adjacent intervals have different times.
+  private final IntervalBlock[] blocks;
+
+  /** The first head of each block, which a lookup can search without touching the blocks. */
+  private final long[] blockHeads;
+
+  private final int intervalCount;
+  private final long encodedBytes;
   private final long minTime;
   private final long maxTime;
 
-  private SealMap(Builder builder) {
-    heads = Arrays.copyOf(builder.heads, builder.count);
-    tails = builder.tails == null ? null : Arrays.copyOf(builder.tails, builder.count);
-    times = Arrays.copyOf(builder.times, builder.count);
+  SealMap(IntervalBlock[] blocks) {
+    this.blocks = blocks;
+    blockHeads = new long[blocks.length];
+    int count = 0;
+    long bytes = 0;
     long min = CLOSED;
     long max = OPEN;
-    for (long time : times) {
-      min = Math.min(min, time);
-      max = Math.max(max, time);
+    for (int index = 0; index < blocks.length; index++) {
+      IntervalBlock block = blocks[index];
+      blockHeads[index] = block.heads[0];
+      count += block.size();
+      bytes += block.encodedBytes;
+      min = Math.min(min, block.minTime);
+      max = Math.max(max, block.maxTime);
     }
+    intervalCount = count;
+    encodedBytes = bytes;
     minTime = min;
     maxTime = max;
   }
 
   /** Returns the region of all keys before {@code time}. */
   public static SealMap ofAllKeys(long time) {
-    return new Builder(time, 1).build();
+    return new SealMap(
+        new IntervalBlock[] {
+          new IntervalBlock(new long[] {Long.MIN_VALUE}, null, new long[] {time})
+        });
   }
 
   /** Returns the region of {@code ranges}, which may overlap, before {@code time}. */
   public static SealMap ofRanges(Collection<KeyRange> ranges, long time) {
     List<KeyRange> sorted = new ArrayList<>(ranges);
     sorted.sort(Comparator.comparing(KeyRange::first));
-    Builder builder = new Builder(OPEN, 2 * sorted.size() + 1);
+    SealMapBuilder builder =
+        new SealMapBuilder().addInterval(Long.MIN_VALUE, SealKey.NO_TAIL, OPEN);
     int index = 0;
     while (index < sorted.size()) {
       SealKey first = sorted.get(index).first();
@@ -102,16 +115,16 @@ public final class SealMap {
 
   /** Returns whether all keys have the same time. */
   public boolean isUniform() {
-    return times.length == 1;
+    return intervalCount == 1;
   }
 
   /** Returns the time of a single int64 key. */
   public long getTime(long key) {
-    return times[findInterval(key, SealKey.NO_TAIL)];
+    return findTime(key, SealKey.NO_TAIL);
   }
 
   public long getTime(SealKey key) {
-    return times[findInterval(key.head(), key.tail())];
+    return findTime(key.head(), key.tail());
   }
 
   /** Returns the time of the key in {@code row}; allocates only for ranges of other key types. */
@@ -142,13 +155,51 @@ public final class SealMap {
 
   /** Returns whether everything that {@code other} seals is sealed in this map. */
   public boolean covers(SealMap other) {
-    return other.getAdvanceOver(this).isEmpty();
+    return other.maxTime <= minTime || other.getAdvanceOver(this).isEmpty();
   }
 
   /** Returns this map for the keys whose time is above their time in {@code previous}. */
   public SealMap getAdvanceOver(SealMap previous) {
     return combine(previous, (time, previousTime) -> time > previousTime ? time : OPEN);
   }
+
+  /**
+   * Returns a part of this region that includes everything outside {@code known}, and has no more
+   * intervals. Unlike {@link #getAdvanceOver}, it is not fragmented by the keys of {@code known}.
+   */
+  public SealMap omitKnown(SealMap known) {
+    if (isUniform()) {
+      return this;
+    }
+    SealMap reduced = combine(known, (time, knownTime) -> time > knownTime ? time : minTime);
+    return reduced.intervalCount < intervalCount ? reduced : this;
+  }
+
+  /**
+   * Returns this region for about {@code maxBytes} of intervals, from the one that holds {@code
+   * first}, or from the least key if that is null.
+   */
+  public Page getPage(@Nullable SealKey first, long maxBytes) {
+    SealMapBuilder builder =
+        new SealMapBuilder().addInterval(Long.MIN_VALUE, SealKey.NO_TAIL, minTime);
+    int index = first == null ? 0 : findBlock(first.head(), first.tail());
+    long bytes = 0;
+    do {
+      IntervalBlock block = blocks[index++];
+      for (int interval = 0; interval < block.size(); interval++) {
+        builder.addInterval(block.heads[interval], block.getTail(interval), block.times[interval]);
+      }
+      bytes += block.encodedBytes;
+    } while (index < blocks.length && bytes < maxBytes);
+    if (index == blocks.length) {
+      return new Page(builder.build(), null);
+    }
+    SealKey next = new SealKey(blockHeads[index], blocks[index].getTail(0));
+    return new Page(builder.addInterval(next.head(), next.tail(), minTime).build(), next);
+  }
+
+  /** A part of a region, and the key at which the next part starts, or null after the last. */
+  public record Page(SealMap region, @Nullable SealKey next) {}
 
   /** Returns this map with each finite time rounded down to a multiple of {@code windowMillis}. */
   public SealMap roundDown(long windowMillis) {
@@ -163,34 +214,36 @@ public final class SealMap {
     return combine(EMPTY, (time, unused) -> function.applyAsLong(time));
   }
 
+  /** Returns the greatest time below {@link #CLOSED}, or {@link #OPEN} if there is none. */
+  public long getMaxFiniteTime() {
+    return maxTime < CLOSED ? maxTime : mapTimes(time -> time == CLOSED ? OPEN : time).maxTime;
+  }
+
   public int getIntervalCount() {
-    return times.length;
+    return intervalCount;
   }
 
-  /** Returns the least key of an interval; it ends where the next one starts. */
-  public SealKey getIntervalStart(int interval) {
-    return new SealKey(heads[interval], getTail(interval));
+  /** Returns an estimate of the encoded size. */
+  public long getEncodedBytes() {
+    return encodedBytes;
   }
 
-  public long getIntervalTime(int interval) {
-    return times[interval];
+  IntervalBlock[] getBlocks() {
+    return blocks;
   }
 
-  long getHead(int interval) {
-    return heads[interval];
+  private long findTime(long head, byte[] tail) {
+    IntervalBlock block = blocks[findBlock(head, tail)];
+    return block.times[block.findInterval(head, tail)];
   }
 
-  byte[] getTail(int interval) {
-    byte[] tail = tails == null ? null : tails[interval];
-    return tail == null ? SealKey.NO_TAIL : tail;
-  }
-
-  private int findInterval(long head, byte[] tail) {
+  private int findBlock(long head, byte[] tail) {
     int low = 0;
-    int high = times.length - 1;
+    int high = blocks.length - 1;
     while (low < high) {
       int middle = (low + high + 1) >>> 1;
-      if (compareStart(middle, head, tail) <= 0) {
+      if (blockHeads[middle] < head
+          || (blockHeads[middle] == head && blocks[middle].compareStart(0, head, tail) <= 0)) {
         low = middle;
       } else {
         high = middle - 1;
@@ -199,102 +252,35 @@ public final class SealMap {
     return low;
   }
 
-  private int compareStart(int interval, long head, byte[] tail) {
-    return heads[interval] != head
-        ? Long.compare(heads[interval], head)
-        : Arrays.compareUnsigned(getTail(interval), tail);
-  }
-
   private SealMap combine(SealMap other, LongBinaryOperator function) {
-    Builder builder =
-        new Builder(
-            function.applyAsLong(times[0], other.times[0]), times.length + other.times.length);
-    int left = 1;
-    int right = 1;
-    while (left < times.length || right < other.times.length) {
-      int order;
-      if (left == times.length || right == other.times.length) {
-        order = left == times.length ? 1 : -1;
-      } else {
-        order = compareStart(left, other.heads[right], other.getTail(right));
-      }
-      long head = order <= 0 ? heads[left] : other.heads[right];
-      byte[] tail = order <= 0 ? getTail(left) : other.getTail(right);
-      left += order <= 0 ? 1 : 0;
-      right += order >= 0 ? 1 : 0;
-      builder.addInterval(
-          head, tail, function.applyAsLong(times[left - 1], other.times[right - 1]));
-    }
-    return builder.build();
+    return SealMapMerge.combine(this, other, function);
   }
 
   @Override
   public boolean equals(Object other) {
-    return other instanceof SealMap map
-        && Arrays.equals(times, map.times)
-        && Arrays.equals(heads, map.heads)
-        && Arrays.deepEquals(tails, map.tails);
+    return other == this
+        || (other instanceof SealMap map
+            && hashCode() == map.hashCode()
+            && combine(map, (time, otherTime) -> time == otherTime ? OPEN : CLOSED).isEmpty());
   }
 
   @Override
   public int hashCode() {
-    return Arrays.hashCode(heads) * 31 + Arrays.hashCode(times);
+    return (intervalCount * 31 + Long.hashCode(minTime)) * 31 + Long.hashCode(maxTime);
   }
 
   @Override
   public String toString() {
     StringJoiner text = new StringJoiner(", ", "{", "}");
-    for (int interval = 0; interval < Math.min(times.length, MAX_PRINTED_INTERVALS); interval++) {
-      text.add((interval == 0 ? "" : getIntervalStart(interval)) + "..: " + times[interval]);
+    IntervalCursor cursor = new IntervalCursor(this);
+    for (int index = 0; index < Math.min(intervalCount, MAX_PRINTED_INTERVALS); index++) {
+      SealKey start = new SealKey(cursor.getHead(), cursor.getTail());
+      text.add((index == 0 ? "" : start) + "..: " + cursor.getTime());
+      cursor.advance();
     }
-    if (times.length > MAX_PRINTED_INTERVALS) {
-      text.add(times.length + " intervals");
+    if (intervalCount > MAX_PRINTED_INTERVALS) {
+      text.add(intervalCount + " intervals");
     }
     return text.toString();
-  }
-
-  /** Collects intervals in ascending order of their start and merges equal neighbors. */
-  static final class Builder {
-    private final long[] heads;
-    private final long[] times;
-    private byte @Nullable [] @Nullable [] tails;
-    private int count = 1;
-
-    Builder(long firstTime, int capacity) {
-      heads = new long[capacity];
-      times = new long[capacity];
-      heads[0] = Long.MIN_VALUE;
-      times[0] = firstTime;
-    }
-
-    /** Adds an interval, or replaces the last one if it has the same start. */
-    void addInterval(long head, byte[] tail, long time) {
-      if (heads[count - 1] == head && Arrays.equals(getLastTail(), tail)) {
-        count--;
-      }
-      if (count > 0 && times[count - 1] == time) {
-        return;
-      }
-      if (tails == null && tail.length > 0) {
-        tails = new byte[heads.length][];
-      }
-      if (tails != null) {
-        tails[count] = tail.length == 0 ? null : tail;
-      }
-      heads[count] = head;
-      times[count++] = time;
-    }
-
-    private byte[] getLastTail() {
-      byte[] tail = tails == null ? null : tails[count - 1];
-      return tail == null ? SealKey.NO_TAIL : tail;
-    }
-
-    SealMap build() {
-      if (tails != null && Arrays.stream(tails, 0, count).allMatch(tail -> tail == null)) {
-        tails = null;
-      }
-      return new SealMap(this);
-    }
   }
 }

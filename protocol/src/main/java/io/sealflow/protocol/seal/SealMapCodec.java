@@ -20,41 +20,45 @@ public final class SealMapCodec {
   public static void encode(SealMap map, WireWriter writer) {
     int count = map.getIntervalCount();
     writer.writeUnsigned(count - 1);
-    writer.writeSigned(map.getIntervalTime(0));
+    IntervalCursor cursor = new IntervalCursor(map);
+    writer.writeSigned(cursor.getTime());
     if (count == 1) {
       return;
     }
-    int[] riceParameters = {chooseRiceParameter(map, 0), chooseRiceParameter(map, 1)};
+    int[] riceParameters = chooseRiceParameters(map);
     writer.writeByte(riceParameters[0]);
     writer.writeByte(riceParameters[1]);
-    BitStream bits = new BitStream(new BitSet());
+    BitStream bits = new BitStream(new long[2]);
     WireWriter exceptions = new WireWriter();
     int lastException = 0;
+    long[] lastTimes = {cursor.getTime(), 0};
     for (int interval = 1; interval < count; interval++) {
-      bits.writeRice(getCodedDistance(map, interval), riceParameters[interval & 1]);
+      bits.writeRice(advanceCursor(cursor), riceParameters[interval & 1]);
       if (interval == 1
-          || map.getIntervalTime(interval) != map.getIntervalTime(interval - 2)
-          || map.getTail(interval).length > 0) {
+          || cursor.getTime() != lastTimes[interval & 1]
+          || cursor.getTail().length > 0) {
         exceptions.writeUnsigned(interval - lastException);
-        exceptions.writeSigned(map.getIntervalTime(interval));
-        exceptions.writeBytes(map.getTail(interval));
+        exceptions.writeSigned(cursor.getTime());
+        exceptions.writeBytes(cursor.getTail());
         lastException = interval;
       }
+      lastTimes[interval & 1] = cursor.getTime();
     }
     exceptions.writeUnsigned(count - lastException);
-    writer.writeBytes(bits.bits.toByteArray());
+    writer.writeBytes(BitSet.valueOf(bits.words).toByteArray());
     writer.writeBytes(exceptions.toByteArray());
   }
 
   public static SealMap decode(WireReader reader) {
     int count = 1 + reader.readBounded((int) Math.min(1 << 26, 8L * reader.getRemaining()));
     long time = reader.readSigned();
-    SealMap.Builder builder = new SealMap.Builder(time, count);
+    SealMapBuilder builder =
+        new SealMapBuilder().addInterval(Long.MIN_VALUE, SealKey.NO_TAIL, time);
     if (count == 1) {
       return builder.build();
     }
     int[] riceParameters = {reader.readBounded(63), reader.readBounded(63)};
-    BitStream bits = new BitStream(BitSet.valueOf(reader.readBytes()));
+    BitStream bits = new BitStream(BitSet.valueOf(reader.readBytes()).toLongArray());
     WireReader exceptions = new WireReader(reader.readBytes());
     int nextException = exceptions.readBounded(count);
     long[] lastTimes = {time, time};
@@ -78,18 +82,26 @@ public final class SealMapCodec {
     return builder.build();
   }
 
-  private static long getCodedDistance(SealMap map, int interval) {
-    return map.getHead(interval) - map.getHead(interval - 1) - 1;
+  /** Moves to the next interval, and returns the coded distance to its start. */
+  private static long advanceCursor(IntervalCursor cursor) {
+    long previousHead = cursor.getHead();
+    cursor.advance();
+    return cursor.getHead() - previousHead - 1;
   }
 
-  /** Returns the binary logarithm of the median distance of the intervals of one parity. */
-  private static int chooseRiceParameter(SealMap map, int parity) {
-    int[] countsByBitLength = new int[Long.SIZE + 1];
-    int total = 0;
-    for (int interval = 2 - parity; interval < map.getIntervalCount(); interval += 2) {
-      countsByBitLength[Long.SIZE - Long.numberOfLeadingZeros(getCodedDistance(map, interval))]++;
-      total++;
+  /** Returns the binary logarithm of the median distance, for even and for odd intervals. */
+  private static int[] chooseRiceParameters(SealMap map) {
+    int[][] countsByBitLength = new int[2][Long.SIZE + 1];
+    IntervalCursor cursor = new IntervalCursor(map);
+    for (int interval = 1; interval < map.getIntervalCount(); interval++) {
+      countsByBitLength[interval & 1][
+          Long.SIZE - Long.numberOfLeadingZeros(advanceCursor(cursor))]++;
     }
+    return Arrays.stream(countsByBitLength).mapToInt(SealMapCodec::findMedian).toArray();
+  }
+
+  private static int findMedian(int[] countsByBitLength) {
+    int total = Arrays.stream(countsByBitLength).sum();
     int bitLength = 0;
     for (int seen = countsByBitLength[0]; 2 * seen < total; seen += countsByBitLength[bitLength]) {
       bitLength++;
@@ -97,36 +109,56 @@ public final class SealMapCodec {
     return Math.min(bitLength, Long.SIZE - 1);
   }
 
+  /** Bits in the order of {@link BitSet}; those beyond the words are 0. */
   private static final class BitStream {
-    private final BitSet bits;
-    private int position;
+    private long[] words;
+    private long position;
 
-    BitStream(BitSet bits) {
-      this.bits = bits;
+    BitStream(long[] words) {
+      this.words = words;
     }
 
     void writeRice(long value, int parameter) {
       long quotient = value >>> parameter;
       boolean escaped = Long.compareUnsigned(quotient, MAX_QUOTIENT) >= 0;
-      position += escaped ? MAX_QUOTIENT : (int) quotient;
-      bits.set(position++);
-      for (int bit = 0; bit < (escaped ? Long.SIZE : parameter); bit++) {
-        bits.set(position++, ((value >>> bit) & 1) != 0);
-      }
+      position += escaped ? MAX_QUOTIENT : quotient;
+      writeBits(1, 1);
+      writeBits(value, escaped ? Long.SIZE : parameter);
     }
 
     long readRice(int parameter) {
-      int quotient = bits.nextSetBit(position) - position;
-      if (quotient < 0 || quotient > MAX_QUOTIENT) {
+      int quotient = Long.numberOfTrailingZeros(peekBits());
+      if (quotient > MAX_QUOTIENT) {
         throw new WireFormatException("invalid distance at bit " + position + " of a seal map");
       }
       position += quotient + 1;
       boolean escaped = quotient == MAX_QUOTIENT;
-      long value = escaped ? 0 : (long) quotient << parameter;
-      for (int bit = 0; bit < (escaped ? Long.SIZE : parameter); bit++) {
-        value |= bits.get(position++) ? 1L << bit : 0;
+      int bitCount = escaped ? Long.SIZE : parameter;
+      long value = keepLowBits(peekBits(), bitCount);
+      position += bitCount;
+      return escaped ? value : (long) quotient << parameter | value;
+    }
+
+    private void writeBits(long value, int bitCount) {
+      int index = (int) (position / Long.SIZE);
+      if (index + 1 >= words.length) {
+        words = Arrays.copyOf(words, 2 * (index + 1));
       }
-      return value;
+      long bits = keepLowBits(value, bitCount);
+      words[index] |= bits << position;
+      words[index + 1] |= bits >>> 1 >>> ~position;
+      position += bitCount;
+    }
+
+    private long peekBits() {
+      int index = (int) (position / Long.SIZE);
+      long low = index < words.length ? words[index] : 0;
+      long high = index + 1 < words.length ? words[index + 1] : 0;
+      return low >>> position | high << 1 << ~position;
+    }
+
+    private static long keepLowBits(long value, int bitCount) {
+      return bitCount == Long.SIZE ? value : value & ((1L << bitCount) - 1);
     }
   }
 }

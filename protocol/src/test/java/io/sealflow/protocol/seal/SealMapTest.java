@@ -7,8 +7,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SealMapTest {
   private static final RecordCodec<SealMap> CODEC = RecordCodec.of(SealMap.class);
@@ -47,6 +50,80 @@ class SealMapTest {
     }
     assertThat(sealed).isEqualTo(SealMap.ofRanges(List.of(KeyRange.of(1, 300_000)), 3_600_000));
     assertThat(byteCount / 300_000.0).isLessThan(1.5);
+  }
+
+  /** Maps are derived from earlier ones, so that they have many blocks and share some. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void largeMapsAgreeWithOneTimePerKey(boolean hasStringKeys) {
+    List<SealKey> keys =
+        LongStream.range(0, 3000)
+            .mapToObj(
+                key ->
+                    hasStringKeys
+                        ? SealKey.ofValues(List.of("order-%06d".formatted(key)))
+                        : SealKey.of(key))
+            .toList();
+    Random random = new Random(3);
+    List<SealMap> maps = new ArrayList<>(List.of(SealMap.EMPTY, SealMap.ofAllKeys(1)));
+    for (int round = 0; round < 400; round++) {
+      SealMap left = maps.get(maps.size() - 1 - random.nextInt(Math.min(maps.size(), 6)));
+      SealMap right =
+          random.nextBoolean()
+              ? maps.get(random.nextInt(maps.size()))
+              : createScatteredMap(random, keys);
+      SealMap union = left.union(right);
+      SealMap reduced = left.omitKnown(right);
+      checkTimes(keys, union, key -> Math.max(left.getTime(key), right.getTime(key)));
+      checkTimes(
+          keys, left.intersect(right), key -> Math.min(left.getTime(key), right.getTime(key)));
+      checkTimes(
+          keys,
+          left.getAdvanceOver(right),
+          key -> left.getTime(key) > right.getTime(key) ? left.getTime(key) : SealMap.OPEN);
+      checkTimes(
+          keys,
+          left.roundDown(2),
+          key -> left.getTime(key) == SealMap.CLOSED ? SealMap.CLOSED : left.getTime(key) & -2);
+      assertThat(left.covers(reduced)).isTrue();
+      assertThat(reduced.union(right)).isEqualTo(union);
+      assertThat(reduced.getIntervalCount()).isLessThanOrEqualTo(left.getIntervalCount());
+      assertThat(joinPages(union, 1 + random.nextInt(5000))).isEqualTo(union);
+      maps.add(round % 5 == 0 ? left.intersect(right) : union);
+    }
+    assertThat(maps).anyMatch(map -> map.getIntervalCount() > 1000);
+  }
+
+  private static SealMap createScatteredMap(Random random, List<SealKey> keys) {
+    List<KeyRange> ranges = new ArrayList<>();
+    int maxLength = random.nextInt(8) == 0 ? 400 : 1;
+    for (int count = maxLength > 1 ? 2 : 1 << random.nextInt(10); count > 0; count--) {
+      int first = random.nextInt(keys.size());
+      ranges.add(
+          new KeyRange(
+              keys.get(first),
+              keys.get(Math.min(keys.size() - 1, first + random.nextInt(maxLength)))));
+    }
+    return SealMap.ofRanges(ranges, random.nextBoolean() ? SealMap.CLOSED : random.nextInt(5));
+  }
+
+  /** Decoding merges equal neighbors, so it also shows that {@code map} has none. */
+  private static void checkTimes(
+      List<SealKey> keys, SealMap map, ToLongFunction<SealKey> expected) {
+    assertThat(keys).allMatch(key -> map.getTime(key) == expected.applyAsLong(key));
+    assertThat(CODEC.decode(CODEC.encode(map))).isEqualTo(map);
+  }
+
+  private static SealMap joinPages(SealMap map, long pageBytes) {
+    SealMap joined = SealMap.EMPTY;
+    SealKey next = null;
+    do {
+      SealMap.Page page = map.getPage(next, pageBytes);
+      assertThat(page.region().getEncodedBytes()).isLessThan(pageBytes + 4096);
+      joined = joined.union(page.region());
+      next = page.next();
+    } while (next != null);
+    return joined;
   }
 
   @Test

@@ -1,0 +1,74 @@
+package io.sealflow.protocol.seal;
+
+/** Visits the intervals of a {@link SealMap} in ascending order. */
+final class IntervalCursor {
+  private final IntervalBlock[] blocks;
+  private int blockIndex;
+  private int index;
+
+  IntervalCursor(SealMap map) {
+    blocks = map.getBlocks();
+  }
+
+  boolean isAtEnd() {
+    return blockIndex == blocks.length;
+  }
+
+  boolean isAtBlockStart() {
+    return index == 0 && !isAtEnd();
+  }
+
+  IntervalBlock getBlock() {
+    return blocks[blockIndex];
+  }
+
+  long getHead() {
+    return getBlock().heads[index];
+  }
+
+  byte[] getTail() {
+    return getBlock().getTail(index);
+  }
+
+  long getTime() {
+    return getBlock().times[index];
+  }
+
+  /** Returns the time of the interval before this one, or {@link SealMap#OPEN} at the first. */
+  long getPreviousTime() {
+    if (index > 0) {
+      return getBlock().times[index - 1];
+    }
+    return blockIndex == 0
+        ? SealMap.OPEN
+        : blocks[blockIndex - 1].times[blocks[blockIndex - 1].size() - 1];
+  }
+
+  /** Compares the starts of the two intervals. The end is above every start. */
+  int compareStart(IntervalCursor other) {
+    return isAtEnd() || other.isAtEnd()
+        ? Boolean.compare(isAtEnd(), other.isAtEnd())
+        : getBlock().compareStart(index, other.getHead(), other.getTail());
+  }
+
+  /**
+   * Returns whether a block starts here, and all its intervals start before that of {@code other}.
+   */
+  boolean isBlockBefore(IntervalCursor other) {
+    return isAtBlockStart()
+        && (other.isAtEnd()
+            || getBlock().compareStart(getBlock().size() - 1, other.getHead(), other.getTail())
+                < 0);
+  }
+
+  void advance() {
+    if (++index == getBlock().size()) {
+      skipBlock();
+    }
+  }
+
+  void skipBlock() {
+    blockIndex++;
+    index = 0;
+  }
+}
