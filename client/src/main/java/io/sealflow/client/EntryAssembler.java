@@ -83,11 +83,15 @@ final class EntryAssembler {
 
   /** Appends a mark for the part of {@code region} that is not sealed yet. */
   void addMark(SealMap region) {
-    SealMap advance = region.getAdvanceOver(state.marks());
-    if (!advance.isEmpty()) {
+    if (!state.marks().covers(region)) {
       finishEntry();
-      appendEntry(new LogEntry.Mark(region.isUniform() ? region : advance));
+      appendEntry(new LogEntry.Mark(region.omitKnown(state.marks())));
     }
+  }
+
+  /** Returns what the appended entries have sealed. */
+  SealMap getMarks() {
+    return state.marks();
   }
 
   /** Appends the digests of the events so far, so that later sessions can compare retries. */

@@ -19,6 +19,8 @@ public final class ProducerException extends RuntimeException {
     BUFFER_FULL,
     /** The session could not be opened. */
     OPEN_FAILED,
+    /** The seal is too far in the future, or its keys exceed a limit. The session continues. */
+    SEAL_REFUSED,
     /** Not saved: the sequence number, or one close to it, was used for a different event. */
     SEQUENCE_CONFLICT
   }

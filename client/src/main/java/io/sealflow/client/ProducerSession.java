@@ -5,6 +5,7 @@ import io.sealflow.logclient.writer.QuorumWriter;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.log.ProducerState;
+import io.sealflow.protocol.seal.SealLimits;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.SealSpec;
 import io.sealflow.protocol.topology.Source;
@@ -21,6 +22,7 @@ final class ProducerSession {
   private final QuorumWriter writer;
   private final RequestBuffer buffer;
   private final EntryAssembler assembler;
+  private final SealAdmission admission;
 
   /** Requests that wait for credit, or behind one that does. */
   private final ArrayDeque<ProducerRequest> waitingRequests = new ArrayDeque<>();
@@ -41,6 +43,7 @@ final class ProducerSession {
     this.options = options;
     this.writer = writer;
     source = writer.getSource();
+    admission = new SealAdmission(loop, writer, options.timeout());
     ProducerState state = writer.getCommittedState();
     committedState = state;
     assembler = new EntryAssembler(source, writer, state, options.isInputImmutable());
@@ -84,8 +87,8 @@ final class ProducerSession {
           observeEventTimes(events.batch);
           finishAppending(List.of(waitingRequests.removeFirst()));
         }
-      } else {
-        appendSeals();
+      } else if (!appendSeals()) {
+        break;
       }
     }
     if (!ended) {
@@ -134,11 +137,20 @@ final class ProducerSession {
                       : "two ingest replicas are unreachable"));
       return;
     }
+    if (waitingRequests.peek() instanceof SealRequest) {
+      appendRequests();
+    }
     SealSpec seal = source.seal();
     if (seal == null || !seal.isTimed()) {
       return;
     }
     long automaticTime = getAutomaticSealTime();
+    String violation =
+        admission.findViolation(assembler.getMarks(), SealMap.ofAllKeys(automaticTime));
+    if (violation != null) {
+      end(Code.OUTCOME_UNKNOWN, "automatic sealing has ended the session, because " + violation);
+      return;
+    }
     if (automaticTime != SealMap.OPEN) {
       appendRequests();
     }
@@ -175,19 +187,44 @@ final class ProducerSession {
     }
   }
 
-  /** Appends one mark for all consecutive seals. */
-  private void appendSeals() {
+  /**
+   * Appends one mark for the consecutive seals that fit in a page, or for a page of a larger seal.
+   * Returns false if the first seal has to wait.
+   */
+  private boolean appendSeals() {
     List<ProducerRequest> seals = new ArrayList<>();
     ArrayDeque<SealMap> regions = new ArrayDeque<>();
-    while (waitingRequests.peek() instanceof SealRequest seal) {
-      seals.add(waitingRequests.removeFirst());
-      regions.add(seal.region);
+    long byteCount = 0;
+    while (waitingRequests.peek() instanceof SealRequest seal
+        && byteCount < SealLimits.PAGE_BYTES) {
+      SealMap.Page page = seal.region.getPage(seal.nextKey, SealLimits.PAGE_BYTES);
+      String violation =
+          admission.findViolation(
+              assembler.getMarks(), seal.nextKey == null ? seal.region : page.region());
+      if (violation != null && regions.isEmpty()) {
+        waitingRequests.removeFirst();
+        buffer.releaseWeight(seal.getWeight());
+        seal.fail(new ProducerException(Code.SEAL_REFUSED, violation));
+        return true;
+      } else if (violation != null || admission.mustWait(seal.region)) {
+        break;
+      }
+      seal.nextKey = page.next();
+      regions.add(page.region());
+      byteCount += page.region().getEncodedBytes();
+      if (page.next() == null) {
+        seals.add(waitingRequests.removeFirst());
+      }
+    }
+    if (regions.isEmpty()) {
+      return false;
     }
     if (regions.stream().anyMatch(SealMap::isEmpty)) {
       assembler.addDigests();
     }
     assembler.addMark(unionRegions(regions));
     finishAppending(seals);
+    return true;
   }
 
   private void finishAppending(List<ProducerRequest> requests) {
@@ -209,7 +246,8 @@ final class ProducerSession {
         // An event at the time CLOSED must not be read as permission to close everything.
         minTime =
             Math.min(minTime, Math.min(events.getMinTime(seal.timeField()), Long.MAX_VALUE - 1));
-      } else if (request instanceof SealRequest waitingSeal) {
+      } else if (request instanceof SealRequest waitingSeal
+          && canSealAhead(waitingSeal.region, regions)) {
         regions.add(waitingSeal.region.intersect(SealMap.ofAllKeys(minTime)));
       }
     }
@@ -218,6 +256,14 @@ final class ProducerSession {
     if (!region.isEmpty()) {
       assembler.addMark(region.roundDown(seal.granularityMillis()));
     }
+  }
+
+  private boolean canSealAhead(SealMap region, ArrayDeque<SealMap> earlierRegions) {
+    long earlierBytes =
+        region.isUniform() ? 0 : earlierRegions.stream().mapToLong(SealMap::getEncodedBytes).sum();
+    return earlierBytes + region.getEncodedBytes() <= SealLimits.PAGE_BYTES
+        && !admission.mustWait(region)
+        && admission.findViolation(assembler.getMarks(), region) == null;
   }
 
   private long getAutomaticSealTime() {

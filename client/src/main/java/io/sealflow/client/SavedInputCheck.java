@@ -55,7 +55,7 @@ final class SavedInputCheck {
     if (pending != null) {
       // Later marks must not extend the wait, and a join may shorten it.
       closable = closable.intersect(pending.closable());
-      if (!closable.getAdvanceOver(pending.closed()).isEmpty()) {
+      if (!pending.closed().covers(closable)) {
         return "a seal step is pending";
       }
     }

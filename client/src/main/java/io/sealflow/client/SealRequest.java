@@ -1,12 +1,17 @@
 package io.sealflow.client;
 
+import io.sealflow.protocol.seal.SealKey;
 import io.sealflow.protocol.seal.SealMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A seal; with an empty region, a flush. */
 final class SealRequest extends ProducerRequest {
   final SealMap region;
   final CompletableFuture<Void> future = new CompletableFuture<>();
+
+  /** Where the part of a large region starts that is not yet appended; null at its start. */
+  @Nullable SealKey nextKey;
 
   SealRequest(SealMap region) {
     this.region = region;

@@ -20,7 +20,7 @@ class RequestBufferTest {
 
   private final RequestBuffer buffer =
       new RequestBuffer(
-          new Source("source", SCHEMA, null, List.of(), Source.NO_TIMEOUT, Map.of()),
+          new Source("source", SCHEMA, null, List.of(), Source.NO_TIMEOUT, Map.of(), 0),
           ProducerOptions.of("source", "name").withMaxBufferedEvents(8),
           0,
           () -> {});

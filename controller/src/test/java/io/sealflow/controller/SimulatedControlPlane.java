@@ -123,7 +123,7 @@ final class SimulatedControlPlane {
     List<String> producers = IntStream.range(0, producerCount).mapToObj(Integer::toString).toList();
     return new Topology(
         "test",
-        List.of(new Source(SOURCE, SCHEMA, seal, producers, sessionTimeoutMillis, Map.of())),
+        List.of(new Source(SOURCE, SCHEMA, seal, producers, sessionTimeoutMillis, Map.of(), 0)),
         List.of(
             new Stage(
                 "stage",

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param seal null if the source is never sealed
  * @param producers the names of the initial members of the producer set
  * @param sessionTimeout null for {@code never}
+ * @param maxSealLead null for the default
  */
 public record Source(
     String name,
@@ -33,7 +34,8 @@ public record Source(
     Schema schema,
     @Nullable Seal seal,
     List<String> producers,
-    @Nullable Duration sessionTimeout) {
+    @Nullable Duration sessionTimeout,
+    @Nullable Duration maxSealLead) {
 
   /**
    * Follows copies, windows and shifts among {@code derived} from {@code field} to the underlying

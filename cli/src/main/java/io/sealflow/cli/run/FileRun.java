@@ -134,7 +134,8 @@ public final class FileRun implements AutoCloseable {
               source.seal(),
               names,
               Source.NO_TIMEOUT,
-              source.timestampFormats()));
+              source.timestampFormats(),
+              source.maxSealLeadMillis()));
     }
     List<Sink> sinks =
         topology.sinks().stream()

@@ -91,8 +91,7 @@ final class ProgressReporter {
     boolean isWhole = current.marks().getIntervalCount() <= MAX_WHOLE_INTERVAL_COUNT;
     SealMap marks = current.marks();
     if (!isWhole) {
-      marks =
-          base.offset() == current.offset() ? SealMap.EMPTY : marks.getAdvanceOver(base.marks());
+      marks = base.offset() == current.offset() ? SealMap.EMPTY : marks.omitKnown(base.marks());
     }
     long idleMillis =
         progress.lastContactNanos() == ProducerProgress.NEVER_HEARD

@@ -8,7 +8,6 @@ import io.sealflow.controller.store.Transaction;
 import io.sealflow.protocol.call.Done;
 import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.control.RestartAdvice;
-import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogMessages;
 import io.sealflow.protocol.log.LogRequests.OpenedSegment;
@@ -21,7 +20,9 @@ import io.sealflow.protocol.log.WrittenLog.Status;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.ProducerInputs;
 import io.sealflow.protocol.metadata.ProducerRecord;
+import io.sealflow.protocol.metadata.SourceClosure;
 import io.sealflow.protocol.metadata.WrittenLogRecord;
+import io.sealflow.protocol.seal.SealLimits;
 import io.sealflow.protocol.seal.SealMap;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -238,7 +239,10 @@ final class LogController {
       long writerId = waiting.session().writerId();
       if (selector.canOpenSegment() && !(removalExpected && writerId == log.writerId())) {
         ProducerRecord producer = context.getMetadata().getProducer(id);
-        SealMap floor = producer == null ? SealMap.EMPTY : producer.floor();
+        SealMap floor =
+            producer == null
+                ? SealMap.EMPTY
+                : producer.floor().union(getClosure().getCopiedRegion());
         removalExpected = false;
         // On the same nodes, the writer and the readers keep their connections and streams.
         List<Integer> previousNodes =
@@ -270,9 +274,7 @@ final class LogController {
   /** The writer supplies the state, but cannot use it to reopen what is already sealed. */
   private ProducerState getEndState(WrittenLog log, RollLog roll) {
     ProducerState endState = roll.endState().addMarks(log.baseState().marks());
-    return id.group().kind() == LogGroup.Kind.SOURCE
-        ? endState.addMarks(context.getMetadata().getClosure(id.group().index()).region())
-        : endState;
+    return getClosure().pruneState(endState).addMarks(getClosure().getCopiedRegion());
   }
 
   /** A live writer knows what it has committed, so its log need not wait for absent replicas. */
@@ -298,7 +300,9 @@ final class LogController {
     if (result != null) {
       LOGGER.debug("Log {} is recovered with end offset {}", id, result.endOffset());
       closedNanos = context.getLoop().getMonotonicNanos();
-      commitRecord(LogTransitions.closeLog(log, result.endOffset(), result.endState()));
+      commitRecord(
+          LogTransitions.closeLog(
+              log, result.endOffset(), getClosure().pruneState(result.endState())));
     }
   }
 
@@ -306,13 +310,16 @@ final class LogController {
   private long getAwaitedOffset() {
     ClusterMetadata metadata = context.getMetadata();
     long truncationOffset = metadata.getTruncationOffset(id);
-    return id.group().kind() == LogGroup.Kind.SOURCE
-        ? Math.max(truncationOffset, metadata.getClosure(id.group().index()).getOffset(id.index()))
-        : truncationOffset;
+    return Math.max(truncationOffset, getClosure().getOffset(id.index()));
+  }
+
+  private SourceClosure getClosure() {
+    return context.getMetadata().getClosure(id);
   }
 
   private void sendRecord(WrittenLog log, boolean rollAdvised) {
-    LogMessages.LogUpdate update = new LogMessages.LogUpdate(log, 0, rollAdvised);
+    long closedStep = SealLimits.isLarge(getClosure().region()) ? getClosure().lastStep() : 0;
+    LogMessages.LogUpdate update = new LogMessages.LogUpdate(log, 0, rollAdvised, closedStep);
     for (int nodeId : requireNonNull(log.getOpenSegment()).getNodeIds()) {
       context.getNetwork().getPeer(nodeId).send(update);
     }

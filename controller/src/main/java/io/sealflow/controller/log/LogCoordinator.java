@@ -53,6 +53,7 @@ public final class LogCoordinator implements LogCloser {
       getController(log.id());
     }
     setHandlers();
+    new ClosedRegionService(context);
     context.addMetadataListener(
         change -> {
           if (change.affects(RecordKey.Kind.NODE)) {
@@ -181,7 +182,8 @@ public final class LogCoordinator implements LogCloser {
         metadata.getWrittenLog(log).writerId(),
         topology != null && log.group().kind() == LogGroup.Kind.SOURCE
             ? topology.sources().get(log.group().index())
-            : null);
+            : null,
+        context.getLoop().getWallClockMillis());
   }
 
   private LogController getWritableLog(LogId log, IncomingCall<?> call) {

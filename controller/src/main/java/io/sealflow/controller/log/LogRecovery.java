@@ -154,7 +154,7 @@ final class LogRecovery {
   }
 
   private void sendUpdates() {
-    LogMessages.LogUpdate update = new LogMessages.LogUpdate(log, targetOffset, false);
+    LogMessages.LogUpdate update = new LogMessages.LogUpdate(log, targetOffset, false, 0);
     segment.replicas().forEach(replica -> network.getPeer(replica.nodeId()).send(update));
   }
 

@@ -12,6 +12,7 @@ import io.sealflow.protocol.log.WrittenLog.Segment;
 import io.sealflow.protocol.log.WrittenLog.Status;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.ProducerRecord;
+import io.sealflow.protocol.metadata.SourceClosure;
 import org.jspecify.annotations.Nullable;
 
 /** A writer's call for the open segment of its log; {@code roll} asks for a new one. */
@@ -36,7 +37,7 @@ record OpenCall(
         && log.status() == Status.RECOVERING
         && !requireNonNull(roll).keptNodes().isEmpty()) {
       // The writer then stops committing, and names its final offset.
-      call.reply(new OpenedSegment(requireNonNull(log.getOpenSegment()), log.baseState()));
+      call.reply(new OpenedSegment(requireNonNull(log.getOpenSegment()), log.baseState(), 0));
       return true;
     }
     if (log.status() != Status.OPEN || log.writerId() != session.writerId()) {
@@ -46,7 +47,9 @@ record OpenCall(
     if (roll == null
         || open.number() != session.segmentNumber()
         || isDeclined(roll, open, monitor, awaitedOffset)) {
-      call.reply(new OpenedSegment(open, log.baseState()));
+      SourceClosure closure = metadata.getClosure(log.id());
+      boolean isComplete = roll != null || log.baseState().marks().covers(closure.region());
+      call.reply(new OpenedSegment(open, log.baseState(), isComplete ? 0 : closure.lastStep()));
       return true;
     }
     if (!hasValidEnd(roll, log, awaitedOffset)) {

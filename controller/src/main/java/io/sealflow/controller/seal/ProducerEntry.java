@@ -1,6 +1,7 @@
 package io.sealflow.controller.seal;
 
 import io.sealflow.protocol.metadata.ProducerRecord;
+import io.sealflow.protocol.seal.MarkPruner;
 import io.sealflow.protocol.seal.SealMap;
 
 /** What the leader knows of one producer. Times are monotonic nanoseconds. */
@@ -9,9 +10,11 @@ final class ProducerEntry {
 
   final MarkHistory history = new MarkHistory();
 
+  private final MarkPruner pruner = new MarkPruner();
+
   ProducerRecord record;
 
-  /** The union of the committed marks below {@link #marksOffset}. */
+  /** The union of the committed marks below {@link #marksOffset}; may lack the closed region. */
   SealMap marks = SealMap.EMPTY;
 
   long marksOffset;
@@ -34,8 +37,8 @@ final class ProducerEntry {
   }
 
   /** Adds {@code newMarks}, which with the known ones make up all marks below {@code offset}. */
-  void addMarks(SealMap newMarks, long offset, long nowNanos) {
-    marks = marks.union(newMarks);
+  void addMarks(SealMap newMarks, long offset, SealMap closed, long nowNanos) {
+    marks = pruner.pruneMarks(marks.union(newMarks), closed);
     marksOffset = offset;
     history.addMark(marks.getMinTime(), offset, nowNanos);
   }

@@ -19,6 +19,7 @@ import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.metadata.ProducerRecord.State;
 import io.sealflow.protocol.metadata.ProducerSet;
 import io.sealflow.protocol.metadata.RecordKey;
+import io.sealflow.protocol.seal.SealLimits;
 import io.sealflow.protocol.seal.SealMap;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -225,7 +226,7 @@ public final class ProducerMembership implements ProducerAdmission {
             transaction,
             producer -> requests.containsKey(new Name(source.getIndex(), producer)));
     long version = set.membershipVersion();
-    SealMap closed = metadata.getClosure(source.getIndex()).region();
+    SealMap closed = metadata.getClosure(source.getIndex()).getCopiedRegion();
     long floorTime =
         requests.isEmpty()
             ? SealMap.OPEN
@@ -281,14 +282,17 @@ public final class ProducerMembership implements ProducerAdmission {
 
   private void addHistory(
       Transaction transaction, ProducerRecord producer, boolean wasMember, long version) {
-    transaction.put(
-        new MembershipChange(
-            producer.source(),
-            version,
-            producer.index(),
-            wasMember,
-            metadata.getClosure(producer.source()).region(),
-            context.getLoop().getWallClockMillis()));
+    SealMap closed = metadata.getClosure(producer.source()).region();
+    if (!SealLimits.isLarge(closed)) {
+      transaction.put(
+          new MembershipChange(
+              producer.source(),
+              version,
+              producer.index(),
+              wasMember,
+              closed,
+              context.getLoop().getWallClockMillis()));
+    }
     if (version > MAX_HISTORY_LENGTH) {
       transaction.delete(MembershipChange.getKey(producer.source(), version - MAX_HISTORY_LENGTH));
     }

@@ -34,7 +34,9 @@ public final class SealExplainer {
         isClosed,
         closedBefore,
         metadata.getProducerSet(source.getIndex()).membershipVersion(),
-        source.getProducers().stream().map(producer -> createStatus(producer, request)).toList(),
+        source.getProducers().stream()
+            .map(producer -> createStatus(producer, request, closedBefore))
+            .toList(),
         isClosed ? findAgreement(source, request) : null);
   }
 
@@ -43,12 +45,14 @@ public final class SealExplainer {
     return key == null ? region.getMinTime() : region.getTime(key);
   }
 
-  private ProducerStatus createStatus(ProducerEntry producer, ExplainSeal request) {
+  private ProducerStatus createStatus(
+      ProducerEntry producer, ExplainSeal request, long closedBefore) {
+    long sealedTime = getTime(producer.getSealedRegion(), request);
     long nowNanos = context.getLoop().getMonotonicNanos();
     return new ProducerStatus(
         producer.record.name(),
         producer.record.state(),
-        getTime(producer.marks.union(producer.record.floor()), request),
+        producer.record.isMember() ? Math.max(sealedTime, closedBefore) : sealedTime,
         producer.marks.isEmpty()
             ? ProducerStatus.NEVER
             : TimeUnit.NANOSECONDS.toMillis(nowNanos - producer.lastMarkNanos),

@@ -104,7 +104,10 @@ public final class SealProgress {
   private void addMarks(ProducerEntry producer, SealMap marks, long offset) {
     if (offset > producer.marksOffset) {
       long nowNanos = context.getLoop().getMonotonicNanos();
-      sources.get(producer.record.source()).addMarks(producer, marks, offset, nowNanos);
+      int source = producer.record.source();
+      sources
+          .get(source)
+          .addMarks(producer, marks, offset, metadata.getClosure(source).region(), nowNanos);
       changeListener.run();
     }
   }
@@ -161,9 +164,10 @@ public final class SealProgress {
     SourceClosure closure = metadata.getClosure(source.getIndex());
     return new ClusterStatus.SourceStatus(
         closure.lastStep(),
-        closable.getAdvanceOver(closure.region()).isEmpty()
+        closure.region().covers(closable)
             ? null
-            : new ClusterStatus.PendingStep(closable, closure.region()),
+            : new ClusterStatus.PendingStep(
+                closable.omitKnown(closure.region()), closure.getCopiedRegion()),
         logs.stream()
             .map(SourceLogStatus::log)
             .filter(log -> metadata.getWrittenLog(log).getOpenSegment() != null)
@@ -186,7 +190,10 @@ public final class SealProgress {
             "sealflow_producer_mark_age_seconds",
             labels,
             (nowNanos - producer.lastMarkNanos) / 1e9);
-        long sealedTime = producer.getSealedRegion().getMinTime();
+        long sealedTime =
+            Math.max(
+                producer.getSealedRegion().getMinTime(),
+                metadata.getClosure(source.getIndex()).region().getMinTime());
         if (sealedTime != SealMap.OPEN) {
           long lagMillis = sealedTime >= wallClockMillis ? 0 : wallClockMillis - sealedTime;
           samples.add("sealflow_producer_seal_lag_seconds", labels, lagMillis / 1e3);

@@ -5,6 +5,7 @@ import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.metadata.SourceClosure;
+import io.sealflow.protocol.seal.SealLimits;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.seal.SealStep;
 import io.sealflow.protocol.topology.SealSpec;
@@ -110,9 +111,9 @@ final class SourceProgress {
   }
 
   /** Adds {@code marks}, which with the known ones make up all marks below {@code offset}. */
-  void addMarks(ProducerEntry producer, SealMap marks, long offset, long nowNanos) {
+  void addMarks(ProducerEntry producer, SealMap marks, long offset, SealMap closed, long nowNanos) {
     SealMap previous = producer.marks;
-    producer.addMarks(marks, offset, nowNanos);
+    producer.addMarks(marks, offset, closed, nowNanos);
     if (!producer.marks.equals(previous)) {
       producer.lastMarkNanos = nowNanos;
       updateMemberMarks(producer);
@@ -156,14 +157,29 @@ final class SourceProgress {
     long closedTime = closure.region().getMinTime();
     long endTime = closable.getMinTime();
     if (seal == null || !seal.isTimed() || endTime <= closedTime) {
-      return closable;
+      return findFirstPage(closable, closure.region());
     }
     for (ProducerEntry member : getMembers()) {
       member.history.estimateEarlierMarks(
           closedTime, closure.getOffset(member.record.index()), seal.granularityMillis());
       endTime = Math.min(endTime, member.history.findStepEnd(closedTime));
     }
-    return endTime < closable.getMinTime() ? SealMap.ofAllKeys(endTime) : closable;
+    return endTime < closable.getMinTime()
+        ? SealMap.ofAllKeys(endTime)
+        : findFirstPage(closable, closure.region());
+  }
+
+  /** Returns {@code closable}, or the first page of it that closes something if it is too large. */
+  private static SealMap findFirstPage(SealMap closable, SealMap closed) {
+    SealMap region = closable.omitKnown(closed);
+    if (region.getEncodedBytes() <= SealLimits.PAGE_BYTES) {
+      return closable;
+    }
+    SealMap.Page page = region.getPage(null, SealLimits.PAGE_BYTES);
+    while (page.next() != null && closed.covers(page.region())) {
+      page = region.getPage(page.next(), SealLimits.PAGE_BYTES);
+    }
+    return page.region();
   }
 
   /**
@@ -172,10 +188,10 @@ final class SourceProgress {
    */
   SealStep.@Nullable SourceAdvance createAdvance(SealMap region, ClusterMetadata metadata) {
     SourceClosure closure = metadata.getClosure(index);
-    SealMap newRegion = region.getAdvanceOver(closure.region());
-    if (newRegion.isEmpty()) {
+    if (closure.region().covers(region)) {
       return null;
     }
+    SealMap newRegion = region.omitKnown(closure.region());
     List<LogPosition> positions = new ArrayList<>();
     for (ProducerEntry producer : producers) {
       producer.history.dropMarks(closure.region().getMinTime());

@@ -154,6 +154,13 @@ public final class StepCommitter {
 
   private Done sealByOperator(SealSource request, Transaction transaction) {
     SourceProgress source = progress.findSource(request.source());
+    String violation =
+        source
+            .getSource()
+            .findLeadViolation(request.region(), context.getLoop().getWallClockMillis());
+    if (violation != null) {
+      throw new ControlException(Code.INVALID_REQUEST, violation);
+    }
     SealStep.SourceAdvance advance =
         source.createAdvance(
             normalizeRegion(source.getSource(), request.region()), context.getMetadata());

@@ -47,7 +47,7 @@ final class HttpFailure extends RuntimeException {
           "CONFLICT" ->
           409;
       case "CURSOR_EXPIRED" -> 410;
-      case "INVALID_EVENT" -> 422;
+      case "INVALID_EVENT", "SEAL_REFUSED" -> 422;
       default -> 503;
     };
   }

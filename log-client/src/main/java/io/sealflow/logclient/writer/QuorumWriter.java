@@ -15,7 +15,6 @@ import io.sealflow.protocol.log.LogRequests.OpenedSegment;
 import io.sealflow.protocol.log.LogRequests.Session;
 import io.sealflow.protocol.log.ProducerState;
 import io.sealflow.protocol.log.WrittenLog.Segment;
-import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.Source;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -56,6 +55,11 @@ public final class QuorumWriter implements LogWriter {
   private Phase phase = Phase.OPENING;
   private @Nullable LogDescription description;
   private WriteWindow window = new WriteWindow(0, ProducerState.INITIAL);
+  private @Nullable UnclosedMarkTracker marks;
+
+  /** The leader's wall clock minus this process's monotonic time. */
+  private long clockOffsetMillis;
+
   private long segmentNumber;
   private long epoch;
   private List<ReplicaChannel> channels = List.of();
@@ -100,6 +104,16 @@ public final class QuorumWriter implements LogWriter {
     return window.getCommittedState();
   }
 
+  /** Returns the time of the controller leader that admitted this writer. */
+  public long getClusterTimeMillis() {
+    return clockOffsetMillis + loop.getMonotonicNanos() / 1_000_000;
+  }
+
+  /** Returns whether the marks that no step has closed are below their limit. */
+  public boolean canSealKeys() {
+    return requireNonNull(marks).hasCapacity();
+  }
+
   @Override
   public boolean hasCredit() {
     boolean hasCredit = window.hasCapacity() && hasReplicaCredit();
@@ -116,6 +130,7 @@ public final class QuorumWriter implements LogWriter {
       sendScheduled = true;
       loop.execute(this::sendEntries);
     }
+    requireNonNull(marks).recordEntry(entry);
     return window.add(entry);
   }
 
@@ -138,6 +153,9 @@ public final class QuorumWriter implements LogWriter {
     channels.forEach(ReplicaChannel::close);
     channels = List.of();
     phase = Phase.CLOSED;
+    if (marks != null) {
+      marks.close();
+    }
     cancelCall();
   }
 
@@ -170,6 +188,9 @@ public final class QuorumWriter implements LogWriter {
   void handleTick() {
     long nowNanos = loop.getMonotonicNanos();
     channels.forEach(channel -> channel.handleTick(nowNanos));
+    if (marks != null) {
+      marks.handleTick();
+    }
     if (phase != Phase.WRITING || call != null) {
       return;
     }
@@ -209,6 +230,7 @@ public final class QuorumWriter implements LogWriter {
         describeRequest,
         reply -> {
           description = reply;
+          clockOffsetMillis = reply.wallClockMillis() - loop.getMonotonicNanos() / 1_000_000;
           callController(
               new LogRequests.OpenLog(getSession(), reply.lastWriterId()), this::handleOpened);
         });
@@ -218,7 +240,13 @@ public final class QuorumWriter implements LogWriter {
     window = new WriteWindow(opened.segment().startOffset(), opened.startState());
     writers.addWriter(getLog(), this);
     enterSegment(opened.segment());
-    listener.onOpened(window.getNextOffset());
+    marks = new UnclosedMarkTracker(writers, getLog(), window);
+    Runnable onOpened = () -> listener.onOpened(window.getNextOffset());
+    if (opened.closedStep() == 0) {
+      onOpened.run();
+    } else {
+      marks.downloadClosedRegion(opened.closedStep(), null, onOpened, this::fail);
+    }
   }
 
   private void handleAdvice(LogRequests.RollAdvice advice) {
@@ -257,7 +285,11 @@ public final class QuorumWriter implements LogWriter {
 
   private LogRequests.RollLog createRoll(List<Integer> keptNodes) {
     return new LogRequests.RollLog(
-        getSession(), getCommittedOffset(), getCommittedState(), getSuspectedNodes(), keptNodes);
+        getSession(),
+        getCommittedOffset(),
+        getCommittedState().withMarks(requireNonNull(marks).getUnclosedMarks()),
+        getSuspectedNodes(),
+        keptNodes);
   }
 
   /** Stops committing until the controllers name a later segment. */
@@ -287,8 +319,7 @@ public final class QuorumWriter implements LogWriter {
       return;
     }
     boolean advanced = window.commit(startOffset);
-    SealMap marks = getCommittedState().marks();
-    if (!marks.union(opened.startState().marks()).equals(marks)) {
+    if (!getCommittedState().marks().covers(opened.startState().marks())) {
       fail("the producer was removed, and windows closed before it was added again");
       return;
     }

@@ -3,6 +3,7 @@ package io.sealflow.logclient.writer;
 import io.sealflow.protocol.log.EntrySizes;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.log.ProducerState;
+import io.sealflow.protocol.seal.SealMap;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -40,6 +41,11 @@ final class WriteWindow {
     committed.clear();
     committedOffset = offset;
     return true;
+  }
+
+  /** Adds a region that was sealed before the window's first entry. */
+  void addMarks(SealMap region) {
+    committedState = committedState.addMarks(region);
   }
 
   LogEntry getEntry(long offset) {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads one entry of {@code sources}. */
 final class SourceReader {
   private static final List<String> KEYS =
-      List.of("fields", "derived", "seal", "producers", "session_timeout");
+      List.of("fields", "derived", "seal", "producers", "session_timeout", "max_seal_lead");
   private static final Duration DEFAULT_SESSION_TIMEOUT = Duration.ofSeconds(10);
 
   private final ValueReader values;
@@ -70,7 +70,8 @@ final class SourceReader {
         schema,
         readSeal(schema, derived),
         errors.getOrDefault(this::readProducers, List.of()),
-        readSessionTimeout());
+        readSessionTimeout(),
+        readMaxSealLead());
   }
 
   private Source.@Nullable Seal readSeal(Schema schema, List<NamedExpression> derived) {
@@ -137,5 +138,15 @@ final class SourceReader {
       return null;
     }
     return errors.tryGet(() -> ValueReader.readDuration(node, "session_timeout"));
+  }
+
+  private @Nullable Duration readMaxSealLead() {
+    Node node = section.find("max_seal_lead");
+    if (node instanceof Node.Scalar scalar && scalar.text().equals("unlimited")) {
+      return Duration.ofMillis(Long.MAX_VALUE);
+    }
+    return node == null
+        ? null
+        : errors.tryGet(() -> ValueReader.readDuration(node, "max_seal_lead"));
   }
 }

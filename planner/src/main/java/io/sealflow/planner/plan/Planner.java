@@ -128,7 +128,13 @@ public final class Planner {
     long timeout =
         source.sessionTimeout() == null ? Source.NO_TIMEOUT : source.sessionTimeout().toMillis();
     return new Source(
-        source.name(), schema, seal, source.producers(), timeout, source.timestampFormats());
+        source.name(),
+        schema,
+        seal,
+        source.producers(),
+        timeout,
+        source.timestampFormats(),
+        source.maxSealLead() == null ? 0 : source.maxSealLead().toMillis());
   }
 
   /** Producers and ingest nodes evaluate no expression, so a mark refers only to sent fields. */

@@ -48,7 +48,7 @@ public record ClusterStatus(
       List<LogId> openLogs,
       List<AdminRequests.SourceLogStatus> logs) {}
 
-  /** The region that the known marks allow to close, and the one that steps have closed. */
+  /** What the known marks allow to close, and a part of what steps have closed. */
   public record PendingStep(SealMap closable, SealMap closed) {}
 
   /** Why a shard replica has stopped. */

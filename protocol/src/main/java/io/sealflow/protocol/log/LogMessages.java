@@ -83,9 +83,11 @@ public final class LogMessages implements MessageCatalog {
    *
    * @param recoveryTarget the offset up to which a fenced replica copies entries from its peers
    * @param rollAdvised whether the writer should move to better replicas
+   * @param closedStep 0, or the step whose closed region the record's marks may lack. A replica
+   *     that has not seen it ignores the update.
    */
   @MessageType(id = 104)
-  public record LogUpdate(WrittenLog log, long recoveryTarget, boolean rollAdvised)
+  public record LogUpdate(WrittenLog log, long recoveryTarget, boolean rollAdvised, long closedStep)
       implements Message {}
 
   /**

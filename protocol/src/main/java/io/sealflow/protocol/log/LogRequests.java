@@ -34,8 +34,14 @@ public final class LogRequests implements MessageCatalog {
     }
   }
 
-  /** A log and its latest writer; {@code source} is present for a producer's log. */
-  public record LogDescription(LogId log, long lastWriterId, @Nullable Source source) {}
+  /**
+   * A log and its latest writer.
+   *
+   * @param source present for a producer's log
+   * @param wallClockMillis the leader's time
+   */
+  public record LogDescription(
+      LogId log, long lastWriterId, @Nullable Source source, long wallClockMillis) {}
 
   /**
    * Identifies the caller.
@@ -58,8 +64,12 @@ public final class LogRequests implements MessageCatalog {
     }
   }
 
-  /** The segment that a writer appends to, and the state at its start. */
-  public record OpenedSegment(Segment segment, ProducerState startState) {}
+  /**
+   * The segment that a writer appends to, and the state at its start.
+   *
+   * @param closedStep 0, or the step whose closed region the state's marks may lack
+   */
+  public record OpenedSegment(Segment segment, ProducerState startState, long closedStep) {}
 
   /** Asks whether a roll would give better replicas, without stopping acknowledgements. */
   @MessageType(id = 123, senders = Principal.Role.PRODUCER)

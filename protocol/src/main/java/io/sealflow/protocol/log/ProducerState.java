@@ -9,7 +9,8 @@ import java.util.Objects;
  *
  * @param lastSequence the highest sequence number that was saved or refused, or {@link
  *     #NO_SEQUENCE}
- * @param marks the union of the producer's marks and join floors
+ * @param marks the union of the producer's marks and join floors. Outside the producer, a large one
+ *     may lack what steps have closed.
  * @param refused the sequence numbers of refused events
  * @param skipped the sequence numbers below {@code lastSequence} that no event has used
  * @param digests of the saved events; the latest ones may have none yet
@@ -64,7 +65,11 @@ public record ProducerState(
   }
 
   public ProducerState addMarks(SealMap region) {
-    return new ProducerState(lastSequence, marks.union(region), refused, skipped, digests);
+    return withMarks(marks.union(region));
+  }
+
+  public ProducerState withMarks(SealMap newMarks) {
+    return new ProducerState(lastSequence, newMarks, refused, skipped, digests);
   }
 
   /** Returns what is kept of a name that no longer has a log. */

@@ -238,6 +238,11 @@ public final class ClusterMetadata {
     return closure == null ? new SourceClosure(source, SealMap.EMPTY, new long[0], 0) : closure;
   }
 
+  /** Returns the closure of the source that {@code log} belongs to; for other logs an empty one. */
+  public SourceClosure getClosure(LogId log) {
+    return getClosure(log.group().kind() == LogGroup.Kind.SOURCE ? log.group().index() : -1);
+  }
+
   /** Returns a view for a reader in {@code zone}; null if the reader has no zone. */
   public LogLocator createLogLocator(@Nullable String zone) {
     return new MetadataLogLocator(this, zone);

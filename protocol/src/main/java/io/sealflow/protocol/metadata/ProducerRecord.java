@@ -8,8 +8,8 @@ import io.sealflow.protocol.seal.SealMap;
  * A present or former member of a source's producer set.
  *
  * @param index the index of the producer's log
- * @param floor the region that steps had closed when the producer last joined; it writes no event
- *     in it
+ * @param floor a region in which the producer has written no event since it last joined. Nor has it
+ *     in the closed region, which a large floor does not repeat.
  * @param endOffset the end of its log when it was last removed, or 0
  * @param hasSessionTimeout false if only an operator may remove it, because its input waits for a
  *     successor

@@ -180,6 +180,9 @@ public final class SealMap {
    * first}, or from the least key if that is null.
    */
   public Page getPage(@Nullable SealKey first, long maxBytes) {
+    if (first == null && encodedBytes <= maxBytes) {
+      return new Page(this, null);
+    }
     SealMapBuilder builder =
         new SealMapBuilder().addInterval(Long.MIN_VALUE, SealKey.NO_TAIL, minTime);
     int index = first == null ? 0 : findBlock(first.head(), first.tail());
@@ -260,7 +263,9 @@ public final class SealMap {
   public boolean equals(Object other) {
     return other == this
         || (other instanceof SealMap map
-            && hashCode() == map.hashCode()
+            && intervalCount == map.intervalCount
+            && minTime == map.minTime
+            && maxTime == map.maxTime
             && combine(map, (time, otherTime) -> time == otherTime ? OPEN : CLOSED).isEmpty());
   }
 

@@ -2,7 +2,10 @@ package io.sealflow.protocol.topology;
 
 import io.sealflow.api.Schema;
 import io.sealflow.protocol.batch.TimestampFormat;
+import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.wire.SinceRevision;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param seal null if the source is never sealed
  * @param sessionTimeoutMillis {@link #NO_TIMEOUT} if producers are never removed automatically
  * @param timestampFormats by field name, for the fields that declare a unit or a time zone
+ * @param maxSealLeadMillis how far a finite seal may be ahead of the cluster's clock; 0 selects the
+ *     default
  */
 public record Source(
     String name,
@@ -21,8 +26,24 @@ public record Source(
     @Nullable SealSpec seal,
     List<String> initialProducers,
     long sessionTimeoutMillis,
-    @SinceRevision(2) Map<String, TimestampFormat> timestampFormats) {
+    @SinceRevision(2) Map<String, TimestampFormat> timestampFormats,
+    @SinceRevision(2) long maxSealLeadMillis) {
   public static final long NO_TIMEOUT = -1;
+  private static final Duration DEFAULT_MAX_SEAL_LEAD = Duration.ofDays(31);
+
+  public Source {
+    maxSealLeadMillis =
+        maxSealLeadMillis == 0 ? DEFAULT_MAX_SEAL_LEAD.toMillis() : maxSealLeadMillis;
+  }
+
+  /** Returns why {@code region} is too far ahead of {@code wallClockMillis}, or null. */
+  public @Nullable String findLeadViolation(SealMap region, long wallClockMillis) {
+    long time = region.getMaxFiniteTime();
+    return time <= wallClockMillis || time - wallClockMillis <= maxSealLeadMillis
+        ? null
+        : "the seal before %s is further ahead of the cluster's clock, %s, than 'max_seal_lead' of source '%s' allows. A seal cannot be undone: check its unit and the sender's clock"
+            .formatted(Instant.ofEpochMilli(time), Instant.ofEpochMilli(wallClockMillis), name);
+  }
 
   public TimestampFormat getTimestampFormat(int field) {
     return timestampFormats.getOrDefault(schema.getField(field).name(), TimestampFormat.DEFAULT);

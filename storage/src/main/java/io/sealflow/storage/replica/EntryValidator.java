@@ -23,14 +23,15 @@ final class EntryValidator {
    * Returns why {@code entry} must not follow {@code state}, or null if it may.
    *
    * @param source null for output and cut logs, which only nodes write
+   * @param closed a region that the entry follows, and that the marks of {@code state} may lack
    */
   static @Nullable String findViolation(
-      @Nullable Source source, ProducerState state, LogEntry entry) {
+      @Nullable Source source, ProducerState state, SealMap closed, LogEntry entry) {
     if (source == null) {
       return null;
     }
     return switch (entry) {
-      case LogEntry.Events events -> findEventsViolation(source, state, events);
+      case LogEntry.Events events -> findEventsViolation(source, state, closed, events);
       case LogEntry.Mark mark -> findMarkViolation(source, mark.region());
       case LogEntry.Digests digests -> findDigestsViolation(state, digests.points());
       default -> "a producer's log cannot hold " + entry.getClass().getSimpleName();
@@ -57,17 +58,14 @@ final class EntryValidator {
     if (seal.keyFields().isEmpty() && !region.isUniform()) {
       return "the seal of source '" + source.name() + "' has no key field";
     }
-    for (int interval = 0; !seal.isTimed() && interval < region.getIntervalCount(); interval++) {
-      long time = region.getIntervalTime(interval);
-      if (time != SealMap.OPEN && time != SealMap.CLOSED) {
-        return "the seal of source '" + source.name() + "' has no time field";
-      }
+    if (!seal.isTimed() && region.getMaxFiniteTime() != SealMap.OPEN) {
+      return "the seal of source '" + source.name() + "' has no time field";
     }
     return null;
   }
 
   private static @Nullable String findEventsViolation(
-      Source source, ProducerState state, LogEntry.Events events) {
+      Source source, ProducerState state, SealMap closed, LogEntry.Events events) {
     if (!hasAscendingSequences(state, events)) {
       return "sequence numbers %d to %d, with their refusals and gaps, do not ascend from %d"
           .formatted(events.firstSequence(), events.lastSequence(), state.lastSequence());
@@ -79,7 +77,8 @@ final class EntryValidator {
       return "malformed batch: " + error.getMessage();
     }
     String violation = findSchemaViolation(source.schema(), batch);
-    return violation != null ? violation : findSealViolation(source, state.marks(), batch);
+    violation = violation != null ? violation : findSealViolation(source, state.marks(), batch);
+    return violation != null ? violation : findSealViolation(source, closed, batch);
   }
 
   private static boolean hasAscendingSequences(ProducerState state, LogEntry.Events events) {

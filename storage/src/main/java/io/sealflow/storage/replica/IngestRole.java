@@ -179,7 +179,7 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
           isProducerLog
               ? requireNonNull(metadata.getTopology()).sources().get(log.group().index())
               : null;
-      replica = new LogReplica(log, nodeId, journal, source);
+      replica = new LogReplica(log, nodeId, journal, metadata, source);
       replica.applyRecord(metadata.getWrittenLog(log));
       replicas.set(log, replica);
       sortedReplicas.add(replica);
@@ -198,6 +198,9 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
   }
 
   private void handleLogUpdate(Peer peer, LogUpdate update) {
+    if (metadata.getLastStep() < update.closedStep()) {
+      return;
+    }
     LogReplica replica = registered ? applyRecord(update.log(), false) : null;
     appendHandler.retryDeferredAppends();
     SegmentTail tail = replica == null ? null : replica.getTail();

@@ -12,6 +12,7 @@ import io.sealflow.protocol.log.LogMessages.FetchEntries;
 import io.sealflow.protocol.log.LogMessages.FetchedEntries;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.log.WrittenLog.Segment;
+import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.Source;
 import io.sealflow.protocol.wire.RecordCodec;
@@ -47,6 +48,7 @@ final class LogReplica {
   final LogId log;
   private final int nodeId;
   private final Journal journal;
+  private final ClusterMetadata metadata;
   private final @Nullable Source source;
 
   /** By segment number, the offset below which none of the segment's entries is missing. */
@@ -68,7 +70,9 @@ final class LogReplica {
   /** The longest tail of this epoch before a roll or the loss of an entry, or 0. */
   private long longestTailOffset;
 
-  LogReplica(LogId log, int nodeId, Journal journal, @Nullable Source source) {
+  LogReplica(
+      LogId log, int nodeId, Journal journal, ClusterMetadata metadata, @Nullable Source source) {
+    this.metadata = metadata;
     this.log = log;
     this.nodeId = nodeId;
     this.journal = journal;
@@ -240,7 +244,8 @@ final class LogReplica {
     if (tail != null && offset >= tail.getCheckpointOffset() && offset < tail.getOffset()) {
       longestTailOffset = Math.max(longestTailOffset, tail.getOffset());
       Checkpoint checkpoint = tail.getCheckpoint();
-      tail = new SegmentTail(log, tail.segment, nodeId, record.baseState(), journal, source);
+      tail =
+          new SegmentTail(log, tail.segment, nodeId, record.baseState(), journal, metadata, source);
       tail.restoreCheckpoint(checkpoint);
       tail.advanceOverStoredEntries();
     }
@@ -324,7 +329,8 @@ final class LogReplica {
   }
 
   private SegmentTail loadTail(Segment segment) {
-    SegmentTail loaded = new SegmentTail(log, segment, nodeId, record.baseState(), journal, source);
+    SegmentTail loaded =
+        new SegmentTail(log, segment, nodeId, record.baseState(), journal, metadata, source);
     byte[] attachment = journal.getAttachment(log);
     if (attachment != null) {
       loaded.restoreCheckpoint(decodeCheckpoint(attachment));

@@ -5,6 +5,10 @@ import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.log.LogMessages.Checkpoint;
 import io.sealflow.protocol.log.ProducerState;
 import io.sealflow.protocol.log.WrittenLog.Segment;
+import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.SourceClosure;
+import io.sealflow.protocol.seal.MarkPruner;
+import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.Source;
 import io.sealflow.storage.journal.Journal;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +44,8 @@ final class SegmentTail {
 
   private final LogId log;
   private final Journal journal;
+  private final ClusterMetadata metadata;
+  private final MarkPruner pruner = new MarkPruner();
   private final @Nullable Source source;
 
   private @Nullable UncommittedEntry firstUncommitted;
@@ -59,10 +65,12 @@ final class SegmentTail {
       int nodeId,
       ProducerState startState,
       Journal journal,
+      ClusterMetadata metadata,
       @Nullable Source source) {
     this.log = log;
     this.segment = segment;
     this.journal = journal;
+    this.metadata = metadata;
     this.source = source;
     segmentNumber = segment.number();
     epoch = segment.epoch();
@@ -80,7 +88,7 @@ final class SegmentTail {
       return;
     }
     if (!isStored(offset)
-        && (offset == getOffset() ? acceptEntry(entry) : findViolation(entry) == null)) {
+        && (offset == getOffset() ? acceptEntry(entry) : findViolation(offset, entry) == null)) {
       journal.append(log, offset, epoch, entry);
     }
     advanceOverStoredEntries();
@@ -174,14 +182,29 @@ final class SegmentTail {
   }
 
   /** An entry that must not follow the tail must not follow any later entry either. */
-  private @Nullable String findViolation(LogEntry entry) {
-    return EntryValidator.findViolation(source, tailState, entry);
+  private @Nullable String findViolation(long offset, LogEntry entry) {
+    SourceClosure closure = metadata.getClosure(log);
+    // An entry that a step has awaited precedes the closing of its own partitions.
+    SealMap closed = offset >= closure.getOffset(log.index()) ? closure.region() : SealMap.EMPTY;
+    return EntryValidator.findViolation(source, tailState, closed, entry);
+  }
+
+  private void pruneMarks() {
+    SourceClosure closure = metadata.getClosure(log);
+    SealMap pruned = pruner.pruneMarks(tailState.marks(), closure.region());
+    if (!pruned.equals(tailState.marks())) {
+      tailState = tailState.withMarks(pruned);
+      checkpointState = closure.pruneState(checkpointState);
+    }
   }
 
   private boolean acceptEntry(LogEntry entry) {
-    violation = findViolation(entry);
+    violation = findViolation(tailOffset, entry);
     if (violation == null) {
       tailState = tailState.apply(entry);
+      if (entry instanceof LogEntry.Mark) {
+        pruneMarks();
+      }
       addUncommitted(
           switch (entry) {
             case LogEntry.Events events ->
