@@ -2,19 +2,17 @@
    a configuration is committed once majorities of live sessions hold it. Every controller may
    restart or stop its server at any time, and node LOSSY_NODE may return with an old disk.
 
-   Checked: a group commits only if it holds every command that any group has committed.
+   Checked: once one command is committed, at any time, no group that lacks it can commit. The
+   other commands are left out, so any of the participants that hold it may be the founder.
 
    Each of these macros removes one safeguard, and must produce a counterexample:
    Faults: PARTNER_ON_DISK FOUND_WITH_ANY_NODE ADMIT_ANY_SESSION PARTNER_BEFORE_REMOVAL
    Faults: POLL_ALL_DESPITE_PARTNER
-   Variants: LOSSY_NODE=0 LOSSY_NODE=2 */
+   Variants: LOSSY_NODE=0 */
 #ifndef LOSSY_NODE
 #define LOSSY_NODE 0
 #endif
-#ifndef GROUP_COUNT
-#define GROUP_COUNT 3
-#endif
-#define COMMAND_COUNT 2
+#define GROUP_COUNT 3 /* At a time. */
 #define NONE 255
 #define ALL 7
 
@@ -28,7 +26,7 @@ typedef Group {
   bool is_committed         /* Whether the latest configuration is. */
 };
 Group groups[GROUP_COUNT];
-byte group_count, committed_count;
+byte committed_count;
 
 byte group_of[3];       /* NONE while the session waits. */
 byte disk_count[3];     /* The committed commands that the disk holds. */
@@ -46,8 +44,8 @@ byte index;
   && IS_MAJORITY((set) & groups[g].live_new, groups[g].new_voters))
 #define IS_STABLE(g) (groups[g].is_committed && groups[g].invited == 0 \
   && groups[g].old_voters == groups[g].new_voters && groups[g].live_old == groups[g].live_new)
-#define IS_BEST_OVER(n, other, set) (!((set) & BIT(other)) || disk_count[n] > disk_count[other] \
-  || (disk_count[n] == disk_count[other] && n <= other))
+#define IS_BEST_OVER(n, other, set) (!((set) & BIT(other)) || disk_count[n] >= disk_count[other])
+#define MEMBERS(g) ((group_of[0] == g) + 2 * (group_of[1] == g) + 4 * (group_of[2] == g))
 #define IS_BEST(n, set) (IS_BEST_OVER(n, 0, set) && IS_BEST_OVER(n, 1, set) && IS_BEST_OVER(n, 2, set))
 #ifdef FOUND_WITH_ANY_NODE
 #define CLAIMS(n, set) ((set) & BIT(n) && partner[n] != 0)
@@ -67,18 +65,26 @@ byte index;
 #endif
 
 inline end_session(n) {
+  group_of[n] = NONE;
   for (index : 0 .. GROUP_COUNT - 1) {
     groups[index].live_old = groups[index].live_old & ~BIT(n);
     groups[index].live_new = groups[index].live_new & ~BIT(n);
     groups[index].holders = groups[index].holders & ~BIT(n);
-    groups[index].live_invited = groups[index].live_invited & ~BIT(n)
+    groups[index].live_invited = groups[index].live_invited & ~BIT(n);
+    if
+    :: MEMBERS(index) == 0 ->
+       groups[index].old_voters = 0; groups[index].new_voters = 0; groups[index].invited = 0;
+       groups[index].live_invited = 0; groups[index].holders = 0; groups[index].live_old = 0;
+       groups[index].live_new = 0; groups[index].command_count = 0; groups[index].is_committed = false
+    :: else
+    fi
   }
   for (index : 0 .. 2) {
     live_polled[index] = live_polled[index] & ~BIT(n)
   }
   index = 0;
   partner[n] = (has_joined[n] -> log_partner[n] : partner[n]);
-  group_of[n] = NONE; log_partner[n] = 0; has_joined[n] = false; polled[n] = 0; live_polled[n] = 0
+  log_partner[n] = 0; has_joined[n] = false; polled[n] = 0; live_polled[n] = 0
 }
 
 inline restart_process(n) {
@@ -106,8 +112,8 @@ inline append_voters(g, n, voters, live_voters) {
 
 inline commit_command(g, set) {
   assert(groups[g].command_count == committed_count);
-  committed_count++;
-  groups[g].command_count++;
+  committed_count = 1;
+  groups[g].command_count = 1;
   for (index : 0 .. 2) {
     disk_count[index] = ((set) & BIT(index) -> committed_count : disk_count[index])
   }
@@ -116,7 +122,6 @@ inline commit_command(g, set) {
 
 #define G(n) group_of[n]
 #define GROUP(n) groups[group_of[n]]
-#define MEMBERS(g) ((group_of[0] == g) + 2 * (group_of[1] == g) + 4 * (group_of[2] == g))
 #define MAY_LEAD(n) (G(n) != NONE && GROUP(n).holders & (GROUP(n).live_old | GROUP(n).live_new) & BIT(n) \
   && disk_count[n] >= GROUP(n).command_count)
 #ifdef ADMIT_ANY_SESSION
@@ -128,7 +133,7 @@ inline commit_command(g, set) {
 #endif
 
 #define POLL_STEP(n, set) \
-  :: d_step { (WAITING & (set)) == (set) && MAY_FOUND(set) && IS_BEST(n, set) && group_count < GROUP_COUNT -> \
+  :: d_step { (WAITING & (set)) == (set) && MAY_FOUND(set) && IS_BEST(n, set) -> \
        polled[n] = set; live_polled[n] = set }
 
 #define PEER_STEPS(n, peer) \
@@ -143,9 +148,9 @@ inline commit_command(g, set) {
   /* A configuration that only its leader holds is lost if the two others elect a new one. */ \
   :: d_step { MAY_LEAD(n) && !GROUP(n).is_committed && GROUP(n).holders == BIT(n) \
        && GROUP(n).old_voters == ALL && (GROUP(n).live_old | BIT(n)) == ALL -> \
-       groups[G(peer)].holders = ALL & ~BIT(n); GROUP(n).new_voters = ALL; \
+       GROUP(n).holders = ALL & ~BIT(n); GROUP(n).new_voters = ALL; \
        GROUP(n).live_new = GROUP(n).live_old; GROUP(n).is_committed = true } \
-  :: d_step { MAY_LEAD(n) && GROUP(n).invited == 0 && committed_count < COMMAND_COUNT \
+  :: d_step { MAY_LEAD(n) && GROUP(n).invited == 0 \
        && HAS_QUORUM(G(n), GROUP(n).holders & (BIT(n) | BIT(peer))) -> \
        commit_command(G(n), BIT(n) | BIT(peer)) }
 
@@ -155,8 +160,8 @@ inline commit_command(g, set) {
   :: d_step { restart_process(n) } \
   :: d_step { n == LOSSY_NODE && disk_count[n] > 0 -> restart_process(n); disk_count[n]-- } \
   OLD_CLAIM_STEPS(n) \
-  :: d_step { G(n) == NONE && polled[n] != 0 && group_count < GROUP_COUNT -> \
-       G(n) = group_count; group_count++; \
+  :: d_step { G(n) == NONE && polled[n] != 0 -> \
+       G(n) = (MEMBERS(0) == 0 -> 0 : (MEMBERS(1) == 0 -> 1 : 2)); \
        GROUP(n).invited = polled[n]; GROUP(n).live_invited = live_polled[n]; \
        polled[n] = 0; live_polled[n] = 0; GROUP(n).command_count = disk_count[n]; \
        GROUP(n).old_voters = BIT(n); GROUP(n).live_old = BIT(n); \

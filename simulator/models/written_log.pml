@@ -67,8 +67,16 @@ inline check_end() {
   assert(end_offset == NONE || ((end_offset < 1 || IS_SAFE(0)) && (end_offset < 2 || IS_SAFE(1))))
 }
 
+inline record_end(offset) {
+  end_offset = offset;
+  target_offset = NONE;
+  for (index : 0 .. 2) { reported_offset[index] = NONE; is_trusted[index] = false; has_target[index] = false }
+  index = 0;
+  check_end()
+}
+
 inline restart_node(n) {
-  has_restarted[n] = true;
+  has_restarted[n] = (writer_segment == 0);
   has_restarted[3 + n] = (segment == 1);
   is_fenced[n] = false
 }
@@ -84,14 +92,14 @@ inline commit_roll(offset, demoted_node, keeps_nodes) {
 #define NODE_STEPS(n) \
   :: d_step { !HOLDS(n, 0) -> entries[n] = entries[n] | 1 } \
   :: d_step { !HOLDS(n, 1) -> entries[n] = entries[n] | 2 } \
-  :: d_step { MAY_ACKNOWLEDGE(n) && !is_fenced[n] && !has_restarted[writer_segment * 3 + n] -> \
+  :: d_step { phase != STOPPED && MAY_ACKNOWLEDGE(n) && !is_fenced[n] && !has_restarted[writer_segment * 3 + n] -> \
        durable_offset[n] = MAX(durable_offset[n], TAIL(n, writer_segment)) } \
   :: d_step { restart_node(n) } \
   :: d_step { n == LOSSY_NODE -> entries[n] = entries[n] & 1; restart_node(n) } \
   :: d_step { n == LOSSY_NODE -> entries[n] = entries[n] & 2; restart_node(n) } \
-  :: d_step { is_recovering && target_offset == NONE && reported_offset[n] == NONE -> \
+  :: d_step { is_recovering && end_offset == NONE && target_offset == NONE && reported_offset[n] == NONE -> \
        is_fenced[n] = true; reported_offset[n] = TAIL(n, segment); is_trusted[n] = IS_TRUSTED(n) } \
-  :: d_step { target_offset != NONE && TAIL(n, segment) >= target_offset -> has_target[n] = true } \
+  :: d_step { end_offset == NONE && target_offset != NONE && TAIL(n, segment) >= target_offset -> has_target[n] = true } \
   :: d_step { segment == 0 && !is_recovering && final_roll_offset != NONE -> \
        commit_roll(final_roll_offset, n, false) }
 
@@ -106,9 +114,11 @@ active proctype run_log() {
        (phase == ROLLING && HAS_NEXT(0) && HAS_NEXT(1)) -> acknowledged_offset++; check_end() }
   :: d_step { phase == WRITING && writer_segment == 0 ->
        phase = ROLLING; keeping_roll_offset = acknowledged_offset }
-  :: d_step { phase != STOPPED -> phase = STOPPED; final_roll_offset = acknowledged_offset }
+  :: d_step { phase != STOPPED -> phase = STOPPED; final_roll_offset = acknowledged_offset;
+       durable_offset[0] = 0; durable_offset[1] = 0; durable_offset[2] = 0 }
   :: d_step { segment == 1 && writer_segment == 0 ->
        writer_segment = 1; phase = WRITING; final_roll_offset = NONE; keeping_roll_offset = NONE;
+       has_restarted[0] = false; has_restarted[1] = false; has_restarted[2] = false;
        durable_offset[0] = 0; durable_offset[1] = 0; durable_offset[2] = 0 }
 
   /* Rolls. */
@@ -122,17 +132,17 @@ active proctype run_log() {
 
   /* The recovery. */
   :: d_step { !is_recovering -> is_recovering = true }
-  :: d_step { target_offset == NONE && (TRUSTED_COUNT >= MIN_TRUSTED_COUNT ||
+  :: d_step { end_offset == NONE && target_offset == NONE && (TRUSTED_COUNT >= MIN_TRUSTED_COUNT ||
        (HAS_ANSWERED(0) && HAS_ANSWERED(1) && HAS_ANSWERED(2))) ->
        target_offset = MAX(REPORTED(0), MAX(REPORTED(1), REPORTED(2)));
        for (index : 0 .. 2) { reported_offset[index] = NONE; is_trusted[index] = false }; index = 0 }
   :: d_step { end_offset == NONE && has_target[0] + has_target[1] + has_target[2] >= 2 ->
-       end_offset = target_offset; check_end() }
+       record_end(target_offset) }
   :: d_step { is_recovering && end_offset == NONE && writer_segment == segment &&
-       final_roll_offset != NONE -> end_offset = final_roll_offset; check_end() }
+       final_roll_offset != NONE -> record_end(final_roll_offset) }
 #ifdef END_AT_KEEPING_ROLL
   :: d_step { is_recovering && end_offset == NONE && writer_segment == segment &&
-       keeping_roll_offset != NONE -> end_offset = keeping_roll_offset; check_end() }
+       keeping_roll_offset != NONE -> record_end(keeping_roll_offset) }
 #endif
   od
 }

@@ -116,7 +116,7 @@ class PlacementTest {
     start(9, 12);
     // Each worker has four replicas, which take 48% of its time, and 96% of that of node 6.
     cluster.replicaBusyShare = nodeId -> nodeId == 6 ? 0.24 : 0.12;
-    cluster.runForSeconds(120);
+    cluster.runForSeconds(180);
     assertThat(getShardCount(6)).isEqualTo(2);
     assertThat(List.of(getShardCount(9), getShardCount(12))).containsOnly(5L);
     assertThreeZones();
@@ -132,11 +132,35 @@ class PlacementTest {
   }
 
   @Test
+  void aRestartedWorkerKeepsItsReplicasWhileItCatchesUp() {
+    start(9, 12);
+    List<ShardPlacement> placements = cluster.getMetadata().getShardPlacements();
+    cluster.runForSeconds(100);
+    cluster.simulation.getNode(6).restart();
+    cluster.replicaBusyShare = nodeId -> nodeId == 6 ? 0.25 : 0.1;
+    cluster.runForSeconds(60);
+    cluster.replicaBusyShare = _ -> 0.1;
+    cluster.runForSeconds(120);
+    assertThat(cluster.getMetadata().getShardPlacements()).isEqualTo(placements);
+  }
+
+  @Test
+  void aShardWhosePeersLagDoesNotMove() {
+    start(9, 12);
+    List<ShardPlacement> placements = cluster.getMetadata().getShardPlacements();
+    // The scripted replicas never apply this step.
+    cluster.waitFor(cluster.openProducer("0").seal(1));
+    cluster.replicaBusyShare = nodeId -> nodeId == 6 ? 0.24 : 0.12;
+    cluster.runForSeconds(300);
+    assertThat(cluster.getMetadata().getShardPlacements()).isEqualTo(placements);
+  }
+
+  @Test
   void neitherABurstNorAnEvenOverloadMovesAReplica() {
     start(9, 12);
     List<ShardPlacement> placements = cluster.getMetadata().getShardPlacements();
     cluster.replicaBusyShare = _ -> 0.1;
-    cluster.runForSeconds(40);
+    cluster.runForSeconds(100);
     cluster.replicaBusyShare = nodeId -> nodeId == 6 ? 0.25 : 0.1;
     cluster.runForSeconds(10);
     cluster.replicaBusyShare = _ -> 0.1;

@@ -3,7 +3,6 @@ package io.sealflow.controller.agent;
 import io.sealflow.protocol.control.ShardStatus;
 import io.sealflow.protocol.control.WorkerStatusSource;
 import io.sealflow.protocol.env.EventLoop;
-import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.wire.RecordCodec;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -45,28 +44,29 @@ final class ShardReporter {
     Set<ByteBuffer> currentStatuses = new HashSet<>();
     for (ShardStatus status : source.getShardStatuses()) {
       ByteBuffer encoded =
-          ByteBuffer.wrap(RecordCodec.of(ShardStatus.class).encode(reduce(status, List.of(), 0)));
+          ByteBuffer.wrap(RecordCodec.of(ShardStatus.class).encode(reduce(status, false)));
       currentStatuses.add(encoded);
       if (!sentStatuses.contains(encoded)) {
-        reports.add(reduce(status, status.outputs(), status.busyNanos()));
+        reports.add(reduce(status, true));
       }
     }
     sentStatuses = currentStatuses;
     return reports;
   }
 
-  private static ShardStatus reduce(ShardStatus status, List<LogPosition> outputs, long busyNanos) {
+  /** Progress changes all the time, so it is sent but never the reason for a report. */
+  private static ShardStatus reduce(ShardStatus status, boolean hasProgress) {
     return new ShardStatus(
         status.stage(),
         status.shard(),
         List.of(),
-        0,
-        outputs,
+        hasProgress ? status.appliedStep() : 0,
+        hasProgress ? status.outputs() : List.of(),
         null,
         false,
         status.checkpoint(),
         status.rebuildProgress(),
-        busyNanos,
+        hasProgress ? status.busyNanos() : 0,
         status.poisonRecord(),
         status.alarm());
   }

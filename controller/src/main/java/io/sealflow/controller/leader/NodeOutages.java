@@ -24,12 +24,16 @@ public final class NodeOutages {
   /** By zone, when a dead node last became live. */
   private final Map<String, Long> returnNanos = new HashMap<>();
 
+  /** By node id, when its record last changed, or this leader first saw it. */
+  private final Map<Integer, Long> changeNanos = new HashMap<>();
+
   NodeOutages(EventLoop loop) {
     this.loop = loop;
   }
 
   void updateNodes(List<NodeRecord> nodes) {
     for (NodeRecord node : nodes) {
+      changeNanos.put(node.spec().id(), loop.getMonotonicNanos());
       if (!node.live()) {
         deadSinceNanos.putIfAbsent(node.spec().id(), loop.getMonotonicNanos());
       } else if (deadSinceNanos.remove(node.spec().id()) != null) {
@@ -42,6 +46,14 @@ public final class NodeOutages {
   public boolean isDownFor(int nodeId, Duration duration) {
     Long nanos = deadSinceNanos.get(nodeId);
     return nanos != null && loop.getMonotonicNanos() - nanos >= duration.toNanos();
+  }
+
+  /** Returns whether the node has neither failed nor restarted for {@code duration}. */
+  public boolean isUpFor(int nodeId, Duration duration) {
+    Long nanos = changeNanos.get(nodeId);
+    return nanos != null
+        && !deadSinceNanos.containsKey(nodeId)
+        && loop.getMonotonicNanos() - nanos >= duration.toNanos();
   }
 
   /** Returns whether a dead node is still preferred to a live one in the zone of a peer. */

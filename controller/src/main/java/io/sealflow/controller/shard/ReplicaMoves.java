@@ -37,14 +37,24 @@ final class ReplicaMoves {
         reports.getHealthyReports(placement).stream()
             .filter(report -> report.nodeId() != nodeId)
             .toList();
-    Long moveNanos = lastMoveNanos.get(placement.getKey());
+
     boolean isIdle =
         reports.getReports(placement).stream()
                 .allMatch(report -> report.status().checkpoint() == null)
-            && (moveNanos == null
-                || loop.getMonotonicNanos() - moveNanos >= IDLE_TIMEOUT.toNanos());
+            && !hasMovedWithin(placement, IDLE_TIMEOUT);
     return peers.size() == ShardPlacement.REPLICA_COUNT - 1
         && (isIdle || peers.stream().allMatch(report -> report.status().checkpoint() != null));
+  }
+
+  /** Returns whether both peers of the replica on {@code nodeId} have applied {@code step}. */
+  boolean havePeersApplied(ShardPlacement placement, int nodeId, long step) {
+    return reports.getReports(placement).stream()
+        .allMatch(report -> report.nodeId() == nodeId || report.status().appliedStep() >= step);
+  }
+
+  boolean hasMovedWithin(ShardPlacement placement, Duration duration) {
+    Long moveNanos = lastMoveNanos.get(placement.getKey());
+    return moveNanos != null && loop.getMonotonicNanos() - moveNanos < duration.toNanos();
   }
 
   void moveReplica(

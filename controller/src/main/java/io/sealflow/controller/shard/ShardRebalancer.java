@@ -6,6 +6,7 @@ import io.sealflow.controller.store.Transaction;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.metadata.NodeRecord;
 import io.sealflow.protocol.metadata.ShardPlacement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -22,11 +23,20 @@ final class ShardRebalancer {
   /** A move copies the replica's state, so it must lower the higher of two loads by this much. */
   private static final double MIN_GAIN = 0.05;
 
+  /** A worker that has started or returned is busy with its backlog, which a move would add to. */
+  private static final Duration CATCH_UP_PERIOD = Duration.ofSeconds(90);
+
+  /** Bounds the cost of a wrong estimate. */
+  private static final Duration MIN_MOVE_INTERVAL = Duration.ofMinutes(5);
+
   private final LeaderContext context;
   private final ReplicaMoves moves;
 
   /** By node id, when its measured load will reflect its latest move. */
   private final Map<Integer, Long> settledNanos = new HashMap<>();
+
+  /** The last step at the previous round. A replica that has not applied it has a backlog. */
+  private long previousStep;
 
   ShardRebalancer(LeaderContext context, ReplicaMoves moves) {
     this.context = context;
@@ -39,7 +49,7 @@ final class ShardRebalancer {
     for (NodeRecord worker : loads.getEligibleWorkers()) {
       int nodeId = worker.spec().id();
       Move move =
-          isSettled(nodeId) && loads.getBusyShare(nodeId) > NodeLoads.HIGH_LOAD
+          hasSteadyLoad(nodeId) && loads.getBusyShare(nodeId) > NodeLoads.HIGH_LOAD
               ? findLoadMove(nodeId, unmoved, targets, loads)
               : null;
       if (move != null) {
@@ -50,6 +60,7 @@ final class ShardRebalancer {
         settledNanos.put(move.targetId(), nanos);
       }
     }
+    previousStep = context.getMetadata().getLastStep();
     targets.removeIf(node -> !isSettled(node.spec().id()));
     int minCount =
         targets.stream().mapToInt(node -> loads.getTotalCount(node.spec().id())).min().orElse(0);
@@ -64,7 +75,10 @@ final class ShardRebalancer {
     Move best = null;
     double bestShare = loads.getBusyShare(nodeId) - MIN_GAIN;
     for (ShardPlacement placement : placements) {
-      if (!placement.nodes().contains(nodeId) || !moves.canMove(placement, nodeId)) {
+      if (!placement.nodes().contains(nodeId)
+          || moves.hasMovedWithin(placement, MIN_MOVE_INTERVAL)
+          || !moves.havePeersApplied(placement, nodeId, previousStep)
+          || !moves.canMove(placement, nodeId)) {
         continue;
       }
       double remainingShare =
@@ -72,7 +86,7 @@ final class ShardRebalancer {
       for (NodeRecord target : targets) {
         int targetId = target.spec().id();
         if (placement.nodes().contains(targetId)
-            || !isSettled(targetId)
+            || !hasSteadyLoad(targetId)
             || loads.getZoneGain(placement, nodeId, target.spec()) < 0) {
           continue;
         }
@@ -123,6 +137,10 @@ final class ShardRebalancer {
         return;
       }
     }
+  }
+
+  private boolean hasSteadyLoad(int nodeId) {
+    return isSettled(nodeId) && context.getOutages().isUpFor(nodeId, CATCH_UP_PERIOD);
   }
 
   private boolean isSettled(int nodeId) {
