@@ -232,10 +232,7 @@ public final class AdminClient {
     if (!absentNodes.isEmpty()) {
       return PollResult.ofPending("the nodes " + absentNodes + " are not live");
     }
-    Deployment deployment = status.deployment();
-    if (deployment != null
-        && !deployment.topology().stages().isEmpty()
-        && status.placements().isEmpty()) {
+    if (status.isAwaitingPlacement()) {
       return PollResult.ofPending("the shards are not placed");
     }
     return PollResult.ofValue(status);
@@ -264,7 +261,7 @@ public final class AdminClient {
     return result;
   }
 
-  private <R> CompletableFuture<R> sendCall(ControlRequest<R> request) {
+  <R> CompletableFuture<R> sendCall(ControlRequest<R> request) {
     return sendCall(request, CALL_TIMEOUT);
   }
 

@@ -43,6 +43,7 @@ final class BacklogCheck {
   /** By stage and shard, the input whose output lies below {@link #requiredEnds}. */
   private final Map<RecordKey, ShardStatus.Progress> coveredInputs = new HashMap<>();
 
+  private int stageCount = -1;
   private long lastProgress = -1;
   private long lastProgressNanos;
 
@@ -55,7 +56,10 @@ final class BacklogCheck {
   PollResult<List<LogPosition>> examineRound(
       ClusterStatus cluster, Map<Integer, NodeStatus> nodes) {
     Topology topology = cluster.requireDeployment().topology();
-    if (stages.isEmpty()) {
+    if (stageCount != topology.stages().size()) {
+      // After a replacement, the ends of the new version's logs also cover the earlier versions.
+      stageCount = topology.stages().size();
+      stages.clear();
       findSink(topology).outputs().forEach(output -> addOutput(cluster, output));
     }
     String reason =

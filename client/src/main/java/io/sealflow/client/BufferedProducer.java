@@ -57,22 +57,24 @@ final class BufferedProducer implements Producer {
 
   @Override
   public CompletableFuture<Long> send(List<? extends @Nullable Object> values) {
-    return buffer.addRow(RequestBuffer.NEXT_SEQUENCE, values);
+    return buffer.addRow(RequestBuffer.NEXT_SEQUENCE, EventShapes.appendNulls(getSchema(), values));
   }
 
   @Override
   public CompletableFuture<Long> send(long sequence, List<? extends @Nullable Object> values) {
-    return buffer.addRow(checkSequence(sequence), values);
+    return buffer.addRow(checkSequence(sequence), EventShapes.appendNulls(getSchema(), values));
   }
 
   @Override
   public CompletableFuture<SendResult> sendBatch(Batch batch) {
-    return buffer.addBatch(RequestBuffer.NEXT_SEQUENCE, null, batch);
+    return buffer.addBatch(
+        RequestBuffer.NEXT_SEQUENCE, null, EventShapes.appendNulls(getSchema(), batch));
   }
 
   @Override
   public CompletableFuture<SendResult> sendBatch(long firstSequence, Batch batch) {
-    return buffer.addBatch(checkSequence(firstSequence), null, batch);
+    return buffer.addBatch(
+        checkSequence(firstSequence), null, EventShapes.appendNulls(getSchema(), batch));
   }
 
   @Override
@@ -90,7 +92,8 @@ final class BufferedProducer implements Producer {
     }
     return batch.rowCount() == 0
         ? sendBatch(batch)
-        : buffer.addBatch(checkSequence(sequences[0]), sequences, batch);
+        : buffer.addBatch(
+            checkSequence(sequences[0]), sequences, EventShapes.appendNulls(getSchema(), batch));
   }
 
   @Override

@@ -94,10 +94,7 @@ final class DrainCheck {
       ClusterStatus cluster,
       Map<Integer, NodeStatus> nodes,
       Map<LogId, Long> ends) {
-    String reason =
-        cluster.placements().isEmpty() && !topology.stages().isEmpty()
-            ? "the shards are not placed"
-            : null;
+    String reason = cluster.isAwaitingPlacement() ? "the shards are not placed" : null;
     for (ShardPlacement placement : cluster.placements()) {
       Stage stage = topology.stages().get(placement.stage());
       long lastStep =

@@ -7,10 +7,12 @@ import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchSizes;
 import io.sealflow.protocol.batch.CanonicalValues;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.log.EventRules;
 import io.sealflow.protocol.topology.Source;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,31 @@ final class EventShapes {
   private static final int MAX_BYTES_PER_VALUE = 12;
 
   private EventShapes() {}
+
+  /** Appends nulls for omitted last fields that are optional, as those that a replacement adds. */
+  static List<? extends @Nullable Object> appendNulls(
+      Schema schema, List<? extends @Nullable Object> values) {
+    if (values.size() == schema.size() || !EventRules.coversRequiredFields(schema, values.size())) {
+      return values;
+    }
+    List<@Nullable Object> completed = new ArrayList<>(values);
+    completed.addAll(Collections.nCopies(schema.size() - values.size(), null));
+    return completed;
+  }
+
+  /** Like {@link #appendNulls(Schema, List)}, for the columns of {@code batch}. */
+  static Batch appendNulls(Schema schema, Batch batch) {
+    int count = batch.columns().size();
+    if (count == schema.size() || !EventRules.coversRequiredFields(schema, count)) {
+      return batch;
+    }
+    List<Column> columns = new ArrayList<>(batch.columns());
+    schema
+        .fields()
+        .subList(count, schema.size())
+        .forEach(field -> columns.add(Column.ofNulls(field.type(), batch.rowCount())));
+    return new Batch(batch.rowCount(), columns);
+  }
 
   /** Returns an upper bound of the event's encoded size; throws INVALID_EVENT for a wrong type. */
   static int checkValues(Schema schema, List<? extends @Nullable Object> values) {

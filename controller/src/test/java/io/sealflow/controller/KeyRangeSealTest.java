@@ -4,6 +4,7 @@ import static io.sealflow.controller.SimulatedControlPlane.SOURCE_GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.controller.agent.NodeMessages;
+import io.sealflow.protocol.log.EventTimeBound;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.log.ProducerProgress;
 import io.sealflow.protocol.seal.KeyRange;
@@ -101,7 +102,8 @@ class KeyRangeSealTest {
             offset,
             offset,
             1,
-            ProducerProgress.NEVER_HEARD);
+            ProducerProgress.NEVER_HEARD,
+            EventTimeBound.EMPTY);
   }
 
   private boolean countReport(int senderAddress, int receiverAddress, Message message) {

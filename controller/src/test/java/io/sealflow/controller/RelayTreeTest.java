@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.protocol.control.ShardStatus;
 import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.log.EventTimeBound;
 import io.sealflow.protocol.log.ProducerProgress;
 import io.sealflow.protocol.metadata.Deployment;
 import io.sealflow.protocol.metadata.ProducerRecord;
@@ -158,7 +159,14 @@ class RelayTreeTest {
       long nowNanos = cluster.simulation.getNode(nodeId).getLoop().getMonotonicNanos();
       logs.add(
           new ProducerProgress(
-              SOURCE_GROUP.getLog(index), marks, markCount, markCount, markCount, 1, nowNanos));
+              SOURCE_GROUP.getLog(index),
+              marks,
+              markCount,
+              markCount,
+              markCount,
+              1,
+              nowNanos,
+              EventTimeBound.EMPTY));
     }
     return logs;
   }

@@ -8,6 +8,8 @@ import io.sealflow.controller.shard.ShardRepairCheck;
 import io.sealflow.logclient.feed.FeedClient;
 import io.sealflow.logclient.feed.Feeds;
 import io.sealflow.logclient.writer.LogWriters;
+import io.sealflow.node.pipeline.ActivePipeline;
+import io.sealflow.node.pipeline.BarrierReporter;
 import io.sealflow.protocol.control.ShardStatus;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.env.NodeContext;
@@ -15,9 +17,6 @@ import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.feed.LogLocator;
 import io.sealflow.protocol.metadata.ClusterMetadata;
-import io.sealflow.protocol.topology.Bundle;
-import io.sealflow.protocol.topology.Topology;
-import io.sealflow.protocol.wire.RecordCodec;
 import io.sealflow.storage.feed.FeedServer;
 import io.sealflow.storage.journal.FileJournal;
 import io.sealflow.storage.journal.JournalSettings;
@@ -25,9 +24,7 @@ import io.sealflow.storage.replica.IngestRole;
 import io.sealflow.worker.WorkerRole;
 import io.sealflow.worker.WorkerSettings;
 import io.sealflow.worker.sequencer.SequencerRole;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -55,8 +52,8 @@ public final class NodeAssembly {
   private @Nullable FileJournal journal;
   private @Nullable IngestRole ingest;
   private @Nullable WorkerRole worker;
-  private @Nullable CompiledPipeline pipeline;
-  private boolean hasCompilationStarted;
+  private @Nullable SequencerRole sequencer;
+  private @Nullable ActivePipeline pipeline;
 
   /** Starts the roles of {@code context.node()}; called on the event loop. */
   public NodeAssembly(NodeContext context, Configuration configuration) {
@@ -70,6 +67,7 @@ public final class NodeAssembly {
     agent = new NodeAgent(context, controllerIds);
     agent.setRepairCheck(this::isRepairing);
     startDataRoles();
+    startBarrierReporter();
     if (hasRole(NodeRole.CONTROLLER)) {
       Consensus consensus = configuration.consensusFactory().apply(context);
       controller =
@@ -108,7 +106,9 @@ public final class NodeAssembly {
       journal = FileJournal.open(context.loop(), context.disk(), configuration.journalSettings());
       context.metrics().addCollector(journal::collectMetrics);
       new FullJournalReporter(context, journal, agent.getControllerClient());
-      getMetadata().addListener(_ -> startCompilation());
+      pipeline =
+          new ActivePipeline(
+              context, getMetadata(), configuration.compiler(), configuration.compilerExecutor());
     }
     if (journal != null && hasRole(NodeRole.INGEST)) {
       ingest = new IngestRole(context, getMetadata(), agent.getControllerClient(), journal);
@@ -119,7 +119,7 @@ public final class NodeAssembly {
       worker = startFeedReaders();
     }
     if (journal != null) {
-      new FeedServer(context, new StoredLogs(ingest, worker), () -> pipeline);
+      new FeedServer(context, new StoredLogs(ingest, worker), this::getPipeline);
     }
   }
 
@@ -131,54 +131,31 @@ public final class NodeAssembly {
     LogWriters writers =
         new LogWriters(context.loop(), context.network(), agent.getControllerClient());
     if (hasRole(NodeRole.SEQUENCER)) {
-      new SequencerRole(context, metadata, feeds, writers);
+      sequencer = new SequencerRole(context, metadata, feeds, writers);
     }
     if (journal == null || !hasRole(NodeRole.WORKER)) {
       return null;
     }
     WorkerSettings settings = configuration.workerSettings();
     WorkerRole role =
-        new WorkerRole(context, metadata, feeds, journal, writers, () -> pipeline, settings);
+        new WorkerRole(context, metadata, feeds, journal, writers, this::getPipeline, settings);
     agent.setWorkerStatusSource(role);
     return role;
   }
 
-  /** Compiles off the event loop, which would otherwise miss heartbeats while classes load. */
-  private void startCompilation() {
-    if (hasCompilationStarted || getMetadata().getDeployment() == null) {
-      return;
-    }
-    hasCompilationStarted = true;
-    Bundle bundle = getMetadata().decodeBundle();
-    configuration
-        .compilerExecutor()
-        .execute(
-            () -> {
-              CompiledPipeline compiled = configuration.compiler().compile(bundle);
-              context.loop().execute(() -> installPipeline(compiled));
-            });
+  private @Nullable CompiledPipeline getPipeline() {
+    return pipeline == null ? null : pipeline.get();
   }
 
-  private void installPipeline(CompiledPipeline compiled) {
-    Topology deployed = Objects.requireNonNull(getMetadata().getTopology());
-    if (!Arrays.equals(encodePlan(compiled.getTopology()), encodePlan(deployed))) {
-      throw new IllegalStateException(
-          "this node's plan differs from the deployed one; run the version that deployed it");
-    }
-    pipeline = compiled;
-  }
-
-  /** Leaves out sources and sinks, whose producers and retention a deployment may override. */
-  private static byte[] encodePlan(Topology topology) {
-    return RecordCodec.of(Topology.class)
-        .encode(
-            new Topology(
-                topology.name(),
-                List.of(),
-                topology.stages(),
-                topology.feeds(),
-                topology.outputs(),
-                List.of()));
+  private void startBarrierReporter() {
+    new BarrierReporter(
+        context,
+        getMetadata(),
+        agent.getControllerClient(),
+        new BarrierReporter.Sources(
+            pipeline,
+            () -> worker == null ? List.of() : worker.getBarrierStatuses(),
+            () -> sequencer == null ? List.of() : sequencer.getPausedCuts()));
   }
 
   private boolean hasRole(NodeRole role) {

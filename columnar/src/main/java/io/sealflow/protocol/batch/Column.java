@@ -1,6 +1,7 @@
 package io.sealflow.protocol.batch;
 
 import io.sealflow.api.FieldType;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,17 @@ public record Column(
   /** Returns a string column without nulls. */
   public static Column ofStrings(long[] indexes, String[] dictionary) {
     return new Column(FieldType.STRING, indexes, null, dictionary);
+  }
+
+  /** Returns a column whose {@code rowCount} values are all null. */
+  public static Column ofNulls(FieldType type, int rowCount) {
+    boolean[] nulls = new boolean[rowCount];
+    Arrays.fill(nulls, true);
+    return new Column(
+        type,
+        new long[rowCount],
+        nulls,
+        type == FieldType.STRING ? new String[] {""} : NO_DICTIONARY);
   }
 
   public boolean isNull(int row) {

@@ -1,8 +1,10 @@
 package io.sealflow.protocol.batch;
 
 import io.sealflow.api.FieldType;
+import io.sealflow.api.Schema;
 import io.sealflow.protocol.bytes.WireFormatException;
 import io.sealflow.protocol.bytes.WireReader;
+import io.sealflow.protocol.bytes.WireWriter;
 
 /**
  * The parsed headers of a batch that {@link BatchCodec} encoded. Parsing does not touch the values.
@@ -37,6 +39,48 @@ public final class EncodedBatch {
   /** Returns the row count of a batch without parsing its columns. */
   public static int readRowCount(byte[] bytes) {
     return new WireReader(bytes).readBounded(BatchCodec.MAX_ROW_COUNT);
+  }
+
+  /** Returns the column count of a batch without parsing its columns. */
+  public static int readColumnCount(byte[] bytes) {
+    WireReader reader = new WireReader(bytes);
+    var unused = reader.readBounded(BatchCodec.MAX_ROW_COUNT);
+    return reader.readCount();
+  }
+
+  /**
+   * Returns the encoding of {@code columns} of a batch, without decoding them. An index beyond the
+   * batch's columns gives a column of nulls, with the type of that field of {@code resultSchema}.
+   */
+  public static byte[] selectColumns(byte[] bytes, int[] columns, Schema resultSchema) {
+    WireReader reader = new WireReader(bytes);
+    int rowCount = reader.readBounded(BatchCodec.MAX_ROW_COUNT);
+    int[] positions = new int[reader.readCount() + 1];
+    positions[0] = reader.getPosition();
+    ColumnHeader header = new ColumnHeader();
+    for (int column = 1; column < positions.length; column++) {
+      positions[column] = header.read(bytes, positions[column - 1], rowCount);
+    }
+    WireWriter writer = new WireWriter(bytes.length + rowCount / Byte.SIZE);
+    writer.writeUnsigned(rowCount);
+    writer.writeUnsigned(columns.length);
+    for (int index = 0; index < columns.length; index++) {
+      int column = columns[index];
+      if (column + 1 < positions.length) {
+        writer.writeRaw(bytes, positions[column], positions[column + 1] - positions[column]);
+      } else {
+        writeNullColumn(resultSchema.getField(index).type(), rowCount, writer);
+      }
+    }
+    return writer.toByteArray();
+  }
+
+  private static void writeNullColumn(FieldType type, int rowCount, WireWriter writer) {
+    byte[] encoded = BatchCodec.encode(Batch.of(rowCount, Column.ofNulls(type, rowCount)));
+    WireReader reader = new WireReader(encoded);
+    var unusedRowCount = reader.readUnsigned();
+    var unusedColumnCount = reader.readUnsigned();
+    writer.writeRaw(encoded, reader.getPosition(), reader.getRemaining());
   }
 
   public int getRowCount() {

@@ -46,6 +46,12 @@ public final class WireWriter {
     System.arraycopy(bytes, 0, buffer, position, bytes.length);
   }
 
+  /** Writes {@code length} bytes without their count. */
+  public void writeRaw(byte[] bytes, int offset, int length) {
+    int position = reserve(length);
+    System.arraycopy(bytes, offset, getBuffer(), position, length);
+  }
+
   public void writeString(String text) {
     if (text.isEmpty()) {
       writeByte(0);

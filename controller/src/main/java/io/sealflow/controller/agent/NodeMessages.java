@@ -5,6 +5,7 @@ import io.sealflow.protocol.control.NodeLoad;
 import io.sealflow.protocol.control.ShardStatus;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.log.EventTimeBound;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCatalog;
@@ -54,6 +55,7 @@ public final class NodeMessages implements MessageCatalog {
    *
    * @param marks what the marks below {@code marksOffset} add to those below {@code baseOffset}
    * @param idleMillis the time since the writer's last message, or {@link #NO_CONTACT}
+   * @param eventTimes covers the committed entries below {@code eventTimesOffset}
    */
   public record LogReport(
       int source,
@@ -62,7 +64,9 @@ public final class NodeMessages implements MessageCatalog {
       long marksOffset,
       SealMap marks,
       long committedOffset,
-      long idleMillis) {
+      long idleMillis,
+      EventTimeBound eventTimes,
+      long eventTimesOffset) {
     public static final long NO_CONTACT = -1;
   }
 

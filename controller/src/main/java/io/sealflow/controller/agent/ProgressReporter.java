@@ -104,6 +104,8 @@ final class ProgressReporter {
         current.offset(),
         marks,
         progress.committedOffset(),
-        idleMillis);
+        idleMillis,
+        progress.eventTimes(),
+        Math.min(progress.committedOffset(), progress.storedOffset()));
   }
 }

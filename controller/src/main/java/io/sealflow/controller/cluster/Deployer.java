@@ -14,22 +14,20 @@ import io.sealflow.protocol.control.ControlException.Code;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.metadata.BundleChunk;
-import io.sealflow.protocol.metadata.BundleEncoding;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.Deployment;
 import io.sealflow.protocol.metadata.NodeRecord;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.metadata.ProducerSet;
-import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.ShardPlacement;
 import io.sealflow.protocol.seal.SealMap;
+import io.sealflow.protocol.topology.Source;
 import io.sealflow.protocol.topology.Topology;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
 
-/** Stores the cluster's one pipeline. Deploying it again has no effect; another is refused. */
+/** Stores the cluster's first pipeline. Deploying it again has no effect; another is refused. */
 public final class Deployer {
   private final ClusterMetadata metadata;
   private final List<NodeSpec> declaredNodes;
@@ -52,8 +50,10 @@ public final class Deployer {
         DownloadChunk.class,
         (request, call) ->
             call.reply(
-                requireChunk(
-                    TopologyLookup.requireDeployment(metadata).fingerprint(), request.index())));
+                BundleStore.requireChunk(
+                    metadata,
+                    TopologyLookup.requireDeployment(metadata).fingerprint(),
+                    request.index())));
   }
 
   /** Returns whether the bundle is deployed already, and throws if another one is. */
@@ -71,71 +71,40 @@ public final class Deployer {
   }
 
   private Done storeChunk(BundleChunk chunk, Transaction transaction) {
-    if (chunk.index() < 0
-        || chunk.index() >= BundleEncoding.MAX_CHUNK_COUNT
-        || chunk.bytes().length > BundleChunk.MAX_BYTES) {
-      throw new ControlException(
-          Code.INVALID_REQUEST,
-          "chunk %d of %d bytes is out of range".formatted(chunk.index(), chunk.bytes().length));
-    }
     if (!isDeployed(chunk.fingerprint())) {
-      transaction.require(Deployment.KEY).put(chunk);
-      // Only the latest upload is kept, which bounds the space that abandoned ones take.
-      for (BundleChunk other :
-          metadata.getRecords(RecordKey.Kind.BUNDLE_CHUNK, BundleChunk.class)) {
-        if (!other.fingerprint().equals(chunk.fingerprint())) {
-          transaction.delete(other.getKey());
-        }
-      }
+      BundleStore.storeChunk(metadata, chunk, transaction);
     }
     return new Done();
-  }
-
-  private BundleChunk requireChunk(String fingerprint, int index) {
-    BundleChunk chunk =
-        metadata.getRecord(BundleChunk.getKey(fingerprint, index), BundleChunk.class);
-    if (chunk == null) {
-      throw new ControlException(
-          Code.CONFLICT,
-          "chunk %d of bundle %.12s is absent; another pipeline may be being deployed"
-              .formatted(index, fingerprint));
-    }
-    return chunk;
   }
 
   private Done deployPipeline(Deployment deployment, Transaction transaction) {
     if (isDeployed(deployment.fingerprint())) {
       return new Done();
     }
-    List<BundleChunk> chunks = new ArrayList<>();
-    for (int index = 0; index < deployment.chunkCount(); index++) {
-      chunks.add(requireChunk(deployment.fingerprint(), index));
-      transaction.require(chunks.getLast().getKey());
-    }
-    String fingerprint = BundleEncoding.computeFingerprint(BundleEncoding.joinChunks(chunks));
-    if (!fingerprint.equals(deployment.fingerprint())) {
-      throw new ControlException(
-          Code.INVALID_REQUEST, "the uploaded bundle has the fingerprint " + fingerprint);
-    }
-    Topology topology = deployment.topology();
-    validateRoles(topology);
+    validateDeployment(deployment, transaction);
     transaction.put(deployment);
-    for (int source = 0; source < topology.sources().size(); source++) {
-      List<String> names = topology.sources().get(source).initialProducers();
-      transaction.put(new ProducerSet(source, 1, names.size()));
-      for (int index = 0; index < names.size(); index++) {
-        transaction.put(
-            new ProducerRecord(
-                source,
-                index,
-                names.get(index),
-                ProducerRecord.State.MEMBER,
-                SealMap.EMPTY,
-                0,
-                true));
-      }
+    List<Source> sources = deployment.topology().sources();
+    for (int source = 0; source < sources.size(); source++) {
+      addProducerSet(source, sources.get(source), transaction);
     }
     return new Done();
+  }
+
+  /** Throws unless the bundle is uploaded and the cluster has the roles that it needs. */
+  public void validateDeployment(Deployment deployment, Transaction transaction) {
+    BundleStore.requireBundle(metadata, deployment, transaction);
+    validateRoles(deployment.topology());
+  }
+
+  /** Makes the initial producers of a new source its members. */
+  public static void addProducerSet(int id, Source source, Transaction transaction) {
+    List<String> names = source.initialProducers();
+    transaction.put(new ProducerSet(id, 1, names.size()));
+    for (int index = 0; index < names.size(); index++) {
+      transaction.put(
+          new ProducerRecord(
+              id, index, names.get(index), ProducerRecord.State.MEMBER, SealMap.EMPTY, 0, true));
+    }
   }
 
   private void validateRoles(Topology topology) {

@@ -62,7 +62,7 @@ public final class StatusService {
             .map(NodeSpec::name)
             .toList(),
         metadata.getDeployment(),
-        placements,
+        metadata.getActivePlacements(),
         progress.getSourceStatuses(),
         metadata.getLastStep(),
         shardReports.getAlarms());

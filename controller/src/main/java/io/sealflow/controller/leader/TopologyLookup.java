@@ -23,7 +23,9 @@ public final class TopologyLookup {
 
   public static int findSource(ClusterMetadata metadata, String name) {
     List<Source> sources = requireDeployment(metadata).topology().sources();
-    return findIndex("source", sources.stream().map(Source::name).toList(), name);
+    List<Integer> ids = metadata.getVersions().getActive().sources();
+    return ids.get(
+        findIndex("source", ids.stream().map(id -> sources.get(id).name()).toList(), name));
   }
 
   public static int findSink(ClusterMetadata metadata, String name) {

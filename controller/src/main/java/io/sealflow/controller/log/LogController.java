@@ -8,6 +8,7 @@ import io.sealflow.controller.store.Transaction;
 import io.sealflow.protocol.call.Done;
 import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.control.RestartAdvice;
+import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogMessages;
 import io.sealflow.protocol.log.LogRequests.OpenedSegment;
@@ -18,8 +19,10 @@ import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.log.WrittenLog.Segment;
 import io.sealflow.protocol.log.WrittenLog.Status;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.LogAccess;
 import io.sealflow.protocol.metadata.ProducerInputs;
 import io.sealflow.protocol.metadata.ProducerRecord;
+import io.sealflow.protocol.metadata.Replacement;
 import io.sealflow.protocol.metadata.SourceClosure;
 import io.sealflow.protocol.metadata.WrittenLogRecord;
 import io.sealflow.protocol.seal.SealLimits;
@@ -177,6 +180,9 @@ final class LogController {
     committing = true;
     selector.recordAssignment(next);
     Transaction transaction = context.getStore().beginTransaction().put(new WrittenLogRecord(next));
+    if (id.group().kind() != LogGroup.Kind.SOURCE && next.status() == Status.OPEN) {
+      transaction.require(Replacement.KEY);
+    }
     ProducerRecord producer = context.getMetadata().getProducer(id);
     if (producer != null) {
       transaction.require(producer.getKey());
@@ -234,6 +240,10 @@ final class LogController {
   }
 
   private void advanceClosedLog(WrittenLog log) {
+    if (LogAccess.isFinal(id, context.getMetadata())) {
+      // The calls wait, because the replacement may still be cancelled.
+      return;
+    }
     removalExpected &= context.getLoop().getMonotonicNanos() - closedNanos < REMOVAL_GRACE_NANOS;
     for (OpenCall waiting : waitingCalls) {
       long writerId = waiting.session().writerId();

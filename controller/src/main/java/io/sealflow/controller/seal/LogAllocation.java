@@ -89,7 +89,9 @@ final class LogAllocation {
               state.retire()));
       retiredCount++;
     }
-    ProducerState state = getRetiredState(metadata, source.getIndex(), name);
+    ProducerState state =
+        getRetiredState(metadata, source.getIndex(), name)
+            .addEventTimes(log.baseState().eventTimes());
     transaction.delete(RetiredProducer.getKey(source.getIndex(), name));
     if (!state.equals(log.baseState()) || former != null) {
       // No delayed call of the former member can name this writer id as its predecessor.

@@ -1,5 +1,6 @@
 package io.sealflow.controller.seal;
 
+import io.sealflow.protocol.log.EventTimeBound;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.seal.MarkPruner;
 import io.sealflow.protocol.seal.SealMap;
@@ -29,6 +30,11 @@ final class ProducerEntry {
 
   /** When a name that the pipeline does not declare joined, or {@link #NEVER} if long ago. */
   long joinNanos = NEVER;
+
+  /** Covers the entries below {@link #eventTimesOffset}. */
+  EventTimeBound eventTimes = EventTimeBound.EMPTY;
+
+  long eventTimesOffset;
 
   ProducerEntry(ProducerRecord record, long nowNanos) {
     this.record = record;
@@ -65,5 +71,10 @@ final class ProducerEntry {
   /** Returns whether the producer has sealed a time beyond its floor. */
   boolean hasSealedTime() {
     return marks.getMinTime() > record.floor().getMinTime();
+  }
+
+  void addEventTimes(EventTimeBound bound, long offset) {
+    eventTimes = eventTimes.union(bound);
+    eventTimesOffset = Math.max(eventTimesOffset, offset);
   }
 }

@@ -297,4 +297,9 @@ public final class ProducerMembership implements ProducerAdmission {
       transaction.delete(MembershipChange.getKey(producer.source(), version - MAX_HISTORY_LENGTH));
     }
   }
+
+  /** Returns the coordinator of written logs that this object has started. */
+  public LogCloser getLogCloser() {
+    return logCloser;
+  }
 }

@@ -10,10 +10,12 @@ import io.sealflow.protocol.control.ClusterStatus;
 import io.sealflow.protocol.env.Metrics;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.log.EventTimeBound;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.MetadataChange;
 import io.sealflow.protocol.metadata.ProducerRecord;
+import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.SourceClosure;
 import io.sealflow.protocol.metadata.WrittenLogRecord;
 import io.sealflow.protocol.seal.SealMap;
@@ -67,6 +69,27 @@ public final class SealProgress {
     return producer == null ? 0 : producer.committedOffset;
   }
 
+  /** Returns the offset below which {@link #getMaxEventTime} covers a producer's log. */
+  public long getEventTimesOffset(LogId log) {
+    ProducerEntry producer = findProducer(log.group().index(), log.index());
+    return producer == null ? 0 : producer.eventTimesOffset;
+  }
+
+  /**
+   * Returns a time that no reported event of a source exceeds, or {@link Long#MIN_VALUE}. Release
+   * c5113af recorded no event times, so its events count as not later than the wall clock.
+   */
+  public long getMaxEventTime(int source) {
+    SealSpec seal = sources.get(source).getSource().seal();
+    EventTimeBound bound =
+        sources.get(source).getProducers().stream()
+            .map(producer -> producer.eventTimes)
+            .reduce(EventTimeBound.EMPTY, EventTimeBound::union);
+    return bound.isComplete() || seal == null || !seal.isTimed()
+        ? bound.maxTime()
+        : Math.max(bound.maxTime(), context.getLoop().getWallClockMillis());
+  }
+
   public List<ClusterStatus.SourceStatus> getSourceStatuses() {
     return sources.stream().map(this::createStatus).toList();
   }
@@ -83,6 +106,7 @@ public final class SealProgress {
         producer.lastContactNanos = Math.max(producer.lastContactNanos, contactNanos);
       }
       producer.committedOffset = Math.max(producer.committedOffset, log.committedOffset());
+      producer.addEventTimes(log.eventTimes(), log.eventTimesOffset());
       if (log.baseOffset() <= producer.marksOffset) {
         addMarks(producer, log.marks(), log.marksOffset());
       } else if (nowNanos >= producer.nextResendNanos) {
@@ -115,6 +139,10 @@ public final class SealProgress {
   private void loadSources() {
     Topology topology = metadata.getTopology();
     for (int index = 0; topology != null && index < topology.sources().size(); index++) {
+      if (index < sources.size()) {
+        sources.get(index).setSource(topology.sources().get(index));
+        continue;
+      }
       sources.add(new SourceProgress(index, topology.sources().get(index)));
       for (ProducerRecord record : metadata.getProducers(index)) {
         addRecord(record);
@@ -125,9 +153,8 @@ public final class SealProgress {
   }
 
   private void handleChange(MetadataChange change) {
-    if (sources.isEmpty()) {
+    if (change.affects(RecordKey.Kind.DEPLOYMENT)) {
       loadSources();
-      return;
     }
     change.getUpdated(ProducerRecord.class).forEach(this::addRecord);
     change.getUpdated(WrittenLogRecord.class).forEach(record -> addWrittenLog(record.log()));
@@ -145,6 +172,7 @@ public final class SealProgress {
         group.kind() == LogGroup.Kind.SOURCE ? findProducer(group.index(), log.id().index()) : null;
     if (producer != null) {
       producer.committedOffset = Math.max(producer.committedOffset, log.baseOffset());
+      producer.addEventTimes(log.baseState().eventTimes(), log.baseOffset());
       addMarks(producer, log.baseState().marks(), log.baseOffset());
     }
   }

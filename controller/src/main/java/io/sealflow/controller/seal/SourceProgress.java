@@ -22,7 +22,7 @@ final class SourceProgress {
   private static final long CLOCK_RESOLUTION_MILLIS = 1000;
 
   private final int index;
-  private final Source source;
+  private Source source;
   private final List<ProducerEntry> producers = new ArrayList<>();
   private final Map<String, ProducerEntry> producersByName = new HashMap<>();
   private final IntersectionTree memberMarks = new IntersectionTree();
@@ -37,6 +37,11 @@ final class SourceProgress {
 
   int getIndex() {
     return index;
+  }
+
+  /** Adopts the declaration of a new pipeline version, which has the same seal fields. */
+  void setSource(Source declared) {
+    source = declared;
   }
 
   Source getSource() {

@@ -49,6 +49,12 @@ public final class StepCommitter {
     throttle = new Throttle(context.getLoop(), STEP_INTERVAL, this::proposeStep);
     lastStepNanos = context.getLoop().getMonotonicNanos();
     progress.setChangeListener(this::requestStep);
+    context.addMetadataListener(
+        change -> {
+          if (change.affects(RecordKey.Kind.REPLACEMENT)) {
+            requestStep();
+          }
+        });
     membership.setCommitListener(this::proposeDeferredStep);
     context.getLoop().scheduleRepeating(CLOCK_PERIOD, this::checkClock);
     context.setCallHandler(
@@ -80,7 +86,7 @@ public final class StepCommitter {
   private void proposeStep() {
     isDeferred = membership.isCommitting();
     // A membership change conflicts with a step, and would starve if steps did not wait for it.
-    if (isCommitting || isDeferred || isSlowedDown()) {
+    if (isCommitting || isDeferred || isSlowedDown() || context.getMetadata().isSwitching()) {
       return;
     }
     long wallClockMillis = context.getLoop().getWallClockMillis();
@@ -166,6 +172,11 @@ public final class StepCommitter {
             normalizeRegion(source.getSource(), request.region()), context.getMetadata());
     if (advance == null) {
       return new Done();
+    }
+    if (context.getMetadata().isSwitching()) {
+      throw new ControlException(
+          Code.CONFLICT,
+          "steps pause while the pipeline is being replaced; repeat the command afterwards");
     }
     int memberCount = source.getMemberCount();
     if (memberCount > 0) {

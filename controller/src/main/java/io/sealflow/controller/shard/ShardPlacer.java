@@ -8,14 +8,22 @@ import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.NodeRecord;
+import io.sealflow.protocol.metadata.PipelineVersion;
+import io.sealflow.protocol.metadata.PipelineVersions;
 import io.sealflow.protocol.metadata.RecordKey;
+import io.sealflow.protocol.metadata.Replacement;
 import io.sealflow.protocol.metadata.ShardPlacement;
+import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Places shards on workers, and moves replicas off dead and draining ones. A replica moves only
@@ -72,30 +80,49 @@ public final class ShardPlacer {
       return;
     }
     Transaction transaction = context.getStore().beginTransaction();
-    List<ShardPlacement> placements = metadata.getShardPlacements();
-    WorkerLoads loads = new WorkerLoads(context, reports);
+    List<ShardPlacement> placements = metadata.getActivePlacements();
+    WorkerLoads loads = new WorkerLoads(context, reports, placements);
+    PipelineVersions versions = metadata.getVersions();
     if (placements.isEmpty()) {
-      placeShards(topology, loads, transaction);
-    } else {
+      if (areWorkersRegistered()) {
+        placeVersion(topology, versions.getActive(), transaction);
+      }
+    } else if (!metadata.isSwitching()) {
       placements.forEach(placement -> replaceReplica(placement, loads, transaction));
       if (transaction.isEmpty() && getNowNanos() >= nextRebalanceNanos) {
         nextRebalanceNanos = getNowNanos() + REBALANCE_PERIOD.toNanos();
         rebalancer.runRound(placements, loads, transaction);
       }
     }
+    metadata.getShardPlacements().stream()
+        .filter(
+            placement ->
+                versions.getVersionOfStage(placement.stage()).state()
+                    == PipelineVersion.State.RETIRED)
+        .forEach(placement -> replaceReplica(placement, loads, transaction));
     if (!transaction.isEmpty()) {
+      // A move must not take a checkpoint from the shards that a replacement restores.
+      transaction.require(Replacement.KEY);
       isCommitting = true;
       context.getStore().commit(transaction, _ -> isCommitting = false);
     }
   }
 
-  private void placeShards(Topology topology, WorkerLoads loads, Transaction transaction) {
+  private boolean areWorkersRegistered() {
     placementDeadlineNanos =
         Math.min(placementDeadlineNanos, getNowNanos() + REGISTRATION_TIMEOUT.toNanos());
-    if (getNowNanos() < placementDeadlineNanos
-        && !declaredWorkers.stream().allMatch(node -> metadata.isLive(node.id()))) {
-      return;
-    }
+    return getNowNanos() >= placementDeadlineNanos
+        || declaredWorkers.stream().allMatch(node -> metadata.isLive(node.id()));
+  }
+
+  /**
+   * Places the shards of {@code version}. A stage with the name and the shard count of a running
+   * one stays on its nodes, which hold its state.
+   */
+  public void placeVersion(Topology topology, PipelineVersion version, Transaction transaction) {
+    List<ShardPlacement> inherited = inheritPlacements(topology, version);
+    inherited.forEach(transaction::put);
+    WorkerLoads loads = new WorkerLoads(context, reports, inherited);
     List<NodeRecord> candidates = loads.getEligibleWorkers();
     if (candidates.size() < ShardPlacement.REPLICA_COUNT) {
       candidates =
@@ -104,8 +131,11 @@ public final class ShardPlacer {
     if (candidates.size() < ShardPlacement.REPLICA_COUNT) {
       return;
     }
-    for (int stage = 0; stage < topology.stages().size(); stage++) {
-      for (int shard = 0; shard < topology.stages().get(stage).shardCount(); shard++) {
+    Set<Integer> placedStages =
+        inherited.stream().map(ShardPlacement::stage).collect(Collectors.toSet());
+    for (int stage = version.stages().start(); stage < version.stages().end(); stage++) {
+      int shardCount = placedStages.contains(stage) ? 0 : topology.stages().get(stage).shardCount();
+      for (int shard = 0; shard < shardCount; shard++) {
         List<Integer> nodes = new ArrayList<>();
         while (nodes.size() < ShardPlacement.REPLICA_COUNT) {
           nodes.add(Objects.requireNonNull(loads.selectWorker(stage, nodes, candidates)).id());
@@ -116,6 +146,23 @@ public final class ShardPlacer {
         transaction.put(new ShardPlacement(stage, shard, List.copyOf(nodes)));
       }
     }
+  }
+
+  private List<ShardPlacement> inheritPlacements(Topology topology, PipelineVersion version) {
+    Map<String, Integer> idsByName = new HashMap<>();
+    for (int stage = version.stages().start(); stage < version.stages().end(); stage++) {
+      idsByName.put(topology.stages().get(stage).name(), stage);
+    }
+    List<ShardPlacement> inherited = new ArrayList<>();
+    for (ShardPlacement running : metadata.getActivePlacements()) {
+      Stage stage = topology.stages().get(running.stage());
+      Integer successor = idsByName.get(stage.name());
+      if (successor != null
+          && topology.stages().get(successor).shardCount() == stage.shardCount()) {
+        inherited.add(new ShardPlacement(successor, running.shard(), running.nodes()));
+      }
+    }
+    return inherited;
   }
 
   private void replaceReplica(

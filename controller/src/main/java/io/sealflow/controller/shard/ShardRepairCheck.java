@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.sealflow.protocol.control.ShardStatus;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.PipelineVersion;
 import java.util.List;
 
 /** Tells from a worker's own statuses whether its replicas could stand in for a lost peer. */
@@ -30,6 +31,14 @@ public final class ShardRepairCheck {
 
   /** Returns whether all input after the checkpoint of {@code status} is retained. */
   static boolean canResume(ClusterMetadata metadata, ShardStatus status) {
+    PipelineVersion version = metadata.getVersions().getVersionOfStage(status.stage());
+    if (!version.isActive()) {
+      // The replica only stores its output logs.
+      return !status.hasPendingWork();
+    }
+    if (status.checkpoint() == null && version.number() > 1) {
+      return false;
+    }
     ShardInputs inputs =
         new ShardInputs(
             requireNonNull(metadata.getTopology()),

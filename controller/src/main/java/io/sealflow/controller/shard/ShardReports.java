@@ -94,6 +94,13 @@ public final class ShardReports {
     return alarms;
   }
 
+  /** Returns how many live replicas of a shard hold a checkpoint. */
+  public long countCheckpoints(ShardPlacement placement) {
+    return getReports(placement).stream()
+        .filter(report -> report.status().checkpoint() != null)
+        .count();
+  }
+
   /** Returns the reports of a shard's live replicas. A restarted node's disk may have changed. */
   List<Report> getReports(ShardPlacement placement) {
     List<Report> current = new ArrayList<>();

@@ -79,7 +79,7 @@ final class SinkRetention {
       RetentionSample expired =
           findNewestExpired(samples, clockMillis - retentionMillis, transaction);
       isAging |= !samples.isEmpty() && (expired == null || expired.number() < last.number());
-      limits = expired == null ? limits : expired.offsets().clone();
+      limits = expired == null ? limits : Arrays.copyOf(expired.offsets(), limits.length);
     } else if (!subscriptions.isEmpty()) {
       limits = endOffsets;
     }
@@ -98,8 +98,9 @@ final class SinkRetention {
   private static boolean addSample(
       RetentionSample last, long[] endOffsets, long clockMillis, Transaction transaction) {
     long[] offsets = new long[endOffsets.length];
-    Arrays.setAll(offsets, index -> Math.max(endOffsets[index], last.offsets()[index]));
-    if (Arrays.equals(offsets, last.offsets())) {
+    long[] lastOffsets = Arrays.copyOf(last.offsets(), offsets.length);
+    Arrays.setAll(offsets, index -> Math.max(endOffsets[index], lastOffsets[index]));
+    if (Arrays.equals(offsets, lastOffsets)) {
       return false;
     }
     transaction.put(new RetentionSample(last.sink(), last.number() + 1, clockMillis, offsets));

@@ -8,6 +8,7 @@ import io.sealflow.protocol.control.StorageRequests.RetainedBytes;
 import io.sealflow.protocol.control.StorageRequests.StorageAlarms;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.NodeRecord;
@@ -19,7 +20,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Explains full journals. Unread output is never deleted, so an operator has to act on it. */
 public final class StorageAlarmService {
@@ -64,12 +67,13 @@ public final class StorageAlarmService {
     List<String> causes = new ArrayList<>();
     for (int index = 0; index < sinks.size(); index++) {
       Sink sink = sinks.get(index);
+      Set<LogGroup> groups =
+          SubscriptionService.getSinkLogs(metadata, index).stream()
+              .map(LogId::group)
+              .collect(Collectors.toSet());
       long sinkBytes =
           report.groups().stream()
-              .filter(
-                  retained ->
-                      retained.group().kind() == LogGroup.Kind.OUTPUT
-                          && sink.outputs().contains(retained.group().index()))
+              .filter(retained -> groups.contains(retained.group()))
               .mapToLong(RetainedBytes::byteCount)
               .sum();
       if (sinkBytes > 0 && sinkBytes >= totalBytes / MIN_SHARE_DIVISOR) {

@@ -11,8 +11,6 @@ import io.sealflow.protocol.control.ControlException.Code;
 import io.sealflow.protocol.control.SubscriptionRequests.CommitSubscription;
 import io.sealflow.protocol.control.SubscriptionRequests.DeleteSubscription;
 import io.sealflow.protocol.control.SubscriptionRequests.GetSubscription;
-import io.sealflow.protocol.feed.LogLocator;
-import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.metadata.ClusterMetadata;
@@ -23,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Stores the cursors of named consumers. */
@@ -53,17 +50,10 @@ public final class SubscriptionService {
                 store, call, transaction -> deleteSubscription(request, transaction)));
   }
 
+  /** Returns the logs of a sink in all pipeline versions. A replacement only appends to them. */
   static List<LogId> getSinkLogs(ClusterMetadata metadata, int sink) {
-    LogLocator locator = metadata.createLogLocator(null);
-    return TopologyLookup.requireDeployment(metadata)
-        .topology()
-        .sinks()
-        .get(sink)
-        .outputs()
-        .stream()
-        .map(output -> new LogGroup(LogGroup.Kind.OUTPUT, output))
-        .flatMap(group -> IntStream.range(0, locator.getLogCount(group)).mapToObj(group::getLog))
-        .toList();
+    String name = TopologyLookup.requireDeployment(metadata).topology().sinks().get(sink).name();
+    return metadata.getVersions().getSinkLogs(name);
   }
 
   private @Nullable SinkSubscription findSubscription(int sink, String name) {
@@ -136,6 +126,13 @@ public final class SubscriptionService {
             "the cursor of subscription '%s' would move back to offset %d in log %s"
                 .formatted(subscription.name(), position.offset(), position.log()));
       }
+    }
+    // A cursor of an earlier pipeline version omits the logs of the later ones.
+    if (remainingLogs.stream().anyMatch(log -> storedOffsets.getOrDefault(log, 0L) > 0)) {
+      throw new ControlException(
+          Code.CONFLICT,
+          "the cursor of subscription '%s' would move back to an earlier pipeline version"
+              .formatted(subscription.name()));
     }
     transaction.put(subscription);
     return subscription;

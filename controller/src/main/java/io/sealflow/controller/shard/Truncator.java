@@ -9,7 +9,10 @@ import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.PipelineVersion;
+import io.sealflow.protocol.metadata.PipelineVersions;
 import io.sealflow.protocol.metadata.RecordKey;
+import io.sealflow.protocol.metadata.Replacement;
 import io.sealflow.protocol.metadata.ShardPlacement;
 import io.sealflow.protocol.metadata.Truncation;
 import io.sealflow.protocol.metadata.WrittenLogRecord;
@@ -19,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * Advances the truncation offsets and trims steps and segments. Every shard keeps two whole
@@ -59,15 +63,20 @@ public final class Truncator {
 
   private void advanceOffsets() {
     Topology topology = metadata.getTopology();
-    List<ShardPlacement> placements = metadata.getShardPlacements();
+    List<ShardPlacement> placements = metadata.getActivePlacements();
+    // The next pipeline version starts at a barrier, which truncation must not pass.
     if (topology == null
         || isCommitting
-        || (placements.isEmpty() && !topology.stages().isEmpty())) {
+        || metadata.isSwitching()
+        || (placements.isEmpty() && !metadata.getVersions().getActive().stages().isEmpty())) {
       return;
     }
-    Transaction transaction = context.getStore().beginTransaction();
+    Transaction transaction = context.getStore().beginTransaction().require(Replacement.KEY);
+    shards
+        .keySet()
+        .retainAll(placements.stream().map(ShardPlacement::getKey).collect(Collectors.toSet()));
     Map<LogId, Long> limits = new HashMap<>();
-    Map<LogId, Long> committedEnds = new HashMap<>();
+    Map<LogId, Long> committedEnds = getEndsOfEarlierVersions();
     long stepLimit = metadata.getLastStep();
     for (ShardPlacement placement : placements) {
       transaction.require(placement.getKey());
@@ -90,6 +99,20 @@ public final class Truncator {
       isCommitting = true;
       context.getStore().commit(transaction, _ -> isCommitting = false);
     }
+  }
+
+  private Map<LogId, Long> getEndsOfEarlierVersions() {
+    Map<LogId, Long> ends = new HashMap<>();
+    PipelineVersions versions = metadata.getVersions();
+    for (PipelineVersion version : versions.versions()) {
+      if (!version.isActive()) {
+        versions
+            .getWrittenLogs(version)
+            .forEach(log -> ends.put(log, metadata.getWrittenLog(log).baseOffset()));
+        ends.putAll(version.getEndOffsets());
+      }
+    }
+    return ends;
   }
 
   /** Lowers {@code limits} to what the shard allows, and returns the step that it allows. */

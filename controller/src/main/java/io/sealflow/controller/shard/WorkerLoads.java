@@ -36,12 +36,12 @@ final class WorkerLoads {
   private final Map<Integer, Double> ownShares = new HashMap<>();
   private final Map<Integer, Double> peerShares = new HashMap<>();
 
-  WorkerLoads(LeaderContext context, ShardReports reports) {
+  WorkerLoads(LeaderContext context, ShardReports reports, List<ShardPlacement> countedPlacements) {
     metadata = context.getMetadata();
     this.reports = reports;
     eligibleWorkers =
         metadata.getNodes().stream().filter(node -> node.isEligibleFor(NodeRole.WORKER)).toList();
-    for (ShardPlacement placement : metadata.getShardPlacements()) {
+    for (ShardPlacement placement : countedPlacements) {
       placement.nodes().forEach(nodeId -> addReplicas(placement.stage(), nodeId, 1));
       for (ShardReports.Report report : reports.getReports(placement)) {
         ownShares.merge(report.nodeId(), report.busyShare(), Double::sum);

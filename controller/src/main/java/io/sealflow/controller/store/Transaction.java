@@ -4,6 +4,7 @@ import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.MetadataDelta;
 import io.sealflow.protocol.metadata.MetadataRecord;
 import io.sealflow.protocol.metadata.RecordKey;
+import io.sealflow.protocol.metadata.Replacement;
 import io.sealflow.protocol.seal.SealStep;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -50,10 +51,10 @@ public final class Transaction {
     return require(key);
   }
 
-  /** Adds the next seal step. */
+  /** Adds the next seal step, unless a replacement pauses the steps meanwhile. */
   public Transaction addStep(List<SealStep.SourceAdvance> advances) {
     step = new SealStep(metadata.getLastStep() + 1, advances);
-    return requireLastStep();
+    return require(Replacement.KEY).requireLastStep();
   }
 
   /** Deletes the steps up to {@code lastTrimmedStep}. */

@@ -11,7 +11,6 @@ import io.sealflow.gateway.format.ParsedRows.Rejection;
 import io.sealflow.gateway.format.RecordInput;
 import io.sealflow.gateway.http.ProducerSessions.Mode;
 import io.sealflow.model.text.ValueText;
-import io.sealflow.protocol.metadata.Deployment;
 import io.sealflow.protocol.seal.KeyRange;
 import io.sealflow.protocol.seal.SealKey;
 import io.sealflow.protocol.seal.SealMap;
@@ -37,7 +36,6 @@ final class ProducerEndpoints {
 
   private final SealflowClient client;
   private final ProducerSessions sessions;
-  private volatile @Nullable Deployment deployment;
 
   ProducerEndpoints(SealflowClient client) {
     this.client = client;
@@ -92,6 +90,7 @@ final class ProducerEndpoints {
               + " pass next_sequence of the previous response, or of a GET of the producer");
     }
     List<ParsedRows> batches = parseBody(request, source);
+    sessions.endOutdatedSession(source, name);
     sessions.runTask(
         sourceName,
         name,
@@ -128,13 +127,12 @@ final class ProducerEndpoints {
                     404, "NOT_FOUND", "the pipeline has no source '" + sourceName + "'"));
   }
 
+  /** The local copy of the metadata follows replacements, and outlasts an outage of the leader. */
   private Topology getTopology() {
-    Deployment known = deployment;
-    if (known == null) {
-      known = client.getAdminClient().getStatus().join().requireDeployment();
-      deployment = known;
-    }
-    return known.topology();
+    Topology known = client.submit(() -> client.getMetadata().getTopology()).join();
+    return known != null
+        ? known
+        : client.getAdminClient().getStatus().join().requireDeployment().topology();
   }
 
   private static List<ParsedRows> parseBody(Request request, Source source) throws IOException {

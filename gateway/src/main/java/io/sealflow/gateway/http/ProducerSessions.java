@@ -4,6 +4,7 @@ import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerException;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.SealflowClient;
+import io.sealflow.protocol.topology.Source;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -60,8 +61,26 @@ final class ProducerSessions {
             .scheduleWithFixedDelay(this::endIdleSessions, 1, 1, TimeUnit.SECONDS);
   }
 
+  /** Ends a held session that was opened before a replacement changed the source's fields. */
+  void endOutdatedSession(Source source, String name) {
+    Session session = acquireSession(createOptions(source.name(), name));
+    session.lock.lock();
+    try {
+      if (session.producer != null && !session.producer.getSchema().equals(source.schema())) {
+        session.end();
+      }
+    } finally {
+      session.lock.unlock();
+      releaseSession(session);
+    }
+  }
+
+  private static ProducerOptions createOptions(String source, String name) {
+    return ProducerOptions.of(source, name).withTimeout(OUTCOME_TIMEOUT);
+  }
+
   void runTask(String source, String name, Mode mode, Task task) throws IOException {
-    ProducerOptions options = ProducerOptions.of(source, name).withTimeout(OUTCOME_TIMEOUT);
+    ProducerOptions options = createOptions(source, name);
     Session session = acquireSession(options);
     session.lock.lock();
     try {

@@ -25,6 +25,7 @@ final class StatusEndpoints {
   private final AdminClient admin;
   private final Function<Bundle, Analysis> analyzer;
   private @Nullable Analysis analysis;
+  private String analyzedFingerprint = "";
 
   StatusEndpoints(AdminClient admin, Function<Bundle, Analysis> analyzer) {
     this.admin = admin;
@@ -54,10 +55,10 @@ final class StatusEndpoints {
     request.sendJson(200, LiveStatus.create(cluster, getAnalysis(deployment), sources));
   }
 
-  /** A cluster's deployment never changes. */
   private synchronized Analysis getAnalysis(Deployment deployment) {
-    if (analysis == null) {
+    if (analysis == null || !deployment.fingerprint().equals(analyzedFingerprint)) {
       analysis = analyzer.apply(admin.downloadBundle(deployment).join());
+      analyzedFingerprint = deployment.fingerprint();
     }
     return analysis;
   }

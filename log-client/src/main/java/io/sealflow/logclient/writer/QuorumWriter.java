@@ -54,7 +54,7 @@ public final class QuorumWriter implements LogWriter {
   private final long writerId;
   private Phase phase = Phase.OPENING;
   private @Nullable LogDescription description;
-  private WriteWindow window = new WriteWindow(0, ProducerState.INITIAL);
+  private WriteWindow window = new WriteWindow(0, ProducerState.INITIAL, null);
   private @Nullable UnclosedMarkTracker marks;
 
   /** The leader's wall clock minus this process's monotonic time. */
@@ -237,7 +237,12 @@ public final class QuorumWriter implements LogWriter {
   }
 
   private void handleOpened(OpenedSegment opened) {
-    window = new WriteWindow(opened.segment().startOffset(), opened.startState());
+    Source source = requireNonNull(description).source();
+    window =
+        new WriteWindow(
+            opened.segment().startOffset(),
+            opened.startState(),
+            source == null ? null : source.seal());
     writers.addWriter(getLog(), this);
     enterSegment(opened.segment());
     marks = new UnclosedMarkTracker(writers, getLog(), window);

@@ -4,8 +4,10 @@ import io.sealflow.protocol.log.EntrySizes;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.log.ProducerState;
 import io.sealflow.protocol.seal.SealMap;
+import io.sealflow.protocol.topology.SealSpec;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A writer's entries that have an offset but are not yet committed. */
 final class WriteWindow {
@@ -13,11 +15,13 @@ final class WriteWindow {
   private static final long MAX_BYTES = 4 << 20;
 
   private final List<LogEntry> entries = new ArrayList<>();
+  private final @Nullable SealSpec seal;
   private long committedOffset;
   private ProducerState committedState;
   private long byteCount;
 
-  WriteWindow(long startOffset, ProducerState startState) {
+  WriteWindow(long startOffset, ProducerState startState, @Nullable SealSpec seal) {
+    this.seal = seal;
     committedOffset = startOffset;
     committedState = startState;
   }
@@ -35,7 +39,7 @@ final class WriteWindow {
     }
     List<LogEntry> committed = entries.subList(0, (int) (offset - committedOffset));
     for (LogEntry entry : committed) {
-      committedState = committedState.apply(entry);
+      committedState = committedState.apply(entry, seal);
       byteCount -= EntrySizes.estimateBytes(entry);
     }
     committed.clear();

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The leader's view of the cluster.
  *
  * @param missingNodes the names of declared nodes that have never registered
+ * @param placements those of the active pipeline version
  * @param sources by source index; empty before deployment
  */
 public record ClusterStatus(
@@ -29,6 +30,13 @@ public record ClusterStatus(
       throw new ControlException(ControlException.Code.NOT_DEPLOYED, "no pipeline is deployed");
     }
     return deployment;
+  }
+
+  /** Returns whether the pipeline has stages, and its shards are not placed yet. */
+  public boolean isAwaitingPlacement() {
+    return placements.isEmpty()
+        && deployment != null
+        && deployment.topology().sinks().stream().anyMatch(sink -> !sink.outputs().isEmpty());
   }
 
   /** A node and what it holds. A draining node that holds nothing can be switched off. */

@@ -30,6 +30,11 @@ public interface CompiledPipeline {
     return this;
   }
 
+  /** Returns whether {@code output} belongs to a sink of this or of an earlier version. */
+  default boolean isSinkOutput(int output) {
+    return getTopology().sinks().stream().anyMatch(sink -> sink.outputs().contains(output));
+  }
+
   FeedEvaluator createEvaluator(LogGroup origin);
 
   StageEngine createEngine(int stage, int shard, StageEngine.Context context);

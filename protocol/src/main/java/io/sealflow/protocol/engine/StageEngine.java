@@ -38,6 +38,10 @@ public interface StageEngine extends AutoCloseable {
     public Context(Emitter emitter, Disk spillDirectory, MemoryBudget memoryBudget) {
       this(emitter, spillDirectory, memoryBudget, CallbackPolicy.UNLIMITED);
     }
+
+    public Context withEmitter(Emitter newEmitter) {
+      return new Context(newEmitter, spillDirectory, memoryBudget, callbackPolicy);
+    }
   }
 
   /**

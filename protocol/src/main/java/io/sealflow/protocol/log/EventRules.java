@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
+import io.sealflow.api.Schema;
 import io.sealflow.protocol.batch.CanonicalValues;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.seal.SealMap;
@@ -22,6 +23,13 @@ public final class EventRules {
   /** Returns whether {@code field} has a minimum or a maximum. */
   public static boolean hasBounds(Field field) {
     return field.min() != null || field.max() != null;
+  }
+
+  /** Returns whether the first {@code count} fields exist and include every required one. */
+  public static boolean coversRequiredFields(Schema schema, int count) {
+    return count == schema.size()
+        || (count < schema.size()
+            && schema.fields().subList(count, schema.size()).stream().allMatch(Field::optional));
   }
 
   /** Returns the first row from {@code fromRow} that violates {@code field}, or {@code toRow}. */

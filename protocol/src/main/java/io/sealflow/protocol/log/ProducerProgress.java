@@ -14,6 +14,7 @@ import java.util.List;
  * @param epoch the epoch of the latest writer that this node knows
  * @param lastContactNanos the monotonic time of the last message of that writer, or {@link
  *     #NEVER_HEARD}. A live writer sends one at least every 250 ms, also under backpressure.
+ * @param eventTimes covers the entries below {@code storedOffset}
  */
 public record ProducerProgress(
     LogId log,
@@ -22,7 +23,8 @@ public record ProducerProgress(
     long committedOffset,
     long storedOffset,
     long epoch,
-    long lastContactNanos) {
+    long lastContactNanos,
+    EventTimeBound eventTimes) {
   public static final long NEVER_HEARD = Long.MIN_VALUE;
 
   /** The progress of the producer logs that one ingest node stores. */

@@ -1,8 +1,10 @@
 package io.sealflow.protocol.log;
 
 import io.sealflow.protocol.seal.SealMap;
+import io.sealflow.protocol.topology.SealSpec;
 import io.sealflow.protocol.wire.SinceRevision;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a prefix of a producer's log implies for later entries. It outlives truncation.
@@ -14,13 +16,15 @@ import java.util.Objects;
  * @param refused the sequence numbers of refused events
  * @param skipped the sequence numbers below {@code lastSequence} that no event has used
  * @param digests of the saved events; the latest ones may have none yet
+ * @param eventTimes covers the events of the log, those of earlier names included
  */
 public record ProducerState(
     long lastSequence,
     SealMap marks,
     SequenceRanges refused,
     SequenceRanges skipped,
-    @SinceRevision(2) EventDigests digests) {
+    @SinceRevision(2) EventDigests digests,
+    @SinceRevision(2) EventTimeBound eventTimes) {
   public static final long NO_SEQUENCE = -1;
   public static final int MAX_REFUSED_RANGES = 256;
 
@@ -34,13 +38,23 @@ public record ProducerState(
           SealMap.EMPTY,
           SequenceRanges.EMPTY,
           SequenceRanges.EMPTY,
-          EventDigests.EMPTY);
+          EventDigests.EMPTY,
+          EventTimeBound.EMPTY);
 
   public ProducerState {
+    eventTimes =
+        Objects.requireNonNullElse(
+            eventTimes,
+            lastSequence == NO_SEQUENCE ? EventTimeBound.EMPTY : EventTimeBound.UNKNOWN);
     digests = Objects.requireNonNullElse(digests, EventDigests.EMPTY);
   }
 
-  /** Returns the state after {@code entry}. */
+  /** Returns the state after {@code entry} of a source with {@code seal}. */
+  public ProducerState apply(LogEntry entry, @Nullable SealSpec seal) {
+    return apply(entry).addEventTimes(eventTimes.addEntry(entry, seal));
+  }
+
+  /** Returns the state after {@code entry}, apart from its event times. */
   public ProducerState apply(LogEntry entry) {
     if (entry instanceof LogEntry.Mark mark) {
       return addMarks(mark.region());
@@ -55,11 +69,12 @@ public record ProducerState(
               MAX_REFUSED_RANGES,
               events.lastSequence() - RECENT_SEQUENCE_COUNT + 1),
           skipped.addRanges(events.skippedRanges(), 2, MAX_SKIPPED_RANGES, Long.MAX_VALUE),
-          digests);
+          digests,
+          eventTimes);
     }
     if (entry instanceof LogEntry.Digests added) {
       return new ProducerState(
-          lastSequence, marks, refused, skipped, digests.append(added.points()));
+          lastSequence, marks, refused, skipped, digests.append(added.points()), eventTimes);
     }
     return this;
   }
@@ -69,11 +84,20 @@ public record ProducerState(
   }
 
   public ProducerState withMarks(SealMap newMarks) {
-    return new ProducerState(lastSequence, newMarks, refused, skipped, digests);
+    return new ProducerState(lastSequence, newMarks, refused, skipped, digests, eventTimes);
+  }
+
+  /** Returns this state with event times that also cover {@code bound}. */
+  public ProducerState addEventTimes(EventTimeBound bound) {
+    EventTimeBound union = eventTimes.union(bound);
+    return union.equals(eventTimes)
+        ? this
+        : new ProducerState(lastSequence, marks, refused, skipped, digests, union);
   }
 
   /** Returns what is kept of a name that no longer has a log. */
   public ProducerState retire() {
-    return new ProducerState(lastSequence, SealMap.EMPTY, refused, skipped, digests.truncate());
+    return new ProducerState(
+        lastSequence, SealMap.EMPTY, refused, skipped, digests.truncate(), EventTimeBound.EMPTY);
   }
 }

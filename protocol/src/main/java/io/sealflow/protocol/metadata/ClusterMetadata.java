@@ -151,7 +151,11 @@ public final class ClusterMetadata {
 
   /** Decodes the deployed bundle. It is available on nodes as soon as the topology is. */
   public Bundle decodeBundle() {
-    Deployment deployment = Objects.requireNonNull(getDeployment(), "no pipeline is deployed");
+    return decodeBundle(Objects.requireNonNull(getDeployment(), "no pipeline is deployed"));
+  }
+
+  /** Decodes the bundle of the active version, or of the unfinished {@link Replacement}. */
+  public Bundle decodeBundle(Deployment deployment) {
     List<BundleChunk> chunks = new ArrayList<>();
     for (int index = 0; index < deployment.chunkCount(); index++) {
       RecordKey key = BundleChunk.getKey(deployment.fingerprint(), index);
@@ -198,6 +202,13 @@ public final class ClusterMetadata {
     return placement == null ? List.of() : placement.nodes();
   }
 
+  /** Returns the placements of the active version's shards. */
+  public List<ShardPlacement> getActivePlacements() {
+    int firstStage = getDeployment() == null ? 0 : getVersions().getActive().stages().start();
+    return getRange(Kind.SHARD_PLACEMENT, firstStage, Integer.MAX_VALUE, ShardPlacement.class);
+  }
+
+  /** Returns the placements of all versions. An earlier one's stay while it has output to store. */
   public List<ShardPlacement> getShardPlacements() {
     return getRecords(Kind.SHARD_PLACEMENT, ShardPlacement.class);
   }

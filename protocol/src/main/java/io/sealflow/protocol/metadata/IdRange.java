@@ -1,14 +1,12 @@
 package io.sealflow.protocol.metadata;
 
-import java.util.stream.IntStream;
-
 /** The ids from {@code start} to {@code end - 1}. */
 public record IdRange(int start, int end) {
   public boolean contains(int id) {
     return id >= start && id < end;
   }
 
-  public IntStream streamIds() {
-    return IntStream.range(start, end);
+  public boolean isEmpty() {
+    return start == end;
   }
 }

@@ -20,4 +20,22 @@ public final class LogAccess {
         && topology != null
         && principal.canProduce(topology.sources().get(producer.source()).name(), producer.name());
   }
+
+  /**
+   * Returns whether {@code log} belongs to a pipeline version whose output is final, so that no
+   * writer may open it. A transaction that relies on false must require {@link Replacement#KEY}.
+   */
+  public static boolean isFinal(LogId log, ClusterMetadata metadata) {
+    Replacement replacement = metadata.getReplacement();
+    LogGroup group = log.group();
+    if (replacement == null || group.kind() == LogGroup.Kind.SOURCE) {
+      return false;
+    }
+    PipelineVersion writable =
+        replacement.phase() == Replacement.Phase.CHECKPOINTING
+            ? replacement.version()
+            : metadata.getVersions().getActive();
+    return group.index()
+        < (group.kind() == LogGroup.Kind.CUTS ? writable.stages() : writable.outputs()).start();
+  }
 }

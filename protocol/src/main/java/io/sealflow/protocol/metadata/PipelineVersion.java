@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param fingerprint that of the version's bundle
  * @param sources the id of each source of the version's plan
  * @param sinks the version's sinks, with the ids of its outputs
+ * @param lastEventTimes by source name, a time that no event before {@code start} exceeds; absent
+ *     if the source has no such event
  * @param outputEnds the end of each of the version's output logs; empty while it is active
  */
 public record PipelineVersion(
@@ -28,6 +30,7 @@ public record PipelineVersion(
     List<Integer> sources,
     List<Sink> sinks,
     Barrier start,
+    Map<String, Long> lastEventTimes,
     List<LogEnd> outputEnds)
     implements MetadataRecord {
   /** A version passes through the states in this order. */
@@ -62,13 +65,33 @@ public record PipelineVersion(
     return outputEnds.stream().collect(Collectors.toMap(LogEnd::log, LogEnd::offset));
   }
 
-  public PipelineVersion withStart(Barrier barrier) {
+  public PipelineVersion withStart(Barrier barrier, Map<String, Long> eventTimes) {
     return new PipelineVersion(
-        number, fingerprint, state, stages, feeds, outputs, sources, sinks, barrier, outputEnds);
+        number,
+        fingerprint,
+        state,
+        stages,
+        feeds,
+        outputs,
+        sources,
+        sinks,
+        barrier,
+        eventTimes,
+        outputEnds);
   }
 
   public PipelineVersion withState(State newState, List<LogEnd> ends) {
     return new PipelineVersion(
-        number, fingerprint, newState, stages, feeds, outputs, sources, sinks, start, ends);
+        number,
+        fingerprint,
+        newState,
+        stages,
+        feeds,
+        outputs,
+        sources,
+        sinks,
+        start,
+        lastEventTimes,
+        ends);
   }
 }

@@ -3,9 +3,11 @@ package io.sealflow.protocol.metadata;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.topology.Sink;
+import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -30,6 +32,7 @@ public record PipelineVersions(Topology topology, List<PipelineVersion> versions
                 IntStream.range(0, topology.sources().size()).boxed().toList(),
                 topology.sinks(),
                 Barrier.ORIGIN,
+                Map.of(),
                 List.of())));
   }
 
@@ -50,11 +53,31 @@ public record PipelineVersions(Topology topology, List<PipelineVersion> versions
     throw new IllegalArgumentException("no pipeline version has the stage " + stage);
   }
 
+  /**
+   * Returns the logs that the shards of {@code version} write to ingest nodes, and its cut logs.
+   */
+  public List<LogId> getWrittenLogs(PipelineVersion version) {
+    List<LogId> logs = new ArrayList<>();
+    for (int id = version.stages().start(); id < version.stages().end(); id++) {
+      Stage stage = topology.stages().get(id);
+      if (stage.mode().readsCuts()) {
+        logs.add(new LogGroup(LogGroup.Kind.CUTS, id).getLog(0));
+      } else if (stage.mode().hasWrittenOutputs()) {
+        logs.addAll(getOutputLogs(stage.outputs()));
+      }
+    }
+    return logs;
+  }
+
   /** Returns the logs of a sink in {@code version}, by output and shard; empty if it has none. */
   public List<LogId> getSinkLogs(PipelineVersion version, String sinkName) {
     Sink sink = version.findSink(sinkName);
+    return sink == null ? List.of() : getOutputLogs(sink.outputs());
+  }
+
+  private List<LogId> getOutputLogs(List<Integer> outputs) {
     List<LogId> logs = new ArrayList<>();
-    for (int output : sink == null ? List.<Integer>of() : sink.outputs()) {
+    for (int output : outputs) {
       int shardCount = topology.stages().get(topology.outputs().get(output).stage()).shardCount();
       for (int shard = 0; shard < shardCount; shard++) {
         logs.add(new LogGroup(LogGroup.Kind.OUTPUT, output).getLog(shard));

@@ -18,6 +18,7 @@ import java.util.Map;
 public record Replacement(
     long id,
     Phase phase,
+    Timeout timeout,
     Deployment deployment,
     PipelineVersion version,
     Map<String, ComponentStart> components,
@@ -26,6 +27,13 @@ public record Replacement(
     String cancelReason)
     implements MetadataRecord {
   public static final RecordKey KEY = RecordKey.of(RecordKey.Kind.REPLACEMENT, 0, 0);
+
+  /**
+   * The limit of the phases that {@link Phase#isSwitching switch}, together.
+   *
+   * @param startMillis the wall clock time at which they began; 0 before that
+   */
+  public record Timeout(long durationMillis, long startMillis) {}
 
   /** The phases in their order. CANCELLED can follow any phase before ACTIVATED. */
   public enum Phase {
@@ -55,23 +63,53 @@ public record Replacement(
     return KEY;
   }
 
+  public Replacement withPause(long wallClockMillis) {
+    Timeout started = new Timeout(timeout.durationMillis, wallClockMillis);
+    return new Replacement(
+        id,
+        Phase.PAUSING,
+        started,
+        deployment,
+        version,
+        components,
+        barrier,
+        outputEnds,
+        cancelReason);
+  }
+
   public Replacement withPhase(Phase newPhase) {
     return new Replacement(
-        id, newPhase, deployment, version, components, barrier, outputEnds, cancelReason);
+        id, newPhase, timeout, deployment, version, components, barrier, outputEnds, cancelReason);
   }
 
   public Replacement withBarrier(Barrier newBarrier) {
     return new Replacement(
-        id, Phase.DRAINING, deployment, version, components, newBarrier, outputEnds, cancelReason);
+        id,
+        Phase.DRAINING,
+        timeout,
+        deployment,
+        version,
+        components,
+        newBarrier,
+        outputEnds,
+        cancelReason);
   }
 
   public Replacement withOutputEnds(List<LogEnd> ends) {
     return new Replacement(
-        id, Phase.CHECKPOINTING, deployment, version, components, barrier, ends, cancelReason);
+        id,
+        Phase.CHECKPOINTING,
+        timeout,
+        deployment,
+        version,
+        components,
+        barrier,
+        ends,
+        cancelReason);
   }
 
   public Replacement withCancelReason(String reason) {
     return new Replacement(
-        id, Phase.CANCELLED, deployment, version, components, barrier, outputEnds, reason);
+        id, Phase.CANCELLED, timeout, deployment, version, components, barrier, outputEnds, reason);
   }
 }

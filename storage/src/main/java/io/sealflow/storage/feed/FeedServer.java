@@ -55,6 +55,7 @@ public final class FeedServer {
   private final Map<Peer, ReaderSession> sessions = new LinkedHashMap<>();
   private final ReadScheduler scheduler;
   private final Queue<ReaderSession> unflushedSessions = new ArrayDeque<>();
+  private @Nullable CompiledPipeline servedPipeline;
   private long tick;
   private long passTick;
   private long yieldNanos;
@@ -71,7 +72,7 @@ public final class FeedServer {
   /**
    * Starts serving.
    *
-   * @param pipelineSupplier returns null until a pipeline is deployed
+   * @param pipelineSupplier returns the active pipeline version, or null while there is none
    */
   public FeedServer(
       NodeContext context,
@@ -89,11 +90,8 @@ public final class FeedServer {
   }
 
   private void onPoll(Peer reader, Poll poll) {
-    CompiledPipeline pipeline = pipelineSupplier.get();
     ReaderSession session = sessions.computeIfAbsent(reader, ReaderSession::new);
-    hasStreamChanges |=
-        session.onPoll(
-            poll, pipeline == null ? null : pipeline.getTopology(), loop.getMonotonicNanos());
+    hasStreamChanges |= session.onPoll(poll, pipelineSupplier.get(), loop.getMonotonicNanos());
     session.announcePeriod(periodMillis);
     if (scheduler.onDemandChanged() && !isPassRunning) {
       isPassRunning = true;
@@ -222,6 +220,13 @@ public final class FeedServer {
 
   /** Begins the next read or ends the pass. The scheduler's streams change only between reads. */
   private void beginDelivery() {
+    CompiledPipeline pipeline = pipelineSupplier.get();
+    if (pipeline != null && !pipeline.equals(servedPipeline)) {
+      servedPipeline = pipeline;
+      sessions.values().forEach(session -> session.closeForeignStreams(pipeline));
+      hasStreamChanges = true;
+      isPassDue = true;
+    }
     if (isPassDue) {
       isPassDue = false;
       if (hasStreamChanges) {
@@ -229,7 +234,6 @@ public final class FeedServer {
       }
       scheduler.beginPeriod(tick * TICK_MILLIS);
     }
-    CompiledPipeline pipeline = pipelineSupplier.get();
     SharedRead read = scheduler.selectRead();
     isPassRunning = pipeline != null && read != null;
     if ((flushTick != passTick && !scheduler.hasCurrentReads())

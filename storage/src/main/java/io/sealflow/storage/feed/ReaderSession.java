@@ -1,5 +1,6 @@
 package io.sealflow.storage.feed;
 
+import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.feed.FeedMessages;
 import io.sealflow.protocol.feed.FeedMessages.Demand;
@@ -9,7 +10,6 @@ import io.sealflow.protocol.feed.FeedMessages.Status;
 import io.sealflow.protocol.feed.FeedMessages.StreamStatus;
 import io.sealflow.protocol.feed.FeedView;
 import io.sealflow.protocol.id.LogGroup;
-import io.sealflow.protocol.topology.Topology;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.Principal;
 import java.time.Duration;
@@ -65,13 +65,13 @@ final class ReaderSession {
   }
 
   /** Returns whether the set of streams may have changed. */
-  boolean onPoll(Poll poll, @Nullable Topology topology, long nowNanos) {
+  boolean onPoll(Poll poll, @Nullable CompiledPipeline pipeline, long nowNanos) {
     int previousCount = streams.size();
     serverCount = poll.serverCount();
     lastPollNanos = nowNanos;
     unansweredPoll = poll;
     for (OpenStream open : poll.opens()) {
-      if (topology != null && isPermitted(open, topology)) {
+      if (pipeline != null && isPermitted(open, pipeline)) {
         streams.putIfAbsent(open.streamId(), new ServedStream(this, open, findProgress(open)));
       }
     }
@@ -146,12 +146,22 @@ final class ReaderSession {
     unansweredPoll = null;
   }
 
+  /** Forgets the streams of feeds that {@code pipeline} lacks, which belong to another version. */
+  void closeForeignStreams(CompiledPipeline pipeline) {
+    streams.values().removeIf(stream -> !canEvaluate(stream.getView(), pipeline));
+  }
+
+  private static boolean canEvaluate(FeedView view, CompiledPipeline pipeline) {
+    return !(view instanceof FeedView.Rows rows) || pipeline.hasFeed(rows.feed());
+  }
+
   /** Clients may read only the entries of sinks. */
-  private boolean isPermitted(OpenStream open, Topology topology) {
+  private boolean isPermitted(OpenStream open, CompiledPipeline pipeline) {
     LogGroup group = open.start().group();
-    return reader.getPrincipal().hasRole(Principal.Role.NODE)
+    return (reader.getPrincipal().hasRole(Principal.Role.NODE)
+            && canEvaluate(open.view(), pipeline))
         || (open.view() instanceof FeedView.Entries
             && group.kind() == LogGroup.Kind.OUTPUT
-            && topology.sinks().stream().anyMatch(sink -> sink.outputs().contains(group.index())));
+            && pipeline.isSinkOutput(group.index()));
   }
 }

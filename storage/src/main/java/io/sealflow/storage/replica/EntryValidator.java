@@ -105,11 +105,12 @@ final class EntryValidator {
   }
 
   private static @Nullable String findSchemaViolation(Schema schema, EncodedBatch batch) {
-    if (batch.getColumnCount() != schema.size()) {
+    // A producer that opened before a replacement does not send the optional fields that it added.
+    if (!EventRules.coversRequiredFields(schema, batch.getColumnCount())) {
       return "the batch has %d columns, but the source has %d fields"
           .formatted(batch.getColumnCount(), schema.size());
     }
-    for (int index = 0; index < schema.size(); index++) {
+    for (int index = 0; index < batch.getColumnCount(); index++) {
       Field field = schema.getField(index);
       if (batch.getType(index) != field.type()) {
         return "field '%s' is %s, but its column is %s"

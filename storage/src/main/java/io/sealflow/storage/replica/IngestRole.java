@@ -1,7 +1,5 @@
 package io.sealflow.storage.replica;
 
-import static java.util.Objects.requireNonNull;
-
 import io.sealflow.logclient.control.ControllerClient;
 import io.sealflow.protocol.control.NodeLoad;
 import io.sealflow.protocol.env.Metrics;
@@ -25,7 +23,6 @@ import io.sealflow.protocol.metadata.MetadataRecord;
 import io.sealflow.protocol.metadata.NodeRecord;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.WrittenLogRecord;
-import io.sealflow.protocol.topology.Source;
 import io.sealflow.storage.journal.Journal;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -120,7 +117,8 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
               replica.getCommittedOffset(),
               tail == null ? record.baseOffset() : tail.getOffset(),
               record.segments().getLast().epoch(),
-              appendHandler.getLastContactNanos(replica.log)));
+              appendHandler.getLastContactNanos(replica.log),
+              (tail == null ? record.baseState() : tail.getState()).eventTimes()));
     }
     return progress;
   }
@@ -175,11 +173,7 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
           || (!isStored && record.segments().stream().allMatch(s -> s.indexOfNode(nodeId) < 0))) {
         return null;
       }
-      Source source =
-          isProducerLog
-              ? requireNonNull(metadata.getTopology()).sources().get(log.group().index())
-              : null;
-      replica = new LogReplica(log, nodeId, journal, metadata, source);
+      replica = new LogReplica(log, nodeId, journal, metadata);
       replica.applyRecord(metadata.getWrittenLog(log));
       replicas.set(log, replica);
       sortedReplicas.add(replica);

@@ -14,7 +14,6 @@ import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.log.WrittenLog.Segment;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.seal.SealMap;
-import io.sealflow.protocol.topology.Source;
 import io.sealflow.protocol.wire.RecordCodec;
 import io.sealflow.protocol.wire.SinceRevision;
 import io.sealflow.storage.journal.Journal;
@@ -49,7 +48,6 @@ final class LogReplica {
   private final int nodeId;
   private final Journal journal;
   private final ClusterMetadata metadata;
-  private final @Nullable Source source;
 
   /** By segment number, the offset below which none of the segment's entries is missing. */
   private final Map<Long, Long> verifiedOffsets = new HashMap<>();
@@ -70,13 +68,12 @@ final class LogReplica {
   /** The longest tail of this epoch before a roll or the loss of an entry, or 0. */
   private long longestTailOffset;
 
-  LogReplica(
-      LogId log, int nodeId, Journal journal, ClusterMetadata metadata, @Nullable Source source) {
+  LogReplica(LogId log, int nodeId, Journal journal, ClusterMetadata metadata) {
     this.metadata = metadata;
     this.log = log;
     this.nodeId = nodeId;
     this.journal = journal;
-    this.source = source;
+
     record = WrittenLog.createEmpty(log);
   }
 
@@ -244,8 +241,7 @@ final class LogReplica {
     if (tail != null && offset >= tail.getCheckpointOffset() && offset < tail.getOffset()) {
       longestTailOffset = Math.max(longestTailOffset, tail.getOffset());
       Checkpoint checkpoint = tail.getCheckpoint();
-      tail =
-          new SegmentTail(log, tail.segment, nodeId, record.baseState(), journal, metadata, source);
+      tail = new SegmentTail(log, tail.segment, nodeId, record.baseState(), journal, metadata);
       tail.restoreCheckpoint(checkpoint);
       tail.advanceOverStoredEntries();
     }
@@ -330,7 +326,7 @@ final class LogReplica {
 
   private SegmentTail loadTail(Segment segment) {
     SegmentTail loaded =
-        new SegmentTail(log, segment, nodeId, record.baseState(), journal, metadata, source);
+        new SegmentTail(log, segment, nodeId, record.baseState(), journal, metadata);
     byte[] attachment = journal.getAttachment(log);
     if (attachment != null) {
       loaded.restoreCheckpoint(decodeCheckpoint(attachment));

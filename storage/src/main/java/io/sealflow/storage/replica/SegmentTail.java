@@ -1,5 +1,8 @@
 package io.sealflow.storage.replica;
 
+import static java.util.Objects.requireNonNull;
+
+import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.log.LogMessages.Checkpoint;
@@ -46,7 +49,6 @@ final class SegmentTail {
   private final Journal journal;
   private final ClusterMetadata metadata;
   private final MarkPruner pruner = new MarkPruner();
-  private final @Nullable Source source;
 
   private @Nullable UncommittedEntry firstUncommitted;
   private @Nullable UncommittedEntry lastUncommitted;
@@ -65,13 +67,12 @@ final class SegmentTail {
       int nodeId,
       ProducerState startState,
       Journal journal,
-      ClusterMetadata metadata,
-      @Nullable Source source) {
+      ClusterMetadata metadata) {
     this.log = log;
     this.segment = segment;
     this.journal = journal;
     this.metadata = metadata;
-    this.source = source;
+
     segmentNumber = segment.number();
     epoch = segment.epoch();
     startOffset = segment.startOffset();
@@ -125,7 +126,7 @@ final class SegmentTail {
       if (entry instanceof LogEntry.Mark) {
         marksOffset = checkpointOffset;
       }
-      checkpointState = checkpointState.apply(entry);
+      checkpointState = checkpointState.apply(entry).addEventTimes(tailState.eventTimes());
     }
   }
 
@@ -186,7 +187,14 @@ final class SegmentTail {
     SourceClosure closure = metadata.getClosure(log);
     // An entry that a step has awaited precedes the closing of its own partitions.
     SealMap closed = offset >= closure.getOffset(log.index()) ? closure.region() : SealMap.EMPTY;
-    return EntryValidator.findViolation(source, tailState, closed, entry);
+    return EntryValidator.findViolation(findSource(), tailState, closed, entry);
+  }
+
+  /** Returns null unless this is a producer's log. A replacement can add fields to its source. */
+  private @Nullable Source findSource() {
+    return log.group().kind() == LogGroup.Kind.SOURCE
+        ? requireNonNull(metadata.getTopology()).sources().get(log.group().index())
+        : null;
   }
 
   private void pruneMarks() {
@@ -201,7 +209,8 @@ final class SegmentTail {
   private boolean acceptEntry(LogEntry entry) {
     violation = findViolation(tailOffset, entry);
     if (violation == null) {
-      tailState = tailState.apply(entry);
+      Source source = findSource();
+      tailState = tailState.apply(entry, source == null ? null : source.seal());
       if (entry instanceof LogEntry.Mark) {
         pruneMarks();
       }

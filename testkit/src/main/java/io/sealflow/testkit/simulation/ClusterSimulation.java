@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,15 +38,20 @@ final class ClusterSimulation {
   private final FaultInjector faults;
   private final QuorumMonitor quorums;
   private final TruncationMonitor truncations = new TruncationMonitor();
+  private final List<Consumer<MetadataChange>> metadataListeners = new ArrayList<>();
 
   ClusterSimulation(Simulation simulation, SimulatedPipeline pipeline) {
+    this(simulation, new PipelineCache(), pipeline);
+  }
+
+  ClusterSimulation(Simulation simulation, PipelineCache pipelines, SimulatedPipeline pipeline) {
     this.simulation = simulation;
     this.pipeline = pipeline;
     LOGGER.debug("Pipeline {}", pipeline.variant());
     inputs = Workload.createInputs(pipeline, simulation.getRandom());
     quorums = new QuorumMonitor(simulation);
     boolean isOverloaded = simulation.getRandom().nextInt(10) == 0;
-    cluster = new SimulatedCluster(simulation, pipeline, isOverloaded, this::observeMetadata);
+    cluster = new SimulatedCluster(simulation, pipelines, isOverloaded, this::observeMetadata);
     workload = new Workload(simulation, cluster, inputs, isOverloaded);
     checker = new DeliveryChecker(pipeline, inputs);
     faults = new FaultInjector(simulation, cluster, workload);
@@ -79,6 +85,24 @@ final class ClusterSimulation {
     return workload;
   }
 
+  FaultInjector getFaults() {
+    return faults;
+  }
+
+  /** Calls {@code listener} for every change on every node. */
+  void addMetadataListener(Consumer<MetadataChange> listener) {
+    metadataListeners.add(listener);
+  }
+
+  /** Reads a sink of the drained pipeline with a new consumer. */
+  SinkReader readSinkToEnd(String sink) {
+    List<LogPosition> ends =
+        waitFor("the drain", workload.getAdmin().waitUntilDrained(PROGRESS_TIMEOUT.dividedBy(2)));
+    SinkReader reader = new SinkReader(simulation, cluster, List.of(sink), "last", checker);
+    waitUntil("the end of " + sink, () -> reader.hasReached(ends));
+    return reader;
+  }
+
   /** Deploys the pipeline, and starts its consumers and producers. */
   void startPipeline() {
     waitFor("the start", workload.getAdmin().waitUntilReady(PROGRESS_TIMEOUT));
@@ -107,7 +131,7 @@ final class ClusterSimulation {
     checkReplicas();
   }
 
-  private void runFaultRound(boolean losesNode) {
+  void runFaultRound(boolean losesNode) {
     RandomGenerator random = simulation.getRandom();
     faults.startFaults(losesNode);
     simulation.runFor(
@@ -172,6 +196,7 @@ final class ClusterSimulation {
   private void observeMetadata(MetadataChange change) {
     quorums.observeMetadata(change);
     truncations.observeMetadata(change);
+    metadataListeners.forEach(listener -> listener.accept(change));
     for (MembershipChange membership : change.getUpdated(MembershipChange.class)) {
       String source = pipeline.compiled().getTopology().sources().get(membership.source()).name();
       for (ProducerInput input : inputs) {
@@ -184,14 +209,14 @@ final class ClusterSimulation {
     }
   }
 
-  private <T> T waitFor(String subject, CompletableFuture<T> future) {
+  <T> T waitFor(String subject, CompletableFuture<T> future) {
     waitUntil(subject, future::isDone);
     Promise.PROGRESS.require(
         !future.isCompletedExceptionally(), () -> subject + " failed: " + future.exceptionNow());
     return future.join();
   }
 
-  private void waitUntil(String subject, BooleanSupplier condition) {
+  void waitUntil(String subject, BooleanSupplier condition) {
     LOGGER.debug("Waiting for {}", subject);
     Promise.PROGRESS.require(
         tryWaitUntil(condition, PROGRESS_TIMEOUT),

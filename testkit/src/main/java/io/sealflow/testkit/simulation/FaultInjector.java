@@ -99,6 +99,14 @@ final class FaultInjector {
     return counts;
   }
 
+  /** Injects one further fault now, if a round is running. */
+  boolean tryInjectFault() {
+    if (isActive) {
+      injectFault(pickElement(kinds));
+    }
+    return isActive;
+  }
+
   private void scheduleFault(int meanGapMillis) {
     simulation.schedule(
         Duration.ofNanos((long) (random.nextExponential() * meanGapMillis * 1e6)),

@@ -1,10 +1,11 @@
 package io.sealflow.testkit.simulation;
 
+import io.sealflow.protocol.metadata.Replacement;
 import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.Simulation;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,15 +16,17 @@ public final class SeedRunner {
    * The outcome of one seed. Equal seeds give equal results.
    *
    * @param failure the broken promise or the exception; null if the seed has passed
+   * @param faultedPhases the phases of replacements at whose start a fault was injected
    */
   public record Result(
       long seed,
       @Nullable Throwable failure,
       Duration simulatedTime,
       long messageCount,
-      Map<Fault, Long> faultCounts) {}
+      Map<Fault, Long> faultCounts,
+      Set<Replacement.Phase> faultedPhases) {}
 
-  private final Map<SimulatedPipeline.Variant, SimulatedPipeline> pipelines = new HashMap<>();
+  private final PipelineCache pipelines = new PipelineCache();
   private final boolean isTracing;
 
   /** Creates a runner; with {@code isTracing}, the thread's name shows the time and the process. */
@@ -32,18 +35,29 @@ public final class SeedRunner {
   }
 
   public Result runSeed(long seed) {
+    return runSeed(seed, false);
+  }
+
+  /** With {@code replaces}, an operator replaces the pipeline throughout the faults. */
+  public Result runSeed(long seed, boolean replaces) {
     Simulation simulation = new Simulation(seed);
     if (isTracing) {
       simulation.enableTracing();
       LoggerFactory.getLogger(SeedRunner.class).debug("Running seed {}", seed);
     }
     SimulatedPipeline pipeline =
-        pipelines.computeIfAbsent(
-            SimulatedPipeline.Variant.draw(simulation.getRandom()), SimulatedPipeline::compile);
+        pipelines.getPipeline(SimulatedPipeline.Variant.draw(simulation.getRandom()));
     Throwable failure = null;
     Map<Fault, Long> faultCounts = Map.of();
+    Set<Replacement.Phase> faultedPhases = Set.of();
     try {
-      faultCounts = new ClusterSimulation(simulation, pipeline).runScenario();
+      if (replaces) {
+        ReplacementScenario scenario = new ReplacementScenario(simulation, pipelines, pipeline);
+        faultCounts = scenario.runScenario();
+        faultedPhases = scenario.getFaultedPhases();
+      } else {
+        faultCounts = new ClusterSimulation(simulation, pipelines, pipeline).runScenario();
+      }
     } catch (AssertionError | RuntimeException error) {
       failure = error;
       simulation.getNodes().forEach(SeedRunner::logMetrics);
@@ -53,7 +67,8 @@ public final class SeedRunner {
         failure,
         Duration.ofNanos(simulation.getElapsedNanos()),
         simulation.getNetwork().getMessageCount(),
-        faultCounts);
+        faultCounts,
+        faultedPhases);
   }
 
   private static void logMetrics(SimulatedNode node) {

@@ -3,6 +3,7 @@ package io.sealflow.testkit.simulation;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.controller.consensus.InMemoryConsensusGroup;
 import io.sealflow.node.NodeAssembly;
+import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.metadata.MetadataChange;
@@ -49,7 +50,7 @@ final class SimulatedCluster {
    */
   SimulatedCluster(
       Simulation simulation,
-      SimulatedPipeline pipeline,
+      CompiledPipeline.Compiler compiler,
       boolean isOverloaded,
       Consumer<MetadataChange> onMetadataChange) {
     this.simulation = simulation;
@@ -90,7 +91,7 @@ final class SimulatedCluster {
                     new NodeAssembly.Configuration(
                         specs,
                         consensus::createMember,
-                        _ -> pipeline.compiled(),
+                        compiler,
                         context.loop(),
                         journalSettings,
                         workerSettings));

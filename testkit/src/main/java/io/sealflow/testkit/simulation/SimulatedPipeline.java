@@ -23,6 +23,7 @@ record SimulatedPipeline(
    * @param hasCycle adds a cycle through the written output of a stage
    * @param hasCustomComponent adds {@link OrderDigest}
    * @param hasStrings adds state with string keys, some of it released by prefix
+   * @param hasAddedComponents adds {@link #ADDED_TOTALS}
    */
   record Variant(
       boolean hasSecondSource,
@@ -31,7 +32,28 @@ record SimulatedPipeline(
       boolean hasCustomComponent,
       boolean hasStrings,
       int shardCount,
-      boolean combines) {
+      boolean combines,
+      boolean hasAddedComponents) {
+    /** Creates a variant for a first deployment. */
+    Variant(
+        boolean hasSecondSource,
+        boolean hasOrder,
+        boolean hasCycle,
+        boolean hasCustomComponent,
+        boolean hasStrings,
+        int shardCount,
+        boolean combines) {
+      this(
+          hasSecondSource,
+          hasOrder,
+          hasCycle,
+          hasCustomComponent,
+          hasStrings,
+          shardCount,
+          combines,
+          false);
+    }
+
     static Variant draw(RandomGenerator random) {
       return new Variant(
           random.nextInt(3) == 0,
@@ -42,6 +64,19 @@ record SimulatedPipeline(
           random.nextInt(1, 3),
           random.nextBoolean());
     }
+
+    /** Returns a variant that keeps all sinks of this one, in other stages and shards. */
+    Variant drawReplacement(RandomGenerator random) {
+      return new Variant(
+          hasSecondSource,
+          hasOrder,
+          hasCycle,
+          hasCustomComponent,
+          hasStrings,
+          random.nextInt(1, 5),
+          random.nextBoolean(),
+          hasAddedComponents || random.nextBoolean());
+    }
   }
 
   static final String EVENTS = "events";
@@ -49,6 +84,9 @@ record SimulatedPipeline(
 
   /** A sink of (key, period, ...) that {@link #EVENTS} seals. */
   static final String TOTALS = "totals";
+
+  /** A sink that only a replacement adds. Its complete windows equal those of {@link #TOTALS}. */
+  static final String ADDED_TOTALS = "added_totals";
 
   /** A sink whose last field is a global sequence number. */
   static final String NUMBERED = "numbered";
@@ -87,6 +125,14 @@ record SimulatedPipeline(
         period_totals: {type: aggregate, input: totals, by: [period], compute: {sum: sum(total)}}
         shares: {type: map, input: events, select: {key: key, share: 100 / amount}}
         seen: {type: distinct, input: shares, by: [key, share]}
+      """;
+  private static final String ADDED_COMPONENTS =
+      """
+        added_totals:
+          type: aggregate
+          input: events
+          by: [key, period]
+          compute: {total: sum(amount), event_count: count(*)}
       """;
   private static final String JOIN_COMPONENTS =
       """
@@ -167,22 +213,7 @@ record SimulatedPipeline(
       """;
 
   static SimulatedPipeline compile(Variant variant) {
-    String text =
-        "pipeline: simulation\nsources:\n"
-            + SOURCE.formatted(EVENTS, INITIAL_PRODUCER_COUNT)
-            + (variant.hasSecondSource() ? SOURCE.formatted(CAPTURES, 1) : "")
-            + BASE_COMPONENTS
-            + (variant.hasSecondSource() ? JOIN_COMPONENTS : "")
-            + (variant.hasOrder() ? ORDER_COMPONENTS : "")
-            + (variant.hasCycle() ? CYCLE_COMPONENTS : "")
-            + (variant.hasCustomComponent() ? CUSTOM_COMPONENTS : "")
-            + (variant.hasStrings() ? STRING_COMPONENTS : "")
-            + "sinks: [events, totals, holds, period_totals, seen"
-            + (variant.hasStrings() ? ", balances, largest, first_labels, label_counts" : "")
-            + (variant.hasCycle() ? ", reached" : "")
-            + (variant.hasCustomComponent() ? ", order_digest.digests" : "")
-            + (variant.hasSecondSource() ? ", captures, unmatched" : "")
-            + (variant.hasOrder() ? ", numbered, last_numbers]" : "]");
+    String text = createText(variant);
     Bundle bundle =
         Bundles.create(
             text,
@@ -200,6 +231,26 @@ record SimulatedPipeline(
         bundle,
         new PipelineCompiler().compile(bundle),
         Analyzer.analyze(PipelineLoader.loadText(text)));
+  }
+
+  private static String createText(Variant variant) {
+    return "pipeline: simulation\nsources:\n"
+        + SOURCE.formatted(EVENTS, INITIAL_PRODUCER_COUNT)
+        + (variant.hasSecondSource() ? SOURCE.formatted(CAPTURES, 1) : "")
+        + BASE_COMPONENTS
+        + (variant.hasAddedComponents() ? ADDED_COMPONENTS : "")
+        + (variant.hasSecondSource() ? JOIN_COMPONENTS : "")
+        + (variant.hasOrder() ? ORDER_COMPONENTS : "")
+        + (variant.hasCycle() ? CYCLE_COMPONENTS : "")
+        + (variant.hasCustomComponent() ? CUSTOM_COMPONENTS : "")
+        + (variant.hasStrings() ? STRING_COMPONENTS : "")
+        + "sinks: [events, totals, holds, period_totals, seen"
+        + (variant.hasStrings() ? ", balances, largest, first_labels, label_counts" : "")
+        + (variant.hasAddedComponents() ? ", added_totals" : "")
+        + (variant.hasCycle() ? ", reached" : "")
+        + (variant.hasCustomComponent() ? ", order_digest.digests" : "")
+        + (variant.hasSecondSource() ? ", captures, unmatched" : "")
+        + (variant.hasOrder() ? ", numbered, last_numbers]" : "]");
   }
 
   List<String> getSinkNames() {

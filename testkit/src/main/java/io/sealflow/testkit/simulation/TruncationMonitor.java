@@ -4,6 +4,7 @@ import io.sealflow.controller.agent.NodeMessages;
 import io.sealflow.protocol.control.ShardStatus;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.metadata.MetadataChange;
+import io.sealflow.protocol.metadata.PipelineVersion;
 import io.sealflow.protocol.metadata.Truncation;
 import io.sealflow.protocol.wire.Message;
 import java.util.ArrayList;
@@ -26,6 +27,8 @@ final class TruncationMonitor {
 
   private final Map<Shard, List<Report>> reports = new LinkedHashMap<>();
 
+  private int firstActiveStage;
+
   void observeMessage(Message message) {
     if (message instanceof NodeMessages.ReportBatch batch) {
       for (NodeMessages.NodeReport report : batch.reports()) {
@@ -41,6 +44,10 @@ final class TruncationMonitor {
   }
 
   void observeMetadata(MetadataChange change) {
+    for (PipelineVersion version : change.getUpdated(PipelineVersion.class)) {
+      firstActiveStage = Math.max(firstActiveStage, version.stages().start());
+    }
+    reports.keySet().removeIf(shard -> shard.stage() < firstActiveStage);
     for (Truncation truncation : change.getUpdated(Truncation.class)) {
       if (truncation.group().kind() == LogGroup.Kind.SOURCE
           && Arrays.stream(truncation.offsets()).anyMatch(offset -> offset > 0)) {

@@ -2,6 +2,7 @@ package io.sealflow.worker.sequencer;
 
 import io.sealflow.logclient.feed.Feeds;
 import io.sealflow.logclient.writer.LogWriter;
+import io.sealflow.protocol.control.ReplacementMessages.PausedCuts;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.feed.FeedView;
@@ -9,7 +10,9 @@ import io.sealflow.protocol.id.GroupPosition;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogEntry;
+import io.sealflow.protocol.metadata.Barrier;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.Replacement;
 import io.sealflow.protocol.seal.SealStep;
 import io.sealflow.protocol.topology.Feed;
 import io.sealflow.protocol.topology.Stage;
@@ -38,6 +41,7 @@ final class CutWriter {
   private final ClusterMetadata metadata;
   private final Feeds feeds;
   private final Topology topology;
+  private final int stageId;
   private final Stage stage;
   private final LogWriter writer;
   private final List<FeedInput> inputs = new ArrayList<>();
@@ -56,6 +60,7 @@ final class CutWriter {
     this.feeds = feeds;
     this.writer = writer;
     topology = Objects.requireNonNull(metadata.getTopology());
+    stageId = stage;
     this.stage = topology.stages().get(stage);
     lastCutNanos = loop.getMonotonicNanos() - CUT_INTERVAL_NANOS;
     if (writer.getNextOffset() == 0) {
@@ -103,6 +108,32 @@ final class CutWriter {
     }
   }
 
+  /** Pauses the sources, reads them to the barrier or resumes them, as the replacement requires. */
+  void updateLimits() {
+    Replacement replacement = metadata.getReplacement();
+    for (FeedInput input : isActive ? inputs : List.<FeedInput>of()) {
+      GroupPosition position = input.getTracker().getPosition();
+      if (replacement == null
+          || !replacement.phase().isSwitching()
+          || position.group().kind() != LogGroup.Kind.SOURCE) {
+        input.setLimit(null);
+      } else if (replacement.phase() == Replacement.Phase.PAUSING) {
+        input.setLimit(position.offsets());
+      } else {
+        input.setLimit(replacement.barrier().getOffsets(position.group()));
+      }
+    }
+    readInputs();
+  }
+
+  /** Returns how far the inputs have been read, or null while the last cut is not known. */
+  @Nullable PausedCuts findPosition() {
+    return isActive
+        ? new PausedCuts(
+            stageId, inputs.stream().map(input -> input.getTracker().getPosition()).toList())
+        : null;
+  }
+
   void close() {
     isActive = false;
     inputs.forEach(FeedInput::close);
@@ -113,8 +144,10 @@ final class CutWriter {
   }
 
   private LogEntry.Cut createInitialCut() {
+    Barrier start = metadata.getVersions().getVersionOfStage(stageId).start();
     return new LogEntry.Cut(
-        getFeeds().map(Feed::origin).distinct().map(GroupPosition::atStart).toList(), 0);
+        getFeeds().map(Feed::origin).distinct().map(start::getPosition).toList(),
+        stage.stepSources().isEmpty() ? 0 : start.step());
   }
 
   private Stream<Feed> getFeeds() {
@@ -143,7 +176,7 @@ final class CutWriter {
       }
     }
     isActive = true;
-    readInputs();
+    updateLimits();
     scheduleCut();
   }
 

@@ -2,32 +2,36 @@ package io.sealflow.worker.sequencer;
 
 import io.sealflow.logclient.feed.Feeds;
 import io.sealflow.logclient.writer.LogWriter;
+import io.sealflow.protocol.control.ReplacementMessages.PausedCuts;
 import io.sealflow.protocol.env.Metrics;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.MetadataChange;
 import io.sealflow.protocol.metadata.NodeRecord;
+import io.sealflow.protocol.metadata.PipelineVersion;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.topology.Topology;
 import io.sealflow.worker.election.WriterElection;
 import io.sealflow.worker.election.WriterElections;
 import io.sealflow.worker.sequencer.SequencerMessages.SequencerHeartbeat;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 
-/** Writes the cut log of every stage in mode ORDER, or stands by to take it over. */
+/** Writes the cut log of every active stage in mode ORDER, or stands by to take it over. */
 public final class SequencerRole {
   private final NodeContext node;
   private final ClusterMetadata metadata;
   private final Feeds feeds;
   private final WriterElections elections;
   private final Map<Integer, CutWriter> activeWriters = new TreeMap<>();
+  private final List<WriterElection> joinedElections = new ArrayList<>();
   private List<Integer> sequencerNodes = List.of();
-  private boolean isDeployed;
+  private int joinedVersion;
 
   /** Starts the role. */
   public SequencerRole(
@@ -46,11 +50,22 @@ public final class SequencerRole {
     joinElections();
   }
 
+  /** Returns the position of each cut log that this node writes; for a replacement's barrier. */
+  public List<PausedCuts> getPausedCuts() {
+    return activeWriters.values().stream()
+        .map(CutWriter::findPosition)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
   private void onMetadataChange(MetadataChange change) {
     if (change.affects(RecordKey.Kind.NODE)) {
       updateSequencerNodes();
     }
     joinElections();
+    if (change.affects(RecordKey.Kind.REPLACEMENT)) {
+      activeWriters.values().forEach(CutWriter::updateLimits);
+    }
     if (change.hasNewSteps()) {
       activeWriters.values().forEach(CutWriter::scheduleCut);
     }
@@ -67,14 +82,20 @@ public final class SequencerRole {
 
   private void joinElections() {
     Topology topology = metadata.getTopology();
-    if (isDeployed || topology == null) {
+    if (topology == null || metadata.getVersions().getActive().number() == joinedVersion) {
       return;
     }
-    isDeployed = true;
-    for (int stage = 0; stage < topology.stages().size(); stage++) {
+    PipelineVersion version = metadata.getVersions().getActive();
+    joinedVersion = version.number();
+    joinedElections.forEach(WriterElection::close);
+    joinedElections.clear();
+    activeWriters.values().forEach(CutWriter::close);
+    activeWriters.clear();
+    for (int stage = version.stages().start(); stage < version.stages().end(); stage++) {
       if (topology.stages().get(stage).mode().readsCuts()) {
-        elections.joinElection(
-            CutWriter.getCutLog(stage), () -> sequencerNodes, new StageListener(stage));
+        joinedElections.add(
+            elections.joinElection(
+                CutWriter.getCutLog(stage), () -> sequencerNodes, new StageListener(stage)));
       }
     }
   }

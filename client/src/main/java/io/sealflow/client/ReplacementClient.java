@@ -1,0 +1,140 @@
+package io.sealflow.client;
+
+import io.sealflow.protocol.control.ControlException;
+import io.sealflow.protocol.control.ReplacementMessages.GetVersionStatus;
+import io.sealflow.protocol.control.ReplacementMessages.ReplacementStatus;
+import io.sealflow.protocol.control.ReplacementMessages.StartReplacement;
+import io.sealflow.protocol.control.ReplacementMessages.UploadReplacementChunk;
+import io.sealflow.protocol.control.ReplacementMessages.VersionStatus;
+import io.sealflow.protocol.env.EventLoop;
+import io.sealflow.protocol.metadata.BundleChunk;
+import io.sealflow.protocol.metadata.BundleEncoding;
+import io.sealflow.protocol.metadata.ComponentStart;
+import io.sealflow.protocol.metadata.Deployment;
+import io.sealflow.protocol.metadata.PipelineVersion;
+import io.sealflow.protocol.topology.Bundle;
+import io.sealflow.protocol.topology.Topology;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Replaces the deployed pipeline. Its futures complete on the event loop. */
+public final class ReplacementClient {
+  /** The default limit of the time for which outputs wait for the barrier. */
+  public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+  /**
+   * A checked change.
+   *
+   * @param activeVersion the version against which it was checked
+   * @param topology the plan of {@code bundle}
+   * @param components by name, the state with which each component starts
+   */
+  public record Change(
+      int activeVersion,
+      Bundle bundle,
+      Topology topology,
+      Map<String, ComponentStart> components) {}
+
+  private final EventLoop loop;
+  private final SealflowClient client;
+
+  /** {@code client} needs an administrator's credential. */
+  public ReplacementClient(SealflowClient client) {
+    this.client = client;
+    loop = client.getLoop();
+  }
+
+  /** Returns the versions of the pipeline; fails with NOT_DEPLOYED if there is none. */
+  public CompletableFuture<VersionStatus> getStatus() {
+    return client.getAdminClient().sendCall(new GetVersionStatus());
+  }
+
+  /**
+   * Switches to {@code change} at a barrier, and returns the activated version. Fails with CONFLICT
+   * if the switch was refused or cancelled, in which case the active version continues. After
+   * UNAVAILABLE the outcome is unknown.
+   *
+   * @param timeout the switch is cancelled if the shards have not reached the barrier by then
+   */
+  public CompletableFuture<PipelineVersion> replace(Change change, Duration timeout) {
+    List<BundleChunk> chunks = BundleEncoding.createChunks(change.bundle);
+    Deployment planned =
+        new Deployment(change.topology, chunks.get(0).fingerprint(), chunks.size());
+    CompletableFuture<Long> ids =
+        CompletableFuture.supplyAsync(() -> loop.getRandom().nextLong(), loop);
+    for (BundleChunk chunk : chunks) {
+      ids =
+          ids.thenCompose(
+              id ->
+                  client
+                      .getAdminClient()
+                      .sendCall(new UploadReplacementChunk(chunk))
+                      .thenApply(done -> id));
+    }
+    return ids.thenCompose(
+        id ->
+            startReplacement(
+                new StartReplacement(
+                    id, change.activeVersion, planned, change.components, timeout.toMillis())));
+  }
+
+  private CompletableFuture<PipelineVersion> startReplacement(StartReplacement request) {
+    CompletableFuture<PipelineVersion> result = new CompletableFuture<>();
+    var unused =
+        client
+            .getAdminClient()
+            .sendCall(request)
+            .whenComplete(
+                (done, failure) -> {
+                  if (failure == null) {
+                    pollOutcome(request, result);
+                  } else {
+                    result.completeExceptionally(failure);
+                  }
+                });
+    return result;
+  }
+
+  private void pollOutcome(StartReplacement request, CompletableFuture<PipelineVersion> result) {
+    var unused =
+        getStatus()
+            .thenApply(status -> findOutcome(request, status))
+            .whenComplete(
+                (version, failure) -> {
+                  if (failure != null) {
+                    result.completeExceptionally(failure);
+                  } else if (version != null) {
+                    result.complete(version);
+                  } else {
+                    loop.schedule(POLL_INTERVAL, () -> pollOutcome(request, result));
+                  }
+                });
+  }
+
+  /** Returns the activated version, or null while the replacement runs. */
+  private static @Nullable PipelineVersion findOutcome(
+      StartReplacement request, VersionStatus status) {
+    if (status.versions().size() > request.activeVersion()) {
+      PipelineVersion next = status.getVersions().getVersion(request.activeVersion() + 1);
+      if (next.fingerprint().equals(request.planned().fingerprint())) {
+        return next;
+      }
+    }
+    ReplacementStatus latest = status.replacement();
+    boolean isOwn = latest != null && latest.id() == request.id();
+    if (latest != null && isOwn && !latest.phase().isFinished()) {
+      return null;
+    }
+    throw new ControlException(
+        ControlException.Code.CONFLICT,
+        "the replacement was cancelled, and the deployed pipeline continues: "
+            + (latest != null && isOwn
+                ? latest.cancelReason()
+                : "another replacement has followed it"));
+  }
+}

@@ -1,0 +1,249 @@
+package io.sealflow.controller.replacement;
+
+import io.sealflow.controller.agent.Throttle;
+import io.sealflow.controller.cluster.BundleStore;
+import io.sealflow.controller.leader.LeaderContext;
+import io.sealflow.controller.leader.LogCloser;
+import io.sealflow.controller.seal.SealProgress;
+import io.sealflow.controller.store.Transaction;
+import io.sealflow.protocol.control.BarrierStatus;
+import io.sealflow.protocol.control.ReplacementMessages.BarrierReport;
+import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.log.WrittenLog;
+import io.sealflow.protocol.metadata.Barrier;
+import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.LogEnd;
+import io.sealflow.protocol.metadata.NodeRecord;
+import io.sealflow.protocol.metadata.PipelineVersions;
+import io.sealflow.protocol.metadata.RecordKey;
+import io.sealflow.protocol.metadata.Replacement;
+import io.sealflow.protocol.metadata.Replacement.Phase;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Drives the {@link Replacement} through its phases. Every change is a compare-and-set on that
+ * record, so a new leader continues, and an activation and a cancellation exclude each other.
+ *
+ * <p>Safety does not rest on the pause, which a stale replica may miss. Computed logs cannot pass
+ * the barrier, because no later step is committed and the cut logs are closed. Written outputs are
+ * closed too, and the activation requires that they end where the checkpoints say.
+ */
+public final class BarrierCoordinator {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BarrierCoordinator.class);
+  private static final Duration CHECK_PERIOD = Duration.ofMillis(100);
+  private static final Duration MIN_CHECK_INTERVAL = Duration.ofMillis(10);
+  private static final Duration COMPILE_TIMEOUT = Duration.ofMinutes(2);
+
+  /** The wait for a third replica, which otherwise might lie beyond the barrier. */
+  private static final Duration THIRD_REPLICA_TIMEOUT = Duration.ofMillis(400);
+
+  private final LeaderContext context;
+  private final ClusterMetadata metadata;
+  private final SealProgress progress;
+  private final LogCloser logCloser;
+  private final VersionActivator activator;
+  private final BarrierReports reports;
+  private final BarrierSelector selector;
+
+  /** When this leader saw the compilation or the pause begin, or began to lead. */
+  private long startNanos;
+
+  /** Whether an earlier leader began the pause, so that only the wall clock knows its length. */
+  private boolean isPauseInherited;
+
+  private boolean isCommitting;
+
+  public BarrierCoordinator(
+      LeaderContext context,
+      SealProgress progress,
+      LogCloser logCloser,
+      VersionActivator activator) {
+    this.context = context;
+    this.progress = progress;
+    this.logCloser = logCloser;
+    this.activator = activator;
+    metadata = context.getMetadata();
+    reports = new BarrierReports(metadata);
+    selector = new BarrierSelector(metadata, reports, progress);
+    startNanos = context.getLoop().getMonotonicNanos();
+    isPauseInherited = metadata.isSwitching();
+    Throttle throttle = new Throttle(context.getLoop(), MIN_CHECK_INTERVAL, this::advancePhase);
+    context
+        .getNetwork()
+        .setHandler(
+            BarrierReport.class,
+            (peer, report) -> {
+              reports.addReport(peer.getNodeId(), report);
+              throttle.requestRun();
+            });
+    context.addMetadataListener(
+        change -> {
+          change.getUpdated(Replacement.class).forEach(this::handlePhaseChange);
+          if (metadata.isSwitching()) {
+            throttle.requestRun();
+          }
+        });
+    context.getLoop().scheduleRepeating(CHECK_PERIOD, this::advancePhase);
+  }
+
+  private void handlePhaseChange(Replacement replacement) {
+    LOGGER.info(
+        "Pipeline version {}: {} {}",
+        replacement.version().number(),
+        replacement.phase(),
+        replacement.cancelReason());
+    if (replacement.phase() == Phase.COMPILING || replacement.phase() == Phase.PAUSING) {
+      startNanos = context.getLoop().getMonotonicNanos();
+      isPauseInherited = false;
+    }
+  }
+
+  private void advancePhase() {
+    Replacement replacement = metadata.getReplacement();
+    if (replacement == null || replacement.phase().isFinished() || isCommitting) {
+      return;
+    }
+    Transaction transaction = context.getStore().beginTransaction();
+    String awaited =
+        switch (replacement.phase()) {
+          case COMPILING -> advanceCompilation(replacement, transaction);
+          case PAUSING -> advancePause(replacement, transaction);
+          case DRAINING -> advanceDrain(replacement, transaction);
+          case CHECKPOINTING -> advanceCheckpoints(replacement, transaction);
+          case ACTIVATED, CANCELLED -> null;
+        };
+    if (awaited != null && isOverdue(replacement)) {
+      cancelReplacement(
+          replacement,
+          "%s within %d ms".formatted(awaited, getTimeout(replacement).toMillis()),
+          transaction);
+    }
+    if (!transaction.isEmpty()) {
+      isCommitting = true;
+      context.getStore().commit(transaction, _ -> isCommitting = false);
+    }
+  }
+
+  // Each of the following methods returns what it awaits, or fills the transaction and returns
+  // null.
+
+  private @Nullable String advanceCompilation(Replacement replacement, Transaction transaction) {
+    String awaited = null;
+    for (NodeRecord node : metadata.getNodes()) {
+      BarrierReport report = reports.findReport(node.spec().id());
+      if (report != null && report.compileError() != null) {
+        cancelReplacement(
+            replacement,
+            "node %s cannot run it: %s".formatted(node.spec().name(), report.compileError()),
+            transaction);
+        return null;
+      }
+      boolean runsPipeline = node.hasRole(NodeRole.INGEST) || node.hasRole(NodeRole.WORKER);
+      if (node.live() && runsPipeline && (report == null || !report.isCompiled())) {
+        awaited = "node " + node.spec().name() + " did not compile it";
+      }
+    }
+    if (metadata.getActivePlacements().isEmpty()
+        && !metadata.getVersions().getActive().stages().isEmpty()) {
+      awaited = "the running shards were not placed";
+    }
+    if (awaited == null) {
+      transaction.put(replacement.withPause(context.getLoop().getWallClockMillis()));
+    }
+    return awaited;
+  }
+
+  private @Nullable String advancePause(Replacement replacement, Transaction transaction) {
+    String awaited = selector.findAwaited(getElapsed().compareTo(THIRD_REPLICA_TIMEOUT) < 0);
+    if (awaited == null) {
+      transaction.put(replacement.withBarrier(selector.selectBarrier())).requireLastStep();
+    }
+    return awaited;
+  }
+
+  private @Nullable String advanceDrain(Replacement replacement, Transaction transaction) {
+    BarrierDrain drain = new BarrierDrain(metadata, reports, replacement);
+    String awaited = drain.findAwaited(BarrierStatus.State.DRAINED);
+    if (awaited == null) {
+      transaction.put(replacement.withOutputEnds(drain.getOutputEnds()));
+    }
+    return awaited;
+  }
+
+  private @Nullable String advanceCheckpoints(Replacement replacement, Transaction transaction) {
+    PipelineVersions versions = metadata.getVersions();
+    List<LogId> writtenLogs = versions.getWrittenLogs(versions.getActive());
+    List<LogId> openLogs =
+        writtenLogs.stream()
+            .filter(log -> metadata.getWrittenLog(log).status() != WrittenLog.Status.CLOSED)
+            .toList();
+    if (!openLogs.isEmpty()) {
+      openLogs.forEach(logCloser::closeLog);
+      return "the ingest nodes did not close the log " + openLogs.getFirst();
+    }
+    Set<LogId> closedLogs = Set.copyOf(writtenLogs);
+    for (LogEnd end : replacement.outputEnds()) {
+      if (closedLogs.contains(end.log())
+          && metadata.getWrittenLog(end.log()).baseOffset() != end.offset()) {
+        cancelReplacement(
+            replacement,
+            "a replica that had missed the pause appended to the log " + end.log(),
+            transaction);
+        return null;
+      }
+    }
+    String awaited =
+        new BarrierDrain(metadata, reports, replacement)
+            .findAwaited(BarrierStatus.State.CHECKPOINTED);
+    awaited = awaited == null ? findUnreportedLog(replacement.barrier()) : awaited;
+    if (awaited == null) {
+      writtenLogs.forEach(log -> transaction.require(RecordKey.ofWrittenLog(log)));
+      activator.activateVersion(replacement, transaction);
+    }
+    return awaited;
+  }
+
+  /** The first complete windows follow from the times of all events before the barrier. */
+  private @Nullable String findUnreportedLog(Barrier barrier) {
+    for (int source = 0; source < barrier.sourceOffsets().size(); source++) {
+      for (int index = 0; index < barrier.sourceOffsets().get(source).length; index++) {
+        LogId log = new LogGroup(LogGroup.Kind.SOURCE, source).getLog(index);
+        if (progress.getEventTimesOffset(log) < barrier.getOffset(log)) {
+          return "no ingest node reported the log " + log + " up to the barrier";
+        }
+      }
+    }
+    return null;
+  }
+
+  private void cancelReplacement(Replacement replacement, String reason, Transaction transaction) {
+    transaction.put(replacement.withCancelReason(reason));
+    BundleStore.deleteOtherBundles(
+        metadata, Set.of(metadata.getVersions().getActive().fingerprint()), transaction);
+  }
+
+  private boolean isOverdue(Replacement replacement) {
+    Duration timeout = getTimeout(replacement);
+    long wallClockElapsedMillis =
+        context.getLoop().getWallClockMillis() - replacement.timeout().startMillis();
+    return getElapsed().compareTo(timeout) > 0
+        || (isPauseInherited && wallClockElapsedMillis > timeout.toMillis());
+  }
+
+  private static Duration getTimeout(Replacement replacement) {
+    return replacement.phase() == Phase.COMPILING
+        ? COMPILE_TIMEOUT
+        : Duration.ofMillis(replacement.timeout().durationMillis());
+  }
+
+  private Duration getElapsed() {
+    return Duration.ofNanos(context.getLoop().getMonotonicNanos() - startNanos);
+  }
+}

@@ -1,0 +1,166 @@
+package io.sealflow.controller.replacement;
+
+import io.sealflow.controller.cluster.BundleStore;
+import io.sealflow.controller.cluster.Deployer;
+import io.sealflow.controller.leader.CallTransactions;
+import io.sealflow.controller.leader.LeaderContext;
+import io.sealflow.controller.leader.TopologyLookup;
+import io.sealflow.controller.shard.ShardReports;
+import io.sealflow.controller.store.MetadataStore;
+import io.sealflow.controller.store.Transaction;
+import io.sealflow.protocol.call.Done;
+import io.sealflow.protocol.control.ClusterStatus;
+import io.sealflow.protocol.control.ControlException;
+import io.sealflow.protocol.control.ControlException.Code;
+import io.sealflow.protocol.control.ReplacementMessages.GetVersionStatus;
+import io.sealflow.protocol.control.ReplacementMessages.ReplacementStatus;
+import io.sealflow.protocol.control.ReplacementMessages.StartReplacement;
+import io.sealflow.protocol.control.ReplacementMessages.UploadReplacementChunk;
+import io.sealflow.protocol.control.ReplacementMessages.VersionStatus;
+import io.sealflow.protocol.log.WrittenLog;
+import io.sealflow.protocol.metadata.Barrier;
+import io.sealflow.protocol.metadata.BundleChunk;
+import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.Deployment;
+import io.sealflow.protocol.metadata.NextVersion;
+import io.sealflow.protocol.metadata.PipelineVersion;
+import io.sealflow.protocol.metadata.PipelineVersions;
+import io.sealflow.protocol.metadata.ProducerRecord;
+import io.sealflow.protocol.metadata.Replacement;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Answers the calls by which an administrator starts and follows a {@link Replacement}. */
+public final class ReplacementService {
+  private final ClusterMetadata metadata;
+  private final Deployer deployer;
+  private final ShardReports shardReports;
+  private final VersionActivator activator;
+
+  public ReplacementService(
+      LeaderContext context,
+      Deployer deployer,
+      ShardReports shardReports,
+      VersionActivator activator) {
+    this.deployer = deployer;
+    this.shardReports = shardReports;
+    this.activator = activator;
+    metadata = context.getMetadata();
+    MetadataStore store = context.getStore();
+    context.setCallHandler(
+        UploadReplacementChunk.class,
+        (request, call) ->
+            CallTransactions.commitAndReply(
+                store, call, transaction -> storeChunk(request.chunk(), transaction)));
+    context.setCallHandler(
+        StartReplacement.class,
+        (request, call) ->
+            CallTransactions.commitAndReply(
+                store, call, transaction -> startReplacement(request, transaction)));
+    context.setCallHandler(
+        GetVersionStatus.class,
+        (_, call) -> CallTransactions.commitAndReply(store, call, _ -> createStatus()));
+  }
+
+  private VersionStatus createStatus() {
+    Deployment deployment = TopologyLookup.requireDeployment(metadata);
+    Replacement replacement = metadata.getReplacement();
+    return new VersionStatus(
+        deployment,
+        metadata.getVersions().versions(),
+        replacement == null
+            ? null
+            : new ReplacementStatus(
+                replacement.id(), replacement.phase(), replacement.cancelReason()),
+        activator.getLastEventTimes());
+  }
+
+  private Done storeChunk(BundleChunk chunk, Transaction transaction) {
+    String activeFingerprint = TopologyLookup.requireDeployment(metadata).fingerprint();
+    requireNoReplacement(transaction);
+    if (!chunk.fingerprint().equals(activeFingerprint)) {
+      BundleStore.storeChunk(metadata, chunk, transaction);
+    }
+    return new Done();
+  }
+
+  private void requireNoReplacement(Transaction transaction) {
+    Replacement running = metadata.getReplacement();
+    if (running != null && !running.phase().isFinished()) {
+      throw new ControlException(
+          Code.CONFLICT,
+          "the replacement by version %d (fingerprint %.12s) is still running"
+              .formatted(running.version().number(), running.version().fingerprint()));
+    }
+    transaction.require(Replacement.KEY);
+  }
+
+  private Done startReplacement(StartReplacement request, Transaction transaction) {
+    TopologyLookup.requireDeployment(metadata);
+    Replacement latest = metadata.getReplacement();
+    if (latest != null && latest.id() == request.id()) {
+      return new Done();
+    }
+    requireNoReplacement(transaction);
+    PipelineVersions versions = metadata.getVersions();
+    if (versions.getActive().number() != request.activeVersion()) {
+      throw new ControlException(
+          Code.CONFLICT,
+          "the change was checked against version %d, but version %d is active now"
+              .formatted(request.activeVersion(), versions.getActive().number()));
+    }
+    Deployment planned = request.planned();
+    deployer.validateDeployment(planned, transaction);
+    NextVersion next;
+    try {
+      next = NextVersion.allocateIds(versions, planned.topology(), planned.fingerprint());
+    } catch (IllegalArgumentException refusal) {
+      throw new ControlException(Code.INVALID_REQUEST, String.valueOf(refusal.getMessage()));
+    }
+    requireRunningShards();
+    requireNoWriterOfRemovedSources(next.version());
+    transaction.put(
+        new Replacement(
+            request.id(),
+            Replacement.Phase.COMPILING,
+            new Replacement.Timeout(request.timeoutMillis(), 0),
+            new Deployment(next.topology(), planned.fingerprint(), planned.chunkCount()),
+            next.version(),
+            request.components(),
+            Barrier.ORIGIN,
+            List.of(),
+            ""));
+    return new Done();
+  }
+
+  /** A stopped shard cannot reach a barrier, so the other outputs would pause in vain. */
+  private void requireRunningShards() {
+    Set<List<Integer>> shardsWithAlarm = new HashSet<>();
+    for (ClusterStatus.Alarm alarm : shardReports.getAlarms()) {
+      if (metadata.getVersions().getActive().stages().contains(alarm.stage())
+          && !shardsWithAlarm.add(List.of(alarm.stage(), alarm.shard()))) {
+        throw new ControlException(
+            Code.CONFLICT, "a stopped shard cannot reach the barrier: " + alarm.message());
+      }
+    }
+  }
+
+  /** Events of a removed source would be acknowledged and never read. */
+  private void requireNoWriterOfRemovedSources(PipelineVersion next) {
+    PipelineVersions versions = metadata.getVersions();
+    for (int source : versions.getActive().sources()) {
+      for (ProducerRecord producer :
+          next.sources().contains(source)
+              ? List.<ProducerRecord>of()
+              : metadata.getProducers(source)) {
+        if (metadata.getWrittenLog(producer.getLog()).status() != WrittenLog.Status.CLOSED) {
+          throw new ControlException(
+              Code.CONFLICT,
+              "the source '%s' is removed, but its producer '%s' has an open session; stop it, or run 'sealflow producers remove'"
+                  .formatted(versions.topology().sources().get(source).name(), producer.name()));
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package io.sealflow.controller.replacement;
+
+import static java.util.Objects.requireNonNull;
+
+import io.sealflow.controller.leader.LeaderContext;
+import io.sealflow.controller.shard.ShardReports;
+import io.sealflow.controller.store.Transaction;
+import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.Handover;
+import io.sealflow.protocol.metadata.PipelineVersion;
+import io.sealflow.protocol.metadata.PipelineVersions;
+import io.sealflow.protocol.metadata.ShardPlacement;
+import io.sealflow.protocol.topology.Stage;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Frees what earlier pipeline versions hold: their checkpoints once the active version has its own,
+ * and each shard once its output logs are truncated to their ends.
+ */
+public final class VersionRetirer {
+  private static final Duration PERIOD = Duration.ofSeconds(1);
+
+  private final LeaderContext context;
+  private final ClusterMetadata metadata;
+  private final ShardReports reports;
+  private boolean isCommitting;
+
+  public VersionRetirer(LeaderContext context, ShardReports reports) {
+    this.context = context;
+    this.reports = reports;
+    metadata = context.getMetadata();
+    context.getLoop().scheduleRepeating(PERIOD, this::retireVersions);
+  }
+
+  /** Retires the version before the active one, if it is still handing over its state. */
+  static void retirePreviousVersion(ClusterMetadata metadata, Transaction transaction) {
+    if (metadata.getHandover() != null) {
+      PipelineVersions versions = metadata.getVersions();
+      PipelineVersion previous = versions.getVersion(versions.getActive().number() - 1);
+      transaction.put(previous.withState(PipelineVersion.State.RETIRED, previous.outputEnds()));
+    }
+  }
+
+  private void retireVersions() {
+    if (isCommitting || metadata.getReplacement() == null) {
+      return;
+    }
+    Transaction transaction = context.getStore().beginTransaction();
+    List<ShardPlacement> active = metadata.getActivePlacements();
+    if (metadata.getHandover() != null
+        && active.stream()
+            .allMatch(placement -> reports.countCheckpoints(placement) >= BarrierDrain.QUORUM)) {
+      retirePreviousVersion(metadata, transaction);
+      transaction.delete(Handover.KEY);
+      active.forEach(placement -> transaction.require(placement.getKey()));
+    }
+    deleteEmptyShards(transaction);
+    if (!transaction.isEmpty()) {
+      isCommitting = true;
+      context.getStore().commit(transaction, _ -> isCommitting = false);
+    }
+  }
+
+  private void deleteEmptyShards(Transaction transaction) {
+    PipelineVersions versions = metadata.getVersions();
+    Map<Integer, Map<LogId, Long>> endsByVersion = new HashMap<>();
+    for (ShardPlacement placement : metadata.getShardPlacements()) {
+      PipelineVersion version = versions.getVersionOfStage(placement.stage());
+      if (version.state() != PipelineVersion.State.RETIRED) {
+        continue;
+      }
+      Map<LogId, Long> ends =
+          endsByVersion.computeIfAbsent(version.number(), _ -> version.getEndOffsets());
+      Stage stage = versions.topology().stages().get(placement.stage());
+      if (stage.mode().hasWrittenOutputs()
+          || stage.outputs().stream()
+              .map(output -> new LogGroup(LogGroup.Kind.OUTPUT, output).getLog(placement.shard()))
+              .allMatch(
+                  log -> metadata.getTruncationOffset(log) >= requireNonNull(ends.get(log)))) {
+        transaction.delete(placement.getKey());
+      }
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package io.sealflow.node.pipeline;
+
+import io.sealflow.logclient.control.ControllerClient;
+import io.sealflow.protocol.control.BarrierStatus;
+import io.sealflow.protocol.control.ReplacementMessages.BarrierReport;
+import io.sealflow.protocol.control.ReplacementMessages.PausedCuts;
+import io.sealflow.protocol.env.EventLoop;
+import io.sealflow.protocol.env.NodeContext;
+import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.RecordKey;
+import io.sealflow.protocol.metadata.Replacement;
+import io.sealflow.protocol.wire.RecordCodec;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Sends a node's {@link BarrierReport} to the leader while a replacement runs. */
+public final class BarrierReporter {
+  private static final Duration POLL_PERIOD = Duration.ofMillis(20);
+
+  /** An unchanged report is repeated after this many polls, for a lost message or a new leader. */
+  private static final int POLLS_PER_REPETITION = 10;
+
+  private static final RecordCodec<BarrierReport> CODEC = RecordCodec.of(BarrierReport.class);
+
+  /**
+   * The roles' parts of a report.
+   *
+   * @param pipeline null on a node that runs no pipeline code
+   */
+  public record Sources(
+      @Nullable ActivePipeline pipeline,
+      Supplier<List<BarrierStatus>> shards,
+      Supplier<List<PausedCuts>> cuts) {}
+
+  private final NodeContext context;
+  private final ClusterMetadata metadata;
+  private final ControllerClient controllers;
+  private final Sources sources;
+  private EventLoop.@Nullable Timer timer;
+  private byte[] lastContent = {};
+  private long sequence;
+  private int unchangedPollCount;
+
+  public BarrierReporter(
+      NodeContext context,
+      ClusterMetadata metadata,
+      ControllerClient controllers,
+      Sources sources) {
+    this.context = context;
+    this.metadata = metadata;
+    this.controllers = controllers;
+    this.sources = sources;
+    metadata.addListener(
+        change -> {
+          if (change.affects(RecordKey.Kind.REPLACEMENT)) {
+            timer =
+                timer == null
+                    ? context.loop().scheduleRepeating(POLL_PERIOD, this::sendReport)
+                    : timer;
+            context.loop().execute(this::sendReport);
+          }
+        });
+  }
+
+  private void sendReport() {
+    Replacement replacement = metadata.getReplacement();
+    if (replacement == null || replacement.phase().isFinished()) {
+      if (timer != null) {
+        timer.cancel();
+        timer = null;
+      }
+      return;
+    }
+    BarrierReport report = createReport(replacement);
+    byte[] content = CODEC.encode(report);
+    if (!Arrays.equals(content, lastContent) || ++unchangedPollCount >= POLLS_PER_REPETITION) {
+      lastContent = content;
+      unchangedPollCount = 0;
+      context.network().getPeer(controllers.getLeaderId()).send(report.withSequence(++sequence));
+    }
+  }
+
+  private BarrierReport createReport(Replacement replacement) {
+    ActivePipeline pipeline = sources.pipeline;
+    boolean isSwitching = replacement.phase().isSwitching();
+    return new BarrierReport(
+        replacement.id(),
+        context.incarnation(),
+        0,
+        pipeline == null || pipeline.isCompiled(replacement.deployment()),
+        pipeline == null ? null : pipeline.findCompileError(replacement.deployment()),
+        isSwitching ? sources.shards.get() : List.of(),
+        isSwitching ? sources.cuts.get() : List.of());
+  }
+}

@@ -1,0 +1,125 @@
+package io.sealflow.node.pipeline;
+
+import io.sealflow.client.ReplacementClient;
+import io.sealflow.engine.PipelineCompiler;
+import io.sealflow.migration.ReleasedBundles;
+import io.sealflow.planner.change.ChangeAnalyzer;
+import io.sealflow.planner.change.ChangeReport;
+import io.sealflow.protocol.control.ReplacementMessages.VersionStatus;
+import io.sealflow.protocol.metadata.NextVersion;
+import io.sealflow.protocol.metadata.PipelineVersion;
+import io.sealflow.protocol.metadata.PipelineVersions;
+import io.sealflow.protocol.topology.Bundle;
+import io.sealflow.protocol.topology.Sink;
+import io.sealflow.protocol.topology.Source;
+import io.sealflow.protocol.topology.Topology;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * The comparison of a bundle with a cluster's active pipeline version.
+ *
+ * @param change what to send to the cluster if {@code refusals} is empty
+ * @param description the text of a dry run
+ */
+public record CheckedChange(
+    ReplacementClient.Change change, List<String> refusals, String description) {
+  /**
+   * The components for which the operator overrides a refusal.
+   *
+   * @param accepted keep their state if they can use it
+   * @param reset discard their state
+   */
+  public record Overrides(Set<String> accepted, Set<String> reset) {
+    public static final Overrides NONE = new Overrides(Set.of(), Set.of());
+  }
+
+  /** Compares {@code bundle} with {@code activeBundle}, which is that of {@code status}. */
+  public static CheckedChange check(
+      VersionStatus status, Bundle activeBundle, Bundle bundle, Overrides overrides) {
+    PipelineVersions versions = status.getVersions();
+    PipelineVersion active = versions.getActive();
+    ChangeReport report =
+        ChangeAnalyzer.analyze(
+            new ChangeAnalyzer.Running(
+                ReleasedBundles.addMissingPlan(activeBundle), active.lastEventTimes()),
+            bundle,
+            overrides.accepted,
+            overrides.reset);
+    Topology topology = new PipelineCompiler().compile(report.bundle()).getTopology();
+    List<String> refusals = new ArrayList<>(report.getRefusals());
+    List<String> lines = new ArrayList<>();
+    try {
+      NextVersion next = NextVersion.allocateIds(versions, topology, "");
+      describeSources(versions, next, topology, lines);
+      describeSinks(active, next.version(), lines);
+    } catch (IllegalArgumentException refusal) {
+      refusals.add(String.valueOf(refusal.getMessage()));
+      lines.add("REFUSED: " + refusal.getMessage());
+    }
+    String description =
+        report.render(status.lastEventTimes())
+            + lines.stream().map(line -> line + "\n").collect(Collectors.joining());
+    return new CheckedChange(
+        new ReplacementClient.Change(
+            active.number(), report.bundle(), topology, report.getStarts()),
+        refusals,
+        description);
+  }
+
+  private static void describeSources(
+      PipelineVersions versions, NextVersion next, Topology planned, List<String> lines) {
+    List<Integer> activeIds = versions.getActive().sources();
+    for (int index = 0; index < planned.sources().size(); index++) {
+      int id = next.version().sources().get(index);
+      Source source = next.topology().sources().get(id);
+      Source declared = planned.sources().get(index);
+      if (!activeIds.contains(id)) {
+        lines.add("Source " + source.name() + " is new.");
+        continue;
+      }
+      List<String> fields = source.schema().getNames();
+      int previousCount = versions.topology().sources().get(id).schema().size();
+      if (fields.size() > previousCount) {
+        lines.add(
+            "Source %s gains the optional fields %s. They follow the existing fields in a producer's schema."
+                .formatted(source.name(), fields.subList(previousCount, fields.size())));
+      }
+      if (!declared.initialProducers().equals(source.initialProducers())) {
+        lines.add(
+            "Source %s keeps its present producers; 'sealflow producers' changes them."
+                .formatted(source.name()));
+      }
+    }
+    activeIds.stream()
+        .filter(id -> !next.version().sources().contains(id))
+        .forEach(
+            id -> lines.add("Source " + next.topology().sources().get(id).name() + " is removed."));
+  }
+
+  private static void describeSinks(
+      PipelineVersion active, PipelineVersion next, List<String> lines) {
+    for (Sink sink : next.sinks()) {
+      Sink previous = active.findSink(sink.name());
+      if (previous == null) {
+        lines.add("Sink " + sink.name() + " is new.");
+      } else if (!describeFields(previous).equals(describeFields(sink))) {
+        lines.add(
+            "Sink %s changes its fields from %s to %s. Earlier records keep theirs."
+                .formatted(sink.name(), describeFields(previous), describeFields(sink)));
+      }
+    }
+    active.sinks().stream()
+        .filter(sink -> next.findSink(sink.name()) == null)
+        .forEach(
+            sink -> lines.add("Sink " + sink.name() + " is removed. Its records stay readable."));
+  }
+
+  private static List<String> describeFields(Sink sink) {
+    return sink.schema().fields().stream()
+        .map(field -> field.name() + ": " + field.type())
+        .toList();
+  }
+}

@@ -1,0 +1,71 @@
+package io.sealflow.node.pipeline;
+
+import io.sealflow.protocol.engine.CompiledPipeline;
+import io.sealflow.protocol.engine.FeedEvaluator;
+import io.sealflow.protocol.engine.StageEngine;
+import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.metadata.PipelineVersion;
+import io.sealflow.protocol.metadata.PipelineVersions;
+import io.sealflow.protocol.topology.Topology;
+import java.util.function.UnaryOperator;
+
+/** Translates between the cluster's ids and the list indexes of the active version's plan. */
+final class VersionedPipeline implements CompiledPipeline {
+  private final CompiledPipeline planned;
+  private final PipelineVersions versions;
+  private final PipelineVersion version;
+
+  VersionedPipeline(CompiledPipeline planned, PipelineVersions versions) {
+    this.planned = planned;
+    this.versions = versions;
+    version = versions.getActive();
+  }
+
+  @Override
+  public Topology getTopology() {
+    return versions.topology();
+  }
+
+  @Override
+  public boolean hasFeed(int feed) {
+    return version.feeds().contains(feed);
+  }
+
+  @Override
+  public boolean isSinkOutput(int output) {
+    return versions.versions().stream()
+        .flatMap(any -> any.sinks().stream())
+        .anyMatch(sink -> sink.outputs().contains(output));
+  }
+
+  @Override
+  public FeedEvaluator createEvaluator(LogGroup origin) {
+    boolean isSource = origin.kind() == LogGroup.Kind.SOURCE;
+    int index =
+        isSource
+            ? version.sources().indexOf(origin.index())
+            : origin.index() - version.outputs().start();
+    FeedEvaluator evaluator = planned.createEvaluator(new LogGroup(origin.kind(), index));
+    UnaryOperator<byte[]> toPlannedLayout =
+        isSource
+            ? new SourceLayout(
+                    getTopology().sources().get(origin.index()).schema(),
+                    planned.getTopology().sources().get(index).schema())
+                ::convertBatch
+            : UnaryOperator.identity();
+    return batches -> {
+      FeedEvaluator.Evaluation evaluation =
+          evaluator.evaluate(batches.stream().map(toPlannedLayout).toList());
+      return (feed, shard) -> evaluation.getRows(feed - version.feeds().start(), shard);
+    };
+  }
+
+  @Override
+  public StageEngine createEngine(int stage, int shard, StageEngine.Context context) {
+    StageEngine.Emitter emitter =
+        (output, batch) -> context.emitter().emit(version.outputs().start() + output, batch);
+    return new VersionedEngine(
+        planned.createEngine(stage - version.stages().start(), shard, context.withEmitter(emitter)),
+        version);
+  }
+}

@@ -1,0 +1,104 @@
+package io.sealflow.protocol.control;
+
+import io.sealflow.protocol.call.ControlRequest;
+import io.sealflow.protocol.call.Done;
+import io.sealflow.protocol.id.GroupPosition;
+import io.sealflow.protocol.metadata.BundleChunk;
+import io.sealflow.protocol.metadata.ComponentStart;
+import io.sealflow.protocol.metadata.Deployment;
+import io.sealflow.protocol.metadata.PipelineVersion;
+import io.sealflow.protocol.metadata.PipelineVersions;
+import io.sealflow.protocol.metadata.Replacement;
+import io.sealflow.protocol.wire.Message;
+import io.sealflow.protocol.wire.MessageCatalog;
+import io.sealflow.protocol.wire.MessageType;
+import io.sealflow.protocol.wire.Principal.Role;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The messages by which a pipeline version is replaced; see {@link Replacement}. */
+public final class ReplacementMessages implements MessageCatalog {
+  /** Stores a part of a replacement's bundle. Fails with CONFLICT while another one is running. */
+  @MessageType(id = 290, senders = Role.ADMIN)
+  public record UploadReplacementChunk(BundleChunk chunk) implements ControlRequest<Done> {
+    @Override
+    public Class<Done> getReplyType() {
+      return Done.class;
+    }
+  }
+
+  /**
+   * Starts to replace the active version by the uploaded bundle. Fails with CONFLICT if {@code
+   * activeVersion} is no longer active, or another replacement is running.
+   *
+   * @param id a random number; repeating it has no effect
+   * @param planned the bundle's own topology
+   */
+  @MessageType(id = 291, senders = Role.ADMIN)
+  public record StartReplacement(
+      long id,
+      int activeVersion,
+      Deployment planned,
+      Map<String, ComponentStart> components,
+      long timeoutMillis)
+      implements ControlRequest<Done> {
+    @Override
+    public Class<Done> getReplyType() {
+      return Done.class;
+    }
+  }
+
+  /** Returns the versions of the pipeline and the progress of the latest replacement. */
+  @MessageType(id = 292, senders = Role.ADMIN)
+  public record GetVersionStatus() implements ControlRequest<VersionStatus> {
+    @Override
+    public Class<VersionStatus> getReplyType() {
+      return VersionStatus.class;
+    }
+  }
+
+  /**
+   * The answer to {@link GetVersionStatus}.
+   *
+   * @param lastEventTimes what {@link PipelineVersion#lastEventTimes} would be for a barrier now
+   */
+  public record VersionStatus(
+      Deployment deployment,
+      List<PipelineVersion> versions,
+      @Nullable ReplacementStatus replacement,
+      Map<String, Long> lastEventTimes) {
+    public PipelineVersions getVersions() {
+      return new PipelineVersions(deployment.topology(), versions);
+    }
+  }
+
+  /** The progress of a {@link Replacement}. */
+  public record ReplacementStatus(long id, Replacement.Phase phase, String cancelReason) {}
+
+  /**
+   * A node's part in the running replacement, sent to the leader whenever it changes.
+   *
+   * @param sequence orders the reports of one incarnation
+   * @param compileError why the node cannot run the new bundle, or null
+   * @param cuts the cut logs that the node writes and has paused
+   */
+  @MessageType(id = 293)
+  public record BarrierReport(
+      long replacementId,
+      long incarnation,
+      long sequence,
+      boolean isCompiled,
+      @Nullable String compileError,
+      List<BarrierStatus> shards,
+      List<PausedCuts> cuts)
+      implements Message {
+    public BarrierReport withSequence(long newSequence) {
+      return new BarrierReport(
+          replacementId, incarnation, newSequence, isCompiled, compileError, shards, cuts);
+    }
+  }
+
+  /** The input positions beyond which a sequencer writes no cut until it knows the barrier. */
+  public record PausedCuts(int stage, List<GroupPosition> inputs) {}
+}

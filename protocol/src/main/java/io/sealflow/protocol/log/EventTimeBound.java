@@ -1,0 +1,42 @@
+package io.sealflow.protocol.log;
+
+import io.sealflow.protocol.batch.EncodedBatch;
+import io.sealflow.protocol.batch.ValueRange;
+import io.sealflow.protocol.topology.SealSpec;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An upper bound of the times of some events, in the time field of their source's seal. It tells a
+ * replacement which windows have no earlier event.
+ *
+ * @param maxTime rounded up to the seal's granularity; {@link Long#MIN_VALUE} without an event
+ * @param isComplete false if it misses the events that release c5113af saved
+ */
+public record EventTimeBound(long maxTime, boolean isComplete) {
+  public static final EventTimeBound EMPTY = new EventTimeBound(Long.MIN_VALUE, true);
+  static final EventTimeBound UNKNOWN = new EventTimeBound(Long.MIN_VALUE, false);
+
+  /** Returns the bound that also covers {@code entry}. Decodes a column only if it may rise. */
+  EventTimeBound addEntry(LogEntry entry, @Nullable SealSpec seal) {
+    if (seal == null || !seal.isTimed() || !(entry instanceof LogEntry.Events events)) {
+      return this;
+    }
+    EncodedBatch batch = EncodedBatch.parse(events.batch());
+    if (batch.getRowCount() == 0 || batch.getUpperBound(seal.timeField()) <= maxTime) {
+      return this;
+    }
+    long time =
+        ValueRange.of(batch.decodeColumn(seal.timeField()).values(), batch.getRowCount()).max();
+    long remainingMillis =
+        seal.granularityMillis() - 1 - Math.floorMod(time, seal.granularityMillis());
+    long rounded =
+        time > Long.MAX_VALUE - remainingMillis ? Long.MAX_VALUE : time + remainingMillis;
+    return union(new EventTimeBound(rounded, true));
+  }
+
+  public EventTimeBound union(EventTimeBound other) {
+    return other.maxTime <= maxTime && (other.isComplete || !isComplete)
+        ? this
+        : new EventTimeBound(Math.max(maxTime, other.maxTime), isComplete && other.isComplete);
+  }
+}

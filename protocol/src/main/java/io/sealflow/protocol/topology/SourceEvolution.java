@@ -1,0 +1,113 @@
+package io.sealflow.protocol.topology;
+
+import io.sealflow.api.Field;
+import io.sealflow.api.FieldType;
+import io.sealflow.api.Schema;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides how a source may change while its logs and its producers continue. Entries that were
+ * saved under the earlier declaration must stay valid under the later one.
+ */
+public final class SourceEvolution {
+  private SourceEvolution() {}
+
+  /**
+   * Returns {@code declared} with the column order of {@code stored}, followed by its added fields.
+   *
+   * @throws IllegalArgumentException if saved entries or open producers could violate it
+   */
+  public static Source evolveSource(Source stored, Source declared) {
+    List<Field> fields = new ArrayList<>();
+    for (Field previous : stored.schema().fields()) {
+      int index = declared.schema().indexOf(previous.name());
+      if (index < 0) {
+        throw createError(
+            stored, "its field '" + previous.name() + "' is removed; make it optional instead");
+      }
+      fields.add(declared.schema().getField(index));
+      checkField(stored, previous, declared.schema().getField(index));
+    }
+    for (Field field : declared.schema().fields()) {
+      if (stored.schema().indexOf(field.name()) < 0) {
+        if (!field.optional()) {
+          throw createError(stored, "its added field '" + field.name() + "' is not optional");
+        }
+        fields.add(field);
+      }
+    }
+    return new Source(
+        declared.name(),
+        new Schema(fields),
+        evolveSeal(stored, declared),
+        stored.initialProducers(),
+        declared.sessionTimeoutMillis(),
+        declared.timestampFormats(),
+        declared.maxSealLeadMillis());
+  }
+
+  private static void checkField(Source source, Field previous, Field field) {
+    String subject = "its field '" + field.name() + "' ";
+    if (field.type() != previous.type()) {
+      throw createError(
+          source, subject + "changes from " + previous.type() + " to " + field.type());
+    }
+    if (previous.optional() && !field.optional()) {
+      throw createError(source, subject + "is no longer optional");
+    }
+    // The bound of a timestamp is not declared: it only keeps derived windows from overflowing.
+    if (field.type() != FieldType.TIMESTAMP
+        && !(includesBound(field, field.min(), previous.min())
+            && includesBound(field, field.max(), previous.max()))) {
+      throw createError(source, subject + "has a narrower min or max");
+    }
+  }
+
+  private static boolean includesBound(
+      Field field, @Nullable Number bound, @Nullable Number previous) {
+    if (bound == null || previous == null) {
+      return bound == null;
+    }
+    return field.type() == FieldType.FLOAT64
+        ? field.containsDouble(previous.doubleValue())
+        : field.containsLong(previous.longValue());
+  }
+
+  private static @Nullable SealSpec evolveSeal(Source stored, Source declared) {
+    if (!describeSeal(stored).equals(describeSeal(declared))) {
+      throw createError(
+          stored,
+          "its seal changes from " + describeSeal(stored) + " to " + describeSeal(declared));
+    }
+    SealSpec previous = stored.seal();
+    SealSpec seal = declared.seal();
+    return previous == null || seal == null
+        ? null
+        : new SealSpec(
+            previous.keyFields(),
+            previous.timeField(),
+            previous.granularityMillis(),
+            seal.releasePeriodMillis());
+  }
+
+  private static String describeSeal(Source source) {
+    SealSpec seal = source.seal();
+    if (seal == null) {
+      return "none";
+    }
+    List<String> names = source.schema().getNames();
+    List<String> parts = new ArrayList<>(seal.keyFields().stream().map(names::get).toList());
+    if (seal.isTimed()) {
+      parts.add(names.get(seal.timeField()) + " in units of " + seal.granularityMillis() + " ms");
+    }
+    return parts.toString();
+  }
+
+  private static IllegalArgumentException createError(Source source, String change) {
+    return new IllegalArgumentException(
+        "the source '%s' cannot continue, because %s. Saved events and open producers follow the deployed declaration; a source with another name starts anew"
+            .formatted(source.name(), change));
+  }
+}

@@ -1,0 +1,120 @@
+package io.sealflow.testkit.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import io.sealflow.client.ReplacementClient;
+import io.sealflow.node.pipeline.CheckedChange;
+import io.sealflow.protocol.control.ControlException;
+import io.sealflow.protocol.control.ReplacementMessages.VersionStatus;
+import io.sealflow.protocol.metadata.BundleEncoding;
+import io.sealflow.protocol.metadata.PipelineVersion;
+import io.sealflow.protocol.topology.Bundle;
+import io.sealflow.simulator.Simulation;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** An operator who replaces the pipeline again and again, by variants that keep all its sinks. */
+final class Replacer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Replacer.class);
+
+  private final Simulation simulation;
+  private final RandomGenerator random;
+  private final PipelineCache pipelines;
+
+  private final ReplacementClient replacements;
+
+  /** By fingerprint, every bundle that has been offered. */
+  private final Map<String, Bundle> bundles = new HashMap<>();
+
+  private SimulatedPipeline.Variant variant;
+  private CompletableFuture<?> attempt = CompletableFuture.completedFuture(null);
+  private boolean isActive;
+
+  Replacer(
+      Simulation simulation,
+      SimulatedCluster cluster,
+      PipelineCache pipelines,
+      SimulatedPipeline first) {
+    this.simulation = simulation;
+    this.pipelines = pipelines;
+    random = simulation.getRandom();
+    replacements = new ReplacementClient(cluster.connect(simulation.addClient()));
+    variant = first.variant();
+    addBundle(first.bundle());
+  }
+
+  void start() {
+    isActive = true;
+    scheduleAttempt();
+  }
+
+  /** Starts no further attempt. */
+  void stop() {
+    isActive = false;
+  }
+
+  boolean isIdle() {
+    return attempt.isDone();
+  }
+
+  /** Makes one attempt, which the cluster cancels after {@code timeout}. */
+  CompletableFuture<PipelineVersion> replacePipeline(Duration timeout) {
+    variant = variant.drawReplacement(random);
+    LOGGER.debug("Replacing the pipeline by {}", variant);
+    Bundle bundle = pipelines.getPipeline(variant).bundle();
+    return replacements
+        .getStatus()
+        .thenCompose(status -> replacements.replace(checkChange(status, bundle), timeout));
+  }
+
+  private ReplacementClient.Change checkChange(VersionStatus status, Bundle bundle) {
+    Bundle active = requireNonNull(bundles.get(status.deployment().fingerprint()));
+    CheckedChange checked =
+        CheckedChange.check(status, active, bundle, CheckedChange.Overrides.NONE);
+    if (!checked.refusals().isEmpty()) {
+      throw new IllegalStateException("the change is refused: " + checked.refusals());
+    }
+    addBundle(checked.change().bundle());
+    return checked.change();
+  }
+
+  private void addBundle(Bundle bundle) {
+    bundles.put(BundleEncoding.createChunks(bundle).getFirst().fingerprint(), bundle);
+  }
+
+  private void scheduleAttempt() {
+    simulation.schedule(
+        Duration.ofMillis(random.nextInt(random.nextBoolean() ? 100 : 2500)),
+        () -> {
+          if (isActive) {
+            attempt =
+                replacePipeline(Duration.ofMillis(random.nextInt(100, 8000)))
+                    .whenComplete((_, failure) -> finishAttempt(failure));
+          }
+        });
+  }
+
+  /** Under faults, the cluster may cancel an attempt or not answer. Any other failure is a bug. */
+  private void finishAttempt(@Nullable Throwable failure) {
+    LOGGER.debug(
+        "The replacement has ended: {}", failure == null ? "activated" : failure.getMessage());
+    if (failure == null
+        || (failure.getCause() instanceof ControlException refusal
+            && (refusal.getCode() == ControlException.Code.CONFLICT
+                || refusal.getCode() == ControlException.Code.UNAVAILABLE))) {
+      scheduleAttempt();
+    } else {
+      simulation.schedule(
+          Duration.ZERO,
+          () -> {
+            throw new AssertionError("a replacement has failed", failure);
+          });
+    }
+  }
+}
