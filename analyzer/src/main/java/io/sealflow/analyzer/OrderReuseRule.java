@@ -1,11 +1,12 @@
 package io.sealflow.analyzer;
 
 import io.sealflow.model.Component;
-import io.sealflow.model.ComponentPath;
 import io.sealflow.model.PathLabel;
+import io.sealflow.model.Signature;
 import java.util.HashSet;
-import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,18 +45,10 @@ record OrderReuseRule(StreamGraph graph, SealPropagation seals) {
    * outputFields}.
    */
   private static Set<String> traceFields(Set<String> outputFields, StreamGraph.Origin origin) {
-    List<ComponentPath> paths =
-        origin.component().signature().paths().stream()
-            .filter(path -> path.emits() && path.to().equals(origin.output().name()))
-            .toList();
-    Set<String> inputFields = new HashSet<>();
-    for (String field : outputFields) {
-      String original = paths.isEmpty() ? null : paths.getFirst().preserves().get(field);
-      if (original != null
-          && paths.stream().allMatch(path -> original.equals(path.preserves().get(field)))) {
-        inputFields.add(original);
-      }
-    }
-    return inputFields;
+    Signature signature = origin.component().signature();
+    return outputFields.stream()
+        .map(field -> signature.findPreservedField(origin.output(), field))
+        .filter(Objects::nonNull)
+        .collect(Collectors.toSet());
   }
 }

@@ -31,14 +31,37 @@ public interface Configuration {
   /** Declares one {@code long} per partition, initially 0. */
   LongSlot declareLong();
 
+  /**
+   * As {@link #declareLong()}. When a deployment is replaced, a named slot keeps its values by its
+   * name and type, and any other by its position among the unnamed slots of its type.
+   */
+  default LongSlot declareLong(String name) {
+    return declareLong();
+  }
+
   /** Declares one {@code double} per partition, initially 0. */
   DoubleSlot declareDouble();
+
+  /** Declares a named slot; see {@link #declareLong(String)}. */
+  default DoubleSlot declareDouble(String name) {
+    return declareDouble();
+  }
 
   /** Declares {@code length} longs per partition, initially 0. */
   LongArraySlot declareLongArray(int length);
 
+  /** Declares a named slot; see {@link #declareLong(String)}. */
+  default LongArraySlot declareLongArray(String name, int length) {
+    return declareLongArray(length);
+  }
+
   /** Declares one object per partition, initially null. Checkpoints store it with {@code codec}. */
   <T> ObjectSlot<T> declareObject(Codec<T> codec);
+
+  /** Declares a named slot; see {@link #declareLong(String)}. */
+  default <T> ObjectSlot<T> declareObject(String name, Codec<T> codec) {
+    return declareObject(codec);
+  }
 
   /**
    * Discards the state of a partition when {@code timeToLive} of event time has passed since its

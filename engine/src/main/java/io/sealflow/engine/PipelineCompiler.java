@@ -2,6 +2,7 @@ package io.sealflow.engine;
 
 import io.sealflow.engine.feed.OriginEvaluator;
 import io.sealflow.engine.shard.ShardEngine;
+import io.sealflow.engine.snapshot.OlderSnapshots;
 import io.sealflow.plan.Plan;
 import io.sealflow.plan.StoredPlans;
 import io.sealflow.protocol.engine.CompiledPipeline;
@@ -14,7 +15,18 @@ import java.util.Map;
 
 /** Makes the stored plan of a bundle executable. */
 public final class PipelineCompiler implements CompiledPipeline.Compiler {
-  private record Compiled(Plan plan) implements CompiledPipeline {
+  private final OlderSnapshots olderSnapshots;
+
+  /** Creates a compiler whose engines read only snapshots of the current version. */
+  public PipelineCompiler() {
+    this(OlderSnapshots.NONE);
+  }
+
+  public PipelineCompiler(OlderSnapshots olderSnapshots) {
+    this.olderSnapshots = olderSnapshots;
+  }
+
+  private record Compiled(Plan plan, OlderSnapshots olderSnapshots) implements CompiledPipeline {
     @Override
     public Topology getTopology() {
       return plan.topology();
@@ -27,7 +39,7 @@ public final class PipelineCompiler implements CompiledPipeline.Compiler {
 
     @Override
     public CompiledPipeline startAfter(Map<String, Long> lastEventTimes) {
-      return new Compiled(plan.startAfter(lastEventTimes));
+      return new Compiled(plan.startAfter(lastEventTimes), olderSnapshots);
     }
 
     @Override
@@ -40,13 +52,13 @@ public final class PipelineCompiler implements CompiledPipeline.Compiler {
 
     @Override
     public StageEngine createEngine(int stage, int shard, StageEngine.Context context) {
-      return new ShardEngine(plan, stage, context);
+      return new ShardEngine(plan, stage, shard, context, olderSnapshots);
     }
   }
 
   /** Compiles {@code bundle}, or throws as {@link StoredPlans#read} does. */
   @Override
   public CompiledPipeline compile(Bundle bundle) {
-    return new Compiled(StoredPlans.read(bundle));
+    return new Compiled(StoredPlans.read(bundle), olderSnapshots);
   }
 }

@@ -10,10 +10,12 @@ import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** A pipeline over fixed sources with the fields {@code time, key, value}, run in process. */
 final class PipelineFixture {
@@ -55,8 +57,8 @@ final class PipelineFixture {
           producers: 1
       """;
 
-  final Topology topology;
-  final LocalPipeline pipeline;
+  Topology topology;
+  LocalPipeline pipeline;
 
   PipelineFixture(String componentsAndSinks) {
     this(componentsAndSinks, Map.of("shards", "2"), Long.MAX_VALUE);
@@ -74,6 +76,18 @@ final class PipelineFixture {
     topology = compiled.getTopology();
     LocalPipeline.Settings settings = new LocalPipeline.Settings(1, 3, memoryLimitBytes, 0.02);
     pipeline = new LocalPipeline(compiled, TestDisks.createDisk(), settings);
+  }
+
+  /** Continues with another pipeline, in which {@code restoredComponents} keep their state. */
+  void replace(String componentsAndSinks, int shardCount, String... restoredComponents)
+      throws IOException {
+    CompiledPipeline next =
+        new PipelineCompiler()
+            .compile(
+                Bundles.create(
+                    getText(componentsAndSinks), Map.of("shards", String.valueOf(shardCount))));
+    topology = next.getTopology();
+    pipeline = pipeline.replace(next, Set.of(restoredComponents));
   }
 
   /** Returns the fixture of a complete pipeline file, which has sources of its own. */

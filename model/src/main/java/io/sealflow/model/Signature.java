@@ -84,4 +84,18 @@ public record Signature(
     }
     return inputs.stream().filter(input -> names.contains(input.name())).toList();
   }
+
+  /**
+   * Returns the input field that every emitting path to {@code output} copies to {@code field}, or
+   * null.
+   */
+  public @Nullable String findPreservedField(Output output, String field) {
+    List<String> originals =
+        paths.stream()
+            .filter(path -> path.emits() && path.to().equals(output.name()))
+            .map(path -> path.preserves().getOrDefault(field, ""))
+            .distinct()
+            .toList();
+    return originals.size() == 1 && !originals.getFirst().isEmpty() ? originals.getFirst() : null;
+  }
 }

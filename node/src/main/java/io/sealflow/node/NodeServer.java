@@ -6,6 +6,7 @@ import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.gateway.http.GatewayHandler;
 import io.sealflow.logclient.writer.FailoverWarmUp;
 import io.sealflow.migration.ReleasedBundles;
+import io.sealflow.migration.ReleasedSnapshots;
 import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.EventLoop;
@@ -118,7 +119,9 @@ public final class NodeServer {
                     context,
                     cluster.getNodeIds(NodeRole.CONTROLLER),
                     directory.getPath().resolve("raft")),
-            bundle -> new PipelineCompiler().compile(ReleasedBundles.addMissingPlan(bundle)),
+            bundle ->
+                new PipelineCompiler(new ReleasedSnapshots())
+                    .compile(ReleasedBundles.addMissingPlan(bundle)),
             backgroundThreads,
             JournalSettings.DEFAULT.withBudgetBytes(settings.diskBudgetBytes()),
             WorkerSettings.DEFAULT.withCallbackTimeout(settings.callbackTimeout()));

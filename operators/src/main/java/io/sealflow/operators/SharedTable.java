@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * same partitions, so that a row costs one probe instead of two.
  *
  * <p>The threshold's operator is created first. The aggregate's then creates the table, and closes
- * and checkpoints it. The aggregate gets its rows from {@link Speculation#offerRows} alone, so the
- * offered rows need its columns too.
+ * it. The aggregate gets its rows from {@link Speculation#offerRows} alone, so the offered rows
+ * need its columns too.
  */
 public final class SharedTable {
   private final StateLayout layout = new StateLayout();

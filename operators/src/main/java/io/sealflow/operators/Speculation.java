@@ -24,6 +24,9 @@ public interface Speculation {
   /** Returns the indexes of those deferred rows that can still have an effect. */
   int[] findRelevantRows(Rows rows);
 
-  /** Undoes the effect of applied rows whose partitions are still open. */
-  void retractRows(Rows rows);
+  /**
+   * Takes restored rows that will be processed in canonical order, and that the owner of a shared
+   * table has seen.
+   */
+  void includeRows(Rows rows);
 }

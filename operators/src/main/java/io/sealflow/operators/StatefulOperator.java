@@ -2,10 +2,9 @@ package io.sealflow.operators;
 
 import io.sealflow.operators.row.PartitionSelector;
 import io.sealflow.operators.row.Rows;
+import io.sealflow.operators.state.NamedTable;
 import io.sealflow.protocol.engine.SlicedIo;
-import java.io.DataInput;
-import java.io.DataOutput;
-import java.io.IOException;
+import java.util.List;
 
 /**
  * One instance of a built-in with state keyed by the effective gate, or of any custom component.
@@ -18,9 +17,6 @@ import java.io.IOException;
 public interface StatefulOperator {
   /** Applies {@code rows} in order. They need the columns of {@link OperatorFactory}. */
   void process(int input, Rows rows);
-
-  /** Declares, before any other call, that rows will arrive sorted by the lane of their key. */
-  default void expectLanes() {}
 
   /** Applies rows of {@link Combiner#getPartialSchema}, if the factory has a combiner. */
   default void mergePartials(Rows partials) {
@@ -58,11 +54,21 @@ public interface StatefulOperator {
     return true;
   }
 
-  /** Starts to write the whole state, which must not change until the result is complete. */
-  SlicedIo writeSnapshot(DataOutput output) throws IOException;
+  /**
+   * Undoes rows that a {@link Speculation} has applied, in this operator or in the one whose state
+   * it has restored.
+   */
+  default void retractRows(Rows rows) {
+    throw new UnsupportedOperationException(getClass().getSimpleName() + " cannot speculate");
+  }
 
-  /** Starts to restore a snapshot into a new operator of the same factory and options. */
-  SlicedIo readSnapshot(DataInput input) throws IOException;
+  /** Returns the whole state, to be stored, or to be restored into a new operator. */
+  List<NamedTable> getTables();
+
+  /** Starts to rebuild what derives from the tables, after all of them have been restored. */
+  default SlicedIo finishRestore() {
+    return SlicedIo.DONE;
+  }
 
   /** Returns the number of partitions that have state. */
   long getPartitionCount();

@@ -4,12 +4,8 @@ import static io.sealflow.operators.Fixtures.createHarness;
 import static io.sealflow.operators.Fixtures.createRow;
 import static io.sealflow.operators.Fixtures.getValues;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealflow.operators.testing.ComponentHarness;
-import java.io.ByteArrayInputStream;
-import java.io.DataInputStream;
-import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -174,17 +170,6 @@ class BuiltInTest {
     assertThat(harness.getOutput("output"))
         .map(row -> row.get("key") + ":" + row.get("amount") + ":" + row.get("label"))
         .containsExactly(expected.split(" "));
-  }
-
-  @Test
-  void snapshotOfAnUnknownVersionIsRefused() {
-    StatefulOperator operator = createHarness("{type: sequence, input: events}").getOperator();
-    assertThatThrownBy(
-            () ->
-                operator.readSnapshot(
-                    new DataInputStream(new ByteArrayInputStream(new byte[] {0, 0, 0, 9}))))
-        .isInstanceOf(IOException.class)
-        .hasMessageContaining("version 9");
   }
 
   private static void sendAmounts(ComponentHarness harness, long key, long... amounts) {

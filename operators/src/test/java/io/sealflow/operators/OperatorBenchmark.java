@@ -9,6 +9,7 @@ import io.sealflow.model.load.PipelineLoader;
 import io.sealflow.operators.factory.Operators;
 import io.sealflow.operators.row.PartitionSelector;
 import io.sealflow.operators.row.Rows;
+import io.sealflow.operators.state.NamedTable;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import java.io.DataOutputStream;
@@ -26,6 +27,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Prints the thread CPU nanoseconds per input row of each component that Pivara's full-rate stream
@@ -123,7 +125,12 @@ public final class OperatorBenchmark {
     long partitionCount = operator.getPartitionCount();
     DataOutputStream snapshot = new DataOutputStream(OutputStream.nullOutputStream());
     long start = THREADS.getCurrentThreadCpuTime();
-    operator.writeSnapshot(snapshot).complete();
+    for (NamedTable table : operator.getTables()) {
+      for (byte[] block :
+          Stream.generate(table.encodeBlocks()).takeWhile(Objects::nonNull).toList()) {
+        snapshot.write(block);
+      }
+    }
     long middle = THREADS.getCurrentThreadCpuTime();
     operator.beginClose(PartitionSelector.ALL, false);
     while (!operator.continueClose()) {

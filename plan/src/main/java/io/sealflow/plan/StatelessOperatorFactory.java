@@ -9,9 +9,7 @@ import io.sealflow.operators.StatelessOperator;
 import io.sealflow.operators.factory.Operators;
 import io.sealflow.operators.row.PartitionSelector;
 import io.sealflow.operators.row.Rows;
-import io.sealflow.protocol.engine.SlicedIo;
-import java.io.DataInput;
-import java.io.DataOutput;
+import io.sealflow.operators.state.NamedTable;
 import java.util.BitSet;
 import java.util.List;
 
@@ -58,13 +56,8 @@ record StatelessOperatorFactory(Component component) implements OperatorFactory 
     }
 
     @Override
-    public SlicedIo writeSnapshot(DataOutput snapshot) {
-      return SlicedIo.DONE;
-    }
-
-    @Override
-    public SlicedIo readSnapshot(DataInput snapshot) {
-      return SlicedIo.DONE;
+    public List<NamedTable> getTables() {
+      return List.of();
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.sealflow.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.engine.Handover;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.env.DiskFile;
@@ -135,6 +136,11 @@ final class FakeEngine implements StageEngine {
     byte[] rows = new byte[input.readInt()];
     input.readFully(rows);
     buffered.addAll(FakeRow.decode(rows));
+  }
+
+  @Override
+  public SlicedIo restoreSections(Handover handover) {
+    return SlicedIo.DONE;
   }
 
   @Override

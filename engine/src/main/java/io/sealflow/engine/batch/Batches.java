@@ -2,18 +2,13 @@ package io.sealflow.engine.batch;
 
 import io.sealflow.api.FieldType;
 import io.sealflow.protocol.batch.Batch;
-import io.sealflow.protocol.batch.BatchCodec;
 import io.sealflow.protocol.batch.Column;
-import io.sealflow.protocol.engine.SlicedIo;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.Function;
 
 /** Operations on batches and on arrays of row indexes. */
 public final class Batches {
@@ -87,22 +82,6 @@ public final class Batches {
 
   public static Batch removeLastColumn(Batch batch) {
     return new Batch(batch.rowCount(), batch.columns().subList(0, batch.columns().size() - 1));
-  }
-
-  /** Writes the number of {@code items}, and then the batch of one item in each slice. */
-  public static <T> SlicedIo writeBatches(
-      Collection<T> items, Function<T, Batch> toBatch, DataOutput output) throws IOException {
-    output.writeInt(items.size());
-    return SlicedIo.forEach(
-        List.copyOf(items),
-        item -> SlicedIo.of(() -> writeBytes(BatchCodec.encode(toBatch.apply(item)), output)));
-  }
-
-  /** Passes the batches of {@link #writeBatches} to {@code target}, one in each slice. */
-  public static SlicedIo readBatches(DataInput input, Consumer<Batch> target) throws IOException {
-    return SlicedIo.repeat(
-        input.readInt(),
-        () -> SlicedIo.of(() -> target.accept(BatchCodec.decode(readBytes(input)))));
   }
 
   public static void writeBytes(byte[] bytes, DataOutput output) throws IOException {

@@ -8,12 +8,10 @@ import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchSizes;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.engine.MemoryBudget;
-import io.sealflow.protocol.engine.SlicedIo;
-import java.io.DataOutput;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -143,11 +141,12 @@ public final class LaneBuffer implements AutoCloseable {
     }
   }
 
-  /** Writes the number of batches, and the batches. Adding them restores the buffer. */
-  public SlicedIo writeSnapshot(DataOutput output) throws IOException {
-    List<Integer> usedLanes =
-        IntStream.range(0, Lanes.COUNT).filter(lane -> getRowCount(lane) > 0).boxed().toList();
-    return Batches.writeBatches(usedLanes, this::getLane, output);
+  /** Returns all rows. Each batch is valid until the next one is requested. */
+  public List<Supplier<Batch>> getBatches() {
+    return IntStream.range(0, Lanes.COUNT)
+        .filter(lane -> getRowCount(lane) > 0)
+        .<Supplier<Batch>>mapToObj(lane -> () -> getLane(lane))
+        .toList();
   }
 
   private void reportMemory() {

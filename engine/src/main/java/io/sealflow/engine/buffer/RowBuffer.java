@@ -6,16 +6,12 @@ import io.sealflow.operators.expression.RadixSorter;
 import io.sealflow.operators.expression.RowOrder;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.engine.MemoryBudget;
-import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.env.Disk;
-import io.sealflow.protocol.wire.RecordCodec;
-import java.io.DataInput;
-import java.io.DataOutput;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -24,7 +20,6 @@ import java.util.stream.Stream;
  * Beyond the memory budget, the oldest runs are merged into a run on disk.
  */
 public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
-  private static final RecordCodec<SpilledRun> RUN_CODEC = RecordCodec.of(SpilledRun.class);
 
   /** The most rows of one spill, which bounds the duration of the call. */
   private static final int SPILL_ROW_COUNT = 1 << 19;
@@ -282,32 +277,34 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
   }
 
   public List<String> getSpillFiles() {
-    removeEmptyRuns();
-    return spilledRuns.stream().map(SpilledRun::fileName).toList();
+    return getSpilledRuns().stream().map(SpilledRun::fileName).toList();
   }
 
-  /** Starts to write the current rows. A spill between the slices does not affect them. */
-  public SlicedIo writeSnapshot(DataOutput output) throws IOException {
-    removeEmptyRuns();
-    output.writeLong(nextFileNumber);
-    output.writeInt(spilledRuns.size());
-    for (SpilledRun run : spilledRuns) {
-      Batches.writeBytes(RUN_CODEC.encode(run), output);
-    }
-    return Batches.writeBatches(
-        chunks.stream().map(Chunk::open).toList(),
-        open -> open.batch().slice(open.from(), open.to()),
-        output);
+  public RowOrder getOrder() {
+    return order;
   }
 
-  /** Restores a snapshot that was taken when {@code closedRegion} had been released. */
-  public SlicedIo readSnapshot(DataInput input, ClosedRegion closedRegion) throws IOException {
+  public List<SpilledRun> getSpilledRuns() {
+    removeEmptyRuns();
+    return List.copyOf(spilledRuns);
+  }
+
+  /** Returns the rows that are now in memory. A later spill does not affect them. */
+  public List<Supplier<Batch>> getBatches() {
+    return chunks.stream()
+        .map(Chunk::open)
+        .<Supplier<Batch>>map(open -> () -> open.batch().slice(open.from(), open.to()))
+        .toList();
+  }
+
+  /** Sets what has been released, before any rows are restored. */
+  public void restoreRegion(ClosedRegion closedRegion) {
     region = closedRegion;
-    nextFileNumber = input.readLong();
-    for (int count = input.readInt(); count > 0; count--) {
-      spilledRuns.add(RUN_CODEC.decode(Batches.readBytes(input)).toMutable());
-    }
-    return Batches.readBatches(input, this::add);
+  }
+
+  /** Takes over runs in this buffer's directory that have its columns and its order. */
+  public void adoptRuns(List<SpilledRun> runs) {
+    runs.forEach(run -> spilledRuns.add(run.toMutable()));
   }
 
   @Override

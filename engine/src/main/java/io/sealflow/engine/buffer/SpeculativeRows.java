@@ -6,15 +6,12 @@ import io.sealflow.engine.progress.ClosedRegion;
 import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.engine.MemoryBudget;
-import io.sealflow.protocol.engine.SlicedIo;
-import java.io.DataInput;
-import java.io.DataOutput;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -130,23 +127,11 @@ public final class SpeculativeRows implements AutoCloseable {
     };
   }
 
-  /** Writes the rows that are open in {@code region}. */
-  public SlicedIo writeSnapshot(DataOutput output, ClosedRegion region) throws IOException {
-    return Batches.writeBatches(
-        chunks, chunk -> selectOpenRows(chunk, findRetainedRows(chunk), region), output);
-  }
-
-  /** Restores the rows. A snapshot has no conflicts, so each row counts as one. */
-  public SlicedIo readSnapshot(DataInput input, ClosedRegion region) throws IOException {
-    return Batches.readBatches(
-        input,
-        rows -> {
-          addRows(rows, region.getMinimums(rows), region);
-          addConflicts(rows, region);
-          if (conflictMinimums != null) {
-            Arrays.fill(conflictMinimums, Long.MIN_VALUE);
-          }
-        });
+  /** Returns the rows that are open in {@code region}. */
+  public List<Supplier<Batch>> getBatches(ClosedRegion region) {
+    return chunks.stream()
+        .<Supplier<Batch>>map(chunk -> () -> selectOpenRows(chunk, findRetainedRows(chunk), region))
+        .toList();
   }
 
   @Override

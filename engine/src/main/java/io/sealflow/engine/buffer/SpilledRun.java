@@ -113,7 +113,7 @@ public record SpilledRun(String fileName, List<Block> blocks) {
     return new SpilledRun(fileName, new ArrayList<>(blocks));
   }
 
-  private Batch readBlock(Disk directory, Block block) {
+  public Batch readBlock(Disk directory, Block block) {
     byte[] bytes = new byte[block.byteCount()];
     // A merge may read thousands of runs, so no file stays open between blocks.
     try (DiskFile file = directory.openFile(fileName)) {

@@ -4,12 +4,11 @@ import io.sealflow.engine.batch.Batches;
 import io.sealflow.engine.progress.ClosedRegion;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.engine.MemoryBudget;
-import io.sealflow.protocol.engine.SlicedIo;
-import java.io.DataOutput;
-import java.io.IOException;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.Supplier;
 
 /** Holds batches as they arrived, and returns them in the order of their least awaited time. */
 public final class UnsortedRows implements AutoCloseable {
@@ -45,8 +44,8 @@ public final class UnsortedRows implements AutoCloseable {
     return rows;
   }
 
-  public SlicedIo writeSnapshot(DataOutput output) throws IOException {
-    return Batches.writeBatches(chunks, Chunk::batch, output);
+  public List<Supplier<Batch>> getBatches() {
+    return chunks.stream().<Supplier<Batch>>map(chunk -> chunk::batch).toList();
   }
 
   @Override

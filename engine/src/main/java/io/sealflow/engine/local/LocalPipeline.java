@@ -3,7 +3,9 @@ package io.sealflow.engine.local;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchCodec;
 import io.sealflow.protocol.engine.CompiledPipeline;
+import io.sealflow.protocol.engine.Handover;
 import io.sealflow.protocol.engine.MemoryBudget;
+import io.sealflow.protocol.engine.ShardRange;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
@@ -15,8 +17,11 @@ import io.sealflow.protocol.topology.Sink;
 import io.sealflow.protocol.topology.Source;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -40,8 +45,10 @@ public final class LocalPipeline {
   public record Settings(
       long seed, int replicaCount, long memoryLimitBytes, double restartProbability) {}
 
-  private record Shard(Stage stage, List<LocalReplica> replicas) {}
+  private record Shard(Stage stage, ShardRange keys, List<LocalReplica> replicas) {}
 
+  private final Disk directory;
+  private final Map<String, SealMap> closedSources = new HashMap<>();
   private final Topology topology;
   private final Settings settings;
   private final Random random;
@@ -49,9 +56,11 @@ public final class LocalPipeline {
   private final List<LocalLogs> replicaLogs = new ArrayList<>();
   private final List<Shard> shards = new ArrayList<>();
   private final List<LocalReader> readers = new ArrayList<>();
+  private @Nullable LocalPipeline predecessor;
 
   /** Creates the engines; they spill to subdirectories of {@code directory}. */
   public LocalPipeline(CompiledPipeline pipeline, Disk directory, Settings settings) {
+    this.directory = directory;
     this.settings = settings;
     topology = pipeline.getTopology();
     random = new Random(settings.seed());
@@ -79,7 +88,7 @@ public final class LocalPipeline {
               budget));
     }
     Stage stage = topology.stages().get(stageIndex);
-    shards.add(new Shard(stage, replicas));
+    shards.add(new Shard(stage, new ShardRange(shard, stage.shardCount()), replicas));
     boolean isOrdered = stage.mode().isOrdered();
     List<List<LocalReplica>> groups =
         isOrdered ? List.of(replicas) : replicas.stream().map(List::of).toList();
@@ -99,6 +108,7 @@ public final class LocalPipeline {
   /** Commits a seal step that closes {@code region} behind the events appended so far. */
   public void seal(String source, SealMap region) {
     LocalLogs logs = replicaLogs.getFirst();
+    closedSources.merge(source, region, SealMap::union);
     LogId log = getSourceLog(source);
     List<LogPosition> positions = List.of(new LogPosition(log, logs.getEntries(log).size()));
     SealStep.SourceAdvance advance =
@@ -119,6 +129,37 @@ public final class LocalPipeline {
     }
   }
 
+  /**
+   * Drains this pipeline and returns its successor, which runs {@code next} from the state of
+   * {@code restoredComponents}. Each new replica takes each old shard from a random replica. The
+   * successor's sinks start with this pipeline's rows.
+   */
+  public LocalPipeline replace(CompiledPipeline next, Set<String> restoredComponents)
+      throws IOException {
+    drain();
+    LocalPipeline successor = new LocalPipeline(next, directory.openDirectory("next"), settings);
+    successor.predecessor = this;
+    successor.closedSources.putAll(closedSources);
+    for (Shard shard : successor.shards) {
+      for (LocalReplica replica : shard.replicas()) {
+        List<Handover.Snapshot> snapshots = new ArrayList<>();
+        for (Shard old : shards) {
+          if (!Collections.disjoint(old.stage().components(), shard.stage().components())
+              && old.keys().overlaps(shard.keys())) {
+            snapshots.add(
+                old.replicas().get(random.nextInt(old.replicas().size())).writeSnapshot());
+          }
+        }
+        Collections.shuffle(snapshots, random);
+        replica
+            .getEngine()
+            .restoreSections(new Handover(snapshots, restoredComponents, closedSources))
+            .complete();
+      }
+    }
+    return successor;
+  }
+
   /** Ends the stream of every source that has a seal, and drains the pipeline. */
   public void finish() {
     topology.sources().stream()
@@ -135,6 +176,10 @@ public final class LocalPipeline {
   /** Returns the rows of {@code sink} that the replicas with index {@code replica} emitted. */
   public List<List<@Nullable Object>> getRows(String sink, int replica) {
     List<List<@Nullable Object>> rows = new ArrayList<>();
+    if (predecessor != null
+        && predecessor.topology.sinks().stream().anyMatch(each -> each.name().equals(sink))) {
+      rows.addAll(predecessor.getRows(sink, replica));
+    }
     for (int output :
         topology.sinks().get(findIndex(topology.sinks(), Sink::name, sink)).outputs()) {
       Stage stage = topology.stages().get(topology.outputs().get(output).stage());

@@ -5,6 +5,7 @@ import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchCodec;
 import io.sealflow.protocol.batch.BatchDecoder;
 import io.sealflow.protocol.engine.CompiledPipeline;
+import io.sealflow.protocol.engine.Handover;
 import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.env.Disk;
@@ -78,20 +79,24 @@ final class LocalReplica {
     }
   }
 
+  Handover.Snapshot writeSnapshot() throws IOException {
+    ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
+    engine.writeSnapshot(new DataOutputStream(snapshot)).complete();
+    return new Handover.Snapshot(
+        new DataInputStream(new ByteArrayInputStream(snapshot.toByteArray())), directory);
+  }
+
   /** Replaces the engine with one that is restored from its snapshot and its spill files. */
   void restart() {
     try {
-      ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
-      engine.writeSnapshot(new DataOutputStream(snapshot)).complete();
+      Handover.Snapshot snapshot = writeSnapshot();
       List<String> usedFiles = engine.getSpillFiles();
       directory.listNames().stream()
           .filter(name -> !usedFiles.contains(name))
           .forEach(directory::delete);
       engine.close();
       engine = engineFactory.get();
-      engine
-          .readSnapshot(new DataInputStream(new ByteArrayInputStream(snapshot.toByteArray())))
-          .complete();
+      engine.readSnapshot(snapshot.input()).complete();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

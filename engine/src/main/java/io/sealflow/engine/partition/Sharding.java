@@ -4,6 +4,7 @@ import io.sealflow.api.FieldType;
 import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.engine.ShardRange;
 
 /**
  * Assigns rows to shards by a hash of their values. Checkpoints and replicas depend on the
@@ -28,7 +29,7 @@ public final class Sharding {
     long[] shards = computeHashes(keys, arena);
     int[] starts = new int[shardCount + 1];
     for (int row = 0; row < rowCount; row++) {
-      shards[row] = ((shards[row] >>> Integer.SIZE) * shardCount) >>> Integer.SIZE;
+      shards[row] = ShardRange.getShard(shards[row], shardCount);
       starts[(int) shards[row] + 1]++;
     }
     for (int shard = 0; shard < shardCount; shard++) {

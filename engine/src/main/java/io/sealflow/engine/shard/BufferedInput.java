@@ -6,22 +6,22 @@ import io.sealflow.engine.buffer.LaneBuffer;
 import io.sealflow.engine.buffer.RowBuffer;
 import io.sealflow.engine.buffer.SortedRows;
 import io.sealflow.engine.progress.Wait;
+import io.sealflow.engine.snapshot.Section;
+import io.sealflow.engine.snapshot.SnapshotFormat;
 import io.sealflow.model.SortKey;
 import io.sealflow.operators.Speculation;
 import io.sealflow.operators.expression.RadixSorter;
 import io.sealflow.operators.expression.RowOrder;
+import io.sealflow.operators.row.Rows;
 import io.sealflow.plan.Task;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.engine.MemoryBudget;
-import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.seal.SealMap;
-import java.io.DataInput;
-import java.io.DataOutput;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,8 +29,6 @@ import org.jspecify.annotations.Nullable;
  * the same wait and the same {@code order_by}. Each task breaks ties by its own fields.
  */
 final class BufferedInput {
-  /** An input of a task. */
-  record Member(TaskRunner runner, Task.Input input) {}
 
   /** A member's port, and its complete order. */
   private record Reader(InputPort port, RowOrder order) {}
@@ -52,8 +50,8 @@ final class BufferedInput {
       StageEngine.Context context) {
     this.members = members;
     first = members.getFirst();
-    columns = SharedColumns.of(members, shuffleLayout);
-    layout = columns.layout();
+    columns = new SharedColumns(members, shuffleLayout);
+    layout = columns.getLayout();
     List<String> fields = layout.fields();
     wait =
         Wait.of(
@@ -74,7 +72,7 @@ final class BufferedInput {
     for (Member member : members) {
       readers.add(
           new Reader(
-              new InputPort(member.runner(), member.input(), layout),
+              columns.createPort(readers.size()),
               extendOrder(sharedOrder, member.runner().getReadFields(member.input()), layout)));
     }
     RowOrder order = isShared ? sharedOrder : readers.getFirst().order();
@@ -212,16 +210,47 @@ final class BufferedInput {
     return work;
   }
 
-  SlicedIo writeSnapshot(DataOutput output) throws IOException {
-    return buffer
-        .writeSnapshot(output)
-        .andThen(() -> front == null ? SlicedIo.DONE : front.writeSnapshot(output));
+  SharedColumns getColumns() {
+    return columns;
   }
 
-  SlicedIo readSnapshot(DataInput input, Map<String, SealMap> sources) throws IOException {
-    return buffer
-        .readSnapshot(input, wait.resolve(sources))
-        .andThen(() -> front == null ? SlicedIo.DONE : front.readSnapshot(input));
+  Section.WaitingRows describe() {
+    return columns.describe(
+        false, new Section.Spill(buffer.getOrder().keys(), buffer.getSpilledRuns()));
+  }
+
+  SnapshotFormat.Contents getWaitingContents() {
+    List<Supplier<Batch>> batches = new ArrayList<>(buffer.getBatches());
+    batches.addAll(front == null ? List.of() : front.getWaitingBatches());
+    return SnapshotFormat.Contents.ofBatches(describe(), batches);
+  }
+
+  SnapshotFormat.Contents getAppliedContents() {
+    return SnapshotFormat.Contents.ofBatches(
+        columns.describe(true, Section.Spill.NONE),
+        front == null ? List.of() : front.getAppliedBatches());
+  }
+
+  void restoreRegion(Map<String, SealMap> sources) {
+    buffer.restoreRegion(wait.resolve(sources));
+  }
+
+  /**
+   * Accepts open rows in the layout of {@link #getColumns}. Those that were applied have only one
+   * reader.
+   */
+  void restoreRows(Batch rows, boolean isApplied) {
+    for (int index = 0; isApplied && index < members.size(); index++) {
+      Rows applied = readers.get(index).port().selectRows(rows);
+      if (applied.getRowCount() > 0) {
+        members.get(index).runner().retractRows(applied);
+      }
+    }
+    if (front == null) {
+      buffer.add(rows);
+    } else {
+      front.restoreRows(rows);
+    }
   }
 
   void closeFront() {

@@ -1,17 +1,14 @@
 package io.sealflow.engine.shard;
 
-import io.sealflow.engine.batch.Batches;
 import io.sealflow.engine.buffer.RowBuffer;
 import io.sealflow.engine.buffer.SortedRows;
 import io.sealflow.engine.buffer.UnsortedRows;
 import io.sealflow.engine.progress.ClosedRegion;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.engine.MemoryBudget;
-import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.seal.SealMap;
-import java.io.DataInput;
-import java.io.DataOutput;
-import java.io.IOException;
+import java.util.List;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /**
@@ -89,12 +86,8 @@ final class DeferredRows implements AutoCloseable {
     return Work.forEachSlice(rows, slice -> port.deliver(slice.batch(), slice.rows()));
   }
 
-  SlicedIo writeSnapshot(DataOutput output) throws IOException {
-    return unsorted.writeSnapshot(output);
-  }
-
-  SlicedIo readSnapshot(DataInput input) throws IOException {
-    return Batches.readBatches(input, buffer::add);
+  List<Supplier<Batch>> getBatches() {
+    return unsorted.getBatches();
   }
 
   @Override

@@ -1,16 +1,13 @@
 package io.sealflow.engine.shard;
 
-import io.sealflow.engine.batch.Batches;
 import io.sealflow.engine.buffer.LaneBuffer;
-import io.sealflow.engine.shard.BufferedInput.Member;
+import io.sealflow.engine.snapshot.Section;
+import io.sealflow.engine.snapshot.SnapshotFormat;
 import io.sealflow.operators.state.Lanes;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.engine.MemoryBudget;
-import io.sealflow.protocol.engine.SlicedIo;
-import java.io.DataInput;
-import java.io.DataOutput;
-import java.io.IOException;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Collects the rows of tasks that fold them in any order, and applies them a lane at a time. The
@@ -32,13 +29,10 @@ final class FoldedLanes implements AutoCloseable {
 
   FoldedLanes(List<Member> members, Layout shuffleLayout, MemoryBudget budget) {
     this.budget = budget;
-    columns = SharedColumns.of(members, shuffleLayout);
+    columns = new SharedColumns(members, shuffleLayout);
     runners = members.stream().map(Member::runner).toList();
-    ports =
-        members.stream()
-            .map(member -> new InputPort(member.runner(), member.input(), columns.layout()))
-            .toList();
-    lanes = LaneKey.createBuffer(members, columns.layout(), budget);
+    ports = IntStream.range(0, members.size()).mapToObj(columns::createPort).toList();
+    lanes = LaneKey.createBuffer(members, columns.getLayout(), budget);
   }
 
   /** Accepts a batch in the layout of the shuffle. */
@@ -108,13 +102,9 @@ final class FoldedLanes implements AutoCloseable {
     ports.forEach(port -> port.deliver(rows));
   }
 
-  SlicedIo writeSnapshot(DataOutput output) throws IOException {
-    return lanes.writeSnapshot(output);
-  }
-
-  SlicedIo readSnapshot(DataInput input) throws IOException {
-    return Batches.readBatches(
-        input, batch -> lanes.addRows(batch, Batches.getRange(0, batch.rowCount())));
+  SnapshotFormat.Contents getContents() {
+    return SnapshotFormat.Contents.ofBatches(
+        columns.describe(false, Section.Spill.NONE), lanes.getBatches());
   }
 
   @Override

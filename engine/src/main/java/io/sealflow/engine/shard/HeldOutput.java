@@ -4,21 +4,24 @@ import io.sealflow.engine.batch.Batches;
 import io.sealflow.engine.buffer.RowBuffer;
 import io.sealflow.engine.buffer.SortedRows;
 import io.sealflow.engine.progress.Wait;
+import io.sealflow.engine.snapshot.Section;
+import io.sealflow.engine.snapshot.SnapshotFormat;
+import io.sealflow.model.Signature;
 import io.sealflow.operators.expression.RowOrder;
 import io.sealflow.protocol.batch.Batch;
-import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.seal.SealMap;
-import java.io.DataInput;
-import java.io.DataOutput;
-import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Holds output until its partition closes, and then emits it in the order of its computation. */
 final class HeldOutput {
+  private final Section.Owner owner;
+  private final Signature.Output output;
   private final Wait wait;
   private final RowBuffer buffer;
   private final Rebatcher pending = new Rebatcher(this::store);
@@ -26,17 +29,25 @@ final class HeldOutput {
   private long nextRowNumber;
 
   HeldOutput(
+      Section.Owner owner,
+      Signature.Output output,
       Wait wait,
       Map<String, SealMap> sources,
       StageEngine.Context context,
       Consumer<Batch> target) {
+    this.owner = owner;
+    this.output = output;
     this.wait = wait;
     this.target = target;
-    RowOrder byRowNumber = new RowOrder(List.of(new RowOrder.Key(wait.layout().size(), false)));
+    RowOrder.Key rowNumber = new RowOrder.Key(wait.layout().size(), false);
+    // Rows that were restored from different shards can have the same number.
+    List<RowOrder.Key> keys = new ArrayList<>(List.of(rowNumber));
+    IntStream.range(0, rowNumber.column())
+        .forEach(column -> keys.add(new RowOrder.Key(column, false)));
     buffer =
         new RowBuffer(
-            byRowNumber,
-            byRowNumber,
+            new RowOrder(keys),
+            new RowOrder(List.of(rowNumber)),
             wait.resolve(sources),
             context.spillDirectory(),
             context.memoryBudget());
@@ -64,13 +75,34 @@ final class HeldOutput {
     return buffer;
   }
 
-  SlicedIo writeSnapshot(DataOutput output) throws IOException {
-    output.writeLong(nextRowNumber);
-    return buffer.writeSnapshot(output);
+  Signature.Output getOutput() {
+    return output;
   }
 
-  SlicedIo readSnapshot(DataInput input, Map<String, SealMap> sources) throws IOException {
-    nextRowNumber = input.readLong();
-    return buffer.readSnapshot(input, wait.resolve(sources));
+  /** Returns for each field of the output the input field that it copies, or "". */
+  List<String> getCopiedFields() {
+    return wait.layout();
+  }
+
+  Section.HeldRows describe() {
+    return new Section.HeldRows(
+        owner,
+        output.stream(),
+        output.schema().getNames(),
+        nextRowNumber,
+        new Section.Spill(buffer.getOrder().keys(), buffer.getSpilledRuns()));
+  }
+
+  SnapshotFormat.Contents getContents() {
+    return SnapshotFormat.Contents.ofBatches(describe(), buffer.getBatches());
+  }
+
+  void restoreRegion(Map<String, SealMap> sources) {
+    buffer.restoreRegion(wait.resolve(sources));
+  }
+
+  /** Makes new rows follow the restored ones that are numbered below {@code rowNumber}. */
+  void skipRowNumbers(long rowNumber) {
+    nextRowNumber = Math.max(nextRowNumber, rowNumber);
   }
 }

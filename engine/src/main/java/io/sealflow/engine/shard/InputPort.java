@@ -17,16 +17,17 @@ final class InputPort {
   private final BitSet schemaColumns = new BitSet();
   private final int schemaSize;
 
-  InputPort(TaskRunner runner, Task.Input input, Layout layout) {
-    this(runner, input, layout, runner.getDeliveredFields(input));
+  /** Creates a port for the rows that {@link Layout#findRows} finds for {@code maskBits}. */
+  InputPort(Member member, Layout layout, long maskBits) {
+    this(member, layout, maskBits, member.runner().getDeliveredFields(member.input()));
   }
 
   /** Creates a port that delivers {@code fields}, which are in schema order. */
-  InputPort(TaskRunner runner, Task.Input input, Layout layout, List<String> fields) {
-    this.runner = runner;
-    this.input = input;
+  InputPort(Member member, Layout layout, long maskBits, List<String> fields) {
+    runner = member.runner();
+    input = member.input();
     this.layout = layout;
-    maskBits = layout.getMaskBits(List.of(input.stream()));
+    this.maskBits = maskBits;
     columns = layout.getColumns(new Layout(fields, List.of()));
     Schema schema = runner.getSchema(input);
     fields.forEach(field -> schemaColumns.set(schema.requireIndex(field)));

@@ -4,7 +4,6 @@ import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.engine.buffer.LaneBuffer;
-import io.sealflow.engine.shard.BufferedInput.Member;
 import io.sealflow.protocol.engine.MemoryBudget;
 import java.util.List;
 
@@ -29,9 +28,9 @@ final class LaneKey {
         .toList();
   }
 
-  /** Returns a buffer for rows of {@code layout}, and prepares the members' tables for it. */
+  /** Returns a buffer for rows of {@code layout}. */
   static LaneBuffer createBuffer(List<Member> members, Layout layout, MemoryBudget budget) {
-    members.forEach(member -> member.runner().expectLanes());
+
     List<Field> fields = findFields(members);
     int[] columns = fields.stream().map(Field::name).mapToInt(layout::requireColumn).toArray();
     return new LaneBuffer(fields, columns, budget);

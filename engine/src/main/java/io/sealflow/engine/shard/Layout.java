@@ -1,7 +1,10 @@
 package io.sealflow.engine.shard;
 
+import io.sealflow.api.FieldType;
 import io.sealflow.engine.batch.Batches;
+import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.Column;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -50,6 +53,9 @@ record Layout(List<String> fields, List<String> subsets) {
       return rows;
     }
     long[] masks = batch.getColumn(fields.size()).values();
+    if (batch.getColumn(fields.size()).isConstant()) {
+      return (masks[0] & maskBits) == 0 ? new int[0] : rows;
+    }
     int[] retained = new int[rows.length];
     int count = 0;
     for (int row : rows) {
@@ -58,5 +64,38 @@ record Layout(List<String> fields, List<String> subsets) {
       count += (int) ((bits | -bits) >>> (Long.SIZE - 1));
     }
     return Arrays.copyOf(retained, count);
+  }
+
+  /**
+   * Returns a mask in which bit {@code targetBits[i]} is set for the rows that {@link #findRows}
+   * finds for {@code maskBits[i]}.
+   */
+  Column convertMask(Batch batch, int[] targetBits, long[] maskBits, ArrayArena arena) {
+    int rowCount = batch.rowCount();
+    long[] converted = arena.allocateLongs(rowCount);
+    long commonBits = 0;
+    for (int index = 0; index < maskBits.length; index++) {
+      commonBits |= maskBits[index] == 0 ? 1L << targetBits[index] : 0;
+    }
+    Arrays.fill(converted, 0, rowCount, commonBits);
+    for (int index = 0; index < maskBits.length; index++) {
+      if (maskBits[index] != 0) {
+        copyBit(
+            batch.getColumn(fields.size()).values(),
+            maskBits[index],
+            converted,
+            targetBits[index],
+            rowCount);
+      }
+    }
+    return Column.of(FieldType.INT64, converted);
+  }
+
+  private static void copyBit(
+      long[] masks, long maskBits, long[] target, int targetBit, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      long bits = masks[row] & maskBits;
+      target[row] |= ((bits | -bits) >>> (Long.SIZE - 1)) << targetBit;
+    }
   }
 }

@@ -1,7 +1,7 @@
 package io.sealflow.engine.shard;
 
-import io.sealflow.engine.batch.Batches;
 import io.sealflow.engine.buffer.RowBuffer;
+import io.sealflow.engine.snapshot.OlderSnapshots;
 import io.sealflow.operators.OperatorFactory;
 import io.sealflow.operators.SharedTable;
 import io.sealflow.plan.Plan;
@@ -9,12 +9,13 @@ import io.sealflow.plan.Speculations;
 import io.sealflow.plan.StagePlan;
 import io.sealflow.plan.Task;
 import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.engine.Handover;
+import io.sealflow.protocol.engine.ShardRange;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.seal.SealStep;
 import io.sealflow.protocol.topology.Stage;
-import io.sealflow.protocol.wire.RecordCodec;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -33,14 +34,6 @@ import org.jspecify.annotations.Nullable;
  * emits held output, finishes partitions, applies the closed reads, and deletes partitions.
  */
 public final class ShardEngine implements StageEngine {
-  /** Covers the snapshot and the spill files that it refers to. */
-  private static final int SNAPSHOT_VERSION = 2;
-
-  private static final RecordCodec<ClosedSources> SOURCES_CODEC =
-      RecordCodec.of(ClosedSources.class);
-
-  /** The first part of a snapshot. */
-  public record ClosedSources(Map<String, SealMap> regions) {}
 
   private final Plan plan;
   private final Stage stage;
@@ -48,6 +41,8 @@ public final class ShardEngine implements StageEngine {
   private final List<TaskRunner> runners;
   private final StageOutputs outputs;
   private final StageInputs inputs;
+  private final ShardSnapshots snapshots;
+  private final OlderSnapshots olderSnapshots;
   private final List<Supplier<Work>> phases = new ArrayList<>();
 
   /** In the ordered modes, joins the rows of small entries into batches. */
@@ -57,7 +52,9 @@ public final class ShardEngine implements StageEngine {
   private int nextPhase;
   private Work work = Work.DONE;
 
-  public ShardEngine(Plan plan, int stageIndex, Context context) {
+  public ShardEngine(
+      Plan plan, int stageIndex, int shard, Context context, OlderSnapshots olderSnapshots) {
+    this.olderSnapshots = olderSnapshots;
     this.plan = plan;
     stage = plan.topology().stages().get(stageIndex);
     StagePlan stagePlan = plan.stages().get(stageIndex);
@@ -65,9 +62,18 @@ public final class ShardEngine implements StageEngine {
     outputs = new StageOutputs(plan.graph(), stagePlan, context.emitter());
     runners = createRunners(stagePlan, context);
     inputs = new StageInputs(stagePlan.shuffles(), runners, outputs, sources, context);
-    boolean isOrdered =
-        stage.mode() == Stage.Mode.ORDER || stage.mode() == Stage.Mode.INHERITED_ORDER;
-    orderedRows = isOrdered ? new Rebatcher(rows -> inputs.accept(orderedShuffle, rows)) : null;
+    snapshots =
+        new ShardSnapshots(
+            stagePlan,
+            new ShardRange(shard, stage.shardCount()),
+            sources,
+            runners,
+            inputs,
+            context.spillDirectory());
+    orderedRows =
+        stage.mode().isOrdered()
+            ? new Rebatcher(rows -> inputs.accept(orderedShuffle, rows))
+            : null;
     addPhases();
   }
 
@@ -111,7 +117,7 @@ public final class ShardEngine implements StageEngine {
     Map<TaskRunner, List<BufferedInput>> writes = new LinkedHashMap<>();
     List<BufferedInput> reads = new ArrayList<>();
     for (BufferedInput input : inputs.getBufferedInputs()) {
-      BufferedInput.Member member = input.getFirstMember();
+      Member member = input.getFirstMember();
       if (member.input().handling() == Task.Handling.SORT) {
         writes.computeIfAbsent(member.runner(), _ -> new ArrayList<>()).add(input);
       } else {
@@ -202,28 +208,17 @@ public final class ShardEngine implements StageEngine {
 
   @Override
   public SlicedIo writeSnapshot(DataOutput output) throws IOException {
-    output.writeInt(SNAPSHOT_VERSION);
-    Batches.writeBytes(SOURCES_CODEC.encode(new ClosedSources(sources)), output);
-    return SlicedIo.forEach(inputs.getBufferedInputs(), input -> input.writeSnapshot(output))
-        .andThen(
-            () -> SlicedIo.forEach(inputs.getFoldedLanes(), lanes -> lanes.writeSnapshot(output)))
-        .andThen(() -> SlicedIo.forEach(runners, runner -> runner.writeSnapshot(output)));
+    return snapshots.writeSnapshot(output);
   }
 
   @Override
-  public SlicedIo readSnapshot(DataInput snapshot) throws IOException {
-    int version = snapshot.readInt();
-    if (version != SNAPSHOT_VERSION) {
-      throw new IOException(
-          "the snapshot of stage '%s' has version %d, but only version %d is supported"
-              .formatted(stage.name(), version, SNAPSHOT_VERSION));
-    }
-    sources.putAll(SOURCES_CODEC.decode(Batches.readBytes(snapshot)).regions());
-    return SlicedIo.forEach(
-            inputs.getBufferedInputs(), input -> input.readSnapshot(snapshot, sources))
-        .andThen(
-            () -> SlicedIo.forEach(inputs.getFoldedLanes(), lanes -> lanes.readSnapshot(snapshot)))
-        .andThen(() -> SlicedIo.forEach(runners, runner -> runner.readSnapshot(snapshot)));
+  public SlicedIo readSnapshot(DataInput input) throws IOException {
+    return snapshots.readSnapshot(input, olderSnapshots);
+  }
+
+  @Override
+  public SlicedIo restoreSections(Handover handover) {
+    return snapshots.restoreSections(handover);
   }
 
   @Override

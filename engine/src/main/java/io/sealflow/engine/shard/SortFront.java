@@ -2,10 +2,8 @@ package io.sealflow.engine.shard;
 
 import io.sealflow.engine.progress.ClosedRegion;
 import io.sealflow.protocol.batch.Batch;
-import io.sealflow.protocol.engine.SlicedIo;
-import java.io.DataInput;
-import java.io.DataOutput;
-import java.io.IOException;
+import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Takes the rows of a {@link BufferedInput} and passes to its sorted buffer only those that it
@@ -18,10 +16,16 @@ interface SortFront extends AutoCloseable {
   /** Returns the work that must precede the buffer's release of {@code next}. */
   Work prepareRelease(ClosedRegion next);
 
-  SlicedIo writeSnapshot(DataOutput output) throws IOException;
+  /** Returns the rows that wait here, in the layout of the buffer. */
+  List<Supplier<Batch>> getWaitingBatches();
 
-  /** Restores the rows, after the buffer. */
-  SlicedIo readSnapshot(DataInput input) throws IOException;
+  /** Returns the unsealed rows that are already in the reader's state. */
+  default List<Supplier<Batch>> getAppliedBatches() {
+    return List.of();
+  }
+
+  /** Accepts waiting rows of a snapshot, in the layout of the buffer. */
+  void restoreRows(Batch rows);
 
   /** Returns the memory to the budget. */
   @Override

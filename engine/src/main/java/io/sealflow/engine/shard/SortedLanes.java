@@ -13,11 +13,9 @@ import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.engine.MemoryBudget;
-import io.sealflow.protocol.engine.SlicedIo;
-import java.io.DataInput;
-import java.io.DataOutput;
-import java.io.IOException;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Rows that a step applies lane by lane, each lane in canonical order. They usually wait in a
@@ -157,14 +155,13 @@ final class SortedLanes implements SortFront {
   }
 
   @Override
-  public SlicedIo writeSnapshot(DataOutput output) throws IOException {
-    return lanes.writeSnapshot(output);
+  public List<Supplier<Batch>> getWaitingBatches() {
+    return lanes.getBatches();
   }
 
   @Override
-  public SlicedIo readSnapshot(DataInput input) throws IOException {
-    return Batches.readBatches(
-        input, batch -> acceptRows(batch, Batches.getRange(0, batch.rowCount())));
+  public void restoreRows(Batch rows) {
+    acceptRows(rows, Batches.getRange(0, rows.rowCount()));
   }
 
   @Override

@@ -7,16 +7,14 @@ import io.sealflow.engine.progress.ClosedRegion;
 import io.sealflow.operators.Speculation;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.engine.MemoryBudget;
-import io.sealflow.protocol.engine.SlicedIo;
-import java.io.DataInput;
-import java.io.DataOutput;
-import java.io.IOException;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** Keeps out of a sorted buffer the rows that its only reader can apply on arrival. */
 final class SpeculativeInput implements SortFront {
   private final Speculation speculation;
+  private final TaskRunner runner;
   private final RowBuffer buffer;
   private final MemoryBudget budget;
   private final Layout shuffleLayout;
@@ -34,7 +32,7 @@ final class SpeculativeInput implements SortFront {
 
   SpeculativeInput(
       Speculation speculation,
-      BufferedInput.Member member,
+      Member member,
       Layout shuffleLayout,
       Layout bufferLayout,
       RowBuffer buffer,
@@ -43,7 +41,7 @@ final class SpeculativeInput implements SortFront {
     this.shuffleLayout = shuffleLayout;
     this.buffer = buffer;
     this.budget = budget;
-    TaskRunner runner = member.runner();
+    runner = member.runner();
     maskBits = shuffleLayout.getMaskBits(List.of(member.input().stream()));
     List<String> fields =
         shuffleLayout.fields().stream()
@@ -55,8 +53,8 @@ final class SpeculativeInput implements SortFront {
     Layout offeredLayout = new Layout(fields, List.of());
     offeredColumns = shuffleLayout.getColumns(offeredLayout);
     bufferedColumns = offeredLayout.getColumns(bufferLayout);
-    offeredPort = new InputPort(runner, member.input(), offeredLayout, fields);
-    bufferedPort = new InputPort(runner, member.input(), bufferLayout);
+    offeredPort = new InputPort(member, offeredLayout, 0, fields);
+    bufferedPort = new InputPort(member, bufferLayout, 0);
     deferredRows =
         new DeferredRows(
             buffer,
@@ -104,22 +102,24 @@ final class SpeculativeInput implements SortFront {
   }
 
   private void retractRows(Batch rows) {
-    speculation.retractRows(bufferedPort.selectRows(rows));
+    runner.retractRows(bufferedPort.selectRows(rows));
     buffer.add(rows);
   }
 
   @Override
-  public SlicedIo writeSnapshot(DataOutput output) throws IOException {
-    return appliedRows
-        .writeSnapshot(output, buffer.getRegion())
-        .andThen(() -> deferredRows.writeSnapshot(output));
+  public List<Supplier<Batch>> getWaitingBatches() {
+    return deferredRows.getBatches();
   }
 
   @Override
-  public SlicedIo readSnapshot(DataInput input) throws IOException {
-    return appliedRows
-        .readSnapshot(input, buffer.getRegion())
-        .andThen(() -> deferredRows.readSnapshot(input));
+  public List<Supplier<Batch>> getAppliedBatches() {
+    return appliedRows.getBatches(buffer.getRegion());
+  }
+
+  @Override
+  public void restoreRows(Batch rows) {
+    speculation.includeRows(bufferedPort.selectRows(rows));
+    deferredRows.addRows(rows, Batches.getRange(0, rows.rowCount()));
   }
 
   @Override

@@ -1,16 +1,17 @@
 package io.sealflow.engine.shard;
 
 import io.sealflow.api.Field;
-import io.sealflow.engine.shard.BufferedInput.Member;
 import io.sealflow.plan.Shuffle;
 import io.sealflow.plan.Task;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.seal.SealMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /** Routes the rows of each shuffle to operators, buffers and outputs. */
@@ -18,6 +19,7 @@ final class StageInputs {
   private final List<Consumer<Batch>> routes = new ArrayList<>();
   private final List<BufferedInput> bufferedInputs = new ArrayList<>();
   private final List<FoldedLanes> foldedLanes = new ArrayList<>();
+  private final Map<TaskRunner, List<String>> shardFields = new HashMap<>();
   private final List<TaskRunner> runners;
   private final Map<String, SealMap> sources;
   private final StageEngine.Context context;
@@ -59,6 +61,7 @@ final class StageInputs {
       Task task = runner.getTask();
       Task.Input input = task.inputs().get(port.input());
       Member member = new Member(runner, input);
+      shardFields.put(runner, records.shardFields());
       List<Field> laneFields = LaneKey.findFields(List.of(member));
       if (!input.handling().isBuffered() && runner.isTableShared()) {
         // The owner of a shared table gets its rows through the task that shares it.
@@ -67,7 +70,8 @@ final class StageInputs {
       if (input.handling() == Task.Handling.FOLD && !laneFields.isEmpty()) {
         folds.computeIfAbsent(laneFields, _ -> new ArrayList<>()).add(member);
       } else if (!input.handling().isBuffered()) {
-        targets.add(new InputPort(runner, input, layout)::deliver);
+        targets.add(
+            new InputPort(member, layout, layout.getMaskBits(List.of(input.stream())))::deliver);
       } else {
         sharing.computeIfAbsent(task.getSortIdentity(input), _ -> new ArrayList<>()).add(member);
       }
@@ -99,5 +103,10 @@ final class StageInputs {
 
   List<BufferedInput> getBufferedInputs() {
     return bufferedInputs;
+  }
+
+  /** Returns the fields whose hash selects the shard of the task's partitions. */
+  List<String> getShardFields(TaskRunner runner) {
+    return Objects.requireNonNull(shardFields.get(runner));
   }
 }

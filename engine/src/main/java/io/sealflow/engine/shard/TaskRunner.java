@@ -3,6 +3,7 @@ package io.sealflow.engine.shard;
 import io.sealflow.api.Schema;
 import io.sealflow.engine.batch.Batches;
 import io.sealflow.engine.progress.Wait;
+import io.sealflow.engine.snapshot.Section;
 import io.sealflow.model.Component;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
@@ -13,6 +14,7 @@ import io.sealflow.operators.SharedTable;
 import io.sealflow.operators.Speculation;
 import io.sealflow.operators.StatefulOperator;
 import io.sealflow.operators.row.Rows;
+import io.sealflow.operators.state.NamedTable;
 import io.sealflow.plan.OperatorCatalog;
 import io.sealflow.plan.RecordedOrder;
 import io.sealflow.plan.Task;
@@ -20,9 +22,6 @@ import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.seal.SealMap;
-import java.io.DataInput;
-import java.io.DataOutput;
-import java.io.IOException;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -93,7 +92,12 @@ final class TaskRunner {
         heldOutputs.put(
             output.stream(),
             new HeldOutput(
-                wait, sources, context, rows -> outputs.writeStream(output.stream(), rows)));
+                Section.Owner.of(task),
+                output,
+                wait,
+                sources,
+                context,
+                rows -> outputs.writeStream(output.stream(), rows)));
       }
     }
     Set<Integer> heldInputs =
@@ -129,10 +133,6 @@ final class TaskRunner {
 
   List<String> getGateFields() {
     return factory.getGateFields();
-  }
-
-  void expectLanes() {
-    operator.expectLanes();
   }
 
   /** Returns the fields that break ties in the canonical order. */
@@ -219,21 +219,23 @@ final class TaskRunner {
     return operator.getPartitionCount();
   }
 
-  SlicedIo writeSnapshot(DataOutput output) throws IOException {
-    return operator
-        .writeSnapshot(output)
-        .andThen(() -> SlicedIo.forEach(heldOutputs.values(), held -> held.writeSnapshot(output)));
+  List<NamedTable> getTables() {
+    return operator.getTables();
   }
 
-  /** Restores the task, after the engine has restored the sources. */
-  SlicedIo readSnapshot(DataInput input) throws IOException {
+  void retractRows(Rows rows) {
+    operator.retractRows(rows);
+  }
+
+  /** Takes over the regions that the engine has restored, without closing anything. */
+  void restoreRegions() {
     Stream.concat(Stream.ofNullable(finisher), Stream.ofNullable(deleter))
         .forEach(closer -> closer.advance(sources));
-    return operator
-        .readSnapshot(input)
-        .andThen(
-            () ->
-                SlicedIo.forEach(heldOutputs.values(), held -> held.readSnapshot(input, sources)));
+    heldOutputs.values().forEach(held -> held.restoreRegion(sources));
+  }
+
+  SlicedIo finishRestore() {
+    return operator.finishRestore();
   }
 
   private final class Router implements OperatorOutput {

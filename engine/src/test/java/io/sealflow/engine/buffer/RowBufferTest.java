@@ -16,21 +16,16 @@ import io.sealflow.protocol.batch.BatchSizes;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.engine.CorruptFileException;
 import io.sealflow.protocol.engine.MemoryBudget;
-import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.simulator.SimulatedNode;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
-import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -186,26 +181,21 @@ class RowBufferTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 9})
-  void spillBetweenSlicesDoesNotAffectSnapshot(int sliceCount) throws IOException {
+  void spillBetweenSlicesDoesNotAffectSnapshot(int sliceCount) {
     MemoryBudget budget = new MemoryBudget(Long.MAX_VALUE);
     RowBuffer buffer = createBuffer(ORDER, budget);
     Random random = new Random(1);
     for (int count = 0; count < 10; count++) {
       buffer.add(RandomBatches.createBatch(random, 100, 0, 10));
     }
-    ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
-    SlicedIo slices = buffer.writeSnapshot(new DataOutputStream(snapshot));
-    for (int slice = 0; slice < sliceCount; slice++) {
-      assertThat(slices.proceed()).isFalse();
-    }
-    buffer.spill();
-    slices.complete();
+    List<Supplier<Batch>> batches = buffer.getBatches();
     RowBuffer restored = createBuffer(ORDER, budget);
-    restored
-        .readSnapshot(
-            new DataInputStream(new ByteArrayInputStream(snapshot.toByteArray())),
-            closeBefore(SealMap.OPEN))
-        .complete();
+    for (int slice = 0; slice < batches.size(); slice++) {
+      if (slice == sliceCount) {
+        buffer.spill();
+      }
+      restored.add(batches.get(slice).get());
+    }
     assertThat(
             RandomBatches.getRows(
                 BatchBuilder.concatenate(readSlices(restored.release(closeBefore(10))))))

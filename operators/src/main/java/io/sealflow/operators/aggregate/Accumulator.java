@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of one aggregate function. Each method is one loop over a chunk. */
 interface Accumulator {
+  /** Follows the name of an aggregate in that of the flag which tells that it is not null. */
+  String HAS_VALUE_SUFFIX = " has a value";
+
   /**
    * Adds the rows in the bitmap {@code mask}, in order.
    *

@@ -27,14 +27,20 @@ final class AggregateLogic implements OperatorLogic {
   private final AggregateState aggregates;
   private final PartitionTable table;
   private final GroupProjection projection;
+
+  /** In a shared table, a restore may have created slots for the other component alone. */
+  private final StateLayout.@Nullable Flag isPresent;
+
   private final @Nullable ConditionEvaluator having;
 
   AggregateLogic(Component.Aggregate component, AggregateList list, OperatorContext context) {
     this.context = context;
     isRunning = component.running();
     SharedTable sharedTable = context.getOptions().sharedTable();
-    StateLayout layout = sharedTable == null ? new StateLayout() : sharedTable.getLayout();
-    aggregates = new AggregateState(list, layout, context);
+    StateLayout layout =
+        sharedTable == null ? new StateLayout() : sharedTable.getLayout().createSharingLayout();
+    aggregates = new AggregateState(list, layout, "", context);
+    isPresent = sharedTable == null ? null : layout.addPresenceFlag();
     projection =
         new GroupProjection(
             context.getInputSchema(0),
@@ -43,7 +49,7 @@ final class AggregateLogic implements OperatorLogic {
             new ExpressionCompiler(list.declared()));
     Expression condition = component.having();
     having = condition == null ? null : ExpressionCompiler.SCALAR.compileCondition(condition);
-    table = context.createTable(layout, isRunning ? null : this::emitFinalRows);
+    table = context.createTable(layout, isRunning ? null : this::finishPartitions);
     if (sharedTable != null) {
       sharedTable.attachOwner(table, this::addRows);
     }
@@ -51,6 +57,7 @@ final class AggregateLogic implements OperatorLogic {
 
   /** Adds rows whose arguments cannot fail. */
   private void addRows(Slots slots, Rows rows) {
+    markPresent(slots);
     aggregates.addRows(
         slots, aggregates.evaluateArguments(rows, new Failures(rows.getRowCount())), false);
   }
@@ -62,7 +69,7 @@ final class AggregateLogic implements OperatorLogic {
     Batch keys = context.getGate().getKeys(0, arguments.rows()).toBatch();
     if (keys.rowCount() > 0) {
       List<ValueVector> running =
-          aggregates.addRows(table.findOrInsert(keys), arguments, isRunning);
+          aggregates.addRows(markPresent(table.findOrInsert(keys)), arguments, isRunning);
       if (isRunning) {
         Failures outputFailures = new Failures(keys.rowCount());
         Rows output = projection.computeRows(new Scope(arguments.rows(), running), outputFailures);
@@ -78,7 +85,25 @@ final class AggregateLogic implements OperatorLogic {
   public void mergeChunk(Rows partials) {
     Batch batch = partials.toBatch();
     aggregates.mergePartials(
-        table.findOrInsert(batch), batch, context.getGate().fields().size(), false);
+        markPresent(table.findOrInsert(batch)), batch, context.getGate().fields().size(), false);
+  }
+
+  private Slots markPresent(Slots slots) {
+    if (isPresent != null) {
+      slots.setFlag(isPresent);
+    }
+    return slots;
+  }
+
+  private void finishPartitions(Slots slots, Batch keys) {
+    if (isPresent == null) {
+      emitFinalRows(slots, keys);
+      return;
+    }
+    int[] rows = Bitmaps.toIndexes(slots.findRowsWith(isPresent), slots.getCount());
+    if (rows.length > 0) {
+      emitFinalRows(slots.select(rows), Rows.of(keys).filter(rows).toBatch());
+    }
   }
 
   private void emitFinalRows(Slots slots, Batch keys) {

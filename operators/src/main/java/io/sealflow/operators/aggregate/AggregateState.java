@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -71,20 +72,34 @@ final class AggregateState {
     }
   }
 
-  /** Allocates the accumulators. {@code context} may be null if the list is combinable. */
-  AggregateState(AggregateList list, StateLayout layout, @Nullable OperatorContext context) {
+  /**
+   * Allocates the accumulators.
+   *
+   * @param namePrefix precedes the names of their state fields
+   * @param context may be null if the list is combinable
+   */
+  AggregateState(
+      AggregateList list,
+      StateLayout layout,
+      String namePrefix,
+      @Nullable OperatorContext context) {
     aggregates = list.accumulated();
     declaredValues = list.compileDeclared();
     ExpressionCompiler compiler = ExpressionCompiler.SCALAR;
     arguments = Operands.compile(aggregates, Aggregate::argument, compiler::compileValue);
     filters = Operands.compile(aggregates, Aggregate::filter, compiler::compileCondition);
     for (Aggregate aggregate : aggregates) {
+      String text = ExpressionText.format(aggregate);
       if (aggregate.function() == AggregateFunction.COUNT_DISTINCT) {
         FieldType type = Objects.requireNonNull(aggregate.argument()).type();
         distinctFilters.put(
-            accumulators.size(), new DistinctFilter(Objects.requireNonNull(context), type));
+            accumulators.size(), new DistinctFilter(Objects.requireNonNull(context), text, type));
       }
-      accumulators.add(createAccumulator(aggregate, layout));
+      accumulators.add(
+          createAccumulator(
+              aggregate,
+              layout,
+              namePrefix + text + " (" + aggregate.type().name().toLowerCase(Locale.ROOT) + ")"));
     }
   }
 
@@ -239,18 +254,21 @@ final class AggregateState {
     return values;
   }
 
-  private static Accumulator createAccumulator(Aggregate aggregate, StateLayout layout) {
+  private static Accumulator createAccumulator(
+      Aggregate aggregate, StateLayout layout, String name) {
     return switch (aggregate.function()) {
-      case COUNT, COUNT_DISTINCT -> new CountAccumulator(layout.addWord());
+      case COUNT, COUNT_DISTINCT -> new CountAccumulator(layout.addWord(name));
       case SUM ->
           aggregate.type() == FieldType.FLOAT64
-              ? new FloatSumAccumulator(layout.addFlag(), layout.addWord())
+              ? new FloatSumAccumulator(
+                  layout.addFlag(name + Accumulator.HAS_VALUE_SUFFIX), layout.addWord(name))
               : new IntegerSumAccumulator(
                   layout,
+                  name,
                   aggregate.filter() == null
                       && !Expressions.isNullable(Objects.requireNonNull(aggregate.argument())));
-      case MIN -> new ExtremeAccumulator(layout, aggregate.type(), false);
-      case MAX -> new ExtremeAccumulator(layout, aggregate.type(), true);
+      case MIN -> new ExtremeAccumulator(layout, name, aggregate.type(), false);
+      case MAX -> new ExtremeAccumulator(layout, name, aggregate.type(), true);
       case AVG -> throw new IllegalArgumentException("avg must be expanded to sum and count");
     };
   }

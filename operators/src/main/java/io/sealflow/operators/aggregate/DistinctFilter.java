@@ -17,11 +17,11 @@ final class DistinctFilter {
   private final Gate gate;
   private final PartitionTable table;
 
-  DistinctFilter(OperatorContext context, FieldType type) {
+  DistinctFilter(OperatorContext context, String name, FieldType type) {
     gate = context.getGate();
     StateLayout layout = new StateLayout();
-    isSeen = layout.addFlag();
-    table = context.createTable(layout, null, Field.of("value", type));
+    isSeen = layout.addFlag("values of " + name);
+    table = context.createTable(name, layout, null, Field.of("$value", type));
   }
 
   /** Returns the rows of the bitmap {@code mask} whose value is new in their group. */

@@ -21,11 +21,11 @@ final class ExtremeAccumulator implements Accumulator {
   /** The index of an object for strings, and of a word otherwise. */
   private final int index;
 
-  ExtremeAccumulator(StateLayout layout, FieldType type, boolean isMaximum) {
+  ExtremeAccumulator(StateLayout layout, String name, FieldType type, boolean isMaximum) {
     this.type = type;
     this.isMaximum = isMaximum;
-    hasValue = layout.addFlag();
-    index = type == FieldType.STRING ? layout.addObject(Codec.STRING) : layout.addWord();
+    hasValue = layout.addFlag(name + HAS_VALUE_SUFFIX);
+    index = type == FieldType.STRING ? layout.addObject(name, Codec.STRING) : layout.addWord(name);
   }
 
   @Override

@@ -37,8 +37,8 @@ final class GroupCombiner implements Combiner {
     this.gate = gate;
     this.prefilter = prefilter;
     StateLayout layout = new StateLayout();
-    aggregates = new AggregateState(list, layout, null);
-    isSeen = layout.addFlag();
+    aggregates = new AggregateState(list, layout, "", null);
+    isSeen = layout.addFlag("seen");
     timeColumns =
         IntStream.range(0, gate.fields().size())
             .filter(index -> gate.fields().get(index).type() == FieldType.TIMESTAMP)

@@ -26,11 +26,11 @@ final class IntegerSumAccumulator implements Accumulator {
   private final int lowWord;
   private final int carryObject;
 
-  IntegerSumAccumulator(StateLayout layout, boolean isEveryRowIncluded) {
-    hasValue = isEveryRowIncluded ? null : layout.addFlag();
-    hasCarry = layout.addFlag();
-    lowWord = layout.addWord();
-    carryObject = layout.addObject(StateLayout.LONG_CODEC);
+  IntegerSumAccumulator(StateLayout layout, String name, boolean isEveryRowIncluded) {
+    hasValue = isEveryRowIncluded ? null : layout.addFlag(name + HAS_VALUE_SUFFIX);
+    hasCarry = layout.addFlag(name + " has a carry");
+    lowWord = layout.addWord(name);
+    carryObject = layout.addObject(name + " carry", StateLayout.LONG_CODEC);
   }
 
   @Override

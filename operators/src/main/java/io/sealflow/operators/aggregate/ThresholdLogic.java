@@ -14,6 +14,7 @@ import io.sealflow.operators.keyed.OperatorContext;
 import io.sealflow.operators.keyed.OperatorLogic;
 import io.sealflow.operators.row.ErrorCode;
 import io.sealflow.operators.row.Rows;
+import io.sealflow.operators.state.NamedTable;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;
 import io.sealflow.protocol.batch.Batch;
@@ -50,8 +51,8 @@ final class ThresholdLogic implements OperatorLogic {
     this.isSelectConstantInGroup = isSelectConstantInGroup;
     SharedTable sharedTable = context.getOptions().sharedTable();
     table = sharedTable == null ? new SharedTable() : sharedTable;
-    hasCrossed = table.getLayout().addFlag();
-    aggregates = new AggregateState(list, table.getLayout(), context);
+    hasCrossed = table.getLayout().addFlag("crossed");
+    aggregates = new AggregateState(list, table.getLayout(), "", context);
     speculation =
         context.getOptions().isSpeculative()
             ? new ThresholdSpeculation(
@@ -95,6 +96,19 @@ final class ThresholdLogic implements OperatorLogic {
   @Override
   public Speculation getSpeculation() {
     return Objects.requireNonNull(speculation);
+  }
+
+  @Override
+  public void retractChunk(Rows rows) {
+    aggregates.retractRows(
+        table.getTable().find(context.getGate().getKeys(0, rows).toBatch()), rows);
+  }
+
+  @Override
+  public List<NamedTable> getBorrowedTables() {
+    return context.getOptions().sharedTable() == null
+        ? List.of()
+        : List.of(new NamedTable(OperatorContext.MAIN_TABLE, table.getTable(), table.getLayout()));
   }
 
   @Override

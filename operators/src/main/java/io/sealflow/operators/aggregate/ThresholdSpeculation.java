@@ -12,10 +12,12 @@ import io.sealflow.operators.keyed.Gate;
 import io.sealflow.operators.keyed.KeyedOperator;
 import io.sealflow.operators.row.Rows;
 import io.sealflow.operators.state.Slots;
+import io.sealflow.operators.state.StateField;
 import io.sealflow.operators.state.StateLayout;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * Adds a group's rows to a threshold's aggregates on arrival, for as long as the {@link
@@ -23,16 +25,23 @@ import java.util.function.Consumer;
  * threshold, and those that have crossed ignore their rows, so few rows are left to sort.
  */
 final class ThresholdSpeculation implements Speculation {
+  private static final String BOUND_PREFIX = StateField.INTERNAL_PREFIX + "bound ";
+  private static final String UNBOUNDED_PREFIX = StateField.INTERNAL_PREFIX + "unbounded ";
+
   private final Gate gate;
   private final SharedTable table;
   private final StateLayout.Flag hasCrossed;
   private final AggregateState aggregates;
   private final AggregateState bounds;
+
+  /** Set in a group that was restored without its bounds. All its rows then conflict. */
+  private final StateLayout.Flag isUnbounded;
+
   private final ConditionEvaluator mayCross;
   private final List<ValueEvaluator> overflowChecks;
 
   private final int[] uncrossedRows = new int[Slots.CHUNK_ROW_COUNT];
-  private final Slots uncrossedSlots = new Slots(Slots.CHUNK_ROW_COUNT);
+
   private final IndexList applied = new IndexList();
   private final IndexList deferred = new IndexList();
   private final IndexList conflicting = new IndexList();
@@ -49,7 +58,15 @@ final class ThresholdSpeculation implements Speculation {
     this.table = table;
     this.hasCrossed = hasCrossed;
     this.aggregates = aggregates;
-    bounds = new AggregateState(relaxed.getAggregates(), table.getLayout(), null);
+    bounds = new AggregateState(relaxed.getAggregates(), table.getLayout(), BOUND_PREFIX, null);
+    isUnbounded =
+        table
+            .getLayout()
+            .addFlagSetIfMissing(
+                relaxed.getAggregates().accumulated().stream()
+                    .map(ExpressionText::format)
+                    .sorted()
+                    .collect(Collectors.joining(", ", UNBOUNDED_PREFIX, "")));
     ExpressionCompiler compiler = new ExpressionCompiler(relaxed.getAggregates().declared());
     mayCross = compiler.compileCondition(relaxed.condition());
     overflowChecks = relaxed.overflowChecks().stream().map(compiler::compileValue).toList();
@@ -74,11 +91,11 @@ final class ThresholdSpeculation implements Speculation {
   }
 
   @Override
-  public void retractRows(Rows rows) {
+  public void includeRows(Rows rows) {
     KeyedOperator.visitChunks(
         rows,
         chunk ->
-            aggregates.retractRows(table.getTable().find(gate.getKeys(0, chunk).toBatch()), chunk));
+            extendBounds(table.getTable().findOrInsert(gate.getKeys(0, chunk).toBatch()), chunk));
   }
 
   /** Visits chunks, with {@code chunkStart} at the index of each one's first row. */
@@ -99,10 +116,10 @@ final class ThresholdSpeculation implements Speculation {
     if (rowCount == 0) {
       return;
     }
-    uncrossedSlots.copyRows(slots, uncrossedRows, rowCount);
+    Slots uncrossedSlots = slots.select(uncrossedRows, rowCount, chunk.getArena());
     Rows rows = chunk.filter(uncrossedRows, rowCount);
     long[] all = Bitmaps.createFull(rowCount);
-    long[] conflicts = Bitmaps.subtract(all, extendBounds(rows, all));
+    long[] conflicts = Bitmaps.subtract(all, extendBounds(uncrossedSlots, rows));
     long[] deferrals =
         isApplyAllowed ? aggregates.addReversibleRows(uncrossedSlots, rows, conflicts) : all;
     applied.addRows(Bitmaps.subtract(all, deferrals), rowCount);
@@ -111,14 +128,17 @@ final class ThresholdSpeculation implements Speculation {
   }
 
   /** Returns the bitmap of the rows up to which no order of their group can cross or fail. */
-  private long[] extendBounds(Rows rows, long[] all) {
+  private long[] extendBounds(Slots slots, Rows rows) {
     Failures failures = new Failures(rows.getRowCount());
     AggregateState.Arguments arguments = bounds.evaluateArguments(rows, failures);
-    Scope scope = new Scope(rows, bounds.addRows(uncrossedSlots, arguments, true));
+    Scope scope = new Scope(rows, bounds.addRows(slots, arguments, true));
     for (ValueEvaluator check : overflowChecks) {
       failures.addAll(check.evaluate(scope).failures());
     }
-    return failures.removeFailedRows(Bitmaps.subtract(all, mayCross.evaluate(scope).trueRows()));
+    long[] conflicts =
+        Bitmaps.unite(mayCross.evaluate(scope).trueRows(), slots.findRowsWith(isUnbounded));
+    return failures.removeFailedRows(
+        Bitmaps.subtract(Bitmaps.createFull(rows.getRowCount()), conflicts));
   }
 
   /** Collects indexes of the offered rows. */

@@ -14,8 +14,8 @@ final class AccessTime {
   private final int object;
 
   AccessTime(StateLayout layout) {
-    bits = layout.addBitField(BIT_COUNT);
-    object = layout.addObject(StateLayout.LONG_CODEC);
+    bits = layout.addBitField("last access", BIT_COUNT);
+    object = layout.addObject("wide last access", StateLayout.LONG_CODEC);
   }
 
   /** Returns an arbitrary time if the partition has no state. */

@@ -21,6 +21,7 @@ import io.sealflow.model.Signature;
 import io.sealflow.model.TimerRules;
 import io.sealflow.operators.keyed.Gate;
 import io.sealflow.operators.state.StateLayout;
+import io.sealflow.operators.state.StringPool;
 import io.sealflow.protocol.bytes.WireReader;
 import io.sealflow.protocol.bytes.WireWriter;
 import java.io.DataInput;
@@ -35,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** A configured instance of a custom component, with its handles and its declared state. */
 final class ComponentBinding implements Configuration {
@@ -49,13 +51,14 @@ final class ComponentBinding implements Configuration {
   final Map<Integer, StateLayout.BitField> stringCodes = new HashMap<>();
 
   /** The type of each declared slot, in the order of declaration. */
-  final List<String> slotTypes = new ArrayList<>();
+  final List<String> slotNames = new ArrayList<>();
 
   final Invocation invocation;
 
   private final Custom definition;
   private final Schema keySchema;
   private final List<BitSet> readColumns = new ArrayList<>();
+  private final Map<String, Integer> unnamedSlotCounts = new HashMap<>();
   private long timeToLiveMillis;
   private int declaredObjectCount;
   private boolean hasTimers;
@@ -136,41 +139,80 @@ final class ComponentBinding implements Configuration {
 
   @Override
   public LongSlot declareLong() {
-    requireConfiguring("declareLong");
-    slotTypes.add("long");
-    return new LongSlot(layout.addWord());
+    return new LongSlot(layout.addWord(nameField("declareLong", null, "long")));
+  }
+
+  @Override
+  public LongSlot declareLong(String name) {
+    return new LongSlot(layout.addWord(nameField("declareLong", name, "long")));
   }
 
   @Override
   public DoubleSlot declareDouble() {
-    requireConfiguring("declareDouble");
-    slotTypes.add("double");
-    return new DoubleSlot(layout.addWord());
+    return new DoubleSlot(layout.addWord(nameField("declareDouble", null, "double")));
+  }
+
+  @Override
+  public DoubleSlot declareDouble(String name) {
+    return new DoubleSlot(layout.addWord(nameField("declareDouble", name, "double")));
   }
 
   @Override
   public LongArraySlot declareLongArray(int length) {
-    requireConfiguring("declareLongArray");
+    return addLongArray(null, length);
+  }
+
+  @Override
+  public LongArraySlot declareLongArray(String name, int length) {
+    return addLongArray(name, length);
+  }
+
+  private LongArraySlot addLongArray(@Nullable String name, int length) {
+    String field = nameField("declareLongArray", name, "long[" + length + "]");
     if (length <= 0) {
       throw new IllegalArgumentException("the array length " + length + " is not positive");
     }
-    slotTypes.add("long[" + length + "]");
     return new LongArraySlot(
         length <= StateView.MAX_INLINE_ARRAY_LENGTH
-            ? layout.addWords(length)
-            : layout.addObject(new LongArrayCodec(length)),
+            ? layout.addWords(field, length)
+            : layout.addObject(field, new LongArrayCodec(length)),
         length);
   }
 
   @Override
   public <T> ObjectSlot<T> declareObject(Codec<T> codec) {
-    requireConfiguring("declareObject");
-    slotTypes.add(codec.equals(Codec.STRING) ? "string" : "object");
-    int index = layout.addObject(codec);
-    if (codec.equals(Codec.STRING)) {
-      stringCodes.put(index, layout.addBitField(StringPool.CODE_BITS));
+    return addObject(null, codec);
+  }
+
+  @Override
+  public <T> ObjectSlot<T> declareObject(String name, Codec<T> codec) {
+    return addObject(name, codec);
+  }
+
+  private <T> ObjectSlot<T> addObject(@Nullable String name, Codec<T> codec) {
+    if (!codec.equals(Codec.STRING)) {
+      return new ObjectSlot<>(
+          layout.addObject(nameField("declareObject", name, "object"), codec), codec);
     }
-    return new ObjectSlot<>(index, codec);
+    StateLayout.PooledString string =
+        layout.addPooledString(nameField("declareObject", name, "string"));
+    stringCodes.put(string.object(), string.code());
+    return new ObjectSlot<>(string.object(), codec);
+  }
+
+  /**
+   * Returns the name in snapshots. The slots without a {@code name} are numbered within their
+   * {@code type}.
+   */
+  private String nameField(String method, @Nullable String name, String type) {
+    requireConfiguring(method);
+    slotNames.add(
+        type
+            + " "
+            + (name == null
+                ? "#" + unnamedSlotCounts.merge(type, 1, Integer::sum)
+                : "'" + name + "'"));
+    return slotNames.getLast();
   }
 
   @Override

@@ -86,13 +86,13 @@ public final class CustomFactory implements OperatorFactory {
   }
 
   /** What a class declares about its state in {@code configure}. */
-  public record DeclaredState(List<String> slotTypes, boolean hasTimers, boolean hasExpiry) {}
+  public record DeclaredState(List<String> slotNames, boolean hasTimers, boolean hasExpiry) {}
 
   /** Configures an instance, and returns its declarations. */
   public DeclaredState describeState() {
     ComponentBinding binding = configureInstance(TimerRules.DEFAULT);
     return new DeclaredState(
-        binding.slotTypes, binding.hasTimers(), binding.getTimeToLiveMillis() > 0);
+        binding.slotNames, binding.hasTimers(), binding.getTimeToLiveMillis() > 0);
   }
 
   @Override

@@ -53,7 +53,7 @@ final class CustomLogic implements OperatorLogic {
     guard = new CallbackGuard(policy, signature, context.getGate().getSchema(), invocation);
     isWriter = new boolean[signature.inputs().size()];
     signature.getWriters().forEach(input -> isWriter[signature.inputs().indexOf(input)] = true);
-    hasState = binding.layout.addFlag();
+    hasState = binding.layout.addFlag("written");
     time = new TimeState(binding, context.getOptions().timerRules().maxChainLength());
     state = new StateView(binding, hasState, time);
     boolean hasFinalPath = signature.paths().stream().anyMatch(ComponentPath::isFinal);
@@ -153,10 +153,6 @@ final class CustomLogic implements OperatorLogic {
       time.clearQueuedTime(state);
       time.enqueueTimer(state, keyRows, row);
     }
-  }
-
-  StringPool getStringPool() {
-    return state.strings;
   }
 
   void mergeState(CustomLogic source) {

@@ -9,6 +9,7 @@ import io.sealflow.api.Values;
 import io.sealflow.operators.row.ErrorCode;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;
+import io.sealflow.operators.state.StringPool;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -25,7 +26,7 @@ final class StateView implements State {
   private static final int UNDO_ENTRY_SIZE = 3;
   private static final int CACHE_LINE_WORD_COUNT = 8;
 
-  final StringPool strings = new StringPool();
+  private final StringPool strings;
   private final Invocation invocation;
   private final TimeState time;
   private final StateLayout.Flag hasState;
@@ -53,6 +54,7 @@ final class StateView implements State {
   @SuppressWarnings("NullAway.Init") // bindSlots precedes every callback.
   StateView(ComponentBinding binding, StateLayout.Flag hasState, TimeState time) {
     invocation = binding.invocation;
+    strings = binding.layout.getStringPool();
     this.time = time;
     this.hasState = hasState;
     wordCount = binding.layout.getWordCount();

@@ -49,11 +49,11 @@ final class TimeState {
   TimeState(ComponentBinding binding, int maxChainLength) {
     this.maxChainLength = maxChainLength;
     timeToLiveMillis = binding.getTimeToLiveMillis();
-    timerWord = binding.hasTimers() ? binding.layout.addWord() : -1;
-    queuedWord = binding.hasTimers() ? binding.layout.addWord() : -1;
+    timerWord = binding.hasTimers() ? binding.layout.addWord("timer") : -1;
+    queuedWord = binding.hasTimers() ? binding.layout.addWord("$queued timer") : -1;
     chainWord =
         binding.hasTimers() && maxChainLength != TimerRules.UNLIMITED
-            ? binding.layout.addWord()
+            ? binding.layout.addWord("$timer chain")
             : -1;
     lastRecord = timeToLiveMillis > 0 ? new AccessTime(binding.layout) : null;
   }

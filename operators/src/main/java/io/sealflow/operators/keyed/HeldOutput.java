@@ -24,10 +24,11 @@ final class HeldOutput {
     schemas = context.getSignature().outputs().stream().map(Signature.Output::schema).toList();
     StateLayout layout = new StateLayout();
     // One list for each output, and the last for errors.
-    for (int index = 0; index <= schemas.size(); index++) {
-      layout.addObject(RowList.CODEC);
+    for (Signature.Output each : context.getSignature().outputs()) {
+      layout.addRowList("held output " + each.name(), each.schema().fields());
     }
-    table = context.createTable(layout, (slots, _) -> releasePartitions(slots));
+    layout.addRowList("held errors", ErrorSink.SCHEMA.fields());
+    table = context.createTable("held", layout, (slots, _) -> releasePartitions(slots));
   }
 
   void holdRows(int list, Batch rows, Batch keys) {

@@ -4,22 +4,20 @@ import io.sealflow.operators.Speculation;
 import io.sealflow.operators.StatefulOperator;
 import io.sealflow.operators.row.PartitionSelector;
 import io.sealflow.operators.row.Rows;
+import io.sealflow.operators.state.NamedTable;
 import io.sealflow.operators.state.PartitionCloser;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.engine.SlicedIo;
-import java.io.DataInput;
-import java.io.DataOutput;
-import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
-/** Divides input into chunks, and closes and checkpoints the tables of an {@link OperatorLogic}. */
+/** Divides input into chunks, and closes the tables of an {@link OperatorLogic}. */
 public class KeyedOperator implements StatefulOperator {
-  private static final int SNAPSHOT_VERSION = 2;
 
   /** All operators of a thread use the same few arrays, which therefore stay in the cache. */
   private static final ThreadLocal<ArrayArena> CHUNK_ARENA =
@@ -58,11 +56,6 @@ public class KeyedOperator implements StatefulOperator {
   }
 
   @Override
-  public void expectLanes() {
-    context.getTables().forEach(each -> each.table().expectLanes());
-  }
-
-  @Override
   public void mergePartials(Rows partials) {
     context.selectInput(0);
     visitChunks(partials, logic::mergeChunk);
@@ -79,7 +72,7 @@ public class KeyedOperator implements StatefulOperator {
     for (OperatorContext.RegisteredTable each : context.getTables()) {
       closers.add(
           new PartitionCloser(
-              each.table(), gateFieldCount, each.finisher(), selector, isStateRetained));
+              each.named().table(), gateFieldCount, each.finisher(), selector, isStateRetained));
     }
   }
 
@@ -97,21 +90,21 @@ public class KeyedOperator implements StatefulOperator {
   }
 
   @Override
-  public SlicedIo writeSnapshot(DataOutput output) throws IOException {
-    output.writeInt(SNAPSHOT_VERSION);
-    return SlicedIo.forEach(context.getTables(), each -> each.table().writeSnapshot(output));
+  public void retractRows(Rows rows) {
+    visitChunks(rows, logic::retractChunk);
   }
 
   @Override
-  public SlicedIo readSnapshot(DataInput input) throws IOException {
-    int version = input.readInt();
-    if (version != SNAPSHOT_VERSION) {
-      throw new IOException(
-          "the snapshot of '%s' has version %d; expected %d"
-              .formatted(context.getSignature().name(), version, SNAPSHOT_VERSION));
-    }
-    return SlicedIo.forEach(context.getTables(), each -> each.table().readSnapshot(input))
-        .andThen(logic::onRestore);
+  public List<NamedTable> getTables() {
+    return Stream.concat(
+            context.getTables().stream().map(OperatorContext.RegisteredTable::named),
+            logic.getBorrowedTables().stream())
+        .toList();
+  }
+
+  @Override
+  public SlicedIo finishRestore() {
+    return logic.onRestore();
   }
 
   @Override
@@ -119,6 +112,6 @@ public class KeyedOperator implements StatefulOperator {
     // Auxiliary tables are created first. An operator that shares a table has none.
     return context.getTables().isEmpty()
         ? 0
-        : context.getTables().getLast().table().getPartitionCount();
+        : context.getTables().getLast().named().table().getPartitionCount();
   }
 }

@@ -8,6 +8,7 @@ import io.sealflow.operators.OperatorOptions;
 import io.sealflow.operators.OperatorOutput;
 import io.sealflow.operators.expression.Failures;
 import io.sealflow.operators.row.Rows;
+import io.sealflow.operators.state.NamedTable;
 import io.sealflow.operators.state.PartitionCloser;
 import io.sealflow.operators.state.PartitionTable;
 import io.sealflow.operators.state.StateLayout;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The tables and outputs of one operator. Holds output back if the options say so. */
 public final class OperatorContext {
+  public static final String MAIN_TABLE = "state";
+
   private final Signature signature;
   private final Gate gate;
   private final OperatorOptions options;
@@ -31,7 +34,7 @@ public final class OperatorContext {
   private @Nullable HeldOutput currentHold;
 
   /** A table, and the code that emits its final output, if it has any. */
-  record RegisteredTable(PartitionTable table, PartitionCloser.@Nullable Finisher finisher) {}
+  record RegisteredTable(NamedTable named, PartitionCloser.@Nullable Finisher finisher) {}
 
   public OperatorContext(Signature signature, OperatorOptions options, OperatorOutput output) {
     this.signature = signature;
@@ -63,15 +66,27 @@ public final class OperatorContext {
     return signature.inputs().get(input).schema();
   }
 
-  /** Creates a table keyed by the gate and {@code extraFields}, to be closed and checkpointed. */
+  /** Creates the operator's main table, which is keyed by the gate. */
   public PartitionTable createTable(
-      StateLayout layout, PartitionCloser.@Nullable Finisher finisher, Field... extraFields) {
+      StateLayout layout, PartitionCloser.@Nullable Finisher finisher) {
+    return createTable(MAIN_TABLE, layout, finisher);
+  }
+
+  /**
+   * Creates a table keyed by the gate and {@code extraFields}, to be closed, and checkpointed under
+   * {@code name}.
+   */
+  public PartitionTable createTable(
+      String name,
+      StateLayout layout,
+      PartitionCloser.@Nullable Finisher finisher,
+      Field... extraFields) {
     PartitionTable table =
         new PartitionTable(
             Stream.concat(gate.fields().stream(), Stream.of(extraFields)).toList(),
             options.windowFields().stream().mapToInt(gate.getSchema()::requireIndex).toArray(),
             layout);
-    tables.add(new RegisteredTable(table, finisher));
+    tables.add(new RegisteredTable(new NamedTable(name, table, layout), finisher));
     return table;
   }
 

@@ -2,7 +2,9 @@ package io.sealflow.operators.keyed;
 
 import io.sealflow.operators.Speculation;
 import io.sealflow.operators.row.Rows;
+import io.sealflow.operators.state.NamedTable;
 import io.sealflow.protocol.engine.SlicedIo;
+import java.util.List;
 
 /** What distinguishes one stateful component from another. {@link KeyedOperator} drives it. */
 public interface OperatorLogic {
@@ -12,6 +14,15 @@ public interface OperatorLogic {
   /** Applies a chunk of partial rows, if the component has a combiner. */
   default void mergeChunk(Rows partials) {
     throw new UnsupportedOperationException(getClass().getSimpleName() + " has no combiner");
+  }
+
+  default void retractChunk(Rows rows) {
+    throw new UnsupportedOperationException(getClass().getSimpleName() + " cannot speculate");
+  }
+
+  /** Returns the state that is in a table of another operator. */
+  default List<NamedTable> getBorrowedTables() {
+    return List.of();
   }
 
   default Speculation getSpeculation() {

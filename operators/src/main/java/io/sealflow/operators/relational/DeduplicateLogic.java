@@ -16,7 +16,7 @@ public final class DeduplicateLogic implements OperatorLogic {
   public DeduplicateLogic(OperatorContext context) {
     this.context = context;
     StateLayout layout = new StateLayout();
-    isSeen = layout.addFlag();
+    isSeen = layout.addFlag("seen");
     table = context.createTable(layout, null);
   }
 

@@ -1,6 +1,6 @@
 package io.sealflow.operators.relational;
 
-import io.sealflow.api.Schema;
+import io.sealflow.api.Field;
 import io.sealflow.model.Component.JoinKind;
 import io.sealflow.model.Signature;
 import io.sealflow.operators.OperatorFactory;
@@ -52,10 +52,16 @@ public final class JoinLogic implements OperatorLogic {
         };
     StateLayout layout = new StateLayout();
     if (kind != JoinKind.ANTI) {
-      layout.addObject(RowList.CODEC);
-      layout.addObject(RowList.CODEC);
+      layout.addRowList("left rows", getOutputFields(LEFT));
+      layout.addRowList("right rows", getOutputFields(RIGHT));
     }
     table = context.createTable(layout, null);
+  }
+
+  private List<Field> getOutputFields(int side) {
+    return Arrays.stream(outputColumns[side])
+        .mapToObj(context.getInputSchema(side)::getField)
+        .toList();
   }
 
   /** Returns the factory of a join. An anti-join reads only the keys of its right side. */
@@ -148,12 +154,7 @@ public final class JoinLogic implements OperatorLogic {
     Matches(int input, Rows rows) {
       this.input = input;
       this.rows = rows;
-      Schema storedSchema = context.getInputSchema(1 - input);
-      storedSide =
-          new BatchBuilder(
-              Arrays.stream(outputColumns[1 - input])
-                  .mapToObj(column -> storedSchema.getField(column).type())
-                  .toList());
+      storedSide = new BatchBuilder(getOutputFields(1 - input).stream().map(Field::type).toList());
     }
 
     void addInputRow(int row) {

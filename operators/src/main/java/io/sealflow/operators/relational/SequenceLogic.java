@@ -23,7 +23,7 @@ public final class SequenceLogic implements OperatorLogic {
   public SequenceLogic(OperatorContext context) {
     this.context = context;
     StateLayout layout = new StateLayout();
-    countWord = layout.addWord();
+    countWord = layout.addWord("count");
     table = context.createTable(layout, null);
   }
 

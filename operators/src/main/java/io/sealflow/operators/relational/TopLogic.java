@@ -42,8 +42,8 @@ public final class TopLogic implements OperatorLogic {
     sortColumns = keys.stream().mapToInt(key -> schema.requireIndex(key.field())).toArray();
     sortSigns = keys.stream().mapToInt(key -> key.descending() ? -1 : 1).toArray();
     StateLayout layout = new StateLayout();
-    rowsObject = layout.addObject(RowList.CODEC);
-    hasCutoff = layout.addFlag();
+    rowsObject = layout.addRowList("candidates", schema.fields());
+    hasCutoff = layout.addFlag("cut to " + limit + " rows");
     table = context.createTable(layout, (slots, _) -> emitRanks(slots));
   }
 

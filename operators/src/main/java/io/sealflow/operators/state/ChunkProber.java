@@ -1,224 +1,140 @@
 package io.sealflow.operators.state;
 
-import io.sealflow.operators.expression.Bitmaps;
-
 /**
  * Finds the slots of a chunk of keys in passes, so that the processor overlaps their cache misses.
  * A pass that can miss has no branch on what it loads, and no store whose address depends on it
- * (journal/operator-state.md). State that is in the cache is probed in one pass.
+ * (journal/operator-state.md). The first passes take the first entry with the key's tag, which is
+ * right for about 95% of the keys that are present.
  */
 final class ChunkProber {
-  private static final int CACHED_WORD_COUNT = 1 << 13;
+  private static final int CACHE_LINE_WORD_COUNT = 8;
 
-  /** A lane's range of slots is loaded whole if it has at most this many words for each row. */
-  private static final int MAX_LANE_WORDS_PER_ROW = 64;
+  private final SlotStore store;
 
-  private final int keyWordCount;
-  private final boolean isSimpleKey;
-
-  /** Whether the two cache lines from the home slot on mostly hold a whole probe sequence. */
-  private final boolean hasNarrowSlots;
-
-  /** Relative to the header: the slot's last word, or the last in its second cache line. */
+  /** The slot's last word, or the one in its second cache line. */
   private final int prefetchedWord;
 
-  ChunkProber(SlotFormat format) {
-    keyWordCount = format.keyWordCount();
-    isSimpleKey = format.hasSimpleKey();
-    hasNarrowSlots = format.stride() <= SlotArray.CACHE_LINE_WORD_COUNT;
-    prefetchedWord = Math.min(format.stride() - 1, SlotArray.CACHE_LINE_WORD_COUNT) - keyWordCount;
-  }
+  /** For each row, 0 if its candidate has its key. */
+  private long[] differences = {};
 
-  /** Sets the first {@code rowCount} slots of {@code result}, whose windows are set. */
-  void findSlots(EncodedKeys keys, int rowCount, boolean isInserting, Slots result) {
-    setHomeSlots(keys.hashes(), rowCount, result);
-    WindowTable window = result.windows[0];
-    boolean isPlain = result.windows.length == 1 && isSimpleKey;
-    boolean isLoaded = isPlain && tryLoadSlots(window, keys, rowCount, result);
-    // A plain hash has almost no collisions, so a second cache line would be loaded in vain.
-    boolean loadsSequences = isPlain && hasNarrowSlots && window.hashing.isScrambled;
-    if (!isLoaded) {
-      if (result.windows.length == 1) {
-        result.locateSlots(window, rowCount);
-      }
-      if (loadsSequences) {
-        prefetchSequences(rowCount, result);
-      } else {
-        prefetchHomeSlots(rowCount, result);
-      }
-    }
-    boolean isRebuilt =
-        (isLoaded || loadsSequences)
-            ? probeCachedSlots(window, keys, rowCount, isInserting, result)
-            : probeInPasses(keys, rowCount, isInserting, result);
-    if (isRebuilt) {
-      findSlots(keys, rowCount, false, result);
-    }
-  }
+  /** Consumes the loads that only fetch state into the cache, so that the compiler keeps them. */
+  long prefetchSink;
 
-  /** Returns whether an insertion has rebuilt a table, which invalidates the results. */
-  private boolean probeInPasses(EncodedKeys keys, int rowCount, boolean isInserting, Slots result) {
-    int[] unresolvedRows =
-        Bitmaps.toIndexes(
-            isSimpleKey
-                ? findMismatches(keys.words()[0], rowCount, result)
-                : Bitmaps.createFull(rowCount),
-            rowCount);
-    prefetchNextSlots(unresolvedRows, result);
-    return resolveRows(keys, unresolvedRows, isInserting, result);
-  }
-
-  private static void setHomeSlots(long[] hashes, int rowCount, Slots result) {
-    if (result.windows.length == 1) {
-      result.windows[0].hashing.computeHomeSlots(hashes, rowCount, result.slots);
-      return;
-    }
-    for (int row = 0; row < rowCount; row++) {
-      WindowTable window = result.getWindow(row);
-      result.setSlot(row, window, window.hashing.getHomeSlot(hashes[row]));
-    }
+  ChunkProber(SlotStore store) {
+    this.store = store;
+    prefetchedWord = Math.min(store.stride - 1, CACHE_LINE_WORD_COUNT);
   }
 
   /**
-   * Returns whether the slots that the chunk will probe are in the cache, loading them if cheap.
+   * Sets the first {@code rowCount} of {@code slots}.
+   *
+   * @param windows the window of each row, or one for all
    */
-  private static boolean tryLoadSlots(
-      WindowTable window, EncodedKeys keys, int rowCount, Slots result) {
-    if (window.getWordCount() <= CACHED_WORD_COUNT) {
-      return true;
+  void findSlots(
+      WindowTable[] windows, EncodedKeys keys, int rowCount, boolean isInserting, int[] slots) {
+    if (differences.length < rowCount) {
+      differences = new long[rowCount];
     }
-    int lane = Lanes.getLane(keys.hashes()[0]);
-    if (!window.hashing.hasRanges() || lane != Lanes.getLane(keys.hashes()[rowCount - 1])) {
-      return false;
-    }
-    if (lane != window.loadedLane) {
-      if (window.getWordCount() / Lanes.COUNT > (long) MAX_LANE_WORDS_PER_ROW * rowCount) {
-        return false;
+    long[] hashes = keys.hashes();
+    if (windows.length > 1) {
+      for (int row = 0; row < rowCount; row++) {
+        slots[row] = findCandidate(windows[row].getIndex(hashes[row]), hashes[row]);
       }
-      long capacity = window.hashing.getCapacity();
-      result.prefetchSink =
-          window.array.loadSlots(
-              (int) (capacity * lane / Lanes.COUNT), (int) (capacity * (lane + 1) / Lanes.COUNT));
-      window.loadedLane = lane;
+    } else if (windows[0].indexes.length == 1 || isOneLane(hashes, rowCount)) {
+      findCandidates(windows[0].getIndex(hashes[0]), hashes, rowCount, slots);
+    } else {
+      findCandidates(windows[0].indexes, hashes, rowCount, slots);
     }
-    return true;
+    compareKeys(keys, rowCount, slots);
+    for (int row = findMismatch(0, rowCount);
+        row < rowCount;
+        row = findMismatch(row + 1, rowCount)) {
+      slots[row] = windows[windows.length > 1 ? row : 0].findSlot(keys, row, isInserting);
+    }
   }
 
-  /** Returns whether an insertion has rebuilt the table, which invalidates the results. */
-  private static boolean probeCachedSlots(
-      WindowTable window, EncodedKeys keys, int rowCount, boolean isInserting, Slots result) {
-    int rebuildCount = window.rebuildCount;
+  private static boolean isOneLane(long[] hashes, int rowCount) {
+    long first = hashes[0];
+    long difference = 0;
     for (int row = 0; row < rowCount; row++) {
-      if (window.rebuildCount == rebuildCount) {
-        row = findPresentKeys(window.array, keys.words()[0], row, rowCount, result);
-      } else {
-        result.slots[row] = window.hashing.getHomeSlot(keys.hashes()[row]);
-      }
-      if (row < rowCount) {
-        resolveRow(window, keys, row, result.slots[row], isInserting, result);
-      }
+      difference |= hashes[row] ^ first;
     }
-    return window.rebuildCount != rebuildCount;
+    return Lanes.getLane(difference) == 0;
   }
 
-  /** Resolves rows from {@code from} on, and returns the first that is not a plain hit. */
-  private static int findPresentKeys(SlotArray array, long[] keys, int from, int to, Slots result) {
-    int stride = array.stride;
-    for (int row = from; row < to; row++) {
-      int slot = result.slots[row];
-      long[] page = array.getPage(slot);
-      int offset = array.getOffset(slot) + 1;
-      while (page[offset - 1] != keys[row] || (page[offset] & StateLayout.LIVE) == 0) {
-        if (page[offset] == 0 || offset + stride >= page.length) {
-          return row;
-        }
-        offset += stride;
-        result.slots[row] = ++slot;
-      }
-      result.words[row] = page;
-      result.offsets[row] = offset;
-    }
-    return to;
+  private static int findCandidate(KeyIndex index, long hash) {
+    int bucket = KeyIndex.getHomeBucket(hash, index.tags.length);
+    long matches = KeyIndex.matchTag(index.tags[bucket], KeyIndex.getTag(hash));
+    return index.slots[KeyIndex.getEntry(bucket, matches)]
+        & (int) ((matches | -matches) >> (Long.SIZE - 1));
   }
 
-  private void prefetchHomeSlots(int rowCount, Slots result) {
-    long[][] words = result.words;
-    int[] offsets = result.offsets;
+  private void findCandidates(KeyIndex index, long[] hashes, int rowCount, int[] slots) {
+    long[] tags = index.tags;
+    int[] entries = index.slots;
+    long[] matches = differences;
+    for (int row = 0; row < rowCount; row++) {
+      slots[row] = KeyIndex.getHomeBucket(hashes[row], tags.length);
+    }
+    int sum = 0;
+    for (int row = 0; row < rowCount; row++) {
+      matches[row] = tags[slots[row]];
+      sum += entries[slots[row] * KeyIndex.BUCKET_SIZE + KeyIndex.BUCKET_SIZE / 2 - 1];
+    }
+    prefetchSink = sum;
+    for (int row = 0; row < rowCount; row++) {
+      matches[row] = KeyIndex.matchTag(matches[row], KeyIndex.getTag(hashes[row]));
+    }
+    for (int row = 0; row < rowCount; row++) {
+      long bits = matches[row];
+      slots[row] =
+          entries[KeyIndex.getEntry(slots[row], bits)] & (int) ((bits | -bits) >> (Long.SIZE - 1));
+    }
+  }
+
+  private static void findCandidates(KeyIndex[] indexes, long[] hashes, int rowCount, int[] slots) {
+    for (int row = 0; row < rowCount; row++) {
+      slots[row] = findCandidate(indexes[Lanes.getLane(hashes[row])], hashes[row]);
+    }
+  }
+
+  private void compareKeys(EncodedKeys keys, int rowCount, int[] slots) {
+    compareFirstWords(keys.words()[0], rowCount, slots);
+    for (int word = 1; word < keys.words().length; word++) {
+      long[] words = keys.words()[word];
+      for (int row = 0; row < rowCount; row++) {
+        differences[row] |=
+            store.getPage(slots[row])[store.getOffset(slots[row]) + word] ^ words[row];
+      }
+    }
+    for (int row = 0; keys.strings().length > 0 && row < rowCount; row++) {
+      differences[row] |= store.hasKeyStrings(slots[row], keys, row) ? 0 : 1;
+    }
+  }
+
+  private void compareFirstWords(long[] words, int rowCount, int[] slots) {
+    long[][] pages = store.pages;
+    long[] result = differences;
+    int pageShift = store.pageShift;
+    int slotMask = store.slotMask;
+    int stride = store.stride;
+    int secondWord = prefetchedWord;
     long sum = 0;
     for (int row = 0; row < rowCount; row++) {
-      sum += words[row][offsets[row] - keyWordCount] + words[row][offsets[row] + prefetchedWord];
+      int slot = slots[row];
+      long[] page = pages[slot >>> pageShift];
+      int offset = (slot & slotMask) * stride;
+      result[row] = (page[offset] ^ words[row]) | ((slot - 1) >>> (Integer.SIZE - 1));
+      sum += page[offset + secondWord];
     }
-    result.prefetchSink = sum;
+    prefetchSink = sum;
   }
 
-  /** Loads the cache line of each row's simple key in its home slot, and the next line. */
-  private static void prefetchSequences(int rowCount, Slots result) {
-    long sum = 0;
-    for (int row = 0; row < rowCount; row++) {
-      long[] page = result.words[row];
-      int offset = result.offsets[row] - 1;
-      sum +=
-          page[offset] + page[Math.min(offset + SlotArray.CACHE_LINE_WORD_COUNT, page.length - 1)];
+  private int findMismatch(int from, int to) {
+    int row = from;
+    while (row < to && differences[row] == 0) {
+      row++;
     }
-    result.prefetchSink = sum;
-  }
-
-  /** Returns the bitmap of the rows whose home slot does not hold their simple key. */
-  private static long[] findMismatches(long[] keys, int rowCount, Slots result) {
-    long[][] words = result.words;
-    int[] offsets = result.offsets;
-    long[] mismatches = Bitmaps.createEmpty(rowCount);
-    for (int from = 0; from < rowCount; from += Long.SIZE) {
-      long bits = 0;
-      for (int row = from; row < Math.min(rowCount, from + Long.SIZE); row++) {
-        long header = words[row][offsets[row]];
-        long difference = (words[row][offsets[row] - 1] ^ keys[row]) | (~header & StateLayout.LIVE);
-        bits |= ((difference | -difference) >>> (Long.SIZE - 1)) << row;
-      }
-      mismatches[from / Long.SIZE] = bits;
-    }
-    return mismatches;
-  }
-
-  /** Loads what the probes of {@code rows} read next, unless their home slot is empty. */
-  private void prefetchNextSlots(int[] rows, Slots result) {
-    int stride = result.windows[0].format.stride();
-    int distance = Math.max(stride, SlotArray.CACHE_LINE_WORD_COUNT);
-    long sum = 0;
-    for (int row : rows) {
-      long[] page = result.words[row];
-      int offset = result.offsets[row];
-      int step = distance & -(int) (page[offset] & StateLayout.LIVE);
-      sum += page[Math.min(offset + step, page.length - 1)];
-      sum += page[Math.min(offset + 2 * step, page.length - 1)];
-    }
-    result.prefetchSink = sum;
-  }
-
-  /** Returns whether an insertion has rebuilt a table, which invalidates the other results. */
-  private static boolean resolveRows(
-      EncodedKeys keys, int[] rows, boolean isInserting, Slots result) {
-    boolean isRebuilt = false;
-    for (int row : rows) {
-      WindowTable window = result.getWindow(row);
-      int rebuildCount = window.rebuildCount;
-      resolveRow(
-          window, keys, row, window.hashing.getHomeSlot(keys.hashes()[row]), isInserting, result);
-      isRebuilt |= window.rebuildCount != rebuildCount;
-    }
-    return isRebuilt;
-  }
-
-  /** The words of an absent key are those of an arbitrary slot, so that they can be prefetched. */
-  private static void resolveRow(
-      WindowTable window,
-      EncodedKeys keys,
-      int row,
-      int firstSlot,
-      boolean isInserting,
-      Slots result) {
-    int slot = window.findSlot(keys, row, firstSlot, isInserting);
-    result.setSlot(row, window, Math.max(0, slot));
-    result.slots[row] = slot;
+    return row;
   }
 }

@@ -57,8 +57,8 @@ record EncodedKeys(long[][] words, Column[] strings, long[] hashes) {
   }
 
   /**
-   * Adds a word to a hash. Tables use the high half of the result. The multiplier is the fraction
-   * of the square root of 2, which spreads consecutive identifiers with almost no collisions.
+   * Adds a word to a hash. The order of output depends on this and on {@link #scrambleHash},
+   * through {@link Lanes}.
    */
   static long mixHash(long hash, long word) {
     return (hash + word) * 0x6A09E667F3BCC909L;
@@ -79,6 +79,9 @@ record EncodedKeys(long[][] words, Column[] strings, long[] hashes) {
       for (int row = 0; row < rowCount; row++) {
         hashes[row] = mixHash(hashes[row], nextWords[row]);
       }
+    }
+    for (int row = 0; row < rowCount; row++) {
+      hashes[row] = scrambleHash(hashes[row]);
     }
   }
 

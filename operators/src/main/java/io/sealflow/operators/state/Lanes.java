@@ -5,8 +5,8 @@ import io.sealflow.protocol.batch.Batch;
 import java.util.List;
 
 /**
- * Divides keys into lanes by their hash. A table that expects lanes keeps each lane in one range of
- * its slots, so rows that are applied lane by lane find their state in the cache and in the TLB
+ * Divides keys into lanes by their hash. A large table has an index and pages for each lane, so
+ * rows that are applied lane by lane find their state in the cache and in the TLB
  * (journal/lanes.md). The order of output depends on the function, so it must not change.
  */
 public final class Lanes {
@@ -24,6 +24,6 @@ public final class Lanes {
   }
 
   static int getLane(long hash) {
-    return (int) (EncodedKeys.scrambleHash(hash) >>> -BIT_COUNT);
+    return (int) (hash >>> -BIT_COUNT);
   }
 }

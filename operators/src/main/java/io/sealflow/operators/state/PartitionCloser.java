@@ -80,14 +80,14 @@ public final class PartitionCloser {
   }
 
   private void planFinalOutput(WindowTable window, int[] slots, Finisher target) {
-    int[] order = CanonicalOrder.sortRows(window.readKeys(slots));
+    int[] order = CanonicalOrder.sortRows(table.getStore().readKeys(slots));
     for (int from = 0; from < order.length; from += Slots.CHUNK_ROW_COUNT) {
       int[] chunk =
           Arrays.copyOfRange(order, from, Math.min(order.length, from + Slots.CHUNK_ROW_COUNT));
       Arrays.setAll(chunk, index -> slots[chunk[index]]);
       slices.add(
           () -> {
-            Slots finished = Slots.ofWindow(window, chunk);
+            Slots finished = new Slots(table.getStore(), chunk, chunk.length);
             target.finishPartitions(finished, table.readKeys(window, chunk));
             for (int row = 0; row < chunk.length; row++) {
               finished.getWords(row)[finished.getOffset(row)] |= StateLayout.FINISHED;

@@ -166,4 +166,26 @@ public final class RowList {
     }
     strings[cell] = text;
   }
+
+  /**
+   * Returns a copy whose column i is this list's column {@code sources[i]}, or null if that is
+   * negative.
+   */
+  RowList selectColumns(int[] sources) {
+    RowList selected = new RowList(sources.length);
+    selected.size = size;
+    selected.values = new long[size * sources.length];
+    for (int cell = 0; cell < selected.values.length; cell++) {
+      int column = sources[cell % sources.length];
+      int source = cell / sources.length * width + column;
+      if (column < 0 || isNullCell(source)) {
+        selected.setNull(cell);
+      } else if (strings != null && strings[source] != null) {
+        selected.setString(cell, getString(source));
+      } else {
+        selected.values[cell] = values[source];
+      }
+    }
+    return selected;
+  }
 }

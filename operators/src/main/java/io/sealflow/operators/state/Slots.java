@@ -1,5 +1,8 @@
 package io.sealflow.operators.state;
 
+import io.sealflow.operators.expression.Bitmaps;
+import io.sealflow.operators.row.Rows;
+import io.sealflow.protocol.batch.ArrayArena;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -9,81 +12,61 @@ public final class Slots {
   public static final int CHUNK_ROW_COUNT = 1024;
 
   final int[] slots;
-  final long[][] words;
-  final int[] offsets;
-
-  /** For each row, the index of its window in {@code windows}. */
-  final int[] windowIndexes;
-
-  WindowTable[] windows = {};
-  int count;
+  private final SlotStore store;
+  private final long[][] pages;
+  private final int count;
+  private final int pageShift;
+  private final int slotMask;
+  private final int stride;
+  private final int keyWordCount;
 
   /** Consumes the loads that only fetch state into the cache, so that the compiler keeps them. */
   long prefetchSink;
 
-  /** Creates room for {@code capacity} rows. */
-  public Slots(int capacity) {
-    slots = new int[capacity];
-    words = new long[capacity][];
-    offsets = new int[capacity];
-    windowIndexes = new int[capacity];
-    count = capacity;
-  }
-
-  static Slots ofWindow(WindowTable window, int[] windowSlots) {
-    Slots result = new Slots(windowSlots.length);
-    result.windows = new WindowTable[] {window};
-    System.arraycopy(windowSlots, 0, result.slots, 0, windowSlots.length);
-    result.locateSlots(window, windowSlots.length);
-    return result;
-  }
-
-  /** Computes the words and offsets of the first {@code rowCount} slots, all in {@code window}. */
-  void locateSlots(WindowTable window, int rowCount) {
-    SlotArray array = window.array;
-    int keyWordCount = window.format.keyWordCount();
-    for (int row = 0; row < rowCount; row++) {
-      offsets[row] = array.getOffset(slots[row]) + keyWordCount;
-    }
-    for (int row = 0; row < rowCount; row++) {
-      words[row] = array.getPage(slots[row]);
-    }
-  }
-
-  void setSlot(int row, WindowTable window, int slot) {
-    slots[row] = slot;
-    words[row] = window.array.getPage(slot);
-    offsets[row] = window.array.getOffset(slot) + window.format.keyWordCount();
-  }
-
-  WindowTable getWindow(int row) {
-    return windows[windowIndexes[row]];
+  Slots(SlotStore store, int[] slots, int count) {
+    this.store = store;
+    this.slots = slots;
+    this.count = count;
+    pages = store.pages;
+    pageShift = store.pageShift;
+    slotMask = store.slotMask;
+    stride = store.stride;
+    keyWordCount = store.format.keyWordCount();
   }
 
   public int getCount() {
     return count;
   }
 
-  /** Returns false if a lookup found no partition. No other method accepts such a row. */
+  /**
+   * Returns false if a lookup found no partition. Its state reads as zero, and must not be written.
+   */
   public boolean isPresent(int row) {
-    return slots[row] >= 0;
+    return slots[row] != SlotStore.NO_SLOT;
   }
 
   /** Returns the array that holds the row's state words, from {@link #getOffset} on. */
   public long[] getWords(int row) {
-    return words[row];
+    return pages[slots[row] >>> pageShift];
   }
 
   public int getOffset(int row) {
-    return offsets[row];
+    return (slots[row] & slotMask) * stride + keyWordCount;
   }
 
   public @Nullable Object getObject(int row, int index) {
-    return getWindow(row).array.getObject(slots[row], index);
+    return store.getObject(slots[row], index);
   }
 
   public void setObject(int row, int index, @Nullable Object value) {
-    getWindow(row).array.setObject(slots[row], index, value);
+    store.setObject(slots[row], index, value);
+  }
+
+  /** Sets {@code flag} in each row's partition. */
+  public void setFlag(StateLayout.Flag flag) {
+    for (int row = 0; row < count; row++) {
+      getWords(row)[getOffset(row) + flag.word()] |= flag.mask();
+    }
   }
 
   /** Sets {@code flag} in each row's partition, and returns the rows that found it clear. */
@@ -104,39 +87,38 @@ public final class Slots {
     int rowCount = 0;
     for (int row = 0; row < count; row++) {
       rows[rowCount] = row;
-      rowCount += Long.bitCount(~words[row][offsets[row] + word] & mask);
+      rowCount += Long.bitCount(~getWords(row)[getOffset(row) + word] & mask);
     }
     return rowCount;
   }
 
+  /** Returns the bitmap of the rows whose partition has {@code flag}. */
+  public long[] findRowsWith(StateLayout.Flag flag) {
+    long[] rows = Bitmaps.createEmpty(count);
+    for (int row = 0; row < count; row++) {
+      rows[row / Long.SIZE] |=
+          (long) Long.bitCount(getWords(row)[getOffset(row) + flag.word()] & flag.mask()) << row;
+    }
+    return rows;
+  }
+
   /** Returns the slots of {@code rows}. */
   public Slots select(int[] rows) {
-    Slots selected = new Slots(rows.length);
-    selected.copyRows(this, rows, rows.length);
-    return selected;
+    return select(rows, rows.length, ArrayArena.HEAP);
   }
 
-  /** Replaces these slots with those of the first {@code rowCount} of {@code rows}. */
-  public void copyRows(Slots source, int[] rows, int rowCount) {
-    windows = source.windows;
-    count = rowCount;
-    for (int index = 0; index < rowCount; index++) {
-      copyRow(index, source, rows[index]);
-    }
-  }
-
-  void copyRow(int row, Slots source, int sourceRow) {
-    slots[row] = source.slots[sourceRow];
-    words[row] = source.words[sourceRow];
-    offsets[row] = source.offsets[sourceRow];
-    windowIndexes[row] = source.windowIndexes[sourceRow];
+  /**
+   * Returns the slots of the first {@code rowCount} of {@code rows}, in an array of {@code arena}.
+   */
+  public Slots select(int[] rows, int rowCount, ArrayArena arena) {
+    return new Slots(store, Rows.composeIndexes(slots, rows, rowCount, arena), rowCount);
   }
 
   /** Loads the state word {@code word} of each row into the cache. */
   public void prefetchWord(int word) {
     long sum = 0;
     for (int row = 0; row < count; row++) {
-      sum += words[row][offsets[row] + word];
+      sum += getWords(row)[getOffset(row) + word];
     }
     prefetchSink = sum;
   }
@@ -145,7 +127,7 @@ public final class Slots {
   public void prefetchObject(int index) {
     int nullCount = 0;
     for (int row = 0; row < count; row++) {
-      nullCount += isPresent(row) && getObject(row, index) == null ? 1 : 0;
+      nullCount += getObject(row, index) == null ? 1 : 0;
     }
     prefetchSink = nullCount;
   }
@@ -155,15 +137,15 @@ public final class Slots {
     prefetchObject(index);
     long sum = 0;
     for (int row = 0; row < count; row++) {
-      if (isPresent(row) && getObject(row, index) instanceof RowList rows) {
+      if (getObject(row, index) instanceof RowList rows) {
         sum += rows.loadEnds();
       }
     }
     prefetchSink = sum;
   }
 
-  /** Removes the row's partition. Its state must not be used afterwards, through any row. */
+  /** Removes the row's partition. Its state must not be written afterwards, through any row. */
   public void removePartition(int row) {
-    getWindow(row).removeSlot(slots[row]);
+    store.getOwner(slots[row]).removeSlot(slots[row]);
   }
 }

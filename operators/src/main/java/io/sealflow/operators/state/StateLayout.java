@@ -1,22 +1,33 @@
 package io.sealflow.operators.state;
 
 import io.sealflow.api.Codec;
+import io.sealflow.api.Field;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Allocates the words, flags and objects of a partition's state. Word 0 is a header that holds the
- * slot's status and the first flags. Everything is initially zero or null.
+ * Allocates the named words, flags and objects of one component in the slots of a table. Word 0 is
+ * a header that holds the slot's status and the first flags. Everything is initially zero or null.
  */
 public final class StateLayout {
   static final long LIVE = 1;
-  static final long TOMBSTONE = 2;
 
   /** The partition's final output has been emitted, and its state is retained for readers. */
   static final long FINISHED = 4;
+
+  public static final StateField FINISHED_FIELD =
+      new StateField(
+          "$finished", StateField.Kind.BITS, 0, Long.numberOfTrailingZeros(FINISHED), 1, List.of());
 
   /** For numbers that few partitions need, and that therefore get no word. */
   public static final Codec<Long> LONG_CODEC =
@@ -32,10 +43,22 @@ public final class StateLayout {
         }
       };
 
-  private final List<Codec<?>> codecs = new ArrayList<>();
-  private int wordCount = 1;
-  private int flagWord;
-  private int usedBitCount = Long.numberOfTrailingZeros(FINISHED) + 1;
+  /** The used part of a slot, of all components that share it. */
+  private static final class Allocation {
+    final List<Codec<?>> codecs = new ArrayList<>();
+    int wordCount = 1;
+    int flagWord;
+    int usedBitCount = FINISHED_FIELD.shift() + 1;
+  }
+
+  private final Allocation allocation;
+  private final Map<String, StateField> fields =
+      new LinkedHashMap<>(Map.of(FINISHED_FIELD.name(), FINISHED_FIELD));
+  private final Map<String, List<Field>> rowListColumns = new HashMap<>();
+  private final Map<String, PooledString> pooledStrings = new HashMap<>();
+  private final Set<String> flagsSetIfMissing = new HashSet<>();
+  private final StringPool stringPool = new StringPool();
+  private @Nullable Flag presenceFlag;
 
   /** One bit of the word at {@code word}. */
   public record Flag(int word, long mask) {
@@ -62,48 +85,151 @@ public final class StateLayout {
     }
   }
 
+  /** A string that is a {@code code} of the {@link StringPool}, or else the {@code object}. */
+  public record PooledString(BitField code, int object) {}
+
+  public StateLayout() {
+    this(new Allocation());
+  }
+
+  private StateLayout(Allocation allocation) {
+    this.allocation = allocation;
+  }
+
+  /** Returns the layout of another component in the same slots. */
+  public StateLayout createSharingLayout() {
+    return new StateLayout(allocation);
+  }
+
   /** Returns the offset of the first of {@code count} new words. */
-  public int addWords(int count) {
-    wordCount += count;
-    return wordCount - count;
+  public int addWords(String name, int count) {
+    int word = allocation.wordCount;
+    addField(new StateField(name, StateField.Kind.WORDS, word, 0, count, List.of()));
+    allocation.wordCount += count;
+    return word;
   }
 
   /** Returns the offset of a new word. */
-  public int addWord() {
-    return addWords(1);
+  public int addWord(String name) {
+    return addWords(name, 1);
   }
 
-  public Flag addFlag() {
-    BitField bit = addBitField(1);
+  public Flag addFlag(String name) {
+    BitField bit = addBitField(name, 1);
     return new Flag(bit.word(), bit.mask());
   }
 
+  /** Adds a flag that is set in the partitions of a snapshot that has no such field. */
+  public Flag addFlagSetIfMissing(String name) {
+    flagsSetIfMissing.add(name);
+    return addFlag(name);
+  }
+
+  /**
+   * Adds the flag that marks the slots of a shared table in which this component has a partition.
+   */
+  public Flag addPresenceFlag() {
+    BitField bit = allocateBits(1);
+    presenceFlag = new Flag(bit.word(), bit.mask());
+    return presenceFlag;
+  }
+
   /** Returns a new field of {@code bitCount} bits, from 1 to 63. */
-  public BitField addBitField(int bitCount) {
-    if (usedBitCount + bitCount > Long.SIZE) {
-      flagWord = addWord();
-      usedBitCount = 0;
-    }
-    usedBitCount += bitCount;
-    int shift = usedBitCount - bitCount;
-    return new BitField(flagWord, shift, ((1L << bitCount) - 1) << shift);
+  public BitField addBitField(String name, int bitCount) {
+    return addBits(name, StateField.Kind.BITS, bitCount);
   }
 
   /** Returns the index of a new object. */
-  public int addObject(Codec<?> codec) {
-    codecs.add(codec);
-    return codecs.size() - 1;
+  public int addObject(String name, Codec<?> codec) {
+    return addObject(name, codec, List.of());
+  }
+
+  private int addObject(String name, Codec<?> codec, List<String> labels) {
+    int index = allocation.codecs.size();
+    addField(new StateField(name, StateField.Kind.OBJECT, index, 0, 1, labels));
+    allocation.codecs.add(codec);
+    return index;
+  }
+
+  /** Returns the index of a new object that is a {@link RowList} with {@code columns}. */
+  public int addRowList(String name, List<Field> columns) {
+    rowListColumns.put(name, columns);
+    return addObject(name, RowList.CODEC, columns.stream().map(Field::name).toList());
+  }
+
+  public PooledString addPooledString(String name) {
+    int object = addObject(name, Codec.STRING);
+    String codeName = StateField.INTERNAL_PREFIX + "code of " + name;
+    PooledString string =
+        new PooledString(
+            addBits(codeName, StateField.Kind.STRING_CODE, StringPool.CODE_BITS), object);
+    pooledStrings.put(codeName, string);
+    return string;
   }
 
   public int getWordCount() {
-    return wordCount;
+    return allocation.wordCount;
   }
 
   public int getObjectCount() {
-    return codecs.size();
+    return allocation.codecs.size();
   }
 
-  List<Codec<?>> getCodecs() {
-    return List.copyOf(codecs);
+  public StringPool getStringPool() {
+    return stringPool;
+  }
+
+  /** Returns this component's fields in the order of their declaration. */
+  public List<StateField> getFields() {
+    return List.copyOf(fields.values());
+  }
+
+  /** Returns null if the component has a partition in every slot. */
+  public @Nullable Flag getPresenceFlag() {
+    return presenceFlag;
+  }
+
+  @SuppressWarnings("unchecked") // Each object is stored by the code that declared its codec.
+  public Codec<Object> getCodec(StateField object) {
+    return (Codec<Object>) allocation.codecs.get(object.index());
+  }
+
+  @Nullable StateField findField(String name) {
+    return fields.get(name);
+  }
+
+  boolean isSetIfMissing(StateField flag) {
+    return flagsSetIfMissing.contains(flag.name());
+  }
+
+  List<Field> getColumns(StateField rowList) {
+    return Objects.requireNonNull(rowListColumns.get(rowList.name()));
+  }
+
+  PooledString getPooledString(StateField code) {
+    return Objects.requireNonNull(pooledStrings.get(code.name()));
+  }
+
+  private BitField addBits(String name, StateField.Kind kind, int bitCount) {
+    BitField bits = allocateBits(bitCount);
+    addField(new StateField(name, kind, bits.word(), bits.shift(), bitCount, List.of()));
+    return bits;
+  }
+
+  private BitField allocateBits(int bitCount) {
+    if (allocation.usedBitCount + bitCount > Long.SIZE) {
+      allocation.flagWord = allocation.wordCount++;
+      allocation.usedBitCount = 0;
+    }
+    int shift = allocation.usedBitCount;
+    allocation.usedBitCount += bitCount;
+    return new BitField(allocation.flagWord, shift, ((1L << bitCount) - 1) << shift);
+  }
+
+  private void addField(StateField field) {
+    if (fields.putIfAbsent(field.name(), field) != null) {
+      throw new IllegalArgumentException(
+          "the state field '" + field.name() + "' is declared twice");
+    }
   }
 }

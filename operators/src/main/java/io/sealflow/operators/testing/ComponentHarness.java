@@ -18,13 +18,10 @@ import io.sealflow.operators.factory.Operators;
 import io.sealflow.operators.row.ErrorSink;
 import io.sealflow.operators.row.PartitionSelector;
 import io.sealflow.operators.row.Rows;
+import io.sealflow.operators.state.NamedTable;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.batch.ColumnBuilder;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -121,15 +118,12 @@ public final class ComponentHarness {
   /** Replaces the component by a new instance that is restored from a checkpoint. */
   public ComponentHarness restartComponent() {
     try {
-      ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
-      operator.writeSnapshot(new DataOutputStream(snapshot)).complete();
+      List<NamedTable> oldTables = operator.getTables();
       operator = operatorSupplier.apply(collector);
-      ByteArrayInputStream input = new ByteArrayInputStream(snapshot.toByteArray());
-      operator.readSnapshot(new DataInputStream(input)).complete();
-      if (input.available() > 0) {
-        throw new IOException(
-            "the codecs wrote " + input.available() + " more bytes than they read");
+      for (int index = 0; index < oldTables.size(); index++) {
+        oldTables.get(index).copyTo(operator.getTables().get(index));
       }
+      operator.finishRestore().complete();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

@@ -7,18 +7,16 @@ import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
-import io.sealflow.protocol.engine.SlicedIo;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -46,8 +44,8 @@ class PartitionTableTest {
   })
   void tableEqualsMap(int wordCount, long keyStride, int windowCount, boolean hasWindows)
       throws IOException {
-    countWord = layout.addWords(wordCount) + wordCount - 1;
-    layout.addObject(Codec.STRING);
+    countWord = layout.addWords("count", wordCount) + wordCount - 1;
+    layout.addObject("text", Codec.STRING);
     int[] windowColumns = hasWindows ? new int[] {0} : new int[0];
     PartitionTable table = new PartitionTable(FIELDS, windowColumns, layout);
     for (int round = 1; round <= 90; round++) {
@@ -57,12 +55,9 @@ class PartitionTableTest {
       if (round % 20 == 0) {
         removePartitions(table, round % 40 == 0 ? 0.9 : 0.2);
       } else if (round % 25 == 0) {
-        ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
-        table.writeSnapshot(new DataOutputStream(snapshot)).complete();
-        table = new PartitionTable(FIELDS, windowColumns, layout);
-        table
-            .readSnapshot(new DataInputStream(new ByteArrayInputStream(snapshot.toByteArray())))
-            .complete();
+        PartitionTable restored = new PartitionTable(FIELDS, windowColumns, layout);
+        new NamedTable("", table, layout).copyTo(new NamedTable("", restored, layout));
+        table = restored;
       } else if (round == 70) {
         table.clear();
         expectedCounts.clear();
@@ -72,35 +67,86 @@ class PartitionTableTest {
   }
 
   @Test
-  void sliceOfSnapshotOrRestoreCoversFewPartitions() throws IOException {
+  void blockOfSnapshotIsSmall() throws IOException {
+    int text = layout.addObject("text", Codec.STRING);
     PartitionTable table = new PartitionTable(FIELDS.subList(1, 2), new int[0], layout);
-    table.findOrInsert(
-        Batch.of(200_000, Column.of(FieldType.INT64, random.longs(200_000).toArray())));
-    ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
-    SlicedIo writer = table.writeSnapshot(new DataOutputStream(snapshot));
-    for (boolean isComplete = false; !isComplete; ) {
-      int previousBytes = snapshot.size();
-      isComplete = writer.proceed();
-      assertThat(snapshot.size() - previousBytes).isLessThan(1 << 17);
-    }
+    Slots slots =
+        table.findOrInsert(
+            Batch.of(200_000, Column.of(FieldType.INT64, random.longs(200_000).toArray())));
+    IntStream.range(0, 100).forEach(row -> slots.setObject(row, text, "x".repeat(100_000)));
+    NamedTable source = new NamedTable("", table, layout);
     PartitionTable restored = new PartitionTable(FIELDS.subList(1, 2), new int[0], layout);
-    SlicedIo reader =
-        restored.readSnapshot(
-            new DataInputStream(new ByteArrayInputStream(snapshot.toByteArray())));
-    for (boolean isComplete = false; !isComplete; ) {
+    BlockRestorer restorer =
+        new NamedTable("", restored, layout)
+            .createRestorer(source.describe(), NamedTable.KeyFilter.ALL);
+    for (byte[] block : encodeBlocks(source)) {
       long previousCount = restored.getPartitionCount();
-      isComplete = reader.proceed();
+      restorer.restoreBlock(block);
+      assertThat(block.length).isLessThan(1_300_000);
       assertThat(restored.getPartitionCount() - previousCount).isLessThan(10_000);
     }
     assertThat(restored.getPartitionCount()).isEqualTo(200_000);
   }
 
+  @Test
+  void fieldsAreRestoredByNameAndStringPoolsAreMerged() throws IOException {
+    int newWord = layout.addWord("new");
+    StateLayout.Flag isUnknown = layout.addFlagSetIfMissing("unknown");
+    StateLayout.PooledString name = layout.addPooledString("name");
+    countWord = layout.addWord("count");
+    PartitionTable table = new PartitionTable(FIELDS.subList(1, 2), new int[0], layout);
+    for (int shard = 0; shard < 2; shard++) {
+      createNamedState(1000 * shard).copyTo(new NamedTable("", table, layout));
+    }
+
+    Slots slots =
+        table.find(Batch.of(2000, Column.of(FieldType.INT64, LongStream.range(0, 2000).toArray())));
+    for (int key = 0; key < 2000; key++) {
+      long[] words = slots.getWords(key);
+      int offset = slots.getOffset(key);
+      int code = (int) name.code().getValue(words[offset + name.code().word()]);
+      assertThat(
+              code == StringPool.NO_CODE
+                  ? slots.getObject(key, name.object())
+                  : layout.getStringPool().getString(code))
+          .isEqualTo("name " + key);
+      assertThat(words[offset + countWord]).isEqualTo(key);
+      assertThat(words[offset + newWord]).isZero();
+      assertThat(isUnknown.isSet(words, offset)).isTrue();
+    }
+  }
+
+  /** Returns 1,000 partitions, which nearly fill a string pool. */
+  private static NamedTable createNamedState(int firstKey) {
+    StateLayout old = new StateLayout();
+    int count = old.addWord("count");
+    int removed = old.addObject("removed", Codec.STRING);
+    StateLayout.BitField code = old.addPooledString("name").code();
+    PartitionTable table = new PartitionTable(FIELDS.subList(1, 2), new int[0], old);
+    Slots slots =
+        table.findOrInsert(
+            Batch.of(
+                1000,
+                Column.of(FieldType.INT64, LongStream.range(firstKey, firstKey + 1000).toArray())));
+    for (int row = 0; row < 1000; row++) {
+      slots.getWords(row)[slots.getOffset(row) + count] = firstKey + row;
+      slots.getWords(row)[slots.getOffset(row) + code.word()] |=
+          code.withValue(0, old.getStringPool().getOrAddCode("name " + (firstKey + row)));
+      slots.setObject(row, removed, "removed");
+    }
+    return new NamedTable("", table, old);
+  }
+
+  private static List<byte[]> encodeBlocks(NamedTable table) {
+    return Stream.generate(table.encodeBlocks()).takeWhile(Objects::nonNull).toList();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {300, 20_000, 400_000})
-  void keysInLaneOrderAreFoundAndDoNotCluster(int keyCount) {
-    countWord = layout.addWord();
+  void keysInLaneOrderAreFoundInDensePages(int keyCount) {
+    countWord = layout.addWord("count");
     PartitionTable table = new PartitionTable(FIELDS, new int[] {0}, layout);
-    table.expectLanes();
+
     long[] values = random.longs(keyCount).toArray();
     Column zeros = Column.of(FieldType.TIMESTAMP, new long[keyCount]);
     Batch keys = Batch.of(keyCount, zeros, Column.of(FieldType.INT64, values));
@@ -114,30 +160,17 @@ class PartitionTableTest {
           int to = Math.min(rows.length, from + Slots.CHUNK_ROW_COUNT);
           incrementCounts(table.findOrInsert(keys.gather(rows, from, to)), pass);
         }
-        WindowTable window = table.getWindows().stream().findAny().orElse(null);
-        if (window != null && lane % 16 == 0) {
-          assertThat(findLongestCluster(window)).isLessThan(1000);
-          assertThat(window.hashing.getCapacity()).isLessThan(3 * keyCount);
-        }
       }
     }
     assertThat(table.getPartitionCount()).isEqualTo(keyCount);
+    assertThat(table.getWindows().getFirst().getCapacity())
+        .isLessThanOrEqualTo(keyCount + (Lanes.COUNT << table.getStore().pageShift));
   }
 
   private void incrementCounts(Slots slots, long expectedCount) {
     long[] counts = new long[slots.getCount()];
     Arrays.setAll(counts, row -> ++slots.getWords(row)[slots.getOffset(row) + countWord]);
     assertThat(counts).containsOnly(expectedCount);
-  }
-
-  private static int findLongestCluster(WindowTable window) {
-    int[] slots = window.getLiveSlots(0);
-    int longest = 0;
-    for (int index = 0, length = 0; index < slots.length; index++) {
-      length = index > 0 && slots[index] == slots[index - 1] + 1 ? length + 1 : 1;
-      longest = Math.max(longest, length);
-    }
-    return longest;
   }
 
   private Batch generateKeys(long keyStride, int windowCount) {

@@ -16,7 +16,6 @@ import io.sealflow.plan.Task;
 import io.sealflow.plan.Task.Handling;
 import io.sealflow.planner.change.Definitions.Constants;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -241,14 +240,14 @@ final class StateComparison {
     };
   }
 
-  /** Slots have no names, so a slot keeps its value by its position. */
+  /** A slot keeps its value by its name, or else by its position among those of its type. */
   private void compareCustomState() {
     CustomFactory.DeclaredState previous = describeCustomState(before);
     CustomFactory.DeclaredState next = describeCustomState(after);
-    if (Collections.indexOfSubList(next.slotTypes(), previous.slotTypes()) != 0) {
+    if (!next.slotNames().containsAll(previous.slotNames())) {
       conflicts.add(
-          "its slots change from %s to %s; declare new slots after the others"
-              .formatted(previous.slotTypes(), next.slotTypes()));
+          "its slots change from %s to %s; keep every slot, with its name and type"
+              .formatted(previous.slotNames(), next.slotNames()));
     }
     if (previous.hasTimers() != next.hasTimers() || previous.hasExpiry() != next.hasExpiry()) {
       conflicts.add("it starts or stops using timers or state expiry");

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -90,7 +91,9 @@ final class ShufflePlanner {
   }
 
   private List<String> getShardFields(Port port) {
-    return StageGrouper.getShardFields(graph, group.tasks().get(port.task()), getInput(port));
+    return Objects.requireNonNullElseGet(
+        group.inheritedShardFields(),
+        () -> StageGrouper.getShardFields(graph, group.tasks().get(port.task()), getInput(port)));
   }
 
   private List<String> getAncestors(Port port) {

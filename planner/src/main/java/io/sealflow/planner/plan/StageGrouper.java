@@ -3,7 +3,10 @@ package io.sealflow.planner.plan;
 import io.sealflow.analyzer.Coordination;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
+import io.sealflow.model.Component;
 import io.sealflow.model.Release;
+import io.sealflow.model.RuleVersion;
+import io.sealflow.model.Signature;
 import io.sealflow.plan.Task;
 import io.sealflow.protocol.topology.Stage.Mode;
 import java.util.ArrayList;
@@ -12,7 +15,9 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fuses tasks into stages. Tasks fuse if they have one input, the same placement and shard key, and
@@ -22,8 +27,12 @@ import java.util.Set;
  * share a sort.
  */
 final class StageGrouper {
-  /** The tasks of one stage. */
-  record Group(Mode mode, int shardCount, List<Task> tasks) {}
+  /**
+   * The tasks of one stage.
+   *
+   * @param inheritedShardFields if the stage has state and keeps the shards of an upstream order, its copies of that order's shard fields
+   */
+  record Group(Mode mode, int shardCount, List<Task> tasks, @Nullable List<String> inheritedShardFields) {}
 
   private record FusionKey(Coordination coordination, String stream, Set<String> shardFields) {}
 
@@ -73,7 +82,7 @@ final class StageGrouper {
               .filter(task -> stage.contains(task) || getOrderOwner(task).equals(owner))
               .toList();
       groups.add(
-          new Group(getMode(stage.getFirst()), shardCounts.chooseCount(owner, related), stage));
+          new Group(getMode(stage.getFirst()), shardCounts.chooseCount(owner, related), stage, findInheritedShardFields(stage.getFirst())));
     }
     return groups;
   }
@@ -94,6 +103,29 @@ final class StageGrouper {
       orderSources.put(reader, upstream);
       reader = upstream;
     } while (graph.getAnalysis(reader).coordination() != Coordination.ORDER);
+  }
+
+  private @Nullable List<String> findInheritedShardFields(Task task) {
+    Task owner = getOrderOwner(task);
+    // Only a restore into other shards reads these fields, and a derived V1 plan is never its target.
+if (owner.equals(task) || graph.getPipeline().rules() == RuleVersion.V1 || graph.getAnalysis(task).isStateless() || graph.getAnalysis(owner).isStateless()) {
+      return null;
+    }
+    Map<String, String> copies = new HashMap<>();
+    task.gate().forEach(field -> copies.putIfAbsent(traceField(task.component(), field, owner), field));
+    return getShardFields(graph, owner, owner.inputs().getFirst()).stream().map(field -> Objects.requireNonNull(copies.get(field))).toList();
+  }
+
+  /** Returns the input field of {@code owner} that arrives as the input {@code field} of {@code reader}, or "". */
+  private String traceField(Component reader, String field, Task owner) {
+    if (reader.getName().equals(owner.getName())) {
+      return field;
+    }
+    String stream = reader.getInputs().getFirst().stream();
+    Component writer = graph.getPipeline().components().stream().filter(each -> each.getOutputs().stream().anyMatch(output -> output.stream().equals(stream))).findAny().orElseThrow();
+    Signature.Output output = writer.getOutputs().stream().filter(each -> each.stream().equals(stream)).findAny().orElseThrow();
+    String original = writer.signature().findPreservedField(output, field);
+    return original == null ? "" : traceField(writer, original, owner);
   }
 
   private Task getOrderOwner(Task task) {

@@ -74,6 +74,13 @@ public interface StageEngine extends AutoCloseable {
   /** Starts to restore a snapshot of any replica into a new engine, under the same rules. */
   SlicedIo readSnapshot(DataInput input) throws IOException;
 
+  /**
+   * As {@link #readSnapshot}, from shards of any stages and shard counts. The engine takes the
+   * sections of its own components, and of those its own keys. It copies spilled rows, so it does
+   * not refer to the old files afterwards.
+   */
+  SlicedIo restoreSections(Handover handover) throws IOException;
+
   /** Returns the names of the spill files that the current state refers to. */
   List<String> getSpillFiles();
 

@@ -6,8 +6,8 @@ import io.sealflow.client.Cursor;
 import io.sealflow.controller.ratis.History;
 import io.sealflow.controller.store.Command;
 import io.sealflow.controller.store.MetadataStateMachine;
-import io.sealflow.engine.buffer.SpilledRun;
-import io.sealflow.engine.shard.ShardEngine;
+import io.sealflow.engine.snapshot.Section;
+import io.sealflow.engine.snapshot.SnapshotFormat;
 import io.sealflow.plan.Plan;
 import io.sealflow.plan.StoredPlans;
 import io.sealflow.planner.Bundles;
@@ -103,15 +103,9 @@ class FormatTest {
 
   @Test
   void engineSnapshotFormatMatchesItsVersions() throws Exception {
-    List<String> lines = describeLayouts(ShardEngine.ClosedSources.class, SpilledRun.class);
+    List<String> lines = describeLayouts(SnapshotFormat.Header.class, Section.class);
     lines.addAll(new PivaraSample().describeSnapshots());
-    Class<?> keyedOperator = Class.forName("io.sealflow.operators.keyed.KeyedOperator");
-    checkGoldenFile(
-        "engine-%d-operator-%d"
-            .formatted(
-                readVersion(ShardEngine.class, "SNAPSHOT_VERSION"),
-                readVersion(keyedOperator, "SNAPSHOT_VERSION")),
-        lines);
+    checkGoldenFile("engine-" + SnapshotFormat.VERSION, lines);
   }
 
   @Test

@@ -17,6 +17,7 @@ import io.sealflow.simulator.Simulation;
 import io.sealflow.testkit.oracle.Oracle;
 import io.sealflow.testkit.oracle.RowComparison;
 import io.sealflow.testkit.oracle.Tuple;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -89,6 +90,36 @@ class PlannedExecutionTest {
     checkSeed(seed, text, random);
   }
 
+  @ParameterizedTest
+  @MethodSource("getSeeds")
+  void rescaledPipelineMatchesOracle(long seed) throws IOException {
+    Random random = new Random(new Random(seed).nextLong());
+    String text =
+        seed % 3 == 0
+            ? RandomPipelines.generateThreshold(random, RandomThresholds::generateDefinition)
+            : RandomPipelines.generateText(random, random.nextInt(2, 9));
+    Analysis analysis = Analyzer.analyze(PipelineLoader.loadText(text));
+    var settings =
+        new LocalPipeline.Settings(random.nextLong(), 2, 1L << random.nextInt(10, 22), 0.02);
+    Run run = start(text, random.nextInt(1, 6), "planned", settings);
+    List<RandomWorkload> workloads =
+        run.compiled().getTopology().sources().stream()
+            .map(source -> new RandomWorkload(source, random))
+            .toList();
+    for (int round = 0; round < RandomWorkload.ROUND_COUNT; round++) {
+      for (RandomWorkload workload : workloads) {
+        workload.runRound(round, 12, List.of(run.pipeline()));
+      }
+      if (random.nextInt(4) == 0) {
+        CompiledPipeline next = compile(text, random.nextInt(1, 6), "planned");
+        LocalPipeline successor = run.pipeline().replace(next, analysis.components().keySet());
+        assertThat(run.pipeline().findDivergentOutputs()).as(text).isEmpty();
+        run = new Run(next, successor);
+      }
+    }
+    finishAndCheck(run, analysis, workloads);
+  }
+
   private static void checkSeed(long seed, String text, Random random) {
     try {
       checkPipeline(text, random);
@@ -132,21 +163,25 @@ class PlannedExecutionTest {
       }
     }
     for (Run run : List.of(plain, stressed)) {
-      run.pipeline().finish();
-      assertThat(run.pipeline().findDivergentOutputs()).isEmpty();
-      Oracle oracle = new Oracle(analysis, PlannedExecutionTest.class.getClassLoader());
-      workloads.forEach(each -> oracle.addEvents(each.getSourceName(), each.getEvents()));
-      Map<String, List<Tuple>> sinks = run.readSinks();
-      assertThat(
-              oracle
-                  .addRecordedOrders(sinks)
-                  .evaluatePipeline()
-                  .findViolations(analysis.pipeline(), sinks))
-          .isEmpty();
-      assertThat(run.pipeline().getMemoryBudget().getUsedBytes()).isZero();
-      assertThat(run.pipeline().getSpillFileCount()).isZero();
+      finishAndCheck(run, analysis, workloads);
     }
     completeness.checkNewRows(plain::readSink, Map.of());
+  }
+
+  private static void finishAndCheck(Run run, Analysis analysis, List<RandomWorkload> workloads) {
+    run.pipeline().finish();
+    assertThat(run.pipeline().findDivergentOutputs()).isEmpty();
+    Oracle oracle = new Oracle(analysis, PlannedExecutionTest.class.getClassLoader());
+    workloads.forEach(each -> oracle.addEvents(each.getSourceName(), each.getEvents()));
+    Map<String, List<Tuple>> sinks = run.readSinks();
+    assertThat(
+            oracle
+                .addRecordedOrders(sinks)
+                .evaluatePipeline()
+                .findViolations(analysis.pipeline(), sinks))
+        .isEmpty();
+    assertThat(run.pipeline().getMemoryBudget().getUsedBytes()).isZero();
+    assertThat(run.pipeline().getSpillFileCount()).isZero();
   }
 
   /** What has been released must not depend on sharding, spilling, restarts or arrival order. */
@@ -163,6 +198,12 @@ class PlannedExecutionTest {
 
   private static Run start(
       String text, int shardCount, String coordination, LocalPipeline.Settings settings) {
+    CompiledPipeline compiled = compile(text, shardCount, coordination);
+    var node = new Simulation(0).addNode(1, NodeRole.WORKER, _ -> {});
+    return new Run(compiled, new LocalPipeline(compiled, node.getContext().disk(), settings));
+  }
+
+  private static CompiledPipeline compile(String text, int shardCount, String coordination) {
     Map<String, String> options =
         Map.of(
             "shards",
@@ -173,8 +214,6 @@ class PlannedExecutionTest {
             String.valueOf(settings.seed() % 4 == 0),
             "record_order",
             "true");
-    CompiledPipeline compiled = new PipelineCompiler().compile(Bundles.create(text, options));
-    var node = new Simulation(0).addNode(1, NodeRole.WORKER, _ -> {});
-    return new Run(compiled, new LocalPipeline(compiled, node.getContext().disk(), settings));
+    return new PipelineCompiler().compile(Bundles.create(text, options));
   }
 }

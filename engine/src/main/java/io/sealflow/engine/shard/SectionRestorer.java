@@ -1,0 +1,285 @@
+package io.sealflow.engine.shard;
+
+import io.sealflow.api.Field;
+import io.sealflow.api.Schema;
+import io.sealflow.engine.batch.Batches;
+import io.sealflow.engine.buffer.RowBuffer;
+import io.sealflow.engine.buffer.SpilledRun;
+import io.sealflow.engine.partition.Sharding;
+import io.sealflow.engine.snapshot.Section;
+import io.sealflow.engine.snapshot.SnapshotFormat;
+import io.sealflow.operators.state.NamedTable;
+import io.sealflow.plan.Task;
+import io.sealflow.protocol.batch.ArrayArena;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.BatchCodec;
+import io.sealflow.protocol.engine.ShardRange;
+import io.sealflow.protocol.engine.SlicedIo;
+import io.sealflow.protocol.env.Disk;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Restores, of the sections of one snapshot, what belongs to the components and keys of one shard.
+ */
+final class SectionRestorer implements SnapshotFormat.SectionReader {
+  /**
+   * Where a snapshot comes from.
+   *
+   * @param isOwnShard whether a replica of this shard wrote it. The spill files are then this
+   *     engine's own
+   * @param isRestored tests the name of a component
+   */
+  record Origin(
+      ShardRange keys, Disk spillDirectory, boolean isOwnShard, Predicate<String> isRestored) {}
+
+  /** Takes the encoded blocks of a section. */
+  private interface BlockConsumer {
+    void accept(byte[] block) throws IOException;
+  }
+
+  /** Takes the batches of a section. Spilled ones may have rows that were released. */
+  private interface RowTarget {
+    void accept(Batch stored, boolean isSpilled);
+  }
+
+  private final List<TaskRunner> runners;
+  private final StageInputs inputs;
+  private final ShardRange keys;
+  private final Origin origin;
+
+  SectionRestorer(List<TaskRunner> runners, StageInputs inputs, ShardRange keys, Origin origin) {
+    this.runners = runners;
+    this.inputs = inputs;
+    this.keys = keys;
+    this.origin = origin;
+  }
+
+  @Override
+  public SlicedIo readSection(Section section, SnapshotFormat.Blocks blocks) {
+    return switch (section) {
+      case Section.State state -> restoreState(state, blocks);
+      case Section.WaitingRows rows -> restoreWaitingRows(rows, blocks);
+      case Section.HeldRows rows -> restoreHeldRows(rows, blocks);
+    };
+  }
+
+  private SlicedIo restoreState(Section.State section, SnapshotFormat.Blocks blocks) {
+    List<BlockConsumer> targets = new ArrayList<>();
+    for (TaskRunner runner : findRunners(section.owner())) {
+      for (NamedTable table : runner.getTables()) {
+        if (table.name().equals(section.table())) {
+          NamedTable.KeyFilter filter =
+              partitions -> findOwnRows(runner, partitions, runner.getGateFields());
+          targets.add(table.createRestorer(section.description(), filter)::restoreBlock);
+        }
+      }
+    }
+    return readBlocks(blocks, targets);
+  }
+
+  private SlicedIo restoreWaitingRows(Section.WaitingRows section, SnapshotFormat.Blocks blocks) {
+    List<RowTarget> targets = new ArrayList<>();
+    List<SpilledRun> runs = section.spill().runs();
+    for (BufferedInput input : inputs.getBufferedInputs()) {
+      if (origin.isOwnShard() && hasEqualFormat(section, input.describe())) {
+        input.getBuffer().adoptRuns(runs);
+        runs = List.of();
+      }
+      createTarget(
+              section,
+              input.getColumns().getMembers(),
+              input.getColumns().getLayout(),
+              input.getBuffer(),
+              rows -> input.restoreRows(rows, section.isApplied()))
+          .ifPresent(targets::add);
+    }
+    for (TaskRunner runner : runners) {
+      for (Task.Input input : runner.getTask().inputs()) {
+        if (!input.handling().isBuffered()) {
+          Member member = new Member(runner, input);
+          Layout layout = new Layout(input.fields(), List.of());
+          createTarget(
+                  section, List.of(member), layout, null, new InputPort(member, layout, 0)::deliver)
+              .ifPresent(targets::add);
+        }
+      }
+    }
+    return readRows(runs, blocks, targets);
+  }
+
+  private static boolean hasEqualFormat(Section.WaitingRows stored, Section.WaitingRows own) {
+    return stored.readers().equals(own.readers())
+        && stored.fields().equals(own.fields())
+        && stored.spill().order().equals(own.spill().order());
+  }
+
+  /**
+   * Returns nothing unless some of {@code members}, whose rows have {@code layout}, read the
+   * section.
+   */
+  private Optional<RowTarget> createTarget(
+      Section.WaitingRows section,
+      List<Member> members,
+      Layout layout,
+      @Nullable RowBuffer buffer,
+      Consumer<Batch> consumer) {
+    Map<Integer, Long> storedBits = new LinkedHashMap<>();
+    Set<String> readFields = new HashSet<>();
+    for (Section.Reader stored : section.readers()) {
+      for (int index = 0; index < members.size(); index++) {
+        if (origin.isRestored().test(stored.owner().component())
+            && members.get(index).continues(stored)) {
+          storedBits.put(index, stored.maskBits());
+          readFields.addAll(members.get(index).input().fields());
+        }
+      }
+    }
+    if (storedBits.isEmpty()) {
+      return Optional.empty();
+    }
+    Schema schema = members.getFirst().getSchema();
+    List<Field> fields =
+        layout.fields().stream().map(name -> schema.getField(schema.requireIndex(name))).toList();
+    StoredRows converter = new StoredRows(section.fields(), fields, readFields);
+    int[] targetBits = storedBits.keySet().stream().mapToInt(Integer::intValue).toArray();
+    long[] maskBits = storedBits.values().stream().mapToLong(Long::longValue).toArray();
+    Layout storedLayout = new Layout(section.fields(), List.of());
+    return Optional.of(
+        (stored, isSpilled) -> {
+          Batch rows =
+              Batches.appendColumn(
+                  converter.convertFields(stored),
+                  storedLayout.convertMask(stored, targetBits, maskBits, ArrayArena.HEAP));
+          int[] ownRows =
+              layout.retainRows(
+                  rows, findOwnRows(members.getFirst().runner(), rows, layout.fields()), -1);
+          rows =
+              Batches.select(members.size() == 1 ? Batches.removeLastColumn(rows) : rows, ownRows);
+          passRows(rows, isSpilled ? buffer : null, consumer);
+        });
+  }
+
+  private SlicedIo restoreHeldRows(Section.HeldRows section, SnapshotFormat.Blocks blocks) {
+    List<RowTarget> targets = new ArrayList<>();
+    List<SpilledRun> runs = section.spill().runs();
+    for (TaskRunner runner : findRunners(section.owner())) {
+      for (HeldOutput held : runner.getHeldOutputs()) {
+        Section.HeldRows own = held.describe();
+        if (!own.stream().equals(section.stream())) {
+          continue;
+        }
+        held.skipRowNumbers(section.nextRowNumber());
+        if (origin.isOwnShard() && own.fields().equals(section.fields())) {
+          held.getBuffer().adoptRuns(runs);
+          runs = List.of();
+        }
+        StoredRows converter =
+            new StoredRows(section.fields(), held.getOutput().schema().fields(), own.fields());
+        targets.add(
+            (stored, isSpilled) -> {
+              Batch rows =
+                  Batches.appendColumn(converter.convertFields(stored), stored.columns().getLast());
+              passRows(
+                  Batches.select(rows, findOwnOutput(runner, rows, held.getCopiedFields())),
+                  isSpilled ? held.getBuffer() : null,
+                  held.getBuffer()::add);
+            });
+      }
+    }
+    return readRows(runs, blocks, targets);
+  }
+
+  /** Passes on the rows, except those that {@code buffer} has released. */
+  private static void passRows(Batch rows, @Nullable RowBuffer buffer, Consumer<Batch> consumer) {
+    Batch open =
+        buffer == null
+            ? rows
+            : Batches.select(rows, Batches.findRows(buffer.getRegion().findClosed(rows), false));
+    if (open.rowCount() > 0) {
+      consumer.accept(open);
+    }
+  }
+
+  private List<TaskRunner> findRunners(Section.Owner stored) {
+    return runners.stream()
+        .filter(
+            runner ->
+                origin.isRestored().test(stored.component())
+                    && Section.Owner.of(runner.getTask()).continues(stored))
+        .toList();
+  }
+
+  /**
+   * Output that does not copy its key goes to the shard that continues the start of the old shard's
+   * range.
+   */
+  private int[] findOwnOutput(TaskRunner runner, Batch rows, List<String> copiedFields) {
+    if (origin.isOwnShard() || copiedFields.containsAll(inputs.getShardFields(runner))) {
+      return findOwnRows(runner, rows, copiedFields);
+    }
+    return Batches.getRange(0, keys.contains(origin.keys().getFirstHash()) ? rows.rowCount() : 0);
+  }
+
+  /** Returns the rows that belong to this shard; {@code fields} names the leading columns. */
+  private int[] findOwnRows(TaskRunner runner, Batch rows, List<String> fields) {
+    if (origin.isOwnShard() || keys.shardCount() == 1) {
+      return Batches.getRange(0, rows.rowCount());
+    }
+    int[] columns =
+        new Layout(fields, List.of())
+            .getColumns(new Layout(inputs.getShardFields(runner), List.of()));
+    long[] hashes = Sharding.computeHashes(rows.project(columns), ArrayArena.HEAP);
+    boolean[] isOwn = new boolean[rows.rowCount()];
+    for (int row = 0; row < isOwn.length; row++) {
+      isOwn[row] = keys.contains(hashes[row]);
+    }
+    return Batches.findRows(isOwn, true);
+  }
+
+  private SlicedIo readRows(
+      List<SpilledRun> runs, SnapshotFormat.Blocks blocks, List<RowTarget> targets) {
+    if (targets.isEmpty()) {
+      return readBlocks(blocks, List.of());
+    }
+    BiConsumer<Batch, Boolean> consumer =
+        (batch, isSpilled) -> targets.forEach(target -> target.accept(batch, isSpilled));
+    return SlicedIo.forEach(
+            runs,
+            run ->
+                SlicedIo.forEach(
+                    run.blocks(),
+                    block ->
+                        SlicedIo.of(
+                            () ->
+                                consumer.accept(
+                                    run.readBlock(origin.spillDirectory(), block), true))))
+        .andThen(
+            () ->
+                readBlocks(
+                    blocks, List.of(block -> consumer.accept(BatchCodec.decode(block), false))));
+  }
+
+  private static SlicedIo readBlocks(SnapshotFormat.Blocks blocks, List<BlockConsumer> targets) {
+    return () -> {
+      byte[] block = blocks.readBlock();
+      if (block == null) {
+        return true;
+      }
+      for (BlockConsumer target : targets) {
+        target.accept(block);
+      }
+      return false;
+    };
+  }
+}

@@ -1,0 +1,145 @@
+package io.sealflow.engine.shard;
+
+import io.sealflow.engine.snapshot.OlderSnapshots;
+import io.sealflow.engine.snapshot.Section;
+import io.sealflow.engine.snapshot.SnapshotFormat;
+import io.sealflow.operators.state.NamedTable;
+import io.sealflow.plan.StagePlan;
+import io.sealflow.protocol.engine.Handover;
+import io.sealflow.protocol.engine.ShardRange;
+import io.sealflow.protocol.engine.SlicedIo;
+import io.sealflow.protocol.env.Disk;
+import io.sealflow.protocol.seal.SealMap;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** Writes the sections of one engine, and restores it from sections. */
+final class ShardSnapshots {
+  private final StagePlan plan;
+  private final ShardRange keys;
+  private final Map<String, SealMap> sources;
+  private final List<TaskRunner> runners;
+  private final StageInputs inputs;
+  private final Disk spillDirectory;
+
+  /** Creates the snapshots of an engine; a restore updates its {@code sources}. */
+  ShardSnapshots(
+      StagePlan plan,
+      ShardRange keys,
+      Map<String, SealMap> sources,
+      List<TaskRunner> runners,
+      StageInputs inputs,
+      Disk spillDirectory) {
+    this.plan = plan;
+    this.keys = keys;
+    this.sources = sources;
+    this.runners = runners;
+    this.inputs = inputs;
+    this.spillDirectory = spillDirectory;
+  }
+
+  SlicedIo writeSnapshot(DataOutput output) throws IOException {
+    List<Supplier<SnapshotFormat.Contents>> sections = new ArrayList<>();
+    for (TaskRunner runner : runners) {
+      for (NamedTable table : runner.getTables()) {
+        Section.Owner owner = Section.Owner.of(runner.getTask());
+        sections.add(
+            () ->
+                new SnapshotFormat.Contents(
+                    new Section.State(owner, table.name(), table.describe()),
+                    table.encodeBlocks()));
+      }
+    }
+    for (BufferedInput input : inputs.getBufferedInputs()) {
+      sections.add(input::getWaitingContents);
+      sections.add(input::getAppliedContents);
+    }
+    inputs.getFoldedLanes().forEach(lanes -> sections.add(lanes::getContents));
+    runners.forEach(
+        runner -> runner.getHeldOutputs().forEach(held -> sections.add(held::getContents)));
+    return SnapshotFormat.write(new SnapshotFormat.Header(keys, sources), sections, output);
+  }
+
+  SlicedIo readSnapshot(DataInput input, OlderSnapshots olderSnapshots) throws IOException {
+    SectionRestorer restorer =
+        createRestorer(new SectionRestorer.Origin(keys, spillDirectory, true, _ -> true));
+    int version = input.readInt();
+    if (version != SnapshotFormat.VERSION) {
+      return olderSnapshots
+          .readSnapshot(version, input, new UpgradeTarget(restorer))
+          .andThen(this::finishRestore);
+    }
+    restoreSources(SnapshotFormat.readHeader(input).closedSources());
+    return SnapshotFormat.readSections(input, restorer).andThen(this::finishRestore);
+  }
+
+  SlicedIo restoreSections(Handover handover) {
+    restoreSources(handover.closedSources());
+    return SlicedIo.forEach(
+            handover.snapshots(),
+            snapshot -> {
+              SnapshotFormat.requireVersion(snapshot.input().readInt());
+              ShardRange oldKeys = SnapshotFormat.readHeader(snapshot.input()).keys();
+              var origin =
+                  new SectionRestorer.Origin(
+                      oldKeys,
+                      snapshot.spillDirectory(),
+                      false,
+                      handover.restoredComponents()::contains);
+              return SnapshotFormat.readSections(snapshot.input(), createRestorer(origin));
+            })
+        .andThen(this::finishRestore);
+  }
+
+  private SectionRestorer createRestorer(SectionRestorer.Origin origin) {
+    return new SectionRestorer(runners, inputs, keys, origin);
+  }
+
+  private void restoreSources(Map<String, SealMap> closedSources) {
+    sources.replaceAll(closedSources::getOrDefault);
+    inputs.getBufferedInputs().forEach(input -> input.restoreRegion(sources));
+    runners.forEach(TaskRunner::restoreRegions);
+  }
+
+  private SlicedIo finishRestore() {
+    return SlicedIo.forEach(runners, TaskRunner::finishRestore);
+  }
+
+  private final class UpgradeTarget implements OlderSnapshots.Target {
+    private final SectionRestorer restorer;
+
+    UpgradeTarget(SectionRestorer restorer) {
+      this.restorer = restorer;
+    }
+
+    @Override
+    public StagePlan getPlan() {
+      return plan;
+    }
+
+    @Override
+    public List<NamedTable> getTables(int task) {
+      return runners.get(task).getTables();
+    }
+
+    @Override
+    public boolean isSpeculative(int task) {
+      return runners.get(task).getSpeculation() != null;
+    }
+
+    @Override
+    public void setClosedSources(Map<String, SealMap> closedSources) {
+      restoreSources(closedSources);
+    }
+
+    @Override
+    public SlicedIo readSection(Section section, SnapshotFormat.Blocks blocks) {
+      return restorer.readSection(section, blocks);
+    }
+  }
+}

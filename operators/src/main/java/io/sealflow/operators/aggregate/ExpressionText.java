@@ -1,0 +1,45 @@
+package io.sealflow.operators.aggregate;
+
+import io.sealflow.model.expression.Expression;
+import java.util.Locale;
+import java.util.stream.Collectors;
+
+/**
+ * Names an expression by its structure and the names of its fields. Snapshots identify aggregates
+ * by this text, so it must not change.
+ */
+final class ExpressionText {
+  private ExpressionText() {}
+
+  static String format(Expression expression) {
+    return switch (expression) {
+      case Expression.Literal(_, String text) -> "'" + text.replace("'", "''") + "'";
+      case Expression.Literal literal -> String.valueOf(literal.value());
+      case Expression.FieldReference reference -> reference.field().name();
+      case Expression.Arithmetic arithmetic -> formatCall(arithmetic.operator().name(), expression);
+      
+      case Expression.Comparison comparison -> formatCall(comparison.operator().name(), expression);
+      case Expression.Negate _, Expression.And _, Expression.Or _, Expression.Not _, Expression.IsNull _, Expression.In _, Expression.Case _, Expression.Coalesce _ -> formatCall(expression.getClass().getSimpleName(), expression);
+      case Expression.Cast cast -> formatCall("to_" + cast.type().name(), expression);
+      case Expression.Window window -> formatCall("window_" + window.sizeMillis(), expression);
+      case Expression.Call call -> formatCall(call.function().name(), expression);
+      case Expression.Aggregate aggregate -> formatAggregate(aggregate);
+    };
+  }
+
+  private static String formatAggregate(Expression.Aggregate aggregate) {
+    Expression argument = aggregate.argument();
+    Expression filter = aggregate.filter();
+    return aggregate.function().name().toLowerCase(Locale.ROOT)
+        + "("
+        + (argument == null ? "*" : format(argument))
+        + ")"
+        + (filter == null ? "" : " where " + format(filter));
+  }
+
+  private static String formatCall(String function, Expression expression) {
+    return expression.getOperands().stream()
+        .map(ExpressionText::format)
+        .collect(Collectors.joining(", ", function.toLowerCase(Locale.ROOT) + "(", ")"));
+  }
+}

@@ -1,0 +1,46 @@
+package io.sealflow.operators.state;
+
+import java.util.List;
+
+/**
+ * A named part of a partition's state, and its position in a slot or in a stored block. Snapshots
+ * are restored by name, so positions may differ between the writer and the reader.
+ *
+ * @param name starts with {@link #INTERNAL_PREFIX} if the runtime declares it for its own use
+ * @param index the first word, or the object
+ * @param shift the first bit of {@link Kind#BITS} and {@link Kind#STRING_CODE}
+ * @param size the number of words or bits
+ * @param labels the columns of a {@link RowList}, or the strings of the codes from 1 on
+ */
+public record StateField(
+    String name, Kind kind, int index, int shift, int size, List<String> labels) {
+  public static final String INTERNAL_PREFIX = "$";
+
+  /** How a field is stored. The order is part of the snapshot format. */
+  public enum Kind {
+    WORDS,
+    BITS,
+    STRING_CODE,
+    OBJECT
+  }
+
+  StateField withIndex(int newIndex) {
+    return new StateField(name, kind, newIndex, shift, size, labels);
+  }
+
+  StateField withLabels(List<String> newLabels) {
+    return new StateField(name, kind, index, shift, size, newLabels);
+  }
+
+  StateLayout.BitField getBits() {
+    return new StateLayout.BitField(index, shift, ((1L << size) - 1) << shift);
+  }
+
+  int getWordCount() {
+    return switch (kind) {
+      case WORDS -> size;
+      case BITS, STRING_CODE -> 1;
+      case OBJECT -> 0;
+    };
+  }
+}
