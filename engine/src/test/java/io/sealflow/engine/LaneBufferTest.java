@@ -23,7 +23,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LaneBufferTest {
   private final MemoryBudget budget = new MemoryBudget(Long.MAX_VALUE);
   private final LaneBuffer buffer =
-      new LaneBuffer(List.of(Field.of("key", FieldType.INT64)), new int[] {0}, budget);
+      new LaneBuffer(
+          List.of(Field.of("key", FieldType.INT64)), new int[] {0}, budget.openAccount());
   private final List<List<List<Object>>> expectedLanes =
       Stream.<List<List<Object>>>generate(ArrayList::new).limit(Lanes.COUNT).toList();
 

@@ -107,7 +107,8 @@ final class ReleasedInputs {
             && !orderBy.isEmpty()
             && getInput(first).waitTerms().stream()
                 .map(term -> term.findTimeField(orderBy.getFirst().field()))
-                .allMatch(field -> field != null && field.window().roundings().isEmpty())
+                .allMatch(
+                    field -> field != null && field.window().getWindowSizes().findAny().isEmpty())
             && !findLaneFields(ports).isEmpty();
     return hasLanes ? Front.LANES : Front.NONE;
   }

@@ -144,6 +144,11 @@ final class FakeEngine implements StageEngine {
   }
 
   @Override
+  public long getWindowStateBytes() {
+    return 0;
+  }
+
+  @Override
   public List<String> getSpillFiles() {
     assertThat(isInStep).isFalse();
     return List.copyOf(spillFiles);

@@ -24,7 +24,7 @@ public final class LaneBuffer implements AutoCloseable {
 
   private final List<Field> keyFields;
   private final int[] keyColumns;
-  private final MemoryBudget budget;
+  private final MemoryBudget.Account budget;
   private final LaneRows rows = new LaneRows();
   private final List<LaneColumn> columns = new ArrayList<>();
   private final List<LaneColumn.Word> words = new ArrayList<>();
@@ -38,7 +38,7 @@ public final class LaneBuffer implements AutoCloseable {
   private long dictionaryBytes;
 
   /** Creates a buffer for batches whose {@code keyColumns} are {@code keyFields}. */
-  public LaneBuffer(List<Field> keyFields, int[] keyColumns, MemoryBudget budget) {
+  public LaneBuffer(List<Field> keyFields, int[] keyColumns, MemoryBudget.Account budget) {
     this.keyFields = keyFields;
     this.keyColumns = keyColumns;
     this.budget = budget;
@@ -120,7 +120,7 @@ public final class LaneBuffer implements AutoCloseable {
 
   /** After a round of removals, stops storing what the remaining rows do not need. */
   public void trimMemory() {
-    rows.trimMemory(!budget.allowsUnspillableRows());
+    rows.trimMemory(!budget.allowsMoreRows());
     words.forEach(this::dropIfConstant);
     if (rows.getRowCount() == 0) {
       columns.forEach(LaneColumn::clearDictionary);

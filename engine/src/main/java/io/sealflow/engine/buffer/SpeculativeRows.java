@@ -51,7 +51,7 @@ public final class SpeculativeRows implements AutoCloseable {
   }
 
   private final int[] keyColumns;
-  private final MemoryBudget budget;
+  private final MemoryBudget.Account budget;
   private final long[] conflictingHashes = new long[EVICTED / Long.SIZE + 1];
   private final ArrayArena arena = new ArrayArena();
   private List<Chunk> chunks = new ArrayList<>();
@@ -60,7 +60,7 @@ public final class SpeculativeRows implements AutoCloseable {
   private long @Nullable [] conflictMinimums;
 
   /** Creates an empty buffer for rows whose partition is in {@code keyColumns}. */
-  public SpeculativeRows(int[] keyColumns, MemoryBudget budget) {
+  public SpeculativeRows(int[] keyColumns, MemoryBudget.Account budget) {
     this.keyColumns = keyColumns;
     this.budget = budget;
   }

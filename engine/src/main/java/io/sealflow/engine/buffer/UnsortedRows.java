@@ -14,11 +14,11 @@ import java.util.function.Supplier;
 public final class UnsortedRows implements AutoCloseable {
   private record Chunk(Batch batch, long minTime) {}
 
-  private final MemoryBudget budget;
+  private final MemoryBudget.Account budget;
   private final PriorityQueue<Chunk> chunks =
       new PriorityQueue<>(Comparator.comparingLong(Chunk::minTime));
 
-  public UnsortedRows(MemoryBudget budget) {
+  public UnsortedRows(MemoryBudget.Account budget) {
     this.budget = budget;
   }
 

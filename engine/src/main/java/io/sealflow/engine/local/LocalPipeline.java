@@ -224,6 +224,13 @@ public final class LocalPipeline {
         .sum();
   }
 
+  /** Returns the bytes of open windows, in the first replicas. */
+  public long getWindowStateBytes() {
+    return shards.stream()
+        .mapToLong(shard -> shard.replicas().getFirst().getEngine().getWindowStateBytes())
+        .sum();
+  }
+
   /** Returns the number of spill files in use, in the first replicas. */
   public int getSpillFileCount() {
     return shards.stream()

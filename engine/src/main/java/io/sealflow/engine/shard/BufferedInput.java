@@ -85,7 +85,7 @@ final class BufferedInput {
             wait.resolve(sources),
             context.spillDirectory(),
             context.memoryBudget());
-    MemoryBudget budget = context.memoryBudget();
+    MemoryBudget.Account budget = context.memoryBudget().openAccount();
     if (speculation != null) {
       front = new SpeculativeInput(speculation, first, shuffleLayout, layout, buffer, budget);
     } else if (hasLanes) {
@@ -208,6 +208,10 @@ final class BufferedInput {
       }
     }
     return work;
+  }
+
+  Wait getWait() {
+    return wait;
   }
 
   SharedColumns getColumns() {

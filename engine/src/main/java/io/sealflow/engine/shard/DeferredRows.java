@@ -22,13 +22,16 @@ final class DeferredRows implements AutoCloseable {
   private final RowBuffer buffer;
   private final InputPort port;
   private final UnaryOperator<Batch> relevanceFilter;
-  private final MemoryBudget budget;
+  private final MemoryBudget.Account budget;
   private final UnsortedRows unsorted;
   private final Rebatcher relevantRows;
 
   /** Creates an empty set; {@code relevanceFilter} returns the rows that can have an effect. */
   DeferredRows(
-      RowBuffer buffer, InputPort port, UnaryOperator<Batch> relevanceFilter, MemoryBudget budget) {
+      RowBuffer buffer,
+      InputPort port,
+      UnaryOperator<Batch> relevanceFilter,
+      MemoryBudget.Account budget) {
     this.buffer = buffer;
     this.port = port;
     this.relevanceFilter = relevanceFilter;
@@ -40,7 +43,7 @@ final class DeferredRows implements AutoCloseable {
   /** Adds a copy of {@code rows} of {@code batch}, which must be open. */
   void addRows(Batch batch, int[] rows) {
     ClosedRegion region = buffer.getRegion();
-    if (rows.length > 0 && budget.allowsUnspillableRows() && buffer.isReleasedInOrder(region)) {
+    if (rows.length > 0 && budget.allowsMoreRows() && buffer.isReleasedInOrder(region)) {
       unsorted.addRows(batch.gather(rows, 0, rows.length), region);
     } else {
       buffer.add(batch, rows);

@@ -24,10 +24,10 @@ final class FoldedLanes implements AutoCloseable {
   private final List<TaskRunner> runners;
   private final List<InputPort> ports;
   private final LaneBuffer lanes;
-  private final MemoryBudget budget;
+  private final MemoryBudget.Account budget;
   private final Rebatcher smallLanes = new Rebatcher(this::deliverRows);
 
-  FoldedLanes(List<Member> members, Layout shuffleLayout, MemoryBudget budget) {
+  FoldedLanes(List<Member> members, Layout shuffleLayout, MemoryBudget.Account budget) {
     this.budget = budget;
     columns = new SharedColumns(members, shuffleLayout);
     runners = members.stream().map(Member::runner).toList();
@@ -39,7 +39,7 @@ final class FoldedLanes implements AutoCloseable {
   void acceptRows(Batch shuffled) {
     Batch batch = columns.project(shuffled);
     int[] rows = columns.findRows(shuffled);
-    if (!budget.allowsUnspillableRows()) {
+    if (!budget.allowsMoreRows()) {
       applyAllLanes();
       ports.forEach(port -> port.deliver(batch, rows));
       return;
@@ -78,7 +78,7 @@ final class FoldedLanes implements AutoCloseable {
 
   /** Returns the work of applying all rows, which precedes a close, unless they can wait. */
   Work applyRows() {
-    return !budget.allowsPostponedRows() || runners.stream().anyMatch(TaskRunner::isCloseDue)
+    return !budget.allowsIdleRows() || runners.stream().anyMatch(TaskRunner::isCloseDue)
         ? Work.forEachLane(lanes, this::applyLane, this::finishLanes)
         : Work.DONE;
   }

@@ -29,7 +29,7 @@ final class LaneKey {
   }
 
   /** Returns a buffer for rows of {@code layout}. */
-  static LaneBuffer createBuffer(List<Member> members, Layout layout, MemoryBudget budget) {
+  static LaneBuffer createBuffer(List<Member> members, Layout layout, MemoryBudget.Account budget) {
 
     List<Field> fields = findFields(members);
     int[] columns = fields.stream().map(Field::name).mapToInt(layout::requireColumn).toArray();

@@ -3,9 +3,10 @@ package io.sealflow.engine.shard;
 import io.sealflow.api.Field;
 import io.sealflow.api.Schema;
 import io.sealflow.engine.batch.Batches;
-import io.sealflow.engine.buffer.RowBuffer;
 import io.sealflow.engine.buffer.SpilledRun;
 import io.sealflow.engine.partition.Sharding;
+import io.sealflow.engine.progress.ClosedRegion;
+import io.sealflow.engine.progress.Wait;
 import io.sealflow.engine.snapshot.Section;
 import io.sealflow.engine.snapshot.SnapshotFormat;
 import io.sealflow.operators.state.NamedTable;
@@ -16,6 +17,7 @@ import io.sealflow.protocol.batch.BatchCodec;
 import io.sealflow.protocol.engine.ShardRange;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.env.Disk;
+import io.sealflow.protocol.seal.SealMap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -56,9 +58,16 @@ final class SectionRestorer implements SnapshotFormat.SectionReader {
   private final List<TaskRunner> runners;
   private final StageInputs inputs;
   private final ShardRange keys;
+  private final Map<String, SealMap> sources;
   private final Origin origin;
 
-  SectionRestorer(List<TaskRunner> runners, StageInputs inputs, ShardRange keys, Origin origin) {
+  SectionRestorer(
+      List<TaskRunner> runners,
+      StageInputs inputs,
+      ShardRange keys,
+      Map<String, SealMap> sources,
+      Origin origin) {
+    this.sources = sources;
     this.runners = runners;
     this.inputs = inputs;
     this.keys = keys;
@@ -100,17 +109,28 @@ final class SectionRestorer implements SnapshotFormat.SectionReader {
               section,
               input.getColumns().getMembers(),
               input.getColumns().getLayout(),
-              input.getBuffer(),
+              input.getWait(),
               rows -> input.restoreRows(rows, section.isApplied()))
           .ifPresent(targets::add);
     }
     for (TaskRunner runner : runners) {
       for (Task.Input input : runner.getTask().inputs()) {
+        PostponedFold postponed = runner.findPostponedFold(input);
+        if (postponed != null
+            && origin.isOwnShard()
+            && hasEqualFormat(section, postponed.describe())) {
+          postponed.getBuffer().adoptRuns(runs);
+          return readRows(List.of(), blocks, List.of((rows, _) -> postponed.getBuffer().add(rows)));
+        }
         if (!input.handling().isBuffered()) {
           Member member = new Member(runner, input);
           Layout layout = new Layout(input.fields(), List.of());
           createTarget(
-                  section, List.of(member), layout, null, new InputPort(member, layout, 0)::deliver)
+                  section,
+                  List.of(member),
+                  layout,
+                  Wait.of(input.waitTerms(), input.fields(), List.of(member.getSchema())),
+                  new InputPort(member, layout, 0)::deliver)
               .ifPresent(targets::add);
         }
       }
@@ -132,7 +152,7 @@ final class SectionRestorer implements SnapshotFormat.SectionReader {
       Section.WaitingRows section,
       List<Member> members,
       Layout layout,
-      @Nullable RowBuffer buffer,
+      Wait wait,
       Consumer<Batch> consumer) {
     Map<Integer, Long> storedBits = new LinkedHashMap<>();
     Set<String> readFields = new HashSet<>();
@@ -154,6 +174,7 @@ final class SectionRestorer implements SnapshotFormat.SectionReader {
     StoredRows converter = new StoredRows(section.fields(), fields, readFields);
     int[] targetBits = storedBits.keySet().stream().mapToInt(Integer::intValue).toArray();
     long[] maskBits = storedBits.values().stream().mapToLong(Long::longValue).toArray();
+    ClosedRegion released = wait.resolve(sources);
     Layout storedLayout = new Layout(section.fields(), List.of());
     return Optional.of(
         (stored, isSpilled) -> {
@@ -166,7 +187,7 @@ final class SectionRestorer implements SnapshotFormat.SectionReader {
                   rows, findOwnRows(members.getFirst().runner(), rows, layout.fields()), -1);
           rows =
               Batches.select(members.size() == 1 ? Batches.removeLastColumn(rows) : rows, ownRows);
-          passRows(rows, isSpilled ? buffer : null, consumer);
+          passRows(rows, isSpilled ? released : null, consumer);
         });
   }
 
@@ -192,7 +213,7 @@ final class SectionRestorer implements SnapshotFormat.SectionReader {
                   Batches.appendColumn(converter.convertFields(stored), stored.columns().getLast());
               passRows(
                   Batches.select(rows, findOwnOutput(runner, rows, held.getCopiedFields())),
-                  isSpilled ? held.getBuffer() : null,
+                  isSpilled ? held.getBuffer().getRegion() : null,
                   held.getBuffer()::add);
             });
       }
@@ -200,12 +221,13 @@ final class SectionRestorer implements SnapshotFormat.SectionReader {
     return readRows(runs, blocks, targets);
   }
 
-  /** Passes on the rows, except those that {@code buffer} has released. */
-  private static void passRows(Batch rows, @Nullable RowBuffer buffer, Consumer<Batch> consumer) {
+  /** Passes on the rows, except those in {@code released}. */
+  private static void passRows(
+      Batch rows, @Nullable ClosedRegion released, Consumer<Batch> consumer) {
     Batch open =
-        buffer == null
+        released == null
             ? rows
-            : Batches.select(rows, Batches.findRows(buffer.getRegion().findClosed(rows), false));
+            : Batches.select(rows, Batches.findRows(released.findClosed(rows), false));
     if (open.rowCount() > 0) {
       consumer.accept(open);
     }

@@ -10,6 +10,7 @@ import io.sealflow.plan.StagePlan;
 import io.sealflow.plan.Task;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.engine.Handover;
+import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.engine.ShardRange;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.StageEngine;
@@ -48,6 +49,8 @@ public final class ShardEngine implements StageEngine {
   /** In the ordered modes, joins the rows of small entries into batches. */
   private final @Nullable Rebatcher orderedRows;
 
+  private final MemoryBudget budget;
+  private long reportedStateBytes;
   private int orderedShuffle;
   private int nextPhase;
   private Work work = Work.DONE;
@@ -56,6 +59,7 @@ public final class ShardEngine implements StageEngine {
       Plan plan, int stageIndex, int shard, Context context, OlderSnapshots olderSnapshots) {
     this.olderSnapshots = olderSnapshots;
     this.plan = plan;
+    budget = context.memoryBudget();
     stage = plan.topology().stages().get(stageIndex);
     StagePlan stagePlan = plan.stages().get(stageIndex);
     stage.stepSources().forEach(source -> sources.put(getSourceName(source), SealMap.EMPTY));
@@ -135,12 +139,14 @@ public final class ShardEngine implements StageEngine {
     // Output that is released by prefix does not wait for the close of a large window.
     addAction(outputs::flush);
     inputs.getFoldedLanes().forEach(lanes -> phases.add(lanes::applyRows));
+    getPostponedFolds().forEach(fold -> phases.add(() -> fold.release(sources)));
     getHeldOutputs().forEach(held -> phases.add(() -> held.release(sources)));
     runners.forEach(runner -> phases.add(runner::finishPartitions));
     reads.forEach(input -> phases.add(() -> input.deliverClosedRows(sources)));
     runners.forEach(runner -> phases.add(runner::deletePartitions));
     addAction(outputs::flush);
     addAction(this::freeLanesAtEnd);
+    addAction(this::reportWindowState);
   }
 
   /** Lanes are empty once every source has ended, and their arrays will not be used again. */
@@ -163,6 +169,7 @@ public final class ShardEngine implements StageEngine {
     if (rows.rowCount() == 0) {
       return;
     }
+    reportWindowState();
     int shuffle = plan.feeds().get(feed).shuffle();
     if (orderedRows == null) {
       inputs.accept(shuffle, rows);
@@ -196,6 +203,7 @@ public final class ShardEngine implements StageEngine {
 
   @Override
   public boolean continueStep() {
+    reportWindowState();
     while (work.proceed()) {
       if (nextPhase == phases.size()) {
         work = Work.DONE;
@@ -213,12 +221,19 @@ public final class ShardEngine implements StageEngine {
 
   @Override
   public SlicedIo readSnapshot(DataInput input) throws IOException {
-    return snapshots.readSnapshot(input, olderSnapshots);
+    return reportDuring(snapshots.readSnapshot(input, olderSnapshots));
   }
 
   @Override
   public SlicedIo restoreSections(Handover handover) {
-    return snapshots.restoreSections(handover);
+    return reportDuring(snapshots.restoreSections(handover));
+  }
+
+  private SlicedIo reportDuring(SlicedIo restore) {
+    return () -> {
+      reportWindowState();
+      return restore.proceed();
+    };
   }
 
   @Override
@@ -232,9 +247,32 @@ public final class ShardEngine implements StageEngine {
   }
 
   @Override
+  public long getWindowStateBytes() {
+    long byteCount = 0;
+    for (TaskRunner runner : runners) {
+      byteCount += runner.getWindowStateBytes();
+    }
+    return byteCount;
+  }
+
+  @Override
   public void close() {
+    reportWindowState(0);
     inputs.closeUnspillableRows();
     getBuffers().forEach(RowBuffer::close);
+  }
+
+  private void reportWindowState() {
+    reportWindowState(getWindowStateBytes());
+  }
+
+  private void reportWindowState(long byteCount) {
+    budget.addWindowState(byteCount - reportedStateBytes);
+    reportedStateBytes = byteCount;
+  }
+
+  private Stream<PostponedFold> getPostponedFolds() {
+    return runners.stream().flatMap(runner -> runner.getPostponedFolds().stream());
   }
 
   private Stream<HeldOutput> getHeldOutputs() {
@@ -242,9 +280,11 @@ public final class ShardEngine implements StageEngine {
   }
 
   private Stream<RowBuffer> getBuffers() {
-    return Stream.concat(
-        inputs.getBufferedInputs().stream().map(BufferedInput::getBuffer),
-        getHeldOutputs().map(HeldOutput::getBuffer));
+    return Stream.of(
+            inputs.getBufferedInputs().stream().map(BufferedInput::getBuffer),
+            getPostponedFolds().map(PostponedFold::getBuffer),
+            getHeldOutputs().map(HeldOutput::getBuffer))
+        .flatMap(buffers -> buffers);
   }
 
   private String getSourceName(int source) {

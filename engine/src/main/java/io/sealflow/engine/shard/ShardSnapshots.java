@@ -61,6 +61,8 @@ final class ShardSnapshots {
     }
     inputs.getFoldedLanes().forEach(lanes -> sections.add(lanes::getContents));
     runners.forEach(
+        runner -> runner.getPostponedFolds().forEach(fold -> sections.add(fold::getContents)));
+    runners.forEach(
         runner -> runner.getHeldOutputs().forEach(held -> sections.add(held::getContents)));
     return SnapshotFormat.write(new SnapshotFormat.Header(keys, sources), sections, output);
   }
@@ -97,7 +99,7 @@ final class ShardSnapshots {
   }
 
   private SectionRestorer createRestorer(SectionRestorer.Origin origin) {
-    return new SectionRestorer(runners, inputs, keys, origin);
+    return new SectionRestorer(runners, inputs, keys, sources, origin);
   }
 
   private void restoreSources(Map<String, SealMap> closedSources) {

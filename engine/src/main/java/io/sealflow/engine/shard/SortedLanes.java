@@ -36,7 +36,7 @@ final class SortedLanes implements SortFront {
   private final LaneBuffer lanes;
   private final RowBuffer buffer;
   private final RowOrder order;
-  private final MemoryBudget budget;
+  private final MemoryBudget.Account budget;
   private final Consumer<SortedRows.Slice> reader;
   private final Rebatcher movedRows;
   private final RadixSorter sorter = new RadixSorter();
@@ -48,7 +48,7 @@ final class SortedLanes implements SortFront {
       LaneBuffer lanes,
       RowBuffer buffer,
       RowOrder order,
-      MemoryBudget budget,
+      MemoryBudget.Account budget,
       Consumer<SortedRows.Slice> reader) {
     this.columns = columns;
     this.lanes = lanes;
@@ -66,7 +66,7 @@ final class SortedLanes implements SortFront {
   }
 
   private void acceptRows(Batch batch, int[] rows) {
-    if (!budget.allowsUnspillableRows()) {
+    if (!budget.allowsMoreRows()) {
       moveAllRows();
       buffer.add(Batches.appendColumn(batch, lanes.computeLanes(batch)), rows);
       return;

@@ -16,7 +16,7 @@ final class SpeculativeInput implements SortFront {
   private final Speculation speculation;
   private final TaskRunner runner;
   private final RowBuffer buffer;
-  private final MemoryBudget budget;
+  private final MemoryBudget.Account budget;
   private final Layout shuffleLayout;
   private final long maskBits;
 
@@ -36,7 +36,7 @@ final class SpeculativeInput implements SortFront {
       Layout shuffleLayout,
       Layout bufferLayout,
       RowBuffer buffer,
-      MemoryBudget budget) {
+      MemoryBudget.Account budget) {
     this.speculation = speculation;
     this.shuffleLayout = shuffleLayout;
     this.buffer = buffer;
@@ -77,7 +77,7 @@ final class SpeculativeInput implements SortFront {
     long[] minimums = region.getMinimums(rows);
     region.requireOpen(rows, minimums);
     Speculation.Outcome outcome =
-        speculation.offerRows(offeredPort.selectRows(offered), budget.allowsUnspillableRows());
+        speculation.offerRows(offeredPort.selectRows(offered), budget.allowsMoreRows());
     appliedRows.addRows(
         rows.gather(outcome.applied(), 0, outcome.applied().length), minimums, region);
     appliedRows.addConflicts(Batches.select(rows, outcome.conflicting()), region);

@@ -77,7 +77,7 @@ final class StageInputs {
       }
     }
     for (List<Member> members : folds.values()) {
-      foldedLanes.add(new FoldedLanes(members, layout, context.memoryBudget()));
+      foldedLanes.add(new FoldedLanes(members, layout, context.memoryBudget().openAccount()));
       targets.addFirst(foldedLanes.getLast()::acceptRows);
     }
     for (List<Member> members : sharing.values()) {

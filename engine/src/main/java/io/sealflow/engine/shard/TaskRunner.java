@@ -15,6 +15,7 @@ import io.sealflow.operators.Speculation;
 import io.sealflow.operators.StatefulOperator;
 import io.sealflow.operators.row.Rows;
 import io.sealflow.operators.state.NamedTable;
+import io.sealflow.operators.state.PartitionTable;
 import io.sealflow.plan.OperatorCatalog;
 import io.sealflow.plan.RecordedOrder;
 import io.sealflow.plan.Task;
@@ -27,6 +28,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,11 @@ final class TaskRunner {
   private final List<int[]> gateColumns;
   private final StatefulOperator operator;
   private final Sharing sharing;
+  private final Map<Integer, PostponedFold> postponedFolds = new TreeMap<>();
+
+  /** The tables that are divided into windows, without those of another task. */
+  private final List<PartitionTable> windowTables;
+
   private boolean isApplyingWrites;
 
   /**
@@ -116,6 +123,36 @@ final class TaskRunner {
                 sharing.isSpeculative,
                 sharing.table),
             new Router());
+    windowTables =
+        windowFields.isEmpty() || (sharing.isSpeculative && sharing.table != null)
+            ? List.of()
+            : operator.getTables().stream().map(NamedTable::table).toList();
+    addPostponedFolds(windowFields, context);
+  }
+
+  /**
+   * The owner of a shared table gets its rows through the speculation, which cannot postpone them.
+   */
+  private void addPostponedFolds(List<String> windowFields, StageEngine.Context context) {
+    for (Task.Input input : task.inputs()) {
+      if (input.handling() == Task.Handling.FOLD && sharing.table == null) {
+        input.waitTerms().stream()
+            .flatMap(term -> term.timeFields().stream())
+            .map(SealTerm.TimeField::name)
+            .filter(windowFields::contains)
+            .findFirst()
+            .ifPresent(
+                field ->
+                    postponedFolds.put(
+                        input.index(),
+                        new PostponedFold(
+                            new Member(this, input),
+                            windowFields,
+                            windowFields.indexOf(field),
+                            sources,
+                            context)));
+      }
+    }
   }
 
   private static boolean isWindow(Task task, String field) {
@@ -167,6 +204,12 @@ final class TaskRunner {
     if (deleter != null && !input.handling().isBuffered()) {
       deleter.requireOpen(rows.project(gateColumns.get(input.index())).toBatch());
     }
+    PostponedFold postponed = postponedFolds.get(input.index());
+    applyRows(input, postponed == null ? rows : postponed.admitRows(rows));
+  }
+
+  /** As {@link #process}, without a check or a delay. */
+  void applyRows(Task.Input input, Rows rows) {
     if (orderOutput != null) {
       outputs.writeOutput(
           orderOutput, RecordedOrder.createRows(component, input.index(), rows.toBatch()));
@@ -185,6 +228,22 @@ final class TaskRunner {
 
   Work advanceTime(long timeMillis) {
     return () -> operator.advanceTime(timeMillis);
+  }
+
+  Collection<PostponedFold> getPostponedFolds() {
+    return postponedFolds.values();
+  }
+
+  @Nullable PostponedFold findPostponedFold(Task.Input input) {
+    return postponedFolds.get(input.index());
+  }
+
+  long getWindowStateBytes() {
+    long byteCount = 0;
+    for (PartitionTable table : windowTables) {
+      byteCount += table.estimateBytes();
+    }
+    return byteCount;
   }
 
   Collection<HeldOutput> getHeldOutputs() {
@@ -232,6 +291,7 @@ final class TaskRunner {
     Stream.concat(Stream.ofNullable(finisher), Stream.ofNullable(deleter))
         .forEach(closer -> closer.advance(sources));
     heldOutputs.values().forEach(held -> held.restoreRegion(sources));
+    postponedFolds.values().forEach(fold -> fold.restoreRegion(sources));
   }
 
   SlicedIo finishRestore() {

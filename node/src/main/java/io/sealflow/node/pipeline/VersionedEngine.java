@@ -1,6 +1,7 @@
 package io.sealflow.node.pipeline;
 
 import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.engine.Handover;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.metadata.PipelineVersion;
@@ -59,6 +60,12 @@ final class VersionedEngine implements StageEngine {
   public SlicedIo readSnapshot(DataInput input) throws IOException {
     return engine.readSnapshot(input);
   }
+
+  @Override
+  public SlicedIo restoreSections(Handover handover) throws IOException { return engine.restoreSections(handover); }
+
+  @Override
+  public long getWindowStateBytes() { return engine.getWindowStateBytes(); }
 
   @Override
   public List<String> getSpillFiles() {

@@ -17,11 +17,24 @@ final class ExpressionText {
       case Expression.Literal literal -> String.valueOf(literal.value());
       case Expression.FieldReference reference -> reference.field().name();
       case Expression.Arithmetic arithmetic -> formatCall(arithmetic.operator().name(), expression);
-      
+
       case Expression.Comparison comparison -> formatCall(comparison.operator().name(), expression);
-      case Expression.Negate _, Expression.And _, Expression.Or _, Expression.Not _, Expression.IsNull _, Expression.In _, Expression.Case _, Expression.Coalesce _ -> formatCall(expression.getClass().getSimpleName(), expression);
+      case Expression.Negate _,
+          Expression.And _,
+          Expression.Or _,
+          Expression.Not _,
+          Expression.IsNull _,
+          Expression.In _,
+          Expression.Case _,
+          Expression.Coalesce _ ->
+          formatCall(expression.getClass().getSimpleName(), expression);
       case Expression.Cast cast -> formatCall("to_" + cast.type().name(), expression);
-      case Expression.Window window -> formatCall("window_" + window.sizeMillis(), expression);
+      case Expression.Window window ->
+          formatCall(
+              "window_"
+                  + window.sizeMillis()
+                  + (window.zone() == null ? "" : "_" + window.zone().id()),
+              expression);
       case Expression.Call call -> formatCall(call.function().name(), expression);
       case Expression.Aggregate aggregate -> formatAggregate(aggregate);
     };

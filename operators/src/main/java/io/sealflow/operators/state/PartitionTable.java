@@ -91,6 +91,19 @@ public final class PartitionTable {
     }
   }
 
+  /** Returns an estimate of the heap of the partitions. It assumes that objects are small. */
+  public long estimateBytes() {
+    return store.estimateBytes();
+  }
+
+  /**
+   * Returns the window fields of up to {@code count} first windows in canonical order, as one row
+   * each.
+   */
+  public List<Batch> getFirstWindows(int count) {
+    return windows.keySet().stream().limit(count).toList();
+  }
+
   /** Returns the fields of a key, those of the window included. */
   public List<Field> getFields() {
     return fields;

@@ -23,6 +23,8 @@ final class SlotStore {
 
   private static final int MAX_PAGE_WORD_COUNT = 1 << 13;
   private static final int MAX_PAGE_SLOT_COUNT = 1 << 9;
+  private static final int INDEX_BYTES_PER_SLOT = 10;
+  private static final int ESTIMATED_OBJECT_BYTES = 64;
   private static final long[] NO_PAGE = {};
 
   final SlotFormat format;
@@ -42,6 +44,8 @@ final class SlotStore {
   private final Deque<long[]> sparePages = new ArrayDeque<>();
 
   private int pageCount = 1;
+  private long slotCount;
+  private long objectCount;
 
   SlotStore(SlotFormat format) {
     this.format = format;
@@ -79,6 +83,7 @@ final class SlotStore {
     } else {
       pages[page] = isFull ? new long[stride << pageShift] : NO_PAGE;
     }
+    slotCount += pages[page].length / stride;
     return page;
   }
 
@@ -99,14 +104,18 @@ final class SlotStore {
   void reserveSlot(int slot) {
     int page = slot >>> pageShift;
     if (getOffset(slot) == pages[page].length) {
-      int slotCount = Math.min(slotMask + 1, Math.max(2, 2 * (slot & slotMask)));
-      pages[page] = Arrays.copyOf(pages[page], slotCount * stride);
+      int newCount = Math.min(slotMask + 1, Math.max(2, 2 * (slot & slotMask)));
+      slotCount += newCount - (slot & slotMask);
+      pages[page] = Arrays.copyOf(pages[page], newCount * stride);
       @Nullable Object[] objects = objectPages[page];
-      objectPages[page] = objects == null ? null : Arrays.copyOf(objects, slotCount * objectStride);
+      objectPages[page] = objects == null ? null : Arrays.copyOf(objects, newCount * objectStride);
+      objectCount += objects == null ? 0 : (long) newCount * objectStride - objects.length;
     }
   }
 
   void freePage(int page) {
+    slotCount -= pages[page].length / stride;
+    objectCount -= objectPages[page] == null ? 0 : objectPages[page].length;
     if (pages[page].length == stride << pageShift) {
       sparePages.push(pages[page]);
     }
@@ -114,6 +123,11 @@ final class SlotStore {
     objectPages[page] = null;
     owners[page] = null;
     freePageNumbers.push(page);
+  }
+
+  long estimateBytes() {
+    return slotCount * ((long) Long.BYTES * stride + INDEX_BYTES_PER_SLOT)
+        + objectCount * ESTIMATED_OBJECT_BYTES;
   }
 
   void dropSparePages() {
@@ -139,6 +153,7 @@ final class SlotStore {
       }
       objects = new Object[pages[page].length / stride * objectStride];
       objectPages[page] = objects;
+      objectCount += objects.length;
     }
     objects[(slot & slotMask) * objectStride + index] = value;
   }

@@ -30,9 +30,11 @@ final class StageGrouper {
   /**
    * The tasks of one stage.
    *
-   * @param inheritedShardFields if the stage has state and keeps the shards of an upstream order, its copies of that order's shard fields
+   * @param inheritedShardFields if the stage has state and keeps the shards of an upstream order,
+   *     its copies of that order's shard fields
    */
-  record Group(Mode mode, int shardCount, List<Task> tasks, @Nullable List<String> inheritedShardFields) {}
+  record Group(
+      Mode mode, int shardCount, List<Task> tasks, @Nullable List<String> inheritedShardFields) {}
 
   private record FusionKey(Coordination coordination, String stream, Set<String> shardFields) {}
 
@@ -82,7 +84,11 @@ final class StageGrouper {
               .filter(task -> stage.contains(task) || getOrderOwner(task).equals(owner))
               .toList();
       groups.add(
-          new Group(getMode(stage.getFirst()), shardCounts.chooseCount(owner, related), stage, findInheritedShardFields(stage.getFirst())));
+          new Group(
+              getMode(stage.getFirst()),
+              shardCounts.chooseCount(owner, related),
+              stage,
+              findInheritedShardFields(stage.getFirst())));
     }
     return groups;
   }
@@ -107,23 +113,43 @@ final class StageGrouper {
 
   private @Nullable List<String> findInheritedShardFields(Task task) {
     Task owner = getOrderOwner(task);
-    // Only a restore into other shards reads these fields, and a derived V1 plan is never its target.
-if (owner.equals(task) || graph.getPipeline().rules() == RuleVersion.V1 || graph.getAnalysis(task).isStateless() || graph.getAnalysis(owner).isStateless()) {
+    // Only a restore into other shards reads these fields, and a derived V1 plan is never its
+    // target.
+    if (owner.equals(task)
+        || graph.getPipeline().rules() == RuleVersion.V1
+        || graph.getAnalysis(task).isStateless()
+        || graph.getAnalysis(owner).isStateless()) {
       return null;
     }
     Map<String, String> copies = new HashMap<>();
-    task.gate().forEach(field -> copies.putIfAbsent(traceField(task.component(), field, owner), field));
-    return getShardFields(graph, owner, owner.inputs().getFirst()).stream().map(field -> Objects.requireNonNull(copies.get(field))).toList();
+    task.gate()
+        .forEach(field -> copies.putIfAbsent(traceField(task.component(), field, owner), field));
+    return getShardFields(graph, owner, owner.inputs().getFirst()).stream()
+        .map(field -> Objects.requireNonNull(copies.get(field)))
+        .toList();
   }
 
-  /** Returns the input field of {@code owner} that arrives as the input {@code field} of {@code reader}, or "". */
+  /**
+   * Returns the input field of {@code owner} that arrives as the input {@code field} of {@code
+   * reader}, or "".
+   */
   private String traceField(Component reader, String field, Task owner) {
     if (reader.getName().equals(owner.getName())) {
       return field;
     }
     String stream = reader.getInputs().getFirst().stream();
-    Component writer = graph.getPipeline().components().stream().filter(each -> each.getOutputs().stream().anyMatch(output -> output.stream().equals(stream))).findAny().orElseThrow();
-    Signature.Output output = writer.getOutputs().stream().filter(each -> each.stream().equals(stream)).findAny().orElseThrow();
+    Component writer =
+        graph.getPipeline().components().stream()
+            .filter(
+                each ->
+                    each.getOutputs().stream().anyMatch(output -> output.stream().equals(stream)))
+            .findAny()
+            .orElseThrow();
+    Signature.Output output =
+        writer.getOutputs().stream()
+            .filter(each -> each.stream().equals(stream))
+            .findAny()
+            .orElseThrow();
     String original = writer.signature().findPreservedField(output, field);
     return original == null ? "" : traceField(writer, original, owner);
   }

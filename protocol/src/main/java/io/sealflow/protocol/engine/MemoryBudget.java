@@ -7,7 +7,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongSupplier;
 
-/** Limits the bytes of rows that the engines of one node buffer while they wait for seals. */
+/**
+ * Limits the bytes of rows that the engines of one node buffer while they wait for seals, and tells
+ * them when the state of their open windows has reached half as much.
+ */
 public final class MemoryBudget {
   /** The most memory that one spill moves to disk, which bounds the size of its file. */
   public static final long MAX_SPILL_BYTES = 64 << 20;
@@ -25,10 +28,42 @@ public final class MemoryBudget {
     void spill();
   }
 
+  /**
+   * The rows of one buffer that cannot spill. A buffer with a backlog loses its permission to add
+   * more before any other does.
+   */
+  public final class Account {
+    private long accountBytes;
+
+    private Account() {}
+
+    /** Adds {@code deltaBytes}, which is negative for a release. */
+    public void addUsage(long deltaBytes) {
+      accountBytes += deltaBytes;
+      unspillableBytes += deltaBytes;
+      usedBytes += deltaBytes;
+    }
+
+    public boolean allowsMoreRows() {
+      boolean isSmall = accountBytes < unspillableBytes / 4;
+      return !isExceeded() && unspillableBytes < limitBytes / (isSmall ? 2 : 4);
+    }
+
+    /**
+     * Returns whether rows that a step could apply may stay, without displacing those that it
+     * cannot.
+     */
+    public boolean allowsIdleRows() {
+      return unspillableBytes < limitBytes / 8;
+    }
+  }
+
   private final long limitBytes;
   private final LongSupplier spillSpaceBytes;
   private final List<Spillable> buffers = new ArrayList<>();
   private long usedBytes;
+  private long unspillableBytes;
+  private long windowStateBytes;
 
   public MemoryBudget(long limitBytes) {
     this(limitBytes, () -> Long.MAX_VALUE);
@@ -90,16 +125,18 @@ public final class MemoryBudget {
             .anyMatch(buffer -> buffer.getMemoryBytes() > limitBytes / (2L * buffers.size()));
   }
 
-  /** Returns whether so little is used that rows which cannot spill may be added. */
-  public boolean allowsUnspillableRows() {
-    return usedBytes < limitBytes / 4;
+  public Account openAccount() {
+    return new Account();
   }
 
-  /**
-   * Returns whether rows that a step could apply may stay, without displacing those that cannot.
-   */
-  public boolean allowsPostponedRows() {
-    return usedBytes < limitBytes / 8;
+  /** Adds to the state of open windows, which does not count as usage. */
+  public void addWindowState(long deltaBytes) {
+    windowStateBytes += deltaBytes;
+  }
+
+  /** Returns whether engines should open no window before its rows are needed. */
+  public boolean isWindowStateFull() {
+    return windowStateBytes > limitBytes / 2;
   }
 
   public boolean isExceeded() {

@@ -87,6 +87,12 @@ public interface StageEngine extends AutoCloseable {
   /** Returns the number of partitions for which the components keep state. */
   long getPartitionCount();
 
+  /**
+   * Returns an estimate of the heap that the state of open windows takes. It costs a few
+   * nanoseconds for each component.
+   */
+  long getWindowStateBytes();
+
   /** Returns the engine's memory to the budget. */
   @Override
   void close();

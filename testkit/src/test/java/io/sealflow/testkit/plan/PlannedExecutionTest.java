@@ -111,7 +111,7 @@ class PlannedExecutionTest {
         workload.runRound(round, 12, List.of(run.pipeline()));
       }
       if (random.nextInt(4) == 0) {
-        CompiledPipeline next = compile(text, random.nextInt(1, 6), "planned");
+        CompiledPipeline next = compile(text, random.nextInt(1, 6), "planned", settings);
         LocalPipeline successor = run.pipeline().replace(next, analysis.components().keySet());
         assertThat(run.pipeline().findDivergentOutputs()).as(text).isEmpty();
         run = new Run(next, successor);
@@ -198,12 +198,12 @@ class PlannedExecutionTest {
 
   private static Run start(
       String text, int shardCount, String coordination, LocalPipeline.Settings settings) {
-    CompiledPipeline compiled = compile(text, shardCount, coordination);
+    CompiledPipeline compiled = compile(text, shardCount, coordination, settings);
     var node = new Simulation(0).addNode(1, NodeRole.WORKER, _ -> {});
     return new Run(compiled, new LocalPipeline(compiled, node.getContext().disk(), settings));
   }
 
-  private static CompiledPipeline compile(String text, int shardCount, String coordination) {
+  private static CompiledPipeline compile(String text, int shardCount, String coordination, LocalPipeline.Settings settings) {
     Map<String, String> options =
         Map.of(
             "shards",

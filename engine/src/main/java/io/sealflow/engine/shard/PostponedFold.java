@@ -1,0 +1,117 @@
+package io.sealflow.engine.shard;
+
+import io.sealflow.engine.batch.Batches;
+import io.sealflow.engine.buffer.RowBuffer;
+import io.sealflow.engine.progress.Wait;
+import io.sealflow.engine.snapshot.Section;
+import io.sealflow.engine.snapshot.SnapshotFormat;
+import io.sealflow.operators.expression.RowOrder;
+import io.sealflow.operators.row.Rows;
+import io.sealflow.operators.state.PartitionTable;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.engine.MemoryBudget;
+import io.sealflow.protocol.engine.StageEngine;
+import io.sealflow.protocol.seal.SealMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * Keeps a fold from opening ever more windows while no step closes any. Once the node's window
+ * state is full, the rows of all but the two earliest windows wait in a buffer, which can spill,
+ * until the step that closes them. A fold is commutative and emits only at the close, so its output
+ * is the same.
+ */
+final class PostponedFold {
+  /** The window that closes next, and the one that disordered rows have already opened. */
+  private static final int FOLDED_WINDOW_COUNT = 2;
+
+  private final Member member;
+  private final Layout layout;
+  private final int[] inputColumns;
+  private final InputPort port;
+  private final Wait wait;
+  private final PartitionTable table;
+  private final int windowColumn;
+  private final int timeColumn;
+  private final MemoryBudget budget;
+  private final RowBuffer buffer;
+
+  /**
+   * Creates the buffer of {@code member}, whose finest window field is {@code
+   * windowFields[windowColumn]}.
+   */
+  PostponedFold(
+      Member member,
+      List<String> windowFields,
+      int windowColumn,
+      Map<String, SealMap> sources,
+      StageEngine.Context context) {
+    this.member = member;
+    this.windowColumn = windowColumn;
+    List<String> fields = member.runner().getDeliveredFields(member.input());
+    layout = new Layout(fields, List.of());
+    inputColumns = fields.stream().mapToInt(member.getSchema()::requireIndex).toArray();
+    port = new InputPort(member, layout, 0);
+    wait = Wait.of(member.input().waitTerms(), fields, List.of(member.getSchema()));
+    table = member.runner().getTables().getLast().table();
+    timeColumn = layout.requireColumn(windowFields.get(windowColumn));
+    budget = context.memoryBudget();
+    // Rows that tie are released in one slice, so all columns are sorted.
+    RowOrder order =
+        new RowOrder(
+            IntStream.concat(IntStream.of(timeColumn), IntStream.range(0, fields.size()))
+                .distinct()
+                .mapToObj(column -> new RowOrder.Key(column, false))
+                .toList());
+    buffer = new RowBuffer(order, order, wait.resolve(sources), context.spillDirectory(), budget);
+  }
+
+  /**
+   * Returns those of {@code rows}, which have the input's schema, that are to be folded now, and
+   * keeps the others.
+   */
+  Rows admitRows(Rows rows) {
+    List<Batch> windows =
+        budget.isWindowStateFull() ? table.getFirstWindows(FOLDED_WINDOW_COUNT) : List.of();
+    if (windows.size() < FOLDED_WINDOW_COUNT) {
+      return rows;
+    }
+    long lastTime = windows.getLast().getColumn(windowColumn).values()[0];
+    Batch batch = rows.project(inputColumns).toBatch();
+    long[] times = batch.getColumn(timeColumn).values();
+    boolean[] isAdmitted = buffer.getRegion().findClosed(batch);
+    for (int row = 0; row < isAdmitted.length; row++) {
+      isAdmitted[row] |= times[row] <= lastTime;
+    }
+    buffer.add(batch, Batches.findRows(isAdmitted, false));
+    return rows.filter(Batches.findRows(isAdmitted, true));
+  }
+
+  /** Returns the work of folding the rows that {@code sources} close. */
+  Work release(Map<String, SealMap> sources) {
+    return Work.forEachSlice(
+        buffer.release(wait.resolve(sources)),
+        slice -> member.runner().applyRows(member.input(), port.selectRows(slice.toBatch())));
+  }
+
+  RowBuffer getBuffer() {
+    return buffer;
+  }
+
+  Section.WaitingRows describe() {
+    return new Section.WaitingRows(
+        List.of(member.describe(0)),
+        layout.fields(),
+        false,
+        new Section.Spill(buffer.getOrder().keys(), buffer.getSpilledRuns()));
+  }
+
+  SnapshotFormat.Contents getContents() {
+    return SnapshotFormat.Contents.ofBatches(describe(), buffer.getBatches());
+  }
+
+  void restoreRegion(Map<String, SealMap> sources) {
+    buffer.restoreRegion(wait.resolve(sources));
+  }
+}
