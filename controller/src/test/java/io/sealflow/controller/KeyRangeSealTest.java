@@ -12,6 +12,7 @@ import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.Source;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.RecordCodec;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -99,6 +100,7 @@ class KeyRangeSealTest {
             SOURCE_GROUP.getLog(producer),
             marks,
             offset,
+            new ArrayDeque<>(),
             offset,
             offset,
             1,

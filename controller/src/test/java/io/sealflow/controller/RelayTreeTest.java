@@ -19,6 +19,7 @@ import io.sealflow.protocol.topology.Sink;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.simulator.SimulatedNode;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -162,6 +163,7 @@ class RelayTreeTest {
               SOURCE_GROUP.getLog(index),
               marks,
               markCount,
+              new ArrayDeque<>(),
               markCount,
               markCount,
               1,

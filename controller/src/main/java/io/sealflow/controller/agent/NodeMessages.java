@@ -6,6 +6,7 @@ import io.sealflow.protocol.control.ShardStatus;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.EventTimeBound;
+import io.sealflow.protocol.log.MarkPosition;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCatalog;
@@ -54,6 +55,8 @@ public final class NodeMessages implements MessageCatalog {
    * The progress of a producer's log.
    *
    * @param marks what the marks below {@code marksOffset} add to those below {@code baseOffset}
+   * @param newMarks the committed marks since the previous report, which divide a backlog into
+   *     steps
    * @param idleMillis the time since the writer's last message, or {@link #NO_CONTACT}
    * @param eventTimes covers the committed entries below {@code eventTimesOffset}
    */
@@ -63,6 +66,7 @@ public final class NodeMessages implements MessageCatalog {
       long baseOffset,
       long marksOffset,
       SealMap marks,
+      List<MarkPosition> newMarks,
       long committedOffset,
       long idleMillis,
       EventTimeBound eventTimes,

@@ -4,6 +4,7 @@ import io.sealflow.controller.agent.NodeMessages.LogReport;
 import io.sealflow.protocol.control.AdminRequests;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.log.MarkPosition;
 import io.sealflow.protocol.log.ProducerProgress;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.seal.SealMap;
@@ -11,6 +12,7 @@ import io.sealflow.protocol.topology.SealSpec;
 import io.sealflow.protocol.topology.Topology;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -87,6 +89,21 @@ final class ProgressReporter {
         && !seal.mayReleaseOutput(sent.marks(), progress.marks());
   }
 
+  private static List<MarkPosition> findNewMarks(
+      ProducerProgress progress, long fromOffset, long toOffset) {
+    List<MarkPosition> newMarks = new ArrayList<>();
+    for (Iterator<MarkPosition> marks = progress.recentMarks().descendingIterator();
+        marks.hasNext(); ) {
+      MarkPosition mark = marks.next();
+      if (mark.offset() <= fromOffset) {
+        break;
+      } else if (mark.offset() <= toOffset) {
+        newMarks.add(mark);
+      }
+    }
+    return newMarks.reversed();
+  }
+
   private LogReport createReport(ProducerProgress progress, SentMarks base, SentMarks current) {
     boolean isWhole = current.marks().getIntervalCount() <= MAX_WHOLE_INTERVAL_COUNT;
     SealMap marks = current.marks();
@@ -103,6 +120,7 @@ final class ProgressReporter {
         isWhole ? 0 : base.offset(),
         current.offset(),
         marks,
+        findNewMarks(progress, base.offset(), current.offset()),
         progress.committedOffset(),
         idleMillis,
         progress.eventTimes(),

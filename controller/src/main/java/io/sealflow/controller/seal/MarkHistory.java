@@ -1,5 +1,6 @@
 package io.sealflow.controller.seal;
 
+import io.sealflow.protocol.log.MarkPosition;
 import io.sealflow.protocol.seal.SealMap;
 import java.time.Duration;
 import java.util.Iterator;
@@ -12,7 +13,7 @@ import java.util.TreeMap;
  * offset behind its mark. They let a backlog be closed in steps of the usual size.
  */
 final class MarkHistory {
-  /** One step closes the marks that were reported within this time. */
+  /** One step closes at most the marks that were reported within this time. */
   private static final long STEP_NANOS = Duration.ofMillis(500).toNanos();
 
   /**
@@ -23,16 +24,16 @@ final class MarkHistory {
   /** About the entries of a busy producer in one second. */
   private static final int ENTRIES_PER_ESTIMATED_MARK = 128;
 
-  private record Mark(long offset, long reportNanos) {}
+  private record Mark(long offset, long rowCount, long reportNanos) {}
 
   private final NavigableMap<Long, Mark> marksByTime = new TreeMap<>();
   private boolean hasEstimatedMarks;
 
-  void addMark(long time, long offset, long nowNanos) {
+  void addMark(MarkPosition mark, long nowNanos) {
     if (marksByTime.size() >= MAX_MARK_COUNT) {
       thinMarks(nowNanos);
     }
-    marksByTime.putIfAbsent(time, new Mark(offset, nowNanos));
+    marksByTime.putIfAbsent(mark.time(), new Mark(mark.offset(), mark.rowCount(), nowNanos));
   }
 
   /** Returns the first known offset whose marks cover {@code time}, or {@code defaultOffset}. */
@@ -59,6 +60,15 @@ final class MarkHistory {
   }
 
   /**
+   * Adds the events before each mark after {@code closedTime}, up to {@code endTime}, by its time.
+   */
+  void addRowCounts(long closedTime, long endTime, Map<Long, Long> rowCountsByTime) {
+    marksByTime
+        .subMap(closedTime, false, endTime, true)
+        .forEach((time, mark) -> rowCountsByTime.merge(time, mark.rowCount, Long::sum));
+  }
+
+  /**
    * Divides the time before the first known mark evenly, once. A new leader does not know the marks
    * there. Its first step then needs all their rows, but workers can keep those on disk, which they
    * cannot do with the state of all their windows.
@@ -82,7 +92,7 @@ final class MarkHistory {
       long time = first.getKey() - gapMillis / count * index;
       marksByTime.putIfAbsent(
           time - Math.floorMod(time, granularityMillis),
-          new Mark(known.offset, known.reportNanos - index * STEP_NANOS));
+          new Mark(known.offset, 0, known.reportNanos - index * STEP_NANOS));
     }
   }
 

@@ -1,6 +1,7 @@
 package io.sealflow.controller.seal;
 
 import io.sealflow.protocol.log.EventTimeBound;
+import io.sealflow.protocol.log.MarkPosition;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.seal.MarkPruner;
 import io.sealflow.protocol.seal.SealMap;
@@ -46,7 +47,7 @@ final class ProducerEntry {
   void addMarks(SealMap newMarks, long offset, SealMap closed, long nowNanos) {
     marks = pruner.pruneMarks(marks.union(newMarks), closed);
     marksOffset = offset;
-    history.addMark(marks.getMinTime(), offset, nowNanos);
+    history.addMark(new MarkPosition(marks.getMinTime(), offset, 0), nowNanos);
   }
 
   /**

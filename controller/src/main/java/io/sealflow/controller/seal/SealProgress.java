@@ -11,6 +11,7 @@ import io.sealflow.protocol.env.Metrics;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.EventTimeBound;
+import io.sealflow.protocol.log.MarkPosition;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.MetadataChange;
@@ -108,6 +109,11 @@ public final class SealProgress {
       producer.committedOffset = Math.max(producer.committedOffset, log.committedOffset());
       producer.addEventTimes(log.eventTimes(), log.eventTimesOffset());
       if (log.baseOffset() <= producer.marksOffset) {
+        for (MarkPosition mark : log.newMarks()) {
+          if (mark.offset() > producer.marksOffset) {
+            producer.history.addMark(mark, nowNanos);
+          }
+        }
         addMarks(producer, log.marks(), log.marksOffset());
       } else if (nowNanos >= producer.nextResendNanos) {
         producer.nextResendNanos = nowNanos + RESEND_INTERVAL.toNanos();

@@ -14,12 +14,17 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The committed marks of one source's producers, and the region that they all cover. */
 final class SourceProgress {
   private static final long CLOCK_RESOLUTION_MILLIS = 1000;
+
+  /** For each shard. Twice this is more than it gets between two steps in the steady state. */
+  private static final long ROWS_PER_BACKLOG_STEP = 1 << 19;
 
   private final int index;
   private Source source;
@@ -157,18 +162,24 @@ final class SourceProgress {
    * One step for a whole backlog would delay the windows that have waited longest, and make workers
    * hold the state of all of them.
    */
-  SealMap getNextRegion(SealMap closable, SourceClosure closure) {
+  SealMap getNextRegion(SealMap closable, SourceClosure closure, int shardCount) {
     SealSpec seal = source.seal();
     long closedTime = closure.region().getMinTime();
     long endTime = closable.getMinTime();
     if (seal == null || !seal.isTimed() || endTime <= closedTime) {
       return findFirstPage(closable, closure.region());
     }
-    for (ProducerEntry member : getMembers()) {
+    List<ProducerEntry> members = getMembers();
+    for (ProducerEntry member : members) {
       member.history.estimateEarlierMarks(
           closedTime, closure.getOffset(member.record.index()), seal.granularityMillis());
       endTime = Math.min(endTime, member.history.findStepEnd(closedTime));
     }
+    NavigableMap<Long, Long> rowCountsByTime = new TreeMap<>();
+    for (ProducerEntry member : members) {
+      member.history.addRowCounts(closedTime, endTime, rowCountsByTime);
+    }
+    endTime = Math.min(endTime, findRowLimit(rowCountsByTime, ROWS_PER_BACKLOG_STEP * shardCount));
     return endTime < closable.getMinTime()
         ? SealMap.ofAllKeys(endTime)
         : findFirstPage(closable, closure.region());
@@ -185,6 +196,17 @@ final class SourceProgress {
       page = region.getPage(page.next(), SealLimits.PAGE_BYTES);
     }
     return page.region();
+  }
+
+  /** Returns the first time with {@code maxRowCount} rows before it, if there are twice as many. */
+  private static long findRowLimit(NavigableMap<Long, Long> rowCountsByTime, long maxRowCount) {
+    long limitTime = SealMap.CLOSED;
+    long rowCount = 0;
+    for (Map.Entry<Long, Long> rows : rowCountsByTime.entrySet()) {
+      rowCount += rows.getValue();
+      limitTime = rowCount >= maxRowCount ? Math.min(limitTime, rows.getKey()) : limitTime;
+    }
+    return rowCount >= 2 * maxRowCount ? limitTime : SealMap.CLOSED;
   }
 
   /**

@@ -14,9 +14,11 @@ import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.seal.SealStep;
 import io.sealflow.protocol.topology.SealSpec;
 import io.sealflow.protocol.topology.Source;
+import io.sealflow.protocol.topology.Stage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Commits a seal step for all sources whenever more is closable, at most about 10 times a second. A
@@ -100,7 +102,8 @@ public final class StepCommitter {
     for (SourceProgress source : progress.getSources()) {
       SealMap closable = source.getClosableRegion(wallClockMillis);
       SealMap region =
-          source.getNextRegion(closable, context.getMetadata().getClosure(source.getIndex()));
+          source.getNextRegion(
+              closable, context.getMetadata().getClosure(source.getIndex()), getMaxShardCount());
       hasBacklog |= !region.equals(closable);
       hasUnexaminedChange |= hasBacklog;
       SealStep.SourceAdvance advance = source.createAdvance(region, context.getMetadata());
@@ -116,6 +119,13 @@ public final class StepCommitter {
     lastStepNanos = context.getLoop().getMonotonicNanos();
     Transaction transaction = addStep(context.getStore().beginTransaction(), advances);
     context.getStore().commit(transaction, this::handleOutcome);
+  }
+
+  private int getMaxShardCount() {
+    return Objects.requireNonNull(context.getMetadata().getTopology()).stages().stream()
+        .mapToInt(Stage::shardCount)
+        .max()
+        .orElse(1);
   }
 
   private boolean isStepDue(long wallClockMillis) {

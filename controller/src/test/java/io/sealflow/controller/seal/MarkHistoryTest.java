@@ -2,6 +2,7 @@ package io.sealflow.controller.seal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealflow.protocol.log.MarkPosition;
 import io.sealflow.protocol.seal.SealMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +15,7 @@ class MarkHistoryTest {
 
   @Test
   void dividesTheTimeBeforeTheFirstReportOfATerm() {
-    history.addMark(600_000, 60_000, 0);
+    history.addMark(new MarkPosition(600_000, 60_000, 0), 0);
     history.estimateEarlierMarks(0, 0, 1_000);
 
     List<Long> stepEnds = listStepEnds(600_000);
@@ -25,7 +26,7 @@ class MarkHistoryTest {
 
   @Test
   void closesAShortGapInOneStep() {
-    history.addMark(600_000, 60_200, 0);
+    history.addMark(new MarkPosition(600_000, 60_200, 0), 0);
     history.estimateEarlierMarks(0, 60_000, 1_000);
 
     assertThat(history.findStepEnd(0)).isEqualTo(SealMap.CLOSED);
@@ -34,7 +35,7 @@ class MarkHistoryTest {
   @Test
   void keepsMarksFromAllOfALongBacklog() {
     for (long second = 1; second <= 3_000; second++) {
-      history.addMark(second * 1_000, second, second * SECOND_NANOS);
+      history.addMark(new MarkPosition(second * 1_000, second, 0), second * SECOND_NANOS);
     }
 
     for (long second = 1; second <= 3_000; second++) {

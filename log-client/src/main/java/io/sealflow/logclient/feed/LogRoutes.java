@@ -141,13 +141,15 @@ final class LogRoutes {
 
   /**
    * Returns the positions to probe on each node. Unless slow servers are avoided, the logs that are
-   * advancing on their preferred replica are not probed.
+   * advancing on their preferred replica are not probed, nor those that only wait for that
+   * replica's scheduler, as {@code isQueued} tells by node.
    */
-  Map<Integer, Positions> beginProbeRound() {
+  Map<Integer, Positions> beginProbeRound(IntPredicate isQueued) {
     for (Route route : routes) {
       route.isProbed =
           avoidsSlowServers
-              || route.offset == route.probeRoundOffset
+              || (route.offset == route.probeRoundOffset
+                  && route.server.stream().noneMatch(isQueued::test))
               || !route.server.equals(route.replicas.stream().limit(1).toList());
       route.probeRoundOffset = route.offset;
       if (!route.isProbed) {

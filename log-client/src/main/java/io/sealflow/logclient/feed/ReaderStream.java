@@ -37,6 +37,7 @@ final class ReaderStream {
   private long unreportedBytes;
   private int unreportedRangeCount;
   private boolean isLagging;
+  private boolean isQueued;
   private boolean isOpen = true;
 
   ReaderStream(long id, FeedSession session, RoutedReader reader, Positions start) {
@@ -57,6 +58,10 @@ final class ReaderStream {
 
   boolean isLagging() {
     return isLagging;
+  }
+
+  boolean isQueued() {
+    return isOpen && isQueued;
   }
 
   boolean hasChunk() {
@@ -139,6 +144,7 @@ final class ReaderStream {
   /** After a loss, the reader's next round opens a replacement. */
   void onStatus(StreamStatus status) {
     isLagging = status.isLagging();
+    isQueued = status.isQueued();
     if (status.entryCount() == FeedMessages.UNKNOWN_STREAM
         || status.entryCount() > receivedEntryCount
         || status.chunkCount() > receivedCount) {

@@ -177,7 +177,7 @@ final class RoutedReader implements FeedReader {
 
   void sendProbes() {
     routes
-        .beginProbeRound()
+        .beginProbeRound(this::isQueuedOn)
         .forEach(
             (nodeId, positions) -> client.getSession(nodeId).sendProbe(new Probe(id, positions)));
   }
@@ -213,6 +213,13 @@ final class RoutedReader implements FeedReader {
             streamsByNode.put(nodeId, openStreams.getLast());
           }
         });
+  }
+
+  private boolean isQueuedOn(int nodeId) {
+    ReaderStream stream = streamsByNode.get(nodeId);
+    return stream != null
+        && stream.isQueued()
+        && client.getUnansweredRounds(nodeId) < policy.maxUnansweredRounds();
   }
 
   private @Nullable FeedChunk pollFrom(Predicate<ReaderStream> isNeeded) {

@@ -61,8 +61,10 @@ public final class FeedMessages implements MessageCatalog {
    *
    * @param entryCount the log entries that the chunks have covered, or {@link #UNKNOWN_STREAM}
    * @param isLagging whether the stream has not reached the end of its logs for a second
+   * @param isQueued whether entries that the demand allows have been waiting for the server
    */
-  public record StreamStatus(long streamId, long entryCount, long chunkCount, boolean isLagging) {}
+  public record StreamStatus(
+      long streamId, long entryCount, long chunkCount, boolean isLagging, boolean isQueued) {}
 
   /**
    * Opens streams and grants credit. The server closes every stream that is not listed.

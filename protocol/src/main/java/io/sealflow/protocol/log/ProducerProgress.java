@@ -2,6 +2,7 @@ package io.sealflow.protocol.log;
 
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.seal.SealMap;
+import java.util.Deque;
 import java.util.List;
 
 /**
@@ -10,6 +11,7 @@ import java.util.List;
  * @param marks the union of all marks and join floors below {@code marksOffset}. The same object is
  *     returned until it grows; {@link SealMap#getAdvanceOver} gives a delta.
  * @param marksOffset a committed offset; no entry at or after it has an event in {@code marks}
+ * @param recentMarks the last marks, committed or not, by ascending offset; a live view
  * @param storedOffset the end of the contiguous entries on this node, committed or not
  * @param epoch the epoch of the latest writer that this node knows
  * @param lastContactNanos the monotonic time of the last message of that writer, or {@link
@@ -20,6 +22,7 @@ public record ProducerProgress(
     LogId log,
     SealMap marks,
     long marksOffset,
+    Deque<MarkPosition> recentMarks,
     long committedOffset,
     long storedOffset,
     long epoch,

@@ -138,7 +138,7 @@ final class ReaderSession {
       ServedStream stream = streams.get(demand.streamId());
       statuses.add(
           stream == null
-              ? new StreamStatus(demand.streamId(), FeedMessages.UNKNOWN_STREAM, 0, false)
+              ? new StreamStatus(demand.streamId(), FeedMessages.UNKNOWN_STREAM, 0, false, false)
               : stream.getStatus());
     }
     reader.send(new Status(statuses, periodMillis));

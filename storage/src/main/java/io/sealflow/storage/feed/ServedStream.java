@@ -69,7 +69,8 @@ final class ServedStream {
   }
 
   StreamStatus getStatus() {
-    return new StreamStatus(id, sentEntryCount, sentCount, progress.isLagging());
+    return new StreamStatus(
+        id, sentEntryCount, sentCount, progress.isLagging(), progress.isQueued());
   }
 
   /** Returns whether {@code open} reads the same group in the same view, as a replacement does. */

@@ -18,6 +18,7 @@ final class StreamProgress {
 
   private long backlogAgeMillis;
   private boolean isAwaited = true;
+  private boolean isQueued;
 
   // Sums over the current interval.
   private long elapsedMillis;
@@ -36,6 +37,11 @@ final class StreamProgress {
   /** Returns whether the stream has not reached the end of its logs for a whole interval. */
   boolean isLagging() {
     return backlogAgeMillis >= INTERVAL_MILLIS;
+  }
+
+  /** Returns whether the last period left entries that the reader could have taken. */
+  boolean isQueued() {
+    return isQueued;
   }
 
   /** Returns whether lagging streams should wait for this one's reader, to share an evaluation. */
@@ -57,6 +63,7 @@ final class StreamProgress {
    */
   void recordPeriod(long periodMillis, boolean hasBacklog, boolean isBlocked, long entryCount) {
     backlogAgeMillis = hasBacklog ? backlogAgeMillis + periodMillis : 0;
+    isQueued = hasBacklog && !isBlocked;
     elapsedMillis += periodMillis;
     blockedMillis += isBlocked ? periodMillis : 0;
     newEntryCount += entryCount;

@@ -25,6 +25,7 @@ import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.WrittenLogRecord;
 import io.sealflow.storage.journal.Journal;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -114,6 +115,7 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
               replica.log,
               (tail == null ? record.baseState() : tail.getCheckpoint().state()).marks(),
               tail == null ? record.baseOffset() : tail.getMarksOffset(),
+              tail == null ? new ArrayDeque<>(0) : tail.getRecentMarks(),
               replica.getCommittedOffset(),
               tail == null ? record.baseOffset() : tail.getOffset(),
               record.segments().getLast().epoch(),

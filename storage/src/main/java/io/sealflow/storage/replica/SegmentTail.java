@@ -2,10 +2,12 @@ package io.sealflow.storage.replica;
 
 import static java.util.Objects.requireNonNull;
 
+import io.sealflow.protocol.batch.EncodedBatch;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.log.LogMessages.Checkpoint;
+import io.sealflow.protocol.log.MarkPosition;
 import io.sealflow.protocol.log.ProducerState;
 import io.sealflow.protocol.log.WrittenLog.Segment;
 import io.sealflow.protocol.metadata.ClusterMetadata;
@@ -14,6 +16,8 @@ import io.sealflow.protocol.seal.MarkPruner;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.Source;
 import io.sealflow.storage.journal.Journal;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class SegmentTail {
   private static final byte[] NO_BATCH = {};
   private static final LogEntry NO_ROWS = new LogEntry.Rows(NO_BATCH);
+
+  /** More than a producer resends between two reports to the controllers. */
+  private static final int MAX_RECENT_MARK_COUNT = 128;
 
   /** An entry from {@link #checkpointOffset} to the tail, without its rows. */
   private static final class UncommittedEntry {
@@ -52,6 +59,8 @@ final class SegmentTail {
 
   private @Nullable UncommittedEntry firstUncommitted;
   private @Nullable UncommittedEntry lastUncommitted;
+  private final Deque<MarkPosition> recentMarks = new ArrayDeque<>();
+  private long rowCountSinceMark;
   private long tailOffset;
   private long tailMarksOffset;
   private ProducerState tailState;
@@ -151,6 +160,10 @@ final class SegmentTail {
     return marksOffset;
   }
 
+  Deque<MarkPosition> getRecentMarks() {
+    return recentMarks;
+  }
+
   /** Returns why the entry at the tail was rejected, or null. The tail never passes it. */
   @Nullable String getViolation() {
     return violation;
@@ -175,6 +188,22 @@ final class SegmentTail {
     tailOffset++;
     if (entry instanceof LogEntry.Mark) {
       tailMarksOffset = tailOffset;
+    }
+  }
+
+  /** Called when {@link #tailState} includes the entry at the tail. */
+  private void recordMarkPosition(LogEntry entry) {
+    if (entry instanceof LogEntry.Events events && events.batch().length > 0) {
+      rowCountSinceMark += EncodedBatch.readRowCount(events.batch());
+    } else if (entry instanceof LogEntry.Mark) {
+      long time = tailState.marks().getMinTime();
+      if (time > (recentMarks.isEmpty() ? SealMap.OPEN : recentMarks.getLast().time())) {
+        if (recentMarks.size() == MAX_RECENT_MARK_COUNT) {
+          recentMarks.removeFirst();
+        }
+        recentMarks.add(new MarkPosition(time, tailOffset + 1, rowCountSinceMark));
+        rowCountSinceMark = 0;
+      }
     }
   }
 
@@ -211,6 +240,7 @@ final class SegmentTail {
     if (violation == null) {
       Source source = findSource();
       tailState = tailState.apply(entry, source == null ? null : source.seal());
+      recordMarkPosition(entry);
       if (entry instanceof LogEntry.Mark) {
         pruneMarks();
       }
