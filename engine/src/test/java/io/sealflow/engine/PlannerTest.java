@@ -19,6 +19,7 @@ import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
 import java.nio.file.Path;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -84,6 +85,18 @@ class PlannerTest {
     assertThat(findStage(topology, "hold_ledger").stepSources()).isEmpty();
     assertThat(findStage(topology, "case_numbers").shardCount()).isEqualTo(1);
     assertThat(topology).isEqualTo(planPivara("planned"));
+  }
+
+  @Test
+  void logBetweenStagesHasOnlyTheFieldsThatItsReadersNeed() {
+    Map<String, List<String>> fields = new HashMap<>();
+    planPivara("planned")
+        .outputs()
+        .forEach(output -> fields.put(output.name(), output.schema().getNames()));
+
+    assertThat(fields.get("uncaptured_purchases"))
+        .containsExactly("merchant_id", "hour", "usd_cents");
+    assertThat(fields.get("hourly_totals")).as("a sink").hasSize(6);
   }
 
   @Test

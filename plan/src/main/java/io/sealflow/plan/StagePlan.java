@@ -24,8 +24,10 @@ public record StagePlan(
    * Where the rows of a task's output go.
    *
    * @param output {@link #NO_OUTPUT} if no feed or sink reads the stream itself
+   * @param storedFields the fields that {@code output} has, in schema order
    * @param sinkOutputs by stream name, the sinks that inline components compute from these rows
    * @param errorOutput for the failures of those components; {@link #NO_OUTPUT} if none can fail
    */
-  public record EmittedStream(int output, Map<String, Integer> sinkOutputs, int errorOutput) {}
+  public record EmittedStream(
+      int output, List<String> storedFields, Map<String, Integer> sinkOutputs, int errorOutput) {}
 }

@@ -72,11 +72,11 @@ public final class ColumnBuilder {
       System.arraycopy(source, from, values, size, count);
     } else if (column.dictionary().length > count) {
       for (int index = 0; index < count; index++) {
-        values[size + index] = dictionary.getOrAddIndex(column.getString(from + index));
+        values[size + index] = copyString(column.getString(from + index));
       }
     } else {
       int[] newIndexes = new int[column.dictionary().length];
-      Arrays.setAll(newIndexes, index -> dictionary.getOrAddIndex(column.dictionary()[index]));
+      Arrays.setAll(newIndexes, index -> copyString(column.dictionary()[index]));
       for (int index = 0; index < count; index++) {
         values[size + index] = newIndexes[(int) source[from + index]];
       }
@@ -110,6 +110,13 @@ public final class ColumnBuilder {
     dictionary = type == FieldType.STRING ? new StringDictionary() : dictionary;
     size = 0;
     return column;
+  }
+
+  /** A large dictionary takes the reference without a search, which would load the characters. */
+  private int copyString(String value) {
+    return dictionary.size() < StringDictionary.MAX_SEARCHED_SIZE
+        ? dictionary.getOrAddIndex(value)
+        : dictionary.append(value);
   }
 
   private void markNull(int row) {

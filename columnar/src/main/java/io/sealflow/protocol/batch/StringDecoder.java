@@ -4,9 +4,6 @@ import java.nio.charset.StandardCharsets;
 
 /** Merges the string dictionaries of encoded batches. Equal strings may get different indexes. */
 final class StringDecoder {
-  /** Beyond this size, a search costs more than a smaller dictionary saves its readers. */
-  private static final int MAX_SEARCHED_SIZE = 1024;
-
   private static final int MAX_CACHED_BYTES = 2 * Long.BYTES - 1;
   private static final int CACHE_INDEX_BITS = 6;
   private static final int CACHE_ENTRY_WORDS = 3;
@@ -20,7 +17,7 @@ final class StringDecoder {
 
   /** Creates a decoder; the strings of a single batch are distinct and need no search. */
   StringDecoder(boolean isSingleBatch) {
-    maxSearchedSize = isSingleBatch ? 0 : MAX_SEARCHED_SIZE;
+    maxSearchedSize = isSingleBatch ? 0 : StringDictionary.MAX_SEARCHED_SIZE;
     cache = new long[isSingleBatch ? 0 : CACHE_ENTRY_WORDS << CACHE_INDEX_BITS];
   }
 

@@ -38,10 +38,14 @@ public final class OriginEvaluator implements FeedEvaluator {
 
   private final Plan plan;
   private final InlineProgram program;
-  private final int storedColumnCount;
+  private final int columnCount;
   private final Map<Integer, FeedProgram> feeds = new HashMap<>();
   private final List<Map.Entry<String, List<String>>> demands = new ArrayList<>();
   private final BitSet requiredColumns;
+
+  /** The required columns among those of the log, which may have only some of the stream's. */
+  private final BitSet decodedColumns = new BitSet();
+
   private final ArrayArena arena = new ArrayArena();
   private final BatchEncoder encoder = new BatchEncoder(0);
 
@@ -50,20 +54,21 @@ public final class OriginEvaluator implements FeedEvaluator {
     Topology topology = plan.topology();
     boolean isSource = origin.kind() == LogGroup.Kind.SOURCE;
     int index = origin.index();
-    program =
-        new InlineProgram(
-            plan.graph(),
-            isSource ? topology.sources().get(index).name() : topology.outputs().get(index).name());
-    storedColumnCount =
-        isSource
-            ? topology.sources().get(index).schema().size()
-            : topology.outputs().get(index).schema().size();
+    String name =
+        isSource ? topology.sources().get(index).name() : topology.outputs().get(index).name();
+    Schema stored =
+        isSource ? topology.sources().get(index).schema() : topology.outputs().get(index).schema();
+    Schema schema = isSource ? stored : plan.graph().getSchema(name);
+    program = new InlineProgram(plan.graph(), name);
+    columnCount = schema.size();
     for (int feed = 0; feed < topology.feeds().size(); feed++) {
       if (topology.feeds().get(feed).origin().equals(origin)) {
         feeds.put(feed, compileFeed(topology.feeds().get(feed), plan.feeds().get(feed).shuffle()));
       }
     }
     requiredColumns = program.getRequiredColumns(demands);
+    requiredColumns.stream()
+        .forEach(column -> decodedColumns.set(stored.requireIndex(schema.getField(column).name())));
   }
 
   private FeedProgram compileFeed(Feed feed, int shuffleIndex) {
@@ -157,9 +162,9 @@ public final class OriginEvaluator implements FeedEvaluator {
   @Override
   public Evaluation evaluate(List<byte[]> batches) {
     arena.reset();
-    Batch input = BatchDecoder.decodeAll(batches, requiredColumns, arena);
+    Batch input = BatchDecoder.decodeAll(batches, decodedColumns, arena);
     InlineProgram.Evaluation streams =
-        program.evaluate(Rows.of(input, requiredColumns, storedColumnCount, arena));
+        program.evaluate(Rows.of(input, requiredColumns, columnCount, arena));
     Map<Integer, FeedRows> results = new HashMap<>();
     return (feed, shard) ->
         results

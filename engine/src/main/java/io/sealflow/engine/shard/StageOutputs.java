@@ -7,6 +7,7 @@ import io.sealflow.plan.StagePlan;
 import io.sealflow.plan.StreamGraph;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.engine.StageEngine;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -84,19 +85,33 @@ final class StageOutputs {
             stream.sinkOutputs().keySet().stream()
                 .map(sink -> Map.entry(sink, graph.getSchema(sink).getNames()))
                 .toList());
-    if (stream.output() != StagePlan.NO_OUTPUT || program.canFail() || columns.isEmpty()) {
+    int[] stored =
+        stream.storedFields().stream().mapToInt(graph.getSchema(name)::requireIndex).toArray();
+    Arrays.stream(stored).forEach(columns::set);
+    if (program.canFail() || columns.isEmpty()) {
       columns.set(0, columnCount);
     }
+    int[] storedColumns =
+        Arrays.stream(stored).map(column -> columns.get(0, column).cardinality()).toArray();
     return new StreamWriter(
         columns.stream().toArray(),
-        new Rebatcher(createWriter(stream, program, columns, columnCount)));
+        new Rebatcher(createWriter(stream, program, columns, storedColumns, columnCount)));
   }
 
   private Consumer<Batch> createWriter(
-      StagePlan.EmittedStream stream, InlineProgram program, BitSet columns, int columnCount) {
+      StagePlan.EmittedStream stream,
+      InlineProgram program,
+      BitSet columns,
+      int[] storedColumns,
+      int columnCount) {
     return written -> {
-      Batch batch =
-          stream.output() == StagePlan.NO_OUTPUT ? written : emitRows(stream.output(), written);
+      Batch batch = written;
+      if (storedColumns.length == written.columns().size()) {
+        batch = emitRows(stream.output(), written);
+      } else if (stream.output() != StagePlan.NO_OUTPUT) {
+        // The plan narrows only streams whose rows all fit.
+        emitRows(stream.output(), written.project(storedColumns));
+      }
       if (batch.rowCount() > 0 && (program.canFail() || !stream.sinkOutputs().isEmpty())) {
         InlineProgram.Evaluation evaluation =
             program.evaluate(Rows.of(batch, columns, columnCount));

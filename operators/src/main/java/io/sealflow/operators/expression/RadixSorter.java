@@ -149,13 +149,7 @@ public final class RadixSorter {
   private long[] getRanks(String[] dictionary, int keyIndex) {
     long[] ranks = dictionaryRanks[keyIndex];
     if (ranks == null) {
-      String[] sorted = dictionary.clone();
-      Arrays.sort(sorted, CanonicalOrder::compareStrings);
-      ranks = new long[dictionary.length];
-      // A binary search finds the same index for equal strings.
-      Arrays.setAll(
-          ranks,
-          index -> Arrays.binarySearch(sorted, dictionary[index], CanonicalOrder::compareStrings));
+      ranks = StringRanks.computeRanks(dictionary);
       dictionaryRanks[keyIndex] = ranks;
     }
     return ranks;

@@ -5,6 +5,7 @@ import io.sealflow.analyzer.ComponentAnalysis;
 import io.sealflow.analyzer.Coordination;
 import io.sealflow.api.Schema;
 import io.sealflow.model.Pipeline;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
 import io.sealflow.operators.row.ErrorSink;
@@ -223,14 +224,12 @@ public final class Planner {
   /** Adds the log of {@code origin}, if it is read, and those of the sinks computed from it. */
   private EmittedStream addOutputs(String origin) {
     int output = StagePlan.NO_OUTPUT;
+    List<String> storedFields = List.of();
     if (readOrigins.contains(origin) || isSink(origin)) {
+      Schema schema = chooseStoredSchema(origin);
+      storedFields = schema.getNames();
       output = outputs.size();
-      outputs.add(
-          new Output(
-              origin,
-              stages.size(),
-              graph.getStreams().getSchema(origin),
-              demand.isMarked(origin)));
+      outputs.add(new Output(origin, stages.size(), schema, demand.isMarked(origin)));
       logGroups.put(origin, new LogGroup(LogGroup.Kind.OUTPUT, output));
     }
     Map<String, Integer> sinkOutputs = new LinkedHashMap<>();
@@ -245,7 +244,20 @@ public final class Planner {
         needsErrorOutput(origin, output != StagePlan.NO_OUTPUT)
             ? addSinkOutput(Sink.ERRORS, origin + ".*")
             : StagePlan.NO_OUTPUT;
-    return new EmittedStream(output, sinkOutputs, errorOutput);
+    return new EmittedStream(output, storedFields, sinkOutputs, errorOutput);
+  }
+
+  /** Leaves out the fields that no feed needs, unless a failure could depend on them. */
+  private Schema chooseStoredSchema(String origin) {
+    Schema schema = graph.getStreams().getSchema(origin);
+    if (pipeline.rules() == RuleVersion.V1 || isSink(origin) || needsErrorOutput(origin, true)) {
+      return schema;
+    }
+    List<String> names = FieldDemand.findShippedFields(graph, tasks, origin);
+    return names.isEmpty()
+        ? Schema.of(schema.getField(0))
+        : new Schema(
+            schema.fields().stream().filter(field -> names.contains(field.name())).toList());
   }
 
   /** Adds a stage for the sinks and errors that inline components compute from a source. */
