@@ -31,7 +31,7 @@ byte committed_count;
 byte group_of[3];       /* NONE while the session waits. */
 byte disk_count[3];     /* The committed commands that the disk holds. */
 byte log_partner[3];    /* What the log of the running server implies, as a bit, or 0. */
-bool has_joined[3];
+bool has_seen_voters[3];
 byte partner[3];        /* The claim of the process, as a bit, or 0. */
 byte polled[3], live_polled[3]; /* The participants that have elected this session as founder. */
 byte index;
@@ -83,8 +83,8 @@ inline end_session(n) {
     live_polled[index] = live_polled[index] & ~BIT(n)
   }
   index = 0;
-  partner[n] = (has_joined[n] -> log_partner[n] : partner[n]);
-  log_partner[n] = 0; has_joined[n] = false; polled[n] = 0; live_polled[n] = 0
+  partner[n] = (has_seen_voters[n] -> log_partner[n] : partner[n]);
+  log_partner[n] = 0; has_seen_voters[n] = false; polled[n] = 0; live_polled[n] = 0
 }
 
 inline restart_process(n) {
@@ -98,8 +98,8 @@ inline restart_process(n) {
 inline copy_log(g, n) {
   groups[g].holders = groups[g].holders | BIT(n);
   disk_count[n] = (groups[g].command_count > disk_count[n] -> groups[g].command_count : disk_count[n]);
-  has_joined[n] = SIZE(groups[g].new_voters) > 1 && groups[g].live_new & BIT(n);
-  log_partner[n] = (SIZE(groups[g].new_voters) == 2 && has_joined[n] && IS_ESSENTIAL_IN_OLD(g, n)
+  has_seen_voters[n] = SIZE(groups[g].new_voters) > 1;
+  log_partner[n] = (SIZE(groups[g].new_voters) == 2 && groups[g].live_new & BIT(n) && IS_ESSENTIAL_IN_OLD(g, n)
     -> groups[g].new_voters & ~BIT(n) : 0)
 }
 

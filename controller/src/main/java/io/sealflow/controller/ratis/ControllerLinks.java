@@ -10,12 +10,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Pings the other controllers, and scales the consensus timeouts to the slowest round trip. */
+/**
+ * Pings the other controllers, and scales the consensus timeouts to the slowest round trip and to
+ * recent stalls.
+ */
 final class ControllerLinks {
   private static final Duration PING_PERIOD = Duration.ofMillis(250);
 
   /** The round trip up to which the unscaled timeouts apply. */
   private static final Duration NOMINAL_ROUND_TRIP = Duration.ofMillis(120);
+
+  /** The longest stall of a controller that the unscaled election timeout tolerates. */
+  private static final Duration NOMINAL_STALL = Duration.ofMillis(200);
+
+  /** A silence of more pings is a fault, and predicts no further stalls. */
+  private static final int MAX_STALL_PING_COUNT = 6;
+
+  /** Halves the remembered stall in about 9 s. */
+  private static final double STALL_DECAY_PER_PING = 0.98;
 
   private static final double MAX_SCALE = 10;
 
@@ -28,11 +40,14 @@ final class ControllerLinks {
   private static final class Link {
     final long[] roundTripNanos = new long[SAMPLE_COUNT];
     int nextSampleIndex;
-    int unansweredCount;
+
+    /** The first answer includes the time to connect, which is no stall. */
+    int unansweredCount = MAX_STALL_PING_COUNT;
   }
 
   private final NodeContext context;
   private final Map<Integer, Link> links = new TreeMap<>();
+  private double stallNanos;
   private volatile double scale = 1;
 
   ControllerLinks(NodeContext context, List<Integer> controllerIds) {
@@ -77,15 +92,24 @@ final class ControllerLinks {
         slowestNanos = Math.max(slowestNanos, sorted[SAMPLE_COUNT / 2]);
       }
     }
-    scale = Math.clamp((double) slowestNanos / (double) NOMINAL_ROUND_TRIP.toNanos(), 1, MAX_SCALE);
+    stallNanos *= STALL_DECAY_PER_PING;
+    double roundTripScale = (double) slowestNanos / (double) NOMINAL_ROUND_TRIP.toNanos();
+    scale =
+        Math.clamp(
+            Math.max(roundTripScale, stallNanos / (double) NOMINAL_STALL.toNanos()), 1, MAX_SCALE);
   }
 
   private void handlePong(Peer peer, Pong pong) {
     Link link = links.get(peer.getNodeId());
     if (link != null) {
+      long roundTripNanos = context.loop().getMonotonicNanos() - pong.sentNanos();
+      if (link.unansweredCount > 0
+          && roundTripNanos < MAX_STALL_PING_COUNT * PING_PERIOD.toNanos()
+          && link.unansweredCount <= MAX_STALL_PING_COUNT) {
+        stallNanos = Math.max(stallNanos, (double) roundTripNanos);
+      }
       link.unansweredCount = 0;
-      link.roundTripNanos[link.nextSampleIndex] =
-          context.loop().getMonotonicNanos() - pong.sentNanos();
+      link.roundTripNanos[link.nextSampleIndex] = roundTripNanos;
       link.nextSampleIndex = (link.nextSampleIndex + 1) % SAMPLE_COUNT;
     }
   }

@@ -233,7 +233,6 @@ public final class RatisConsensus implements Consensus {
     }
     if (!hasDeletedPredecessors) {
       hasDeletedPredecessors = true;
-      partnerId = null;
       Path directory = directories.getDirectory(current.getGeneration().number(), session);
       runBlocking(() -> directories.deleteAllExcept(directory));
     }
@@ -394,8 +393,8 @@ public final class RatisConsensus implements Consensus {
 
   private void startWaiting(RatisServer stopped, SessionDirectories.Contents contents) {
     waitingContents = contents;
-    // A group that needed this session, and that it never joined, has committed nothing.
-    if (stopped.hasJoined()) {
+    // Otherwise the group, which needed this session to form, has committed nothing.
+    if (stopped.hasSeenSeveralVoters()) {
       SessionId partner = stopped.findPartner();
       partnerId = partner == null ? null : partner.nodeId();
     }

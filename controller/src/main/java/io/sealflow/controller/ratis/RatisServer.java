@@ -148,10 +148,9 @@ final class RatisServer implements AutoCloseable {
             || configuration.getOldPeersCount() >= memberCount);
   }
 
-  /** Returns whether the latest configuration in the log has this session and another one. */
-  boolean hasJoined() {
-    Collection<RaftPeer> peers = division.getRaftConf().getCurrentPeers();
-    return peers.size() > 1 && peers.contains(id.toPeer());
+  /** Returns false if the log has no configuration beyond that of a founder alone. */
+  boolean hasSeenSeveralVoters() {
+    return division.getRaftConf().getAllPeers().size() > 1;
   }
 
   /**

@@ -302,6 +302,32 @@ class RatisConsensusTest {
     }
   }
 
+  /**
+   * The third controller comes and goes while the other two remove it, restart and found groups.
+   */
+  @Test
+  void randomAbsencesLoseNothing() throws Exception {
+    Random random = new Random(Long.getLong("sealflow.seed", 1));
+    for (int round = 0; round < Integer.getInteger("sealflow.rounds", 3); round++) {
+      int absentId = random.nextInt(nodeIds.size());
+      int lossyId = random.nextInt(nodeIds.size());
+      stopNode(absentId);
+      commitValuesFor(Duration.ofMillis(random.nextInt(600)));
+      for (int restart = 0; restart < 3; restart++) {
+        int nodeId = (absentId + 1 + random.nextInt(2)) % nodeIds.size();
+        group.values().forEach(node -> node.proposeValue(nextValue++));
+        stopNode(nodeId);
+        if (nodeId == lossyId) {
+          FileUtils.deleteFully(getDirectory(nodeId));
+        }
+        startNode(nodeId);
+        Thread.sleep(random.nextInt(800));
+      }
+      startNode(absentId);
+      verifyAllNodes();
+    }
+  }
+
   @Test
   void anUnknownFormatVersionIsRefusedAndChangesNothing() throws IOException {
     nodeIds.forEach(this::stopNode);
