@@ -8,6 +8,7 @@ import io.sealflow.engine.snapshot.OlderSnapshots;
 import io.sealflow.model.Component;
 import io.sealflow.operators.factory.Operators;
 import io.sealflow.operators.state.BlockRestorer;
+import io.sealflow.operators.state.InlineRow;
 import io.sealflow.operators.state.NamedTable;
 import io.sealflow.operators.state.PartitionTable;
 import io.sealflow.operators.state.StateBlock;
@@ -40,7 +41,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReleasedTables {
   private static final int OPERATOR_VERSION = 2;
-  private static final String ADDED_FIELD_PREFIX = "$unbounded";
+
+  /** Parts of the names of the fields that were added later. */
+  private static final List<String> ADDED_FIELDS = List.of("$unbounded", InlineRow.PREFIX);
 
   private final OlderSnapshots.Target target;
   private final DataInput input;
@@ -126,7 +129,7 @@ final class ReleasedTables {
       for (NamedTable sharer : sharers) {
         List<StateField> fields = new ArrayList<>();
         for (StateField field : sharer.layout().getFields()) {
-          if (!field.name().startsWith(ADDED_FIELD_PREFIX)) {
+          if (ADDED_FIELDS.stream().noneMatch(field.name()::contains)) {
             fields.add(
                 field.equals(StateLayout.FINISHED_FIELD)
                     ? field

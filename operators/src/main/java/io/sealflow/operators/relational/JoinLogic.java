@@ -1,6 +1,7 @@
 package io.sealflow.operators.relational;
 
 import io.sealflow.api.Field;
+import io.sealflow.api.Schema;
 import io.sealflow.model.Component.JoinKind;
 import io.sealflow.model.Signature;
 import io.sealflow.operators.OperatorFactory;
@@ -15,7 +16,6 @@ import io.sealflow.operators.state.RowList;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;
 import io.sealflow.protocol.batch.Batch;
-import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.batch.Column;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,7 +37,9 @@ public final class JoinLogic implements OperatorLogic {
   /** For each side, the columns that it stores and contributes to the output. */
   private final int[][] outputColumns;
 
+  private final JoinSide[] sides = new JoinSide[2];
   private final PartitionTable table;
+  private final Matches matches = new Matches();
 
   public JoinLogic(OperatorContext context, JoinKind kind) {
     this.context = context;
@@ -52,8 +54,13 @@ public final class JoinLogic implements OperatorLogic {
         };
     StateLayout layout = new StateLayout();
     if (kind != JoinKind.ANTI) {
-      layout.addRowList("left rows", getOutputFields(LEFT));
-      layout.addRowList("right rows", getOutputFields(RIGHT));
+      Schema key = context.getGate().getSchema();
+      int leftList = layout.addRowList("left rows", getOutputFields(LEFT));
+      int rightList = layout.addRowList("right rows", getOutputFields(RIGHT));
+      if (kind == JoinKind.INNER) {
+        sides[LEFT] = new JoinSide(layout, "left", getOutputFields(LEFT), key, leftList);
+      }
+      sides[RIGHT] = new JoinSide(layout, "right", getOutputFields(RIGHT), key, rightList);
     }
     table = context.createTable(layout, null);
   }
@@ -92,15 +99,11 @@ public final class JoinLogic implements OperatorLogic {
       return;
     }
     Slots slots = table.findOrInsert(context.getGate().getKeys(input, keyed).toBatch());
-    if (kind == JoinKind.INNER || kind == JoinKind.LEFT) {
-      slots.prefetchRowLists(input);
-    }
     Batch stored = keyed.project(outputColumns[input]).toBatch();
-    for (int row = 0; kind != JoinKind.ANTI && row < stored.rowCount(); row++) {
-      if (kind == JoinKind.LATEST) {
-        slots.setObject(row, input, null);
-      }
-      RowList.appendToSlot(slots, input, stored, row);
+    if (kind == JoinKind.LATEST) {
+      sides[input].replaceRows(slots, stored);
+    } else if (kind != JoinKind.ANTI) {
+      sides[input].appendRows(slots, stored);
     }
     if (kind == JoinKind.INNER) {
       emitMatches(input, keyed, slots);
@@ -118,60 +121,62 @@ public final class JoinLogic implements OperatorLogic {
   }
 
   private void emitUnmatched(Rows rows, Slots slots) {
-    Rows output =
-        rows.filter(
-            IntStream.range(0, rows.getRowCount()).filter(row -> !slots.isPresent(row)).toArray());
+    int[] unmatched = new int[rows.getRowCount()];
+    int count = 0;
+    for (int row = 0; row < unmatched.length; row++) {
+      unmatched[count] = row;
+      count += slots.isPresent(row) ? 0 : 1;
+    }
+    Rows output = rows.select(unmatched, count);
     context.emitRows(0, output.toBatch(), context.getGate().getKeys(LEFT, output));
   }
 
+  /** Emits in bounded batches, however many rows match. */
   private void emitMatches(int input, Rows rows, Slots slots) {
-    slots.prefetchRowLists(1 - input);
-    Matches matches = new Matches(input, rows);
+    JoinSide side = sides[1 - input];
+    matches.count = 0;
     for (int row = 0; row < rows.getRowCount(); row++) {
-      if (slots.isPresent(row) && slots.getObject(row, 1 - input) instanceof RowList stored) {
-        for (int index = 0; index < stored.size(); index++) {
-          stored.copyRow(index, matches.storedSide);
-          matches.addInputRow(row);
-        }
-      } else if (kind != JoinKind.INNER) {
-        for (int column = 0; column < outputColumns[RIGHT].length; column++) {
-          matches.storedSide.getColumn(column).addNull();
-        }
-        matches.storedSide.endRow();
-        matches.addInputRow(row);
+      RowList list = side.findList(slots, row);
+      if (side.hasInlineRow(slots, row)) {
+        addMatch(input, rows, slots, row, JoinSide.INLINE);
+      } else if (list == null && kind != JoinKind.INNER) {
+        addMatch(input, rows, slots, row, JoinSide.MISSING);
+      }
+      for (int index = 0; list != null && index < list.size(); index++) {
+        addMatch(input, rows, slots, row, index);
       }
     }
-    matches.flush();
+    flushMatches(input, rows, slots);
   }
 
-  /** Output under construction, emitted in bounded batches however many rows match. */
-  private final class Matches {
-    private final int input;
-    private final Rows rows;
-    private final BatchBuilder storedSide;
-    private final int[] inputRows = new int[Slots.CHUNK_ROW_COUNT];
-
-    Matches(int input, Rows rows) {
-      this.input = input;
-      this.rows = rows;
-      storedSide = new BatchBuilder(getOutputFields(1 - input).stream().map(Field::type).toList());
+  private void addMatch(int input, Rows rows, Slots slots, int row, int position) {
+    matches.inputRows[matches.count] = row;
+    matches.positions[matches.count++] = position;
+    if (matches.count == Slots.CHUNK_ROW_COUNT) {
+      flushMatches(input, rows, slots);
     }
+  }
 
-    void addInputRow(int row) {
-      inputRows[storedSide.getRowCount() - 1] = row;
-      if (storedSide.getRowCount() == inputRows.length) {
-        flush();
-      }
+  private void flushMatches(int input, Rows rows, Slots slots) {
+    if (matches.count == 0) {
+      return;
     }
+    int[] inputRows = Arrays.copyOf(matches.inputRows, matches.count);
+    matches.count = 0;
+    Rows causes = rows.select(inputRows, inputRows.length);
+    Rows keys = context.getGate().getKeys(input, causes);
+    List<Column> columns =
+        new ArrayList<>(causes.project(outputColumns[input]).toBatch().columns());
+    columns.addAll(
+        input == LEFT ? columns.size() : 0,
+        sides[1 - input].readRows(slots.select(inputRows), keys, matches.positions));
+    context.emitRows(0, new Batch(inputRows.length, columns), keys);
+  }
 
-    void flush() {
-      Batch stored = storedSide.build();
-      Rows causes = rows.select(inputRows, stored.rowCount());
-      List<Column> columns =
-          new ArrayList<>(causes.project(outputColumns[input]).toBatch().columns());
-      columns.addAll(input == LEFT ? columns.size() : 0, stored.columns());
-      context.emitRows(
-          0, new Batch(stored.rowCount(), columns), context.getGate().getKeys(input, causes));
-    }
+  /** Pairs of an input row and the position of a stored row, which are not emitted yet. */
+  private static final class Matches {
+    final int[] inputRows = new int[Slots.CHUNK_ROW_COUNT];
+    final int[] positions = new int[Slots.CHUNK_ROW_COUNT];
+    int count;
   }
 }

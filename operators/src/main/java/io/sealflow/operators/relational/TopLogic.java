@@ -1,8 +1,8 @@
 package io.sealflow.operators.relational;
 
+import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.model.SortKey;
-import io.sealflow.operators.expression.CanonicalOrder;
 import io.sealflow.operators.keyed.OperatorContext;
 import io.sealflow.operators.keyed.OperatorLogic;
 import io.sealflow.operators.row.Rows;
@@ -12,8 +12,8 @@ import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
-import io.sealflow.protocol.batch.Column;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -24,11 +24,14 @@ import java.util.stream.IntStream;
  * {@code order_by} are broken by all fields, so the result does not depend on the input order.
  */
 public final class TopLogic implements OperatorLogic {
+  private static final int MAX_INSERTION_SORT_SIZE = 32;
+
   private final OperatorContext context;
   private final Schema schema;
   private final int limit;
   private final int[] sortColumns;
   private final int[] sortSigns;
+  private final FieldType[] sortTypes;
   private final int rowsObject;
   private final StateLayout.Flag hasCutoff;
   private final PartitionTable table;
@@ -41,6 +44,10 @@ public final class TopLogic implements OperatorLogic {
     schema.getNames().forEach(name -> keys.add(new SortKey(name, false)));
     sortColumns = keys.stream().mapToInt(key -> schema.requireIndex(key.field())).toArray();
     sortSigns = keys.stream().mapToInt(key -> key.descending() ? -1 : 1).toArray();
+    sortTypes =
+        Arrays.stream(sortColumns)
+            .mapToObj(column -> schema.getField(column).type())
+            .toArray(FieldType[]::new);
     StateLayout layout = new StateLayout();
     rowsObject = layout.addRowList("candidates", schema.fields());
     hasCutoff = layout.addFlag("cut to " + limit + " rows");
@@ -81,32 +88,46 @@ public final class TopLogic implements OperatorLogic {
   }
 
   private RowList selectBestRows(RowList candidates) {
-    Batch batch = candidates.toBatch(schema);
-    RowList best = new RowList(schema.size());
-    IntStream.range(0, batch.rowCount())
-        .boxed()
-        .sorted((left, right) -> compareRows(batch, left, right))
-        .limit(limit)
-        .forEachOrdered(row -> best.appendRow(batch, row));
-    return best;
+    return candidates.selectRows(sortRows(candidates), limit);
   }
 
-  private int compareRows(Batch batch, int left, int right) {
+  /** Returns the indexes of {@code rows} in the order of their ranks. */
+  private int[] sortRows(RowList rows) {
+    if (rows.size() > MAX_INSERTION_SORT_SIZE) {
+      return IntStream.range(0, rows.size())
+          .boxed()
+          .sorted((left, right) -> compareRows(rows, left, right))
+          .mapToInt(Integer::intValue)
+          .toArray();
+    }
+    int[] order = new int[rows.size()];
+    for (int row = 1; row < order.length; row++) {
+      int target = row;
+      for (; target > 0 && compareRows(rows, order[target - 1], row) > 0; target--) {
+        order[target] = order[target - 1];
+      }
+      order[target] = row;
+    }
+    return order;
+  }
+
+  private int compareRows(RowList rows, int left, int right) {
     int result = 0;
     for (int key = 0; result == 0 && key < sortColumns.length; key++) {
-      Column column = batch.getColumn(sortColumns[key]);
-      result = sortSigns[key] * CanonicalOrder.compareCells(column, left, column, right);
+      result = sortSigns[key] * rows.compareCells(left, right, sortColumns[key], sortTypes[key]);
     }
     return result;
   }
 
   private void emitRanks(Slots slots) {
     BatchBuilder output = new BatchBuilder(context.getSignature().outputs().getFirst().schema());
+    slots.prefetchRowLists(rowsObject);
     for (int row = 0; row < slots.getCount(); row++) {
-      RowList best = selectBestRows(getRows(slots, row));
-      for (int index = 0; index < best.size(); index++) {
+      RowList candidates = getRows(slots, row);
+      int[] order = sortRows(candidates);
+      for (int index = 0; index < Math.min(limit, order.length); index++) {
         output.getColumn(schema.size()).addLong(index + 1L);
-        best.copyRow(index, output);
+        candidates.copyRow(order[index], output);
         if (output.getRowCount() == Slots.CHUNK_ROW_COUNT) {
           context.emitFinalRows(0, output.build());
         }

@@ -107,9 +107,28 @@ final class ChunkProber {
             store.getPage(slots[row])[store.getOffset(slots[row]) + word] ^ words[row];
       }
     }
+    if (keys.strings().length > 0) {
+      prefetchKeyStrings(rowCount, slots);
+    }
     for (int row = 0; keys.strings().length > 0 && row < rowCount; row++) {
       differences[row] |= store.hasKeyStrings(slots[row], keys, row) ? 0 : 1;
     }
+  }
+
+  /** A stored key is three dependent loads away: its reference, its String, and its characters. */
+  private void prefetchKeyStrings(int rowCount, int[] slots) {
+    int sum = 0;
+    for (int object = store.format.firstKeyObject();
+        object < store.format.objectCount();
+        object++) {
+      for (int row = 0; row < rowCount; row++) {
+        sum += store.getObject(slots[row], object) == null ? 0 : 1;
+      }
+      for (int row = 0; row < rowCount; row++) {
+        sum += store.getObject(slots[row], object) instanceof String text ? text.length() : 0;
+      }
+    }
+    prefetchSink = sum;
   }
 
   private void compareFirstWords(long[] words, int rowCount, int[] slots) {

@@ -11,7 +11,9 @@ import io.sealflow.protocol.batch.ColumnBuilder;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -119,6 +121,68 @@ public final class RowList {
       }
     }
     target.endRow();
+  }
+
+  /**
+   * Returns {@code base}, whose arrays it changes, with another value in each row that has a list:
+   * that of {@code column} in the list's row {@code indexes[row]}.
+   */
+  public static Column overlayCells(
+      Column base, @Nullable RowList[] lists, int[] indexes, int column) {
+    long[] values = base.values();
+    boolean[] nulls = base.nulls();
+    List<String> dictionary = new ArrayList<>(Arrays.asList(base.dictionary()));
+    for (int row = 0; row < lists.length; row++) {
+      RowList list = lists[row];
+      if (list == null) {
+        continue;
+      }
+      int cell = indexes[row] * list.width + column;
+      boolean isNull = list.isNullCell(cell);
+      nulls = nulls == null && isNull ? new boolean[values.length] : nulls;
+      if (nulls != null) {
+        nulls[row] = isNull;
+      }
+      if (isNull || base.type() != FieldType.STRING) {
+        values[row] = isNull ? 0 : list.values[cell];
+      } else {
+        values[row] = dictionary.size();
+        dictionary.add(list.getString(cell));
+      }
+    }
+    return new Column(base.type(), values, nulls, dictionary.toArray(String[]::new));
+  }
+
+  /** Returns a list of the rows at the first {@code count} of {@code indexes}. */
+  public RowList selectRows(int[] indexes, int count) {
+    RowList selected = new RowList(width);
+    selected.size = count;
+    selected.values = new long[2 * count * width];
+    selected.strings = strings == null ? null : new String[selected.values.length];
+    selected.nulls = nulls == null ? null : new boolean[selected.values.length];
+    for (int index = 0; index < count; index++) {
+      int from = indexes[index] * width;
+      System.arraycopy(values, from, selected.values, index * width, width);
+      if (strings != null) {
+        System.arraycopy(strings, from, selected.strings, index * width, width);
+      }
+      if (nulls != null) {
+        System.arraycopy(nulls, from, selected.nulls, index * width, width);
+      }
+    }
+    return selected;
+  }
+
+  /** Compares the values of {@code column} in two stored rows, in canonical order. */
+  public int compareCells(int leftIndex, int rightIndex, int column, FieldType type) {
+    int left = leftIndex * width + column;
+    int right = rightIndex * width + column;
+    if (isNullCell(left) || isNullCell(right)) {
+      return Boolean.compare(isNullCell(right), isNullCell(left));
+    }
+    return type == FieldType.STRING
+        ? CanonicalOrder.compareStrings(getString(left), getString(right))
+        : CanonicalOrder.compareValues(type, values[left], values[right]);
   }
 
   public Batch toBatch(Schema schema) {

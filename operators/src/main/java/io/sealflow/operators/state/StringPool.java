@@ -36,6 +36,10 @@ public final class StringPool {
     return strings.size();
   }
 
+  int size() {
+    return strings.size();
+  }
+
   public String getString(int code) {
     return strings.get(code - 1);
   }

@@ -1,0 +1,128 @@
+package io.sealflow.operators.relational;
+
+import io.sealflow.api.Field;
+import io.sealflow.api.Schema;
+import io.sealflow.operators.row.Rows;
+import io.sealflow.operators.state.InlineRow;
+import io.sealflow.operators.state.RowList;
+import io.sealflow.operators.state.Slots;
+import io.sealflow.operators.state.StateLayout;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.Column;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows that a join stores for one input. Most keys have one row, which is in the slot. Later
+ * rows of a key follow in a list.
+ */
+final class JoinSide {
+  /** Stands for the row in the slot, where other rows have their index in the list. */
+  static final int INLINE = -1;
+
+  /** Stands for a row of nulls. */
+  static final int MISSING = -2;
+
+  private final List<Field> fields;
+
+  /** For each field, its index in the key, or -1. The slot has the key already. */
+  private final int[] keyIndexes;
+
+  private final int[] inlineColumns;
+  private final int listObject;
+  private final InlineRow inlineRow;
+  private final StateLayout.Flag hasInlineRow;
+  private final StateLayout.Flag mayHaveList;
+  private final int[] inlinedRows = new int[Slots.CHUNK_ROW_COUNT];
+
+  /** Creates a side whose {@link RowList} with {@code fields} is {@code listObject}. */
+  JoinSide(StateLayout layout, String name, List<Field> fields, Schema key, int listObject) {
+    this.fields = fields;
+    this.listObject = listObject;
+    keyIndexes = fields.stream().map(Field::name).mapToInt(key::indexOf).toArray();
+    inlineColumns =
+        IntStream.range(0, fields.size()).filter(index -> keyIndexes[index] < 0).toArray();
+    hasInlineRow = layout.addFlag(InlineRow.PREFIX + name);
+    mayHaveList = layout.addFlagSetIfMissing(InlineRow.PREFIX + name + " overflow");
+    inlineRow =
+        new InlineRow(layout, name, Arrays.stream(inlineColumns).mapToObj(fields::get).toList());
+  }
+
+  void appendRows(Slots slots, Batch rows) {
+    int inlinedCount = 0;
+    for (int row = 0; row < rows.rowCount(); row++) {
+      long[] words = slots.getWords(row);
+      int offset = slots.getOffset(row);
+      if (hasInlineRow.isSet(words, offset) || findList(slots, row) != null) {
+        mayHaveList.setIfClear(words, offset);
+        RowList.appendToSlot(slots, listObject, rows, row);
+      } else {
+        hasInlineRow.setIfClear(words, offset);
+        inlinedRows[inlinedCount++] = row;
+      }
+    }
+    inlineRow.writeRows(slots, rows.project(inlineColumns), inlinedRows, inlinedCount);
+  }
+
+  /** Keeps only the last row of each key. */
+  void replaceRows(Slots slots, Batch rows) {
+    for (int row = 0; row < rows.rowCount(); row++) {
+      if (findList(slots, row) != null) {
+        slots.setObject(row, listObject, null);
+      }
+      inlinedRows[row] = row;
+    }
+    slots.setFlag(hasInlineRow);
+    inlineRow.writeRows(slots, rows.project(inlineColumns), inlinedRows, rows.rowCount());
+  }
+
+  boolean hasInlineRow(Slots slots, int row) {
+    return hasInlineRow.isSet(slots.getWords(row), slots.getOffset(row));
+  }
+
+  @Nullable RowList findList(Slots slots, int row) {
+    return mayHaveList.isSet(slots.getWords(row), slots.getOffset(row))
+        ? (RowList) slots.getObject(row, listObject)
+        : null;
+  }
+
+  /** Returns for each of {@code slots} the stored row that {@code positions} names. */
+  List<Column> readRows(Slots slots, Rows keys, int[] positions) {
+    int rowCount = slots.getCount();
+    boolean[] isMissing = null;
+    @Nullable RowList[] lists = null;
+    for (int row = 0; row < rowCount; row++) {
+      if (positions[row] == MISSING) {
+        isMissing = isMissing == null ? new boolean[rowCount] : isMissing;
+        isMissing[row] = true;
+      } else if (positions[row] != INLINE) {
+        lists = lists == null ? new RowList[rowCount] : lists;
+        lists[row] = findList(slots, row);
+      }
+    }
+    List<Column> columns = new ArrayList<>();
+    int inlineIndex = 0;
+    for (int index = 0; index < fields.size(); index++) {
+      if (keyIndexes[index] >= 0) {
+        columns.add(keys.getColumn(keyIndexes[index]));
+        continue;
+      }
+      Column column = inlineRow.readColumn(slots, inlineIndex++);
+      column = lists == null ? column : RowList.overlayCells(column, lists, positions, index);
+      columns.add(isMissing == null ? column : addNulls(column, isMissing));
+    }
+    return columns;
+  }
+
+  /** A slot without a row has the value 0, as a null must. */
+  private static Column addNulls(Column column, boolean[] isMissing) {
+    boolean[] nulls = column.nulls() == null ? isMissing : column.nulls();
+    for (int row = 0; row < isMissing.length; row++) {
+      nulls[row] |= isMissing[row];
+    }
+    return new Column(column.type(), column.values(), nulls, column.dictionary());
+  }
+}
