@@ -32,6 +32,7 @@ final class DeployCommand implements Callable<Integer> {
     Bundle bundle = pipelineOptions.loadBundle(Math.max(1, workerCount / 3));
     Topology topology = new PipelineCompiler().compile(bundle).getTopology();
     try (SealflowClient client = clusterOptions.connect()) {
+      MemoryCheck.checkBundle(client, bundle);
       client.getAdminClient().deploy(bundle, topology).join();
       client.getAdminClient().waitUntilReady(READY_TIMEOUT).join();
     }

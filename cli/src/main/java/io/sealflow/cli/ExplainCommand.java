@@ -73,7 +73,12 @@ final class ExplainCommand implements Callable<Integer> {
       } else {
         Map<String, Object> values = parsePartition(analysis, terms);
         terms.forEach(
-            term -> explainTerm(output, admin, term, new PartitionCondition(term, values)));
+            term ->
+                explainTerm(
+                    output,
+                    admin,
+                    term,
+                    new PartitionCondition(term, findInputTerms(analysis), values)));
       }
       for (ClusterStatus.Alarm alarm : status.alarms()) {
         if (deployment.topology().stages().get(alarm.stage()).components().contains(name)) {
@@ -98,6 +103,15 @@ final class ExplainCommand implements Callable<Integer> {
               .formatted(name, analysis.components().keySet()));
     }
     return stream.terms();
+  }
+
+  private List<SealTerm> findInputTerms(Analysis analysis) {
+    ComponentAnalysis component = analysis.components().get(name);
+    return component == null
+        ? List.of()
+        : component.component().getInputs().stream()
+            .flatMap(input -> analysis.getStream(input.stream()).terms().stream())
+            .toList();
   }
 
   private Map<String, Object> parsePartition(Analysis analysis, List<SealTerm> terms) {

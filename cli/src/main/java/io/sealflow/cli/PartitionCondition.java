@@ -19,9 +19,29 @@ final class PartitionCondition {
   private final SealTerm term;
   private final Map<String, Object> values;
 
-  PartitionCondition(SealTerm term, Map<String, Object> values) {
+  /** The time fields that {@code values} names. */
+  private final List<TimeField> namedTimes;
+
+  /**
+   * Under prefix release {@code term} has only the {@code order_by} field. A window of the
+   * partition is then looked up in {@code inputTerms}, the terms of the component's inputs.
+   */
+  PartitionCondition(SealTerm term, List<SealTerm> inputTerms, Map<String, Object> values) {
     this.term = term;
     this.values = values;
+    namedTimes =
+        Stream.concat(
+                Stream.of(term),
+                inputTerms.stream()
+                    .filter(other -> term.isTimed() && other.source().equals(term.source())))
+            .map(
+                each ->
+                    each.timeFields().stream()
+                        .filter(field -> values.containsKey(field.name()))
+                        .toList())
+            .filter(fields -> !fields.isEmpty())
+            .findFirst()
+            .orElse(List.of());
   }
 
   /** Parses {@code assignments}, which may name only {@code allowedFields}. */
@@ -68,14 +88,13 @@ final class PartitionCondition {
 
   /** Returns whether the term is timed and the values name no time. */
   boolean lacksTime() {
-    return term.isTimed()
-        && term.timeFields().stream().map(TimeField::name).noneMatch(values::containsKey);
+    return term.isTimed() && namedTimes.isEmpty();
   }
 
   /** Returns the least sealed time that closes the partition. */
   long getRequiredTime() {
     long time = SealMap.CLOSED;
-    for (TimeField field : term.timeFields()) {
+    for (TimeField field : namedTimes) {
       if (values.get(field.name()) instanceof Long value) {
         time = Math.min(time, field.findClosingTime(value));
       }

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealflow.node.HostNodes;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.transport.ClusterFile;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,6 +42,34 @@ class ClusterCommandTest {
     Result status = runCommand("cluster", "status");
     assertThat(status.exitStatus()).isEqualTo(ExitStatus.CLUSTER_FAILURE);
     assertThat(status.error()).startsWith("error: the cluster is unreachable").hasLineCount(1);
+  }
+
+  @Test
+  void deployRefusesALookupTableThatANodeCannotHold() throws IOException {
+    Files.write(
+        directory.resolve("table.csv"),
+        IntStream.range(-1, 1_000_000)
+            .mapToObj(key -> key < 0 ? "key,name" : key + ",name " + key)
+            .toList());
+    Path pipeline =
+        Files.writeString(
+            directory.resolve("pipeline.yaml"),
+            """
+            pipeline: names
+            sources: {events: {fields: {key: int64}}}
+            components: {named: {type: lookup, input: events, table: table.csv, fields: {key: int64, name: string}, on: [key]}}
+            sinks: [named]
+            """);
+    try {
+      runCommand("cluster", "start", "--controllers=1", "--gateways=0", "--setting=memory=192MiB");
+
+      assertThat(runCommand("deploy", pipeline.toString()).error())
+          .contains("Raise the setting 'memory'");
+      assertThat(runCommand("cluster", "status").output())
+          .contains("No pipeline is deployed", "healthy");
+    } finally {
+      runCommand("cluster", "stop");
+    }
   }
 
   @Test

@@ -18,6 +18,7 @@ import io.sealflow.protocol.control.AdminRequests.UploadChunk;
 import io.sealflow.protocol.control.BlockedLogs;
 import io.sealflow.protocol.control.ClusterStatus;
 import io.sealflow.protocol.control.ControlException;
+import io.sealflow.protocol.control.HealthRequests;
 import io.sealflow.protocol.control.ProducerRequests;
 import io.sealflow.protocol.control.SealExplanation;
 import io.sealflow.protocol.control.StallRequests;
@@ -161,6 +162,11 @@ public final class AdminClient {
     return sendCall(new ExplainSeal(source, key, before));
   }
 
+  /** Returns the producers of {@code source}, and the time before which all its keys are closed. */
+  public CompletableFuture<SealExplanation> explainSource(String source, Duration timeout) {
+    return sendCall(new ExplainSeal(source, null, SealMap.CLOSED), timeout);
+  }
+
   /** Describes a producer name without opening a session or adding it to the producer set. */
   public CompletableFuture<ProducerRequests.ProducerDescription> describeProducer(
       String source, String producer) {
@@ -202,6 +208,12 @@ public final class AdminClient {
   /** Returns the sources and stages that make no progress, each with its cause and remedy. */
   public CompletableFuture<List<StallRequests.Stall>> getStalls() {
     return sendCall(new StallRequests.GetStalls()).thenApply(StallRequests.Stalls::stalls);
+  }
+
+  /** Returns everything that needs an operator, the most severe first. */
+  public CompletableFuture<List<HealthRequests.Problem>> getProblems(Duration timeout) {
+    return sendCall(new HealthRequests.GetProblems(), timeout)
+        .thenApply(HealthRequests.Problems::problems);
   }
 
   public CompletableFuture<BlockedLogs> getBlockedLogs() {

@@ -79,8 +79,16 @@ public final class SealflowClient implements AutoCloseable {
     return connect(ClusterFile.read(clusterPath), Credential.read(credentialFile));
   }
 
-  /** Waits until a node has accepted {@code credential}, or throws {@code ClusterException}. */
+  /**
+   * Waits until a controller has accepted {@code credential}, or throws {@code ClusterException}.
+   */
   public static SealflowClient connect(ClusterFile cluster, Credential credential) {
+    return connect(cluster, credential, cluster.getNodeIds(NodeRole.CONTROLLER));
+  }
+
+  /** Waits until one of {@code nodeIds} has accepted {@code credential}. */
+  public static SealflowClient connect(
+      ClusterFile cluster, Credential credential, List<Integer> nodeIds) {
     CompletableFuture<Throwable> failure = new CompletableFuture<>();
     NettyEventLoop loop = new NettyEventLoop("sealflow-client", failure::complete);
     NettyNetwork network = NettyNetwork.createClient(loop, cluster, credential);
@@ -93,7 +101,6 @@ public final class SealflowClient implements AutoCloseable {
             cause ->
                 client.notifyClosed(
                     new ClusterException("the client has failed: " + cause, cause)));
-    List<Integer> nodeIds = cluster.getNodeIds(NodeRole.CONTROLLER);
     try {
       network.connectToAny(nodeIds, CONNECT_TIMEOUT).join();
     } catch (CompletionException exception) {

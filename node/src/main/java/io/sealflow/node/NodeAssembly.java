@@ -113,6 +113,7 @@ public final class NodeAssembly {
     if (journal != null && hasRole(NodeRole.INGEST)) {
       ingest = new IngestRole(context, getMetadata(), agent.getControllerClient(), journal);
       agent.setProgressProvider(ingest);
+      agent.setEventRates(ingest::getEventRates);
       agent.setIngestLoadSource(ingest::pollLoad);
     }
     if (hasRole(NodeRole.WORKER) || hasRole(NodeRole.SEQUENCER)) {

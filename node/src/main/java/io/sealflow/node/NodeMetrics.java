@@ -9,18 +9,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.DoubleConsumer;
 import java.util.stream.Collectors;
 
 /** A node's metrics in the Prometheus text format. It belongs to the event loop. */
 final class NodeMetrics implements Metrics {
-  private static final String BUCKET_SUFFIX = "_bucket";
-
+  private final Histograms histograms = new Histograms();
   private final List<Consumer<Samples>> collectors =
       new ArrayList<>(List.of(NodeMetrics::collectProcessMetrics));
 
   @Override
   public void addCollector(Consumer<Samples> collector) {
     collectors.add(collector);
+  }
+
+  @Override
+  public DoubleConsumer getHistogram(String name, Map<String, String> labels) {
+    return histograms.getRecorder(name, labels);
   }
 
   String renderText() {
@@ -31,11 +36,11 @@ final class NodeMetrics implements Metrics {
                 .computeIfAbsent(name, NodeMetrics::createHeader)
                 .append(name + formatLabels(labels) + " " + formatValue(value) + "\n");
     collectors.forEach(collector -> collector.accept(samples));
-    return String.join("", families.values());
+    return String.join("", families.values()) + histograms.renderText();
   }
 
   private static StringBuilder createHeader(String name) {
-    boolean isCounter = name.endsWith("_total") || name.endsWith(BUCKET_SUFFIX);
+    boolean isCounter = name.endsWith("_total");
     return new StringBuilder("# TYPE " + name + (isCounter ? " counter\n" : " gauge\n"));
   }
 
@@ -53,6 +58,9 @@ final class NodeMetrics implements Metrics {
   }
 
   private static String formatValue(double value) {
+    if (value == Double.POSITIVE_INFINITY) {
+      return "+Inf";
+    }
     return value == (double) (long) value ? Long.toString((long) value) : Double.toString(value);
   }
 

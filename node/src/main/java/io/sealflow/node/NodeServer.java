@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.ExecutorService;
@@ -131,7 +132,7 @@ public final class NodeServer {
       httpServer.createContext(
           "/",
           new GatewayHandler(
-              () -> SealflowClient.connect(cluster, credential),
+              () -> SealflowClient.connect(cluster, credential, List.of(node.id())),
               bundle -> Bundles.analyze(ReleasedBundles.addMissingPlan(bundle))));
     }
     if (node.roles().contains(NodeRole.WORKER)) {

@@ -45,7 +45,9 @@ class StatusPageTest {
 
       browser.openPage(url);
       waitForText(browser, "2 of 2 producers");
-      assertThat(browser.evaluate("document.querySelectorAll('.node').length")).isEqualTo("4");
+      waitForText(browser, "connected but not sealing");
+      browser.evaluate(
+          "window.link = document.querySelector('#sinks a'); getSelection().selectAllChildren(link)");
 
       sealBefore(fast, "2026-01-01T12:30:00Z");
       sealBefore(slow, "2026-01-01T10:20:00Z");
@@ -60,13 +62,25 @@ class StatusPageTest {
       sealBefore(slow, "2026-01-01T12:10:00Z");
       waitForText(
           browser, "hour = 2026-01-01T12:00:00Z\tcard_events\t2026-01-01T13:00:00Z\t2 of 2");
+      assertThat(browser.evaluate("link.isConnected && String(getSelection())"))
+          .isEqualTo("hourly_totals");
       browser.evaluate("location.hash = 'approved'");
       waitForText(browser, "No window of approved waits");
+
+      assertThat(
+              new GatewayClient(
+                      cluster.getNodes(NodeRole.GATEWAY).getFirst(),
+                      directory.resolve("credentials/admin.pem"))
+                  .get("/report")
+                  .body())
+          .contains("<svg id=\"graph\">");
 
       cluster.kill(pipeline.getNodeIds(NodeRole.WORKER).getFirst());
       waitForText(browser, "worker-1 is down");
       cluster.kill(pipeline.getNodeIds(NodeRole.GATEWAY).getFirst());
       waitForText(browser, "The status is out of date: no gateway answers");
+      assertThat(browser.evaluate("document.getElementById('state').innerText"))
+          .isEqualTo("unknown");
     }
   }
 
@@ -90,7 +104,7 @@ class StatusPageTest {
   }
 
   private static String readPanel(Browser browser) throws Exception {
-    return browser.evaluate("document.getElementById('live')?.innerText");
+    return browser.evaluate("document.body?.innerText");
   }
 
   private static void waitForText(Browser browser, String text) throws Exception {

@@ -15,14 +15,8 @@ public final class HtmlReport {
   private HtmlReport() {}
 
   public static String render(Report report) {
-    return render(report, "");
-  }
-
-  /** Appends the trusted markup {@code extension}, whose scripts may use those of the report. */
-  public static String render(Report report, String extension) {
     // The data comes last, so that no text of the pipeline file is taken for a placeholder.
     return readResource("report.html")
-        .replace("<!--EXTENSION-->", extension)
         .replace("/*STYLE*/", readResource("report.css"))
         .replace("/*SCRIPT*/", readResource("report.js"))
         .replace(

@@ -17,6 +17,7 @@ import io.sealflow.protocol.env.Metrics;
 import io.sealflow.protocol.env.Network;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.env.Peer;
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.ProducerProgress;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.MetadataScope;
@@ -58,6 +59,7 @@ public final class NodeAgent {
   private ProgressReporter progressReporter;
   private ShardReporter shardReporter;
   private @Nullable Consumer<NodeReport> localLeader;
+  private Supplier<Map<LogId, Double>> eventRates = Map::of;
   private BooleanSupplier isRepairing = () -> !isReady();
 
   public NodeAgent(NodeContext context, List<Integer> controllerIds) {
@@ -110,6 +112,10 @@ public final class NodeAgent {
   /** Sets the source of the ingest role's load since its previous call. */
   public void setIngestLoadSource(Supplier<NodeLoad.Ingest> source) {
     ingestLoadSource = source;
+  }
+
+  public void setEventRates(Supplier<Map<LogId, Double>> rates) {
+    eventRates = rates;
   }
 
   /** Reports the shards of the node's worker role. Called at most once. */
@@ -226,7 +232,9 @@ public final class NodeAgent {
             query.queryId(),
             shardReporter.getShardStatuses(),
             progressReporter.getLogStatuses(),
-            isRepairing.getAsBoolean()));
+            isRepairing.getAsBoolean(),
+            eventRates.get(),
+            Runtime.getRuntime().maxMemory()));
   }
 
   private void collectMetrics(Metrics.Samples samples) {

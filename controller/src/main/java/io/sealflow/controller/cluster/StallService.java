@@ -6,6 +6,7 @@ import static io.sealflow.protocol.control.StallRequests.STALL_TIME;
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.seal.SourceStalls;
 import io.sealflow.protocol.call.Done;
+import io.sealflow.protocol.control.HealthRequests.Problem;
 import io.sealflow.protocol.control.StallRequests.GetStalls;
 import io.sealflow.protocol.control.StallRequests.ReportStalledShards;
 import io.sealflow.protocol.control.StallRequests.Stall;
@@ -55,6 +56,11 @@ public final class StallService {
     context
         .getMetrics()
         .addCollector(samples -> samples.add("sealflow_stalls", Map.of(), findStalls().size()));
+    context
+        .getProblems()
+        .addFinder(
+            Problem.Kind.STALL,
+            () -> findStalls().stream().map(stall -> stall.cause() + " " + stall.remedy()));
     context.getLoop().scheduleRepeating(REPORT_PERIOD, this::logNewStalls);
   }
 

@@ -1,10 +1,13 @@
 package io.sealflow.controller.cluster;
 
+import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.controller.leader.LeaderContext;
+import io.sealflow.controller.leader.ProblemRegistry;
 import io.sealflow.controller.seal.SealProgress;
 import io.sealflow.controller.shard.ShardReports;
 import io.sealflow.protocol.control.AdminRequests.GetClusterStatus;
 import io.sealflow.protocol.control.ClusterStatus;
+import io.sealflow.protocol.control.HealthRequests.Problem;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ClusterMetadata;
@@ -37,6 +40,42 @@ public final class StatusService {
     this.shardReports = shardReports;
     metadata = context.getMetadata();
     context.setCallHandler(GetClusterStatus.class, (_, call) -> call.reply(createStatus()));
+    ProblemRegistry problems = context.getProblems();
+    problems.addFinder(Problem.Kind.NODE_DOWN, this::describeAbsentNodes);
+    problems.addFinder(
+        Problem.Kind.SHARD_STOPPED,
+        () -> shardReports.getAlarms().stream().map(StatusService::describeAlarm));
+    problems.addFinder(Problem.Kind.STALL, this::describeMissingQuorum);
+    problems.startServing(context);
+  }
+
+  private Stream<String> describeAbsentNodes() {
+    return Stream.concat(
+        metadata.getNodes().stream()
+            .filter(node -> !node.live() && !node.draining())
+            .map(node -> node.spec().name())
+            .map(
+                name ->
+                    "Node %s is down. Reconnect it, or run 'sealflow cluster start --node %1$s' on its host."
+                        .formatted(name)),
+        declaredNodes.stream()
+            .filter(node -> metadata.getNode(node.id()) == null)
+            .map(
+                node ->
+                    node.name()
+                        + " has never joined. Start it, or remove it from the cluster file."));
+  }
+
+  private Stream<String> describeMissingQuorum() {
+    long liveCount = metadata.getNodes().stream().filter(node -> node.live() && node.hasRole(NodeRole.INGEST)).count();
+    return liveCount >= ShardPlacement.QUORUM
+        ? Stream.empty()
+        : Stream.of("No event can be saved, because that takes two ingest nodes. Start those that are down.");
+  }
+
+  private static String describeAlarm(ClusterStatus.Alarm alarm) {
+    return "Alarm on node %d, stage %d, shard %d: %s"
+        .formatted(alarm.nodeId(), alarm.stage(), alarm.shard(), alarm.message());
   }
 
   private ClusterStatus createStatus() {

@@ -35,6 +35,8 @@ public interface LeaderContext {
 
   MetadataStore getStore();
 
+  ProblemRegistry getProblems();
+
   NodeLoads getLoads();
 
   NodeOutages getOutages();

@@ -37,6 +37,7 @@ public final class LeaderTerm implements LeaderContext, MetadataStore {
   private final NodeLoads loads;
   private final NodeOutages outages;
   private final CallDispatcher dispatcher = new CallDispatcher();
+  private final ProblemRegistry problems = new ProblemRegistry();
   private final Map<Long, Consumer<Boolean>> commitListeners = new HashMap<>();
   private final List<Consumer<MetadataChange>> metadataListeners = new ArrayList<>();
   private final List<Consumer<Metrics.Samples>> collectors = new ArrayList<>();
@@ -102,6 +103,11 @@ public final class LeaderTerm implements LeaderContext, MetadataStore {
   @Override
   public NodeOutages getOutages() {
     return outages;
+  }
+
+  @Override
+  public ProblemRegistry getProblems() {
+    return problems;
   }
 
   @Override

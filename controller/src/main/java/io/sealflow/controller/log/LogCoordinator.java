@@ -9,6 +9,7 @@ import io.sealflow.protocol.control.AdminRequests.AcceptLoss;
 import io.sealflow.protocol.control.AdminRequests.GetBlockedLogs;
 import io.sealflow.protocol.control.BlockedLogs;
 import io.sealflow.protocol.control.ControlException;
+import io.sealflow.protocol.control.HealthRequests.Problem;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogMessages;
@@ -76,6 +77,15 @@ public final class LogCoordinator implements LogCloser {
   private void setHandlers() {
     context.setCallHandler(LogRequests.JoinSource.class, this::handleJoin);
     context.setCallHandler(GetBlockedLogs.class, (_, call) -> call.reply(findBlockedLogs()));
+    context
+        .getProblems()
+        .addFinder(
+            Problem.Kind.LOG_BLOCKED,
+            () ->
+                findBlockedLogs().logs().stream()
+                    .map(
+                        blocked ->
+                            "Log %s is blocked: %s".formatted(blocked.log(), blocked.reason())));
     context.setCallHandler(
         AcceptLoss.class, (request, call) -> getLossTolerantLog(request.log()).acceptLoss(call));
     context.setCallHandler(

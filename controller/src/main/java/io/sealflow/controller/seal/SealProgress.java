@@ -228,10 +228,12 @@ public final class SealProgress {
             Math.max(
                 producer.getSealedRegion().getMinTime(),
                 metadata.getClosure(source.getIndex()).region().getMinTime());
-        if (sealedTime != SealMap.OPEN) {
-          long lagMillis = sealedTime >= wallClockMillis ? 0 : wallClockMillis - sealedTime;
-          samples.add("sealflow_producer_seal_lag_seconds", labels, lagMillis / 1e3);
-        }
+        // A producer that has never sealed holds every window open.
+        double lagSeconds =
+            sealedTime == SealMap.OPEN
+                ? Double.POSITIVE_INFINITY
+                : Math.max(0, wallClockMillis - (double) sealedTime) / 1e3;
+        samples.add("sealflow_producer_seal_lag_seconds", labels, lagSeconds);
       }
     }
   }

@@ -2,6 +2,7 @@ package io.sealflow.controller.shard;
 
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.leader.TopologyLookup;
+import io.sealflow.protocol.control.HealthRequests.Problem;
 import io.sealflow.protocol.control.StorageRequests.GetStorageAlarms;
 import io.sealflow.protocol.control.StorageRequests.ReportFullJournal;
 import io.sealflow.protocol.control.StorageRequests.RetainedBytes;
@@ -48,6 +49,9 @@ public final class StorageAlarmService {
           call.reply(new StorageAlarms(List.of(alarm.message())));
         });
     context.setCallHandler(GetStorageAlarms.class, (_, call) -> call.reply(collectAlarms()));
+    context
+        .getProblems()
+        .addFinder(Problem.Kind.JOURNAL_FULL, () -> collectAlarms().messages().stream());
   }
 
   private StorageAlarms collectAlarms() {
@@ -95,8 +99,10 @@ public final class StorageAlarmService {
   }
 
   private String describeRetention(int index, Sink sink) {
+    List<SinkSubscription> subscriptions =
+        metadata.getRecords(RecordKey.Kind.SUBSCRIPTION, index, SinkSubscription.class);
     SinkSubscription slowest =
-        metadata.getRecords(RecordKey.Kind.SUBSCRIPTION, index, SinkSubscription.class).stream()
+        subscriptions.stream()
             .min(
                 Comparator.comparingLong(
                     subscription ->
@@ -106,6 +112,11 @@ public final class StorageAlarmService {
         sink.retentionMillis() == Sink.UNTIL_CONSUMED
             ? ""
             : ", and keeps records for its retention of " + sink.retentionMillis() + " ms";
+    // Without any subscription, such a sink keeps everything.
+    if (slowest != null && subscriptions.size() == 1 && retention.isEmpty()) {
+      return ". Its only subscription is '%s': continue it, or run 'sealflow consume %s --subscription %1$s', which frees the records that it prints."
+          .formatted(slowest.name(), sink.name());
+    }
     if (slowest != null) {
       return "%s. Its slowest subscription is '%s': continue it, or run 'sealflow consume %s --subscription %2$s --unsubscribe'."
           .formatted(retention, slowest.name(), sink.name());

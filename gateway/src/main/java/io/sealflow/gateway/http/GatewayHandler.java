@@ -109,12 +109,13 @@ public final class GatewayHandler implements HttpHandler {
       SealflowClient client = connector.get();
       ProducerEndpoints producers = new ProducerEndpoints(client);
       SinkEndpoints sinks = new SinkEndpoints(client);
-      StatusEndpoints status = new StatusEndpoints(client.getAdminClient(), analyzer);
+      StatusEndpoints status = new StatusEndpoints(client, analyzer);
       routes =
           List.of(
               new Route("GET", "/", List.of(), (request, _, _) -> status.sendPage(request)),
               new Route(
                   "GET", "/v1/status", List.of(), (request, _, _) -> status.sendStatus(request)),
+              new Route("GET", "/report", List.of(), (request, _, _) -> status.sendReport(request)),
               new Route("GET", PRODUCER, List.of(), producers::describeProducer),
               new Route("PUT", PRODUCER, List.of(), producers::openSession),
               new Route(

@@ -1,104 +1,149 @@
 package io.sealflow.gateway.http;
 
 import static io.sealflow.gateway.http.ProducerEndpoints.formatSealedTime;
+import static java.util.Objects.requireNonNull;
 
 import io.sealflow.analyzer.Analysis;
 import io.sealflow.analyzer.ComponentAnalysis;
+import io.sealflow.client.health.ClusterHealth;
 import io.sealflow.model.SealTerm;
 import io.sealflow.protocol.control.ClusterStatus;
 import io.sealflow.protocol.control.SealExplanation;
-import io.sealflow.protocol.control.SealExplanation.ProducerStatus;
-import io.sealflow.protocol.metadata.ProducerRecord;
-import io.sealflow.protocol.seal.SealMap;
-import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The body of {@code GET /v1/status}. */
-record LiveStatus(List<Node> nodes, List<String> alarms, List<OpenWindow> openWindows) {
-  private static final int MAX_LISTED_PRODUCERS = 5;
+/**
+ * The body of {@code GET /v1/status}.
+ *
+ * @param pipeline null before a deployment, and while no controller leads
+ * @param alarms the messages of the stopped shard replicas, which {@code problems} has too
+ */
+record LiveStatus(
+    String state,
+    @Nullable String pipeline,
+    List<Problem> problems,
+    List<Node> nodes,
+    List<String> alarms,
+    List<Source> sources,
+    List<Sink> sinks,
+    List<OpenWindow> openWindows) {
+  record Problem(String kind, String message) {}
 
-  record Node(String name, boolean live) {}
+  record Node(String name, boolean live, String state, String zone, boolean leader) {}
+
+  record Source(
+      String name,
+      double eventsPerSecond,
+      @Nullable String closedBefore,
+      @Nullable Long sealLagMillis) {}
 
   /**
-   * The oldest window of a component that one source leaves open for some key.
+   * A sink, with the state of everything that leads to it.
    *
-   * @param field null if the source's seal has no time field
-   * @param start null if {@code field} is, or if nothing has closed
-   * @param requiredSeal the time that every member must seal; null if nothing has closed
-   * @param awaited the members that have sealed least; if none is behind, the expired producers
+   * @param components its own component and all upstream ones
+   * @param stoppedStages those that run one of them and have a shard that commits nothing
    */
-  record OpenWindow(
-      String component,
-      String source,
-      @Nullable String field,
-      @Nullable String start,
-      @Nullable String requiredSeal,
-      int memberCount,
-      int awaitedCount,
-      List<AwaitedProducer> awaited) {}
+  record Sink(String name, List<String> components, long lagSteps, List<String> stoppedStages) {}
 
-  /** {@code millisSinceContact} is -1 for a producer that has not connected. */
-  record AwaitedProducer(
-      String name, boolean expired, String sealedBefore, long millisSinceContact) {}
-
-  static LiveStatus create(
-      ClusterStatus cluster, Analysis analysis, Map<String, SealExplanation> sources) {
-    List<Node> nodes = new ArrayList<>();
-    cluster
-        .nodes()
-        .forEach(node -> nodes.add(new Node(node.record().spec().name(), node.record().live())));
-    cluster.missingNodes().forEach(name -> nodes.add(new Node(name, false)));
-    List<OpenWindow> windows = new ArrayList<>();
-    for (ComponentAnalysis component : analysis.components().values()) {
-      for (SealTerm term : component.getAwaitedTerms()) {
-        SealExplanation source = Objects.requireNonNull(sources.get(term.source()));
-        if (!source.closed()) {
-          windows.add(describeWindow(component.getName(), term, source));
-        }
-      }
-    }
+  static LiveStatus create(ClusterHealth health, @Nullable Analysis analysis) {
+    ClusterStatus status = health.status();
     return new LiveStatus(
-        nodes,
-        cluster.alarms().stream().map(ClusterStatus.Alarm::message).distinct().toList(),
-        windows.stream().distinct().toList());
+        formatConstant(health.getState()),
+        analysis == null ? null : analysis.pipeline().name(),
+        health.problems().stream()
+            .map(problem -> new Problem(formatConstant(problem.kind()), problem.message()))
+            .toList(),
+        health.nodes().stream().map(node -> describeNode(node, status)).toList(),
+        status == null
+            ? List.of()
+            : status.alarms().stream().map(ClusterStatus.Alarm::message).distinct().toList(),
+        health.sources().stream().map(LiveStatus::describeSource).toList(),
+        analysis == null
+            ? List.of()
+            : analysis.pipeline().sinks().stream()
+                .map(sink -> describeSink(sink.stream(), analysis, health))
+                .toList(),
+        analysis == null ? List.of() : findOpenWindows(analysis, health));
   }
 
-  private static OpenWindow describeWindow(
-      String component, SealTerm term, SealExplanation source) {
-    long closedBefore = source.closedBefore();
-    long required = term.isTimed() ? term.getNextRequiredTime(closedBefore) : SealMap.CLOSED;
-    SealTerm.TimeField field = term.isTimed() ? term.timeFields().getFirst() : null;
-    List<ProducerStatus> members = source.getProducers(ProducerRecord.State.MEMBER);
-    List<ProducerStatus> behind =
-        members.stream().filter(member -> member.sealedBefore() < required).toList();
-    List<ProducerStatus> awaited =
-        behind.isEmpty() ? source.getProducers(ProducerRecord.State.EXPIRED) : behind;
-    return new OpenWindow(
-        component,
-        term.source(),
-        field == null ? null : field.name(),
-        field == null || closedBefore == SealMap.OPEN
-            ? null
-            : formatSealedTime(field.closing().apply(closedBefore)),
-        required == SealMap.OPEN + 1 ? null : formatSealedTime(required),
-        members.size(),
-        awaited.size(),
-        awaited.stream()
-            .sorted(Comparator.comparingLong(ProducerStatus::sealedBefore))
-            .limit(MAX_LISTED_PRODUCERS)
-            .map(LiveStatus::describeProducer)
+  private static Node describeNode(ClusterHealth.Node node, @Nullable ClusterStatus status) {
+    boolean isLive =
+        status == null
+            ? node.state() == ClusterHealth.NodeState.RUNNING
+            : status.nodes().stream()
+                .map(ClusterStatus.Node::record)
+                .anyMatch(record -> record.live() && record.spec().id() == node.spec().id());
+    return new Node(
+        node.spec().name(),
+        isLive,
+        formatConstant(node.state()),
+        node.spec().zone(),
+        node.isLeader());
+  }
+
+  private static Source describeSource(ClusterHealth.SourceProgress source) {
+    SealExplanation seal = source.seal();
+    return new Source(
+        source.name(),
+        source.eventsPerSecond(),
+        seal == null ? null : formatSealedTime(seal.closedBefore()),
+        source.sealLagMillis());
+  }
+
+  private static Sink describeSink(String stream, Analysis analysis, ClusterHealth health) {
+    Set<String> components = new LinkedHashSet<>();
+    Queue<String> streams = new ArrayDeque<>(List.of(stream));
+    while (!streams.isEmpty()) {
+      String component = analysis.getStream(streams.remove()).component();
+      if (component != null && components.add(component)) {
+        requireNonNull(analysis.components().get(component))
+            .component()
+            .getInputs()
+            .forEach(input -> streams.add(input.stream()));
+      }
+    }
+    List<ClusterHealth.StageProgress> stages =
+        health.stages().stream()
+            .filter(stage -> stage.components().stream().anyMatch(components::contains))
+            .toList();
+    return new Sink(
+        stream,
+        List.copyOf(components),
+        stages.stream().mapToLong(ClusterHealth.StageProgress::lagSteps).max().orElse(0),
+        stages.stream()
+            .filter(ClusterHealth.StageProgress::isStopped)
+            .map(ClusterHealth.StageProgress::name)
             .toList());
   }
 
-  private static AwaitedProducer describeProducer(ProducerStatus producer) {
-    return new AwaitedProducer(
-        producer.name(),
-        producer.state() == ProducerRecord.State.EXPIRED,
-        formatSealedTime(producer.sealedBefore()),
-        producer.millisSinceContact());
+  private static List<OpenWindow> findOpenWindows(Analysis analysis, ClusterHealth health) {
+    Map<String, SealExplanation> openSources = new HashMap<>();
+    for (ClusterHealth.SourceProgress source : health.sources()) {
+      SealExplanation seal = source.seal();
+      if (seal != null && !seal.closed()) {
+        openSources.put(source.name(), seal);
+      }
+    }
+    Set<OpenWindow> windows = new LinkedHashSet<>();
+    for (ComponentAnalysis component : analysis.components().values()) {
+      for (SealTerm term : component.getAwaitedTerms()) {
+        SealExplanation seal = openSources.get(term.source());
+        if (seal != null) {
+          windows.add(OpenWindow.create(component.getName(), term, seal));
+        }
+      }
+    }
+    return List.copyOf(windows);
+  }
+
+  private static String formatConstant(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
   }
 }

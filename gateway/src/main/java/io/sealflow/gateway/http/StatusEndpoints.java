@@ -1,65 +1,75 @@
 package io.sealflow.gateway.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.sealflow.analyzer.Analysis;
 import io.sealflow.analyzer.report.HtmlReport;
 import io.sealflow.analyzer.report.Report;
 import io.sealflow.client.AdminClient;
+import io.sealflow.client.SealflowClient;
+import io.sealflow.client.health.ClusterHealth;
+import io.sealflow.client.health.HealthCheck;
 import io.sealflow.protocol.control.ClusterStatus;
-import io.sealflow.protocol.control.SealExplanation;
 import io.sealflow.protocol.metadata.Deployment;
-import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.Bundle;
-import io.sealflow.protocol.topology.Source;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Serves the status page, which is the analyzer's report with a panel, and the panel's data. */
+/** Serves the status page, its data, and the analyzer's report of the deployed pipeline. */
 final class StatusEndpoints {
-  private final AdminClient admin;
-  private final Function<Bundle, Analysis> analyzer;
-  private @Nullable Analysis analysis;
-  private String analyzedFingerprint = "";
+  private static final String HTML = "text/html; charset=utf-8";
 
-  StatusEndpoints(AdminClient admin, Function<Bundle, Analysis> analyzer) {
-    this.admin = admin;
+  private record Analyzed(String fingerprint, Analysis analysis) {}
+
+  private final AdminClient admin;
+  private final HealthCheck healthCheck;
+  private final Function<Bundle, Analysis> analyzer;
+  private @Nullable Analyzed analyzed;
+
+  StatusEndpoints(SealflowClient client, Function<Bundle, Analysis> analyzer) {
+    admin = client.getAdminClient();
+    healthCheck = new HealthCheck(client);
     this.analyzer = analyzer;
   }
 
+  /** The page is static, so it loads in every state of the cluster. */
   void sendPage(Request request) throws IOException {
     request.requireConsumerRole();
+    String page = readResource("status.html").replace("/*SCRIPT*/", readResource("status.js"));
+    request.sendBytes(200, HTML, page.getBytes(UTF_8));
+  }
+
+  void sendReport(Request request) throws IOException {
+    request.requireConsumerRole();
     Report report = new Report(getAnalysis(admin.getStatus().join().requireDeployment()), Map.of());
-    try (InputStream panel =
-        Objects.requireNonNull(StatusEndpoints.class.getResourceAsStream("status-panel.html"))) {
-      String page = HtmlReport.render(report, new String(panel.readAllBytes(), UTF_8));
-      request.sendBytes(200, "text/html; charset=utf-8", page.getBytes(UTF_8));
-    }
+    request.sendBytes(200, HTML, HtmlReport.render(report).getBytes(UTF_8));
   }
 
   void sendStatus(Request request) throws IOException {
     request.requireConsumerRole();
-    ClusterStatus cluster = admin.getStatus().join();
-    Deployment deployment = cluster.requireDeployment();
-    Map<String, SealExplanation> sources = new LinkedHashMap<>();
-    for (Source source : deployment.topology().sources()) {
-      if (source.seal() != null) {
-        sources.put(source.name(), admin.explainSeal(source.name(), null, SealMap.CLOSED).join());
-      }
-    }
-    request.sendJson(200, LiveStatus.create(cluster, getAnalysis(deployment), sources));
+    ClusterHealth health = healthCheck.queryHealth();
+    ClusterStatus status = health.status();
+    Deployment deployment = status == null ? null : status.deployment();
+    request.sendJson(
+        200, LiveStatus.create(health, deployment == null ? null : getAnalysis(deployment)));
   }
 
   private synchronized Analysis getAnalysis(Deployment deployment) {
-    if (analysis == null || !deployment.fingerprint().equals(analyzedFingerprint)) {
-      analysis = analyzer.apply(admin.downloadBundle(deployment).join());
-      analyzedFingerprint = deployment.fingerprint();
+    if (analyzed == null || !analyzed.fingerprint.equals(deployment.fingerprint())) {
+      analyzed =
+          new Analyzed(
+              deployment.fingerprint(), analyzer.apply(admin.downloadBundle(deployment).join()));
     }
-    return analysis;
+    return analyzed.analysis;
+  }
+
+  private static String readResource(String name) throws IOException {
+    try (InputStream input = requireNonNull(StatusEndpoints.class.getResourceAsStream(name))) {
+      return new String(input.readAllBytes(), UTF_8);
+    }
   }
 }

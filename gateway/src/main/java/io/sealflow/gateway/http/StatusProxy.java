@@ -14,6 +14,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Executors;
 
@@ -22,7 +23,7 @@ import java.util.concurrent.Executors;
  * nor the cluster's authority. It listens on loopback, below a random path that acts as a password.
  */
 public final class StatusProxy implements AutoCloseable {
-  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration TIMEOUT = Duration.ofSeconds(25);
   private static final String LOOPBACK = "127.0.0.1";
 
   private final List<URI> gateways;
@@ -56,7 +57,7 @@ public final class StatusProxy implements AutoCloseable {
 
   private void forwardRequest(HttpExchange exchange) throws IOException {
     String path = exchange.getRequestURI().getPath().substring(rootPath.length() - 1);
-    if (!path.equals("/") && !path.equals("/v1/status")) {
+    if (!Set.of("/", "/report", "/v1/status").contains(path)) {
       sendResponse(exchange, 404, "text/plain", "only the status page is forwarded");
       return;
     }

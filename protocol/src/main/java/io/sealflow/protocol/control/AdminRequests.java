@@ -12,6 +12,7 @@ import io.sealflow.protocol.wire.MessageCatalog;
 import io.sealflow.protocol.wire.MessageType;
 import io.sealflow.protocol.wire.Principal.Role;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The calls of administrators to the controller leader. */
@@ -56,7 +57,7 @@ public final class AdminRequests implements MessageCatalog {
    * Returns the producers of {@code source}, and the state of the partition that holds {@code key}
    * (all keys if null) and the times below {@code before}.
    */
-  @MessageType(id = 234, senders = Role.ADMIN)
+  @MessageType(id = 234, senders = Role.CONSUMER)
   public record ExplainSeal(String source, @Nullable SealKey key, long before)
       implements ControlRequest<SealExplanation> {
     @Override
@@ -128,10 +129,16 @@ public final class AdminRequests implements MessageCatalog {
    * The shard replicas and producer logs of one node.
    *
    * @param isRepairing whether the node may lack data of one of its roles
+   * @param eventRates the events per second that the node has recently received for producers' logs
    */
   @MessageType(id = 239)
   public record NodeStatus(
-      long queryId, List<ShardStatus> shards, List<SourceLogStatus> sourceLogs, boolean isRepairing)
+      long queryId,
+      List<ShardStatus> shards,
+      List<SourceLogStatus> sourceLogs,
+      boolean isRepairing,
+      Map<LogId, Double> eventRates,
+      long maxHeapBytes)
       implements Message {}
 
   /**

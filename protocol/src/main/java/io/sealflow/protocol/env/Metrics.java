@@ -2,6 +2,7 @@ package io.sealflow.protocol.env;
 
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.DoubleConsumer;
 
 /** Collects a node's metrics on its event loop when they are requested. */
 public interface Metrics {
@@ -11,4 +12,12 @@ public interface Metrics {
   }
 
   void addCollector(Consumer<Samples> collector);
+
+  /**
+   * Returns the recorder of a histogram of seconds. Every use of {@code name} has the same label
+   * names. An environment that exports no metrics, such as a simulation, discards the values.
+   */
+  default DoubleConsumer getHistogram(String name, Map<String, String> labels) {
+    return seconds -> {};
+  }
 }

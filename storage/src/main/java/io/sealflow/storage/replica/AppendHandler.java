@@ -25,8 +25,10 @@ import io.sealflow.storage.journal.Journal;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.DoubleConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The replicas' side of their writers' sessions: accepts appends and acknowledges them. */
@@ -45,6 +47,7 @@ final class AppendHandler {
   /** A replica's contact with the writer of its log. */
   private static final class WriterSession {
     final LogReplica replica;
+    final EventRate eventRate;
     @Nullable Peer peer;
     long peerSegmentNumber;
     long lastContactNanos = ProducerProgress.NEVER_HEARD;
@@ -54,7 +57,8 @@ final class AppendHandler {
     long unreportedBytes;
     boolean acknowledgementQueued;
 
-    WriterSession(LogReplica replica) {
+    WriterSession(LogReplica replica, long nowNanos) {
+      eventRate = new EventRate(nowNanos);
       this.replica = replica;
     }
   }
@@ -66,6 +70,7 @@ final class AppendHandler {
   private final LogMap<WriterSession> sessions = new LogMap<>();
   private final ArrayDeque<DeferredAppend> deferredAppends = new ArrayDeque<>();
   private final List<WriterSession> unacknowledgedSessions = new ArrayList<>();
+  private final DoubleConsumer syncWaitHistogram;
   private long deferredBytes;
   private long entryCount;
   private long refusedEventCount;
@@ -77,13 +82,15 @@ final class AppendHandler {
   AppendHandler(NodeContext context, ClusterMetadata metadata, Journal journal) {
     this.context = context;
     this.metadata = metadata;
+    syncWaitHistogram =
+        context.metrics().getHistogram("sealflow_ingest_sync_wait_seconds", Map.of());
     this.journal = journal;
     outbox = new PeerOutbox<>(context.loop(), LogMessages.Acknowledgements::new);
     context.network().setHandler(LogMessages.Appends.class, this::handleAppends);
   }
 
   void addReplica(LogReplica replica) {
-    sessions.set(replica.log, new WriterSession(replica));
+    sessions.set(replica.log, new WriterSession(replica, context.loop().getMonotonicNanos()));
   }
 
   /** Handles the deferred appends again, after a record has changed, and drops expired ones. */
@@ -223,6 +230,17 @@ final class AppendHandler {
     return true;
   }
 
+  Map<LogId, Double> getEventRates() {
+    Map<LogId, Double> rates = new LinkedHashMap<>();
+    for (WriterSession session : sessions.getValues()) {
+      double rate = session.eventRate.getPerSecond(context.loop().getMonotonicNanos());
+      if (rate > 0) {
+        rates.put(session.replica.log, rate);
+      }
+    }
+    return rates;
+  }
+
   /** A pushed record can be newer than the metadata, which says whose log it is. */
   private boolean isNameUncertain(Peer peer, LogReplica replica) {
     WrittenLog known = metadata.getWrittenLog(replica.log);
@@ -239,8 +257,10 @@ final class AppendHandler {
         tail.storeEntry(offset, entry);
         entryCount++;
         session.unreportedBytes += EntrySizes.estimateBytes(entry);
-        refusedEventCount +=
-            entry instanceof LogEntry.Events events ? events.refusedSequences().length : 0;
+        if (entry instanceof LogEntry.Events events) {
+          refusedEventCount += events.refusedSequences().length;
+          session.eventRate.addEvents(events, session.lastContactNanos);
+        }
       }
       offset++;
     }
@@ -272,8 +292,10 @@ final class AppendHandler {
 
   private void sendAcknowledgements(List<PendingAcknowledgement> pending, long startNanos) {
     acknowledgementCount += pending.size();
-    acknowledgementNanos += pending.size() * (context.loop().getMonotonicNanos() - startNanos);
+    long waitNanos = context.loop().getMonotonicNanos() - startNanos;
+    acknowledgementNanos += pending.size() * waitNanos;
     for (PendingAcknowledgement next : pending) {
+      syncWaitHistogram.accept(waitNanos / 1e9);
       acknowledgeOffset(next.session(), next.segmentNumber(), next.offset());
     }
   }

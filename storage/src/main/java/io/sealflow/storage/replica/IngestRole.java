@@ -142,6 +142,11 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
     return appendHandler.pollLoad();
   }
 
+  /** Returns the recent events per second of the logs that have any. */
+  public Map<LogId, Double> getEventRates() {
+    return appendHandler.getEventRates();
+  }
+
   private void handleMetadataChange(MetadataChange change) {
     if (!registered) {
       NodeRecord node = metadata.getNode(context.node().id());

@@ -11,6 +11,7 @@ public final class StepRunner {
   private final ShardContext context;
   private final StageEngine engine;
   private final LongConsumer onStepFinished;
+  private final StepHistograms histograms;
   private @Nullable SealStep nextStep;
   private long appliedStep;
   private boolean isRunning;
@@ -19,6 +20,7 @@ public final class StepRunner {
       ShardContext context, StageEngine engine, long appliedStep, LongConsumer onStepFinished) {
     this.context = context;
     this.engine = engine;
+    histograms = new StepHistograms(context);
     this.appliedStep = appliedStep;
     this.onStepFinished = onStepFinished;
   }
@@ -35,6 +37,7 @@ public final class StepRunner {
   public void continueStep() {
     if (engine.continueStep()) {
       isRunning = false;
+      histograms.finishStep();
       onStepFinished.accept(++appliedStep);
     }
   }
@@ -58,6 +61,7 @@ public final class StepRunner {
       return false;
     }
     if (isRelevant(step)) {
+      histograms.beginStep(step);
       engine.beginStep(step);
       isRunning = true;
     } else {

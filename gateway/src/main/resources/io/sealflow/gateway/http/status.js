@@ -1,0 +1,168 @@
+'use strict';
+
+/**
+ * @typedef {{name: string, expired: boolean, sealed_before: string, millis_since_contact: number, stopped_sealing: boolean}} Producer
+ * @typedef {{component: string, source: string, field: ?string, start: ?string, required_seal: ?string,
+ *   member_count: number, awaited_count: number, awaited: Producer[]}} OpenWindow
+ * @typedef {{name: string, components: string[], lag_steps: number, stopped_stages: string[]}} Sink
+ * @typedef {{name: string, events_per_second: number, closed_before: ?string, seal_lag_millis: ?number}} Source
+ * @typedef {{state: string, pipeline: ?string, problems: {kind: string, message: string}[],
+ *   nodes: {name: string, state: string, zone: string, leader: boolean}[],
+ *   sources: Source[], sinks: Sink[], open_windows: OpenWindow[]}} Status
+ * @typedef {Node | string} Content
+ */
+
+const REFRESH_DELAY_MILLIS = 1000;
+const REQUEST_TIMEOUT_MILLIS = 30000;
+const DURATION_UNITS = [['d', 86400000], ['h', 3600000], ['min', 60000]];
+
+/** @type {?Status} */
+let lastStatus = null;
+
+/** @type {(id: string) => HTMLElement} */
+const getElement = id => document.getElementById(id);
+
+/** @type {() => string} */
+const getSelectedName = () => location.hash.slice(1);
+
+/** @type {(tag: string, attributes: Object<string, string>, ...children: Content[]) => HTMLElement} */
+function createElement(tag, attributes, ...children) {
+  const element = document.createElement(tag);
+  Object.entries(attributes).forEach(([name, value]) => element.setAttribute(name, value));
+  element.append(...children);
+  return element;
+}
+
+/**
+ * Changes only what differs, because replacing an element would lose a click or a text selection in it.
+ * @type {(parent: Node, children: Content[]) => void}
+ */
+function updateChildren(parent, children) {
+  children.forEach((content, index) => {
+    const expected = typeof content === 'string' ? document.createTextNode(content) : content;
+    const actual = parent.childNodes[index];
+    if (!actual) parent.appendChild(expected);
+    else if (actual.cloneNode().isEqualNode(expected.cloneNode())) updateChildren(actual, [...expected.childNodes]);
+    else actual.replaceWith(expected);
+  });
+  while (parent.childNodes.length > children.length) parent.lastChild.remove();
+}
+
+/** @type {(name: string) => HTMLElement} */
+const createLink = name => createElement('a', {href: '#' + name}, name);
+
+/** @type {(isSelected: boolean, ...cells: (Content | Content[])[]) => HTMLElement} */
+function createRow(isSelected, ...cells) {
+  return createElement('tr', isSelected ? {class: 'selected'} : {}, ...cells.map(cell => createElement('td', {}, ...[cell].flat())));
+}
+
+/** @type {(millis: number) => string} */
+function formatDuration(millis) {
+  const [unit, size] = DURATION_UNITS.find(([, each]) => millis >= 2 * each) ?? ['s', 1000];
+  return `${(millis / size).toFixed(1)} ${unit}`;
+}
+
+/** @type {(rate: number) => string} */
+const formatRate = rate => Math.round(rate).toLocaleString('en-US');
+
+/** @type {(source: Source) => HTMLElement} */
+function createSourceRow({name, events_per_second, closed_before, seal_lag_millis}) {
+  const closed = {start: 'nothing has closed', end: 'the end of the stream'}[closed_before] ?? closed_before ?? 'never sealed';
+  return createRow(name === getSelectedName(), createLink(name), formatRate(events_per_second), closed,
+    seal_lag_millis === null ? '' : formatDuration(seal_lag_millis));
+}
+
+/** @type {(sink: Sink, windows: OpenWindow[]) => HTMLElement} */
+function createSinkRow({name, components, lag_steps, stopped_stages}, windows) {
+  const sources = [...new Set(windows.filter(each => components.includes(each.component)).map(each => each.source))];
+  const awaited = stopped_stages.length > 0
+    ? createElement('span', {class: 'warning'}, `a stopped shard of ${stopped_stages.join(', ')}`)
+    : sources.length > 0 ? `seals of ${sources.join(', ')}` : 'input only';
+  return createRow(name === getSelectedName(), createLink(name), String(lag_steps), awaited);
+}
+
+/** @type {(producer: Producer, source: string) => HTMLElement} */
+function createProducerItem({name, expired, sealed_before, millis_since_contact, stopped_sealing}, source) {
+  const seal = sealed_before === 'start' ? 'nothing sealed' : `sealed before ${sealed_before}`;
+  const contact = millis_since_contact < 0 ? 'no contact' : `last contact ${Math.round(millis_since_contact / 1000)} s ago`;
+  const state = stopped_sealing
+    ? createElement('span', {class: 'warning'}, `connected but not sealing. Let it seal, or run 'sealflow producers remove ${source} NAME'`)
+    : contact;
+  return createElement('li', {}, createElement('code', {}, name), ` ${expired ? 'session expired, ' : ''}${seal}, `, state);
+}
+
+/** @type {(openWindow: OpenWindow) => string} */
+function describeAwaited({member_count, awaited_count, awaited}) {
+  if (member_count === 0) return 'A new producer, or "sealflow seal"';
+  if (awaited_count === 0) return 'The commit of the seal step';
+  return awaited[0].expired ? 'The wall clock, or the expired producers' : `${awaited_count} of ${member_count} producers`;
+}
+
+/** @type {(openWindow: OpenWindow) => HTMLElement} */
+function createWindowRow(openWindow) {
+  const {component, source, field, start, required_seal, awaited, awaited_count} = openWindow;
+  const unlisted = awaited_count > awaited.length ? [createElement('li', {}, `and ${awaited_count - awaited.length} more`)] : [];
+  return createRow(false,
+    createElement('a', {href: 'report#' + component}, component),
+    field === null ? 'every unsealed key' : start === null ? `every ${field}` : `${field} = ${start}`,
+    createLink(source),
+    required_seal ?? 'nothing has closed yet',
+    [describeAwaited(openWindow), createElement('ul', {}, ...awaited.map(each => createProducerItem(each, source)), ...unlisted)]);
+}
+
+/**
+ * A selected sink also shows the windows of the components that lead to it.
+ * @type {(status: Status) => void}
+ */
+function showWindows({sinks, open_windows}) {
+  const name = getSelectedName();
+  const components = sinks.find(sink => sink.name === name)?.components ?? [name];
+  const rows = open_windows.filter(each => name === '' || each.source === name || components.includes(each.component)).map(createWindowRow);
+  const note = name === '' ? 'No window waits for a seal.' : `No window of ${name} waits for a seal.`;
+  updateChildren(getElement('windows-title'),
+    name === '' ? ['Open windows'] : [`Open windows of ${name} `, createElement('a', {href: '#'}, 'show all')]);
+  updateChildren(getElement('windows'), rows.length > 0 ? rows : [createElement('tr', {}, createElement('td', {colspan: '5'}, note))]);
+}
+
+/** @type {(state: string) => void} */
+function showState(state) {
+  document.title = `${state}: ${lastStatus?.pipeline ?? 'Sealflow'}`;
+  getElement('state').className = `badge ${state}`;
+  updateChildren(getElement('state'), [state]);
+}
+
+/** @type {(status: Status) => void} */
+function showStatus(status) {
+  const {pipeline, problems, nodes, sources, sinks, open_windows} = status;
+  const hasLeader = problems.every(problem => problem.kind !== 'no_leader');
+  const rate = sources.reduce((sum, source) => sum + source.events_per_second, 0);
+  updateChildren(getElement('pipeline'), [pipeline ?? 'Sealflow']);
+  updateChildren(getElement('summary'), [pipeline !== null ? `${formatRate(rate)} events/s` : hasLeader ? 'No pipeline is deployed.' : '']);
+  updateChildren(getElement('problems'), problems.map(({message}) => createElement('li', {}, message)));
+  updateChildren(getElement('nodes'), nodes.map(({name, state, zone, leader}) =>
+    createElement('span', {class: `badge ${state}`, title: `zone ${zone}`}, `${name} is ${state}${leader ? ' (leader)' : ''}`)));
+  getElement('report').hidden = getElement('progress').hidden = pipeline === null;
+  updateChildren(getElement('sources'), sources.map(createSourceRow));
+  updateChildren(getElement('sinks'), sinks.map(sink => createSinkRow(sink, open_windows)));
+  showWindows(status);
+}
+
+/** @type {() => Promise<void>} */
+async function refreshStatus() {
+  let failure = '';
+  try {
+    const response = await fetch('v1/status', {cache: 'no-store', signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS)});
+    if (!response.ok) throw new Error(await response.text());
+    lastStatus = await response.json();
+    showStatus(lastStatus);
+  } catch (error) {
+    failure = `The status is out of date: ${error.message}`;
+  }
+  showState(failure ? 'unknown' : lastStatus.state);
+  updateChildren(getElement('failure'), failure ? [failure] : []);
+  getElement('live').classList.toggle('stale', failure !== '');
+  setTimeout(refreshStatus, REFRESH_DELAY_MILLIS);
+}
+
+window.addEventListener('hashchange', () => lastStatus && showStatus(lastStatus));
+refreshStatus();

@@ -1,0 +1,36 @@
+package io.sealflow.protocol.control;
+
+import io.sealflow.protocol.call.ControlRequest;
+import io.sealflow.protocol.wire.MessageCatalog;
+import io.sealflow.protocol.wire.MessageType;
+import io.sealflow.protocol.wire.Principal;
+import java.util.List;
+
+/** The call that lists everything that needs an operator. */
+public final class HealthRequests implements MessageCatalog {
+  /** Returns the problems that the leader knows, the most severe first. */
+  @MessageType(id = 470, senders = Principal.Role.CONSUMER)
+  public record GetProblems() implements ControlRequest<Problems> {
+    @Override
+    public Class<Problems> getReplyType() {
+      return Problems.class;
+    }
+  }
+
+  /** Empty if the cluster is healthy. */
+  public record Problems(List<Problem> problems) {}
+
+  /** {@code message} names the subject, the cause and the remedy. */
+  public record Problem(Kind kind, String message) {
+    /** From the most severe to the least. */
+    public enum Kind {
+      /** Only a client can report this. */
+      NO_LEADER,
+      JOURNAL_FULL,
+      LOG_BLOCKED,
+      SHARD_STOPPED,
+      STALL,
+      NODE_DOWN
+    }
+  }
+}
