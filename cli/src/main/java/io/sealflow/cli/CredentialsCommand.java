@@ -5,6 +5,7 @@ import io.sealflow.protocol.wire.Principal;
 import io.sealflow.transport.ClusterFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,8 @@ import picocli.CommandLine.Spec;
 /** The command {@code sealflow credentials}. */
 @Command(
     name = "credentials",
-    description = "Creates a cluster's certificate authority and its credentials.")
+    description = "Creates a cluster's certificate authority and its credentials.",
+    subcommands = {CredentialsRevokeCommand.class, CredentialsRotateCommand.class})
 @SuppressWarnings("NullAway.Init")
 final class CredentialsCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
@@ -35,6 +37,13 @@ final class CredentialsCommand implements Callable<Integer> {
 
   @Option(names = "--output", paramLabel = "FILE", description = "Default: credentials/ROLE.pem.")
   private @Nullable Path outputFile;
+
+  @Option(
+      names = "--valid-for",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description = "When the credential expires, such as 90d. Default: 3650d.")
+  private Duration validity = CertificateAuthority.VALIDITY;
 
   @Override
   public Integer call() {
@@ -55,7 +64,7 @@ final class CredentialsCommand implements Callable<Integer> {
           ExitStatus.INVALID_INPUT, file + " already exists; choose another file with --output");
     }
     CertificateAuthority.issueCredential(
-        cluster, new Principal(role, name != null ? name : roleName), file);
+        cluster, new Principal(role, name != null ? name : roleName), validity, file);
     spec.commandLine().getOut().println(file);
     return ExitStatus.SUCCESS;
   }

@@ -30,6 +30,7 @@ import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.metadata.BundleChunk;
 import io.sealflow.protocol.metadata.BundleEncoding;
 import io.sealflow.protocol.metadata.Deployment;
+import io.sealflow.protocol.metadata.Revocations;
 import io.sealflow.protocol.seal.SealKey;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.Bundle;
@@ -228,6 +229,11 @@ public final class AdminClient {
   /** Sends the poison record that an alarm names {@code id} to the sink {@code errors}. */
   public CompletableFuture<Done> skipRecord(String id) {
     return sendCall(new SkipRecord(id));
+  }
+
+  /** Makes every node refuse {@code revocations}, also on open connections. It cannot be undone. */
+  public CompletableFuture<Done> revokeCredentials(Revocations revocations) {
+    return sendCall(new AdminRequests.RevokeCredentials(revocations));
   }
 
   /** Deletes a subscription, so that the sink is no longer retained for it. */

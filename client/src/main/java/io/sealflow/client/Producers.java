@@ -59,11 +59,10 @@ public final class Producers {
     return future;
   }
 
-  /** Ends all sessions at once; called on the event loop when the client closes. */
-  public void abortAll() {
-    List.copyOf(openings).forEach(opening -> opening.onFenced("the client was closed"));
-    List.copyOf(sessions)
-        .forEach(session -> session.end(Code.OUTCOME_UNKNOWN, "the client was closed"));
+  /** Ends all sessions at once; called on the event loop when the client closes or is refused. */
+  public void abortAll(String reason) {
+    List.copyOf(openings).forEach(opening -> opening.onFenced(reason));
+    List.copyOf(sessions).forEach(session -> session.end(Code.OUTCOME_UNKNOWN, reason));
   }
 
   private void markReady(ProducerSession session) {

@@ -46,6 +46,10 @@ public final class SealflowClient implements AutoCloseable {
   private final String clusterId;
   private final @Nullable Principal principal;
   private final AdminClient adminClient;
+
+  /** Completes on the event loop, with the reason, when a node refuses the credential. */
+  private final CompletableFuture<String> refusal = new CompletableFuture<>();
+
   private final Map<Class<?>, Object> services = new HashMap<>();
   private final List<Consumer<RuntimeException>> closeListeners = new ArrayList<>();
 
@@ -96,6 +100,7 @@ public final class SealflowClient implements AutoCloseable {
         new SealflowClient(
             loop, network, cluster.nodes(), credential.getClusterId(), credential.getPrincipal());
     client.addCloseListener(cause -> loop.close());
+    network.setRefusalListener(client.refusal::complete);
     var unused =
         failure.thenAccept(
             cause ->
@@ -127,7 +132,8 @@ public final class SealflowClient implements AutoCloseable {
                   .formatted(principal.role(), options.sink())));
     }
     return submit(() -> getService(SinkConsumers.class, this::createConsumers))
-        .thenCompose(consumers -> consumers.open(options));
+        .thenCompose(consumers -> consumers.open(options))
+        .thenApply(consumer -> consumer.failOnRefusal(refusal));
   }
 
   /** Returns the administration client, which needs an administrator's credential. */
@@ -203,12 +209,13 @@ public final class SealflowClient implements AutoCloseable {
 
   private Producers createProducers() {
     if (!IS_WARM_UP_STARTED.getAndSet(true)) {
-      var unused = CompletableFuture.runAsync(FailoverWarmUp::linkMessageCode);
+      var unusedWarmUp = CompletableFuture.runAsync(FailoverWarmUp::linkMessageCode);
     }
     Producers producers =
         new Producers(
             loop, new LogWriters(loop, network, getControllerClient()), getControllerClient());
-    closeListeners.add(0, cause -> producers.abortAll());
+    closeListeners.add(0, cause -> producers.abortAll("the client was closed"));
+    var unused = refusal.thenAccept(producers::abortAll);
     return producers;
   }
 

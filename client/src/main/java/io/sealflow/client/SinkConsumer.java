@@ -3,6 +3,7 @@ package io.sealflow.client;
 import io.sealflow.api.Schema;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchCodec;
+import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.log.LogEntry;
@@ -25,6 +26,7 @@ public final class SinkConsumer implements AutoCloseable {
   private Schema schema;
   private Cursor cursor;
   private SinkFetcher.@Nullable Failure failure;
+  private CompletableFuture<String> refusal = new CompletableFuture<>();
   private boolean hasCaughtUp;
 
   /** {@code sinkLogs} are those of the version of {@code start}. */
@@ -56,6 +58,9 @@ public final class SinkConsumer implements AutoCloseable {
    */
   public @Nullable SinkBatch poll(Duration timeout) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    if (refusal.isDone()) {
+      throw new ControlException(ControlException.Code.PERMISSION_DENIED, refusal.join());
+    }
     while (failure == null) {
       SinkFetcher.Item item = fetcher.takeItem(deadlineNanos - System.nanoTime());
       if (item == null) {
@@ -141,5 +146,11 @@ public final class SinkConsumer implements AutoCloseable {
         start,
         entry.slot(),
         checksum);
+  }
+
+  /** Makes {@link #poll} fail once {@code reason}, why the credential is refused, is complete. */
+  SinkConsumer failOnRefusal(CompletableFuture<String> reason) {
+    refusal = reason;
+    return this;
   }
 }

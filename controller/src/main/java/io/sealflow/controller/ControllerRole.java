@@ -4,6 +4,7 @@ import io.sealflow.controller.agent.NodeAgent;
 import io.sealflow.controller.agent.NodeMessages;
 import io.sealflow.controller.cluster.Deployer;
 import io.sealflow.controller.cluster.NodeRegistry;
+import io.sealflow.controller.cluster.RevocationService;
 import io.sealflow.controller.cluster.StallService;
 import io.sealflow.controller.cluster.StatusService;
 import io.sealflow.controller.cluster.TimelineService;
@@ -129,6 +130,7 @@ public final class ControllerRole implements AutoCloseable {
     new VersionRetirer(leader, shardReports);
     new Truncator(leader, shardReports, progress);
     new SubscriptionService(leader);
+    new RevocationService(leader);
     new StorageAlarmService(leader);
     new StallService(leader, new SourceStalls(leader, progress));
     new StatusService(leader, context.node().id(), declaredNodes, progress, shardReports);

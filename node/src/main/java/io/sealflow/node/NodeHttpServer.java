@@ -5,6 +5,7 @@ import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsExchange;
 import com.sun.net.httpserver.HttpsParameters;
 import com.sun.net.httpserver.HttpsServer;
+import io.sealflow.node.security.CredentialGuard;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.wire.Principal;
 import io.sealflow.transport.ClusterException;
@@ -33,8 +34,10 @@ final class NodeHttpServer {
 
   private final HttpsServer server;
   private final Executor loop;
+  private final CredentialGuard guard;
 
-  private NodeHttpServer(HttpsServer server, Executor loop) {
+  private NodeHttpServer(HttpsServer server, Executor loop, CredentialGuard guard) {
+    this.guard = guard;
     this.server = server;
     this.loop = loop;
   }
@@ -44,6 +47,7 @@ final class NodeHttpServer {
       ClusterFile cluster,
       NodeSpec node,
       Credential credential,
+      CredentialGuard guard,
       Executor loop,
       NodeMetrics metrics,
       BooleanSupplier isReady)
@@ -60,7 +64,7 @@ final class NodeHttpServer {
     }
     server.setHttpsConfigurator(createConfigurator(credential.createJdkContext()));
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
-    NodeHttpServer endpoints = new NodeHttpServer(server, loop);
+    NodeHttpServer endpoints = new NodeHttpServer(server, loop, guard);
     endpoints.addEndpoint(
         "/health",
         _ -> true,
@@ -93,7 +97,10 @@ final class NodeHttpServer {
         path,
         exchange -> {
           Principal principal = Credential.getPrincipal(((HttpsExchange) exchange).getSSLSession());
-          if (!isAllowed.test(principal)) {
+          String refusal = guard.findRefusal(exchange);
+          if (refusal != null) {
+            sendResponse(exchange, new Response(403, refusal + "\n"));
+          } else if (!isAllowed.test(principal)) {
             sendResponse(exchange, new Response(403, principal + " may not read " + path + "\n"));
           } else if (!exchange.getRequestMethod().equals("GET")) {
             sendResponse(exchange, new Response(405, path + " accepts only GET\n"));

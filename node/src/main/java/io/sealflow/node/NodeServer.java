@@ -7,6 +7,7 @@ import io.sealflow.gateway.http.GatewayHandler;
 import io.sealflow.logclient.writer.FailoverWarmUp;
 import io.sealflow.migration.ReleasedBundles;
 import io.sealflow.migration.ReleasedSnapshots;
+import io.sealflow.node.security.CredentialGuard;
 import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.EventLoop;
@@ -102,7 +103,9 @@ public final class NodeServer {
   private void start() throws IOException {
     Credential credential = Credential.read(cluster.getCredentialFile("node"));
     directory.claim(credential.getClusterId(), node.id());
-    NettyNetwork network = NettyNetwork.listen(loop, cluster, node, credential);
+    CredentialGuard guard = new CredentialGuard(credential, directory.getPath());
+    NettyNetwork network =
+        NettyNetwork.listen(loop, cluster, node, credential, guard.getRevocations());
     ExecutorService backgroundThreads =
         Executors.newCachedThreadPool(
             Thread.ofPlatform().name("background-", 0).daemon().factory());
@@ -127,13 +130,15 @@ public final class NodeServer {
             JournalSettings.DEFAULT.withBudgetBytes(settings.diskBudgetBytes()),
             WorkerSettings.DEFAULT.withCallbackTimeout(settings.callbackTimeout()));
     metrics.addCollector(samples -> collectMetrics(samples, disk));
-    var httpServer = NodeHttpServer.start(cluster, node, credential, loop, metrics, this::isReady);
+    var httpServer =
+        NodeHttpServer.start(cluster, node, credential, guard, loop, metrics, this::isReady);
     if (node.roles().contains(NodeRole.GATEWAY)) {
       httpServer.createContext(
           "/",
           new GatewayHandler(
               () -> SealflowClient.connect(cluster, credential, List.of(node.id())),
-              bundle -> Bundles.analyze(ReleasedBundles.addMissingPlan(bundle))));
+              bundle -> Bundles.analyze(ReleasedBundles.addMissingPlan(bundle)),
+              guard::findRefusal));
     }
     if (node.roles().contains(NodeRole.WORKER)) {
       HeapPrefaulter.startThread();
@@ -142,6 +147,7 @@ public final class NodeServer {
         () -> {
           assembly = new NodeAssembly(context, configuration);
           assembly.getMetadata().addListener(change -> handleMetadataChange(change, network));
+          guard.start(context, assembly.getMetadata(), network);
           pollReadiness(loop);
           loop.scheduleRepeating(HEAP_CHECK_PERIOD, heapMonitor::checkUsage);
         });

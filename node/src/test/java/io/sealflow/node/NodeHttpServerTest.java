@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpsServer;
 import io.sealflow.node.security.CertificateAuthority;
+import io.sealflow.node.security.CredentialGuard;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.wire.Principal;
@@ -50,7 +51,15 @@ class NodeHttpServerTest {
           samples.add("rows_total", Map.of("sink", "c"), 3);
         });
     Credential credential = Credential.read(cluster.getCredentialFile("node"));
-    server = NodeHttpServer.start(cluster, node, credential, Runnable::run, metrics, isReady::get);
+    server =
+        NodeHttpServer.start(
+            cluster,
+            node,
+            credential,
+            new CredentialGuard(credential, directory),
+            Runnable::run,
+            metrics,
+            isReady::get);
   }
 
   @AfterEach

@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.sealflow.cli.Main;
 import io.sealflow.client.Producer;
-import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.node.ClusterLayout;
 import io.sealflow.node.HostNodes;
@@ -90,7 +89,8 @@ class HealthTest {
     DeployedPipeline pipeline = new DeployedPipeline(cluster, PIPELINE, 1);
     try (SealflowClient client = pipeline.client) {
       Producer producer = pipeline.openProducers("events", 1).getFirst();
-      assertThat(readMetrics(NodeRole.CONTROLLER)).contains("seal_lag_seconds{producer=\"0\",source=\"events\"} +Inf");
+      assertThat(readMetrics(NodeRole.CONTROLLER))
+          .contains("seal_lag_seconds{producer=\"0\",source=\"events\"} +Inf");
       producer.send(List.of(0, 0));
       producer.seal(1).join();
       client.getAdminClient().setDraining("worker-4", true).join();

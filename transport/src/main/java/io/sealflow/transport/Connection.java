@@ -14,7 +14,9 @@ import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.wire.Principal;
 import io.sealflow.protocol.wire.RecordCodec;
 import java.net.InetSocketAddress;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.util.List;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +32,11 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(15);
   private static final RecordCodec<Hello> HELLO_CODEC = RecordCodec.of(Hello.class);
 
-  /** Follows the wire version in the first frame. */
-  private record Hello(int nodeId, boolean requiresEncryption) {}
+  /**
+   * Follows the wire version in the first frame. {@code refusal} concerns the receiver's
+   * credential.
+   */
+  private record Hello(int nodeId, boolean requiresEncryption, @Nullable String refusal) {}
 
   private enum State {
     AWAITING_HELLO,
@@ -49,6 +54,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private State state = State.AWAITING_HELLO;
   private @Nullable RemotePeer peer;
   private @Nullable Principal principal;
+  private List<X509Certificate> chain = List.of();
   private long unsentBytes;
 
   /** Sets up {@code channel}; {@code dialedPeer} is null if it was accepted. */
@@ -81,10 +87,25 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
             .addListener(future -> unsentBytes -= sizeBytes);
   }
 
+  /** Returns the certificate of the other end, once its hello has been accepted. */
+  X509Certificate getCertificate() {
+    return chain.get(0);
+  }
+
+  /** Closes the connection and returns false if the other end's credential is not accepted. */
+  boolean checkCredential() {
+    String refusal = network.findRefusal(chain);
+    if (refusal != null) {
+      close(refusal);
+    }
+    return refusal == null;
+  }
+
   void close(String reason) {
     if (state != State.CLOSED) {
       state = State.CLOSED;
       handshakeTimer.cancel();
+      network.removeConnection(this);
       var unused = channel.close();
       if (peer != null) {
         peer.onClosed(this, reason);
@@ -101,6 +122,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         return;
       }
       principal = Credential.getPrincipal(tls.engine().getSession());
+      chain = Credential.getPeerChain(tls.engine().getSession());
       if (isDialed) {
         sendHello();
       }
@@ -147,7 +169,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private void sendHello() {
     WireWriter body = new WireWriter();
     body.writeUnsigned(WIRE_VERSION);
-    HELLO_CODEC.encode(new Hello(network.getLocalNodeId(), requiresEncryption()), body);
+    HELLO_CODEC.encode(
+        new Hello(network.getLocalNodeId(), requiresEncryption(), network.findRefusal(chain)),
+        body);
     writeFrame(body);
   }
 
@@ -166,6 +190,15 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
           "the peer uses wire version " + version + ", but this build uses " + WIRE_VERSION);
     }
     Hello hello = HELLO_CODEC.decode(frame);
+    if (hello.refusal != null) {
+      close(hello.refusal);
+      network.reportRefusal(hello.refusal);
+      return;
+    }
+    if (!checkCredential()) {
+      return;
+    }
+    network.addConnection(this);
     if (hello.nodeId != Peer.CLIENT_NODE_ID && remote.role() != Principal.Role.NODE) {
       throw new WireFormatException(remote + " claims to be node " + hello.nodeId);
     }

@@ -14,18 +14,23 @@ import io.sealflow.protocol.bytes.WireReader;
 import io.sealflow.protocol.env.Network;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.env.Peer;
+import io.sealflow.protocol.metadata.Revocations;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCodec;
 import io.sealflow.protocol.wire.Principal;
 import java.net.InetSocketAddress;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +57,9 @@ public final class NettyNetwork implements Network {
   private final Map<Integer, RemotePeer> peers = new HashMap<>();
   private final Map<Class<?>, BiConsumer<Peer, Message>> handlers = new HashMap<>();
   private final Map<Class<? extends Message>, Principal.Role[]> senderRoles = new HashMap<>();
+  private final Set<Connection> connections = new HashSet<>();
+  private CredentialPolicy policy;
+  private Consumer<String> refusalListener = reason -> {};
   private Function<NodeSpec, InetSocketAddress> resolver =
       node -> new InetSocketAddress(node.host(), node.port());
 
@@ -60,6 +68,7 @@ public final class NettyNetwork implements Network {
     this.loop = loop;
     this.localNodeId = localNodeId;
     isLoopbackEncrypted = cluster.isLoopbackEncrypted();
+    policy = CredentialPolicy.of(credential, Revocations.NONE);
     clientContext = credential.createClientContext();
     cluster.nodes().forEach(node -> nodes.put(node.id(), node));
   }
@@ -73,11 +82,22 @@ public final class NettyNetwork implements Network {
   /** Creates the network of {@code node} and binds its port. Not for the loop's own thread. */
   public static NettyNetwork listen(
       NettyEventLoop loop, ClusterFile cluster, NodeSpec node, Credential credential) {
+    return listen(loop, cluster, node, credential, Revocations.NONE);
+  }
+
+  /** As the other {@code listen}, refusing {@code revocations} from the first connection on. */
+  public static NettyNetwork listen(
+      NettyEventLoop loop,
+      ClusterFile cluster,
+      NodeSpec node,
+      Credential credential,
+      Revocations revocations) {
     if (credential.getPrincipal().role() != Principal.Role.NODE) {
       throw new IllegalArgumentException(
           "a node needs a node credential, but has " + credential.getPrincipal());
     }
     NettyNetwork network = new NettyNetwork(loop, cluster, node.id(), credential);
+    network.setRevocations(revocations);
     String host = cluster.getListenHost(node);
     ChannelFuture bound =
         new ServerBootstrap()
@@ -122,6 +142,38 @@ public final class NettyNetwork implements Network {
   @Override
   public <M extends Message> void setHandler(Class<M> type, BiConsumer<Peer, M> handler) {
     handlers.put(type, (peer, message) -> handler.accept(peer, type.cast(message)));
+  }
+
+  /** Refuses {@code revocations}, and closes the connections that are refused or have expired. */
+  public void setRevocations(Revocations revocations) {
+    policy = new CredentialPolicy(policy.authorities(), revocations);
+    List.copyOf(connections).forEach(Connection::checkCredential);
+  }
+
+  /** Calls {@code listener} with the reason whenever a peer refuses this side's credential. */
+  public void setRefusalListener(Consumer<String> listener) {
+    refusalListener = listener;
+  }
+
+  /** Returns the certificates of the connected peers. */
+  public List<X509Certificate> getPeerCertificates() {
+    return connections.stream().map(Connection::getCertificate).toList();
+  }
+
+  @Nullable String findRefusal(List<X509Certificate> chain) {
+    return policy.findRefusal(chain);
+  }
+
+  void reportRefusal(String reason) {
+    refusalListener.accept(reason);
+  }
+
+  void addConnection(Connection connection) {
+    connections.add(connection);
+  }
+
+  void removeConnection(Connection connection) {
+    connections.remove(connection);
   }
 
   NettyEventLoop getLoop() {

@@ -1,6 +1,5 @@
 package io.sealflow.controller.cluster;
 
-import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.leader.ProblemRegistry;
 import io.sealflow.controller.seal.SealProgress;
@@ -8,6 +7,7 @@ import io.sealflow.controller.shard.ShardReports;
 import io.sealflow.protocol.control.AdminRequests.GetClusterStatus;
 import io.sealflow.protocol.control.ClusterStatus;
 import io.sealflow.protocol.control.HealthRequests.Problem;
+import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ClusterMetadata;
@@ -67,10 +67,14 @@ public final class StatusService {
   }
 
   private Stream<String> describeMissingQuorum() {
-    long liveCount = metadata.getNodes().stream().filter(node -> node.live() && node.hasRole(NodeRole.INGEST)).count();
+    long liveCount =
+        metadata.getNodes().stream()
+            .filter(node -> node.live() && node.hasRole(NodeRole.INGEST))
+            .count();
     return liveCount >= ShardPlacement.QUORUM
         ? Stream.empty()
-        : Stream.of("No event can be saved, because that takes two ingest nodes. Start those that are down.");
+        : Stream.of(
+            "No event can be saved, because that takes two ingest nodes. Start those that are down.");
   }
 
   private static String describeAlarm(ClusterStatus.Alarm alarm) {

@@ -41,14 +41,23 @@ public final class GatewayHandler implements HttpHandler {
 
   private final Supplier<SealflowClient> connector;
   private final Function<Bundle, Analysis> analyzer;
+  private final Function<HttpExchange, @Nullable String> refusalFinder;
 
   // Separate, so that reads that wait for records cannot block the writes that cause them.
   private final Semaphore readPermits = new Semaphore(MAX_ACTIVE_REQUESTS, true);
   private final Semaphore writePermits = new Semaphore(MAX_ACTIVE_REQUESTS, true);
   private @Nullable List<Route> routes;
 
-  /** Calls {@code connector} at the first request, and again if it has thrown. */
-  public GatewayHandler(Supplier<SealflowClient> connector, Function<Bundle, Analysis> analyzer) {
+  /**
+   * Calls {@code connector} at the first request, and again if it has thrown.
+   *
+   * @param refusalFinder returns why the caller's credential is no longer accepted, or null
+   */
+  public GatewayHandler(
+      Supplier<SealflowClient> connector,
+      Function<Bundle, Analysis> analyzer,
+      Function<HttpExchange, @Nullable String> refusalFinder) {
+    this.refusalFinder = refusalFinder;
     this.connector = connector;
     this.analyzer = analyzer;
   }
@@ -56,11 +65,15 @@ public final class GatewayHandler implements HttpHandler {
   @Override
   public void handle(HttpExchange exchange) throws IOException {
     Request request =
-        new Request(exchange, Credential.getPrincipal(((HttpsExchange) exchange).getSSLSession()));
+        new Request(
+            exchange,
+            Credential.getPrincipal(((HttpsExchange) exchange).getSSLSession()),
+            () -> refusalFinder.apply(exchange));
     Semaphore permits = exchange.getRequestMethod().equals("GET") ? readPermits : writePermits;
     permits.acquireUninterruptibly();
     try (exchange) {
       try {
+        request.checkCredential();
         refuseCrossSiteRequest(exchange);
         dispatchRequest(
             request, exchange.getRequestMethod(), exchange.getRequestURI().getRawPath());

@@ -15,6 +15,7 @@ import java.net.URLDecoder;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An authenticated HTTP request and the means to answer it. */
@@ -30,15 +31,25 @@ final class Request {
 
   private final HttpExchange exchange;
   private final Principal principal;
+  private final Supplier<@Nullable String> refusalFinder;
   private final Map<String, String> parameters = new HashMap<>();
 
-  Request(HttpExchange exchange, Principal principal) {
+  Request(HttpExchange exchange, Principal principal, Supplier<@Nullable String> refusalFinder) {
+    this.refusalFinder = refusalFinder;
     this.exchange = exchange;
     this.principal = principal;
   }
 
   Principal getPrincipal() {
     return principal;
+  }
+
+  /** Called before the request and before its answer, because it may wait for a long time. */
+  void checkCredential() {
+    String refusal = refusalFinder.get();
+    if (refusal != null) {
+      throw new HttpFailure(403, "PERMISSION_DENIED", refusal);
+    }
   }
 
   void requireConsumerRole() {
@@ -96,6 +107,9 @@ final class Request {
   }
 
   void sendBytes(int status, String contentType, byte[] body) throws IOException {
+    if (status == 200) {
+      checkCredential();
+    }
     setHeader("Content-Type", contentType);
     setHeader("X-Content-Type-Options", "nosniff");
     // Closing a connection with unread input resets it, and the client would lose the response.

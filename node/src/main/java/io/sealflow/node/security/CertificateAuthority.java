@@ -5,6 +5,7 @@ import io.sealflow.protocol.env.DurableFiles;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.wire.Principal;
 import io.sealflow.transport.ClusterFile;
+import io.sealflow.transport.Credential;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
@@ -18,9 +19,11 @@ import java.security.PrivateKey;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
 import java.util.Locale;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
@@ -33,10 +36,10 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
-import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
@@ -49,9 +52,24 @@ public final class CertificateAuthority {
   /** The credential file with the authority's own key. Nodes and clients do not need it. */
   public static final String AUTHORITY = "authority";
 
-  private static final Duration VALIDITY = Duration.ofDays(3650);
-  private static final Duration MAX_CLOCK_SKEW = Duration.ofDays(1);
-  private static final X500Name AUTHORITY_NAME = new X500Name("CN=Sealflow cluster authority");
+  /** The validity of an authority, and by default of a credential. */
+  public static final Duration VALIDITY = Duration.ofDays(3650);
+
+  private static final String AUTHORITY_NAME = "CN=Sealflow cluster authority";
+
+  /**
+   * The contents of the authority's file.
+   *
+   * @param transition empty, or during a rotation this authority's key as signed by the previous
+   *     one, and then the previous one's own certificate
+   */
+  private record Authority(
+      X509CertificateHolder certificate, PrivateKey key, List<X509CertificateHolder> transition) {}
+
+  /** Work on files and keys. */
+  private interface Operation {
+    void run() throws IOException, GeneralSecurityException, OperatorCreationException;
+  }
 
   private CertificateAuthority() {}
 
@@ -62,56 +80,168 @@ public final class CertificateAuthority {
     if (Files.exists(cluster.getCredentialFile("node"))) {
       return;
     }
-    try {
-      if (!Files.exists(cluster.getCredentialFile(AUTHORITY))) {
-        createAuthority(cluster);
-      }
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    } catch (GeneralSecurityException | OperatorCreationException exception) {
-      throw new IllegalStateException("cannot create the authority: " + exception, exception);
+    if (!Files.exists(cluster.getCredentialFile(AUTHORITY))) {
+      runOperation(
+          () ->
+              writeAuthority(
+                  cluster, createAuthority(new X500Name(AUTHORITY_NAME), createSerialNumber())));
     }
-    issueCredential(
-        cluster, new Principal(Principal.Role.ADMIN, "admin"), cluster.getCredentialFile("admin"));
-    issueCredential(
-        cluster, new Principal(Principal.Role.NODE, "node"), cluster.getCredentialFile("node"));
+    issueClusterCredentials(cluster);
   }
 
   /** Writes a credential for {@code principal}. That of a node names all hosts of the cluster. */
   public static void issueCredential(ClusterFile cluster, Principal principal, Path outputFile) {
-    try (PEMParser parser =
-        new PEMParser(Files.newBufferedReader(cluster.getCredentialFile(AUTHORITY)))) {
-      X509CertificateHolder authority = (X509CertificateHolder) parser.readObject();
-      PrivateKey authorityKey =
-          new JcaPEMKeyConverter().getPrivateKey((PrivateKeyInfo) parser.readObject());
-      KeyPair keys = generateKeys();
-      X500Name subject =
-          new X500NameBuilder()
-              .addRDN(BCStyle.OU, principal.role().name().toLowerCase(Locale.ROOT))
-              .addRDN(BCStyle.CN, principal.name())
-              .build();
-      X509v3CertificateBuilder builder = startCertificate(subject, keys, false);
-      builder.addExtension(
-          Extension.authorityKeyIdentifier,
-          false,
-          new JcaX509ExtensionUtils()
-              .createAuthorityKeyIdentifier(authority.getSubjectPublicKeyInfo()));
-      addPurposes(builder, principal.role() == Principal.Role.NODE, cluster.nodes());
-      writePem(outputFile, signCertificate(builder, authorityKey), authority, encodeKey(keys));
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    } catch (GeneralSecurityException | OperatorCreationException exception) {
-      throw new IllegalStateException("cannot issue " + outputFile + ": " + exception, exception);
+    issueCredential(cluster, principal, VALIDITY, outputFile);
+  }
+
+  public static void issueCredential(
+      ClusterFile cluster, Principal principal, Duration validity, Path outputFile) {
+    writeCredential(
+        cluster, principal, validity, principal.role() == Principal.Role.NODE, outputFile);
+  }
+
+  /**
+   * Replaces the authority, unless a rotation has begun, and issues {@code node} and {@code admin}
+   * again. Credentials of the two authorities accept each other, except that any other new
+   * credential trusts only nodes of the new one.
+   */
+  public static void beginRotation(ClusterFile cluster) {
+    runOperation(
+        () -> {
+          Authority previous = readAuthority(cluster);
+          if (previous.transition.isEmpty()) {
+            // The serial number is the cluster's id, to which data directories and cursors are
+            // bound.
+            Authority next =
+                createAuthority(
+                    new X500Name(AUTHORITY_NAME + " " + UUID.randomUUID()),
+                    previous.certificate.getSerialNumber());
+            X509CertificateHolder link =
+                signCertificate(
+                    startCertificate(
+                        previous.certificate.getSubject(),
+                        createSerialNumber(),
+                        next.certificate.getSubject(),
+                        next.certificate.getSubjectPublicKeyInfo(),
+                        VALIDITY,
+                        true),
+                    previous.key);
+            writeAuthority(
+                cluster,
+                new Authority(next.certificate, next.key, List.of(link, previous.certificate)));
+          }
+        });
+    issueClusterCredentials(cluster);
+  }
+
+  /** Removes the previous authority from all files, once the cluster has retired it. */
+  public static void finishRotation(ClusterFile cluster) {
+    runOperation(
+        () -> {
+          Authority authority = readAuthority(cluster);
+          writeAuthority(cluster, new Authority(authority.certificate, authority.key, List.of()));
+        });
+    issueClusterCredentials(cluster);
+  }
+
+  private static void issueClusterCredentials(ClusterFile cluster) {
+    for (Principal.Role role : List.of(Principal.Role.ADMIN, Principal.Role.NODE)) {
+      String name = role.name().toLowerCase(Locale.ROOT);
+      writeCredential(
+          cluster, new Principal(role, name), VALIDITY, true, cluster.getCredentialFile(name));
     }
   }
 
-  private static void createAuthority(ClusterFile cluster)
+  private static void writeCredential(
+      ClusterFile cluster,
+      Principal principal,
+      Duration validity,
+      boolean trustsPrevious,
+      Path outputFile) {
+    runOperation(
+        () -> {
+          Authority authority = readAuthority(cluster);
+          KeyPair keys = generateKeys();
+          X500Name subject =
+              new X500NameBuilder()
+                  .addRDN(BCStyle.OU, principal.role().name().toLowerCase(Locale.ROOT))
+                  .addRDN(BCStyle.CN, principal.name())
+                  .build();
+          X509v3CertificateBuilder builder =
+              startCertificate(
+                  authority.certificate.getSubject(),
+                  createSerialNumber(),
+                  subject,
+                  getPublicKey(keys),
+                  validity,
+                  false);
+          builder.addExtension(
+              Extension.authorityKeyIdentifier,
+              false,
+              new JcaX509ExtensionUtils()
+                  .createAuthorityKeyIdentifier(authority.certificate.getSubjectPublicKeyInfo()));
+          addPurposes(builder, principal.role() == Principal.Role.NODE, cluster.nodes());
+          writePem(
+              outputFile,
+              List.of(
+                  signCertificate(builder, authority.key),
+                  authority.certificate,
+                  encodeKey(keys.getPrivate())),
+              authority.transition.stream().limit(trustsPrevious ? 2 : 1).toList());
+        });
+  }
+
+  private static void runOperation(Operation operation) {
+    try {
+      operation.run();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    } catch (GeneralSecurityException | OperatorCreationException exception) {
+      throw new IllegalStateException("cannot create a certificate: " + exception, exception);
+    }
+  }
+
+  private static Authority createAuthority(X500Name name, BigInteger serialNumber)
       throws IOException, GeneralSecurityException, OperatorCreationException {
     KeyPair keys = generateKeys();
-    X509CertificateHolder certificate =
-        signCertificate(startCertificate(AUTHORITY_NAME, keys, true), keys.getPrivate());
-    writePem(cluster.getCredentialFile("ca"), certificate);
-    writePem(cluster.getCredentialFile(AUTHORITY), certificate, encodeKey(keys));
+    return new Authority(
+        signCertificate(
+            startCertificate(name, serialNumber, name, getPublicKey(keys), VALIDITY, true),
+            keys.getPrivate()),
+        keys.getPrivate(),
+        List.of());
+  }
+
+  private static Authority readAuthority(ClusterFile cluster) throws IOException {
+    try (PEMParser parser =
+        new PEMParser(Files.newBufferedReader(cluster.getCredentialFile(AUTHORITY)))) {
+      X509CertificateHolder certificate = (X509CertificateHolder) parser.readObject();
+      PrivateKey key = new JcaPEMKeyConverter().getPrivateKey((PrivateKeyInfo) parser.readObject());
+      List<X509CertificateHolder> transition = new ArrayList<>();
+      while (parser.readObject() instanceof X509CertificateHolder next) {
+        transition.add(next);
+      }
+      return new Authority(certificate, key, transition);
+    }
+  }
+
+  private static void writeAuthority(ClusterFile cluster, Authority authority) throws IOException {
+    writePem(
+        cluster.getCredentialFile("ca"),
+        List.of(authority.certificate),
+        authority.transition.stream().skip(1).toList());
+    writePem(
+        cluster.getCredentialFile(AUTHORITY),
+        List.of(authority.certificate, encodeKey(authority.key)),
+        authority.transition);
+  }
+
+  private static BigInteger createSerialNumber() {
+    return new BigInteger(127, new SecureRandom());
+  }
+
+  private static SubjectPublicKeyInfo getPublicKey(KeyPair keys) {
+    return SubjectPublicKeyInfo.getInstance(keys.getPublic().getEncoded());
   }
 
   private static void addPurposes(
@@ -138,16 +268,21 @@ public final class CertificateAuthority {
   }
 
   private static X509v3CertificateBuilder startCertificate(
-      X500Name subject, KeyPair keys, boolean isAuthority)
+      X500Name issuer,
+      BigInteger serialNumber,
+      X500Name subject,
+      SubjectPublicKeyInfo key,
+      Duration validity,
+      boolean isAuthority)
       throws IOException, GeneralSecurityException {
     Instant now = Instant.now();
-    return new JcaX509v3CertificateBuilder(
-            AUTHORITY_NAME,
-            new BigInteger(127, new SecureRandom()),
-            Date.from(now.minus(MAX_CLOCK_SKEW)),
-            Date.from(now.plus(VALIDITY)),
+    return new X509v3CertificateBuilder(
+            issuer,
+            serialNumber,
+            Date.from(now.minus(Credential.MAX_CLOCK_SKEW)),
+            Date.from(now.plus(validity)),
             subject,
-            keys.getPublic())
+            key)
         .addExtension(Extension.basicConstraints, true, new BasicConstraints(isAuthority))
         .addExtension(
             Extension.keyUsage,
@@ -156,7 +291,7 @@ public final class CertificateAuthority {
         .addExtension(
             Extension.subjectKeyIdentifier,
             false,
-            new JcaX509ExtensionUtils().createSubjectKeyIdentifier(keys.getPublic()));
+            new JcaX509ExtensionUtils().createSubjectKeyIdentifier(key));
   }
 
   private static X509CertificateHolder signCertificate(
@@ -170,14 +305,15 @@ public final class CertificateAuthority {
     return generator.generateKeyPair();
   }
 
-  private static PemObject encodeKey(KeyPair keys) {
-    return new PemObject("PRIVATE KEY", keys.getPrivate().getEncoded());
+  private static PemObject encodeKey(PrivateKey key) {
+    return new PemObject("PRIVATE KEY", key.getEncoded());
   }
 
-  private static void writePem(Path file, Object... objects) throws IOException {
+  private static void writePem(
+      Path file, List<Object> objects, List<X509CertificateHolder> transition) throws IOException {
     StringWriter text = new StringWriter();
     try (JcaPEMWriter writer = new JcaPEMWriter(text)) {
-      for (Object object : objects) {
+      for (Object object : Stream.concat(objects.stream(), transition.stream()).toList()) {
         writer.writeObject(object);
       }
     }

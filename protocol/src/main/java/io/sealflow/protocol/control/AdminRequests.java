@@ -5,6 +5,7 @@ import io.sealflow.protocol.call.Done;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.metadata.BundleChunk;
 import io.sealflow.protocol.metadata.Deployment;
+import io.sealflow.protocol.metadata.Revocations;
 import io.sealflow.protocol.seal.SealKey;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.wire.Message;
@@ -88,6 +89,15 @@ public final class AdminRequests implements MessageCatalog {
   /** Starts or cancels the move of all replicas off the node with the given name. */
   @MessageType(id = 237, senders = Role.ADMIN)
   public record SetDraining(String node, boolean draining) implements ControlRequest<Done> {
+    @Override
+    public Class<Done> getReplyType() {
+      return Done.class;
+    }
+  }
+
+  /** Adds to the credentials that nodes refuse. */
+  @MessageType(id = 471, senders = Role.ADMIN)
+  public record RevokeCredentials(Revocations added) implements ControlRequest<Done> {
     @Override
     public Class<Done> getReplyType() {
       return Done.class;

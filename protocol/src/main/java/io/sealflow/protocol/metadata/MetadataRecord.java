@@ -24,6 +24,7 @@ public sealed interface MetadataRecord
         PipelineVersion,
         Replacement,
         Handover,
-        SkippedRecords {
+        SkippedRecords,
+        Revocations {
   RecordKey getKey();
 }

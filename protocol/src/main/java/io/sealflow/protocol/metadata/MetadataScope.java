@@ -18,6 +18,7 @@ public enum MetadataScope {
           PRODUCER,
           MEMBERSHIP_CHANGE,
           SUBSCRIPTION,
+          REVOCATIONS,
           PRODUCER_INPUTS,
           RETENTION_SAMPLE,
           RETENTION_CLOCK,

@@ -28,7 +28,8 @@ public record RecordKey(Kind kind, int first, int second, String name)
     PIPELINE_VERSION,
     REPLACEMENT,
     HANDOVER,
-    SKIPPED_RECORDS
+    SKIPPED_RECORDS,
+    REVOCATIONS
   }
 
   private static final Comparator<RecordKey> ORDER =

@@ -1,0 +1,79 @@
+package io.sealflow.cli;
+
+import io.sealflow.protocol.metadata.Revocations;
+import io.sealflow.protocol.wire.Principal;
+import io.sealflow.transport.ClusterFile;
+import io.sealflow.transport.Credential;
+import io.sealflow.transport.CredentialPolicy;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** The command {@code sealflow credentials revoke}. */
+@Command(
+    name = "revoke",
+    description =
+        "Makes every node refuse a credential, also on open connections. It cannot be undone.")
+@SuppressWarnings("NullAway.Init")
+final class CredentialsRevokeCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+  @Mixin private ClusterOptions clusterOptions;
+
+  @Parameters(arity = "0..1", paramLabel = "FILE", description = "The credential.")
+  private @Nullable Path file;
+
+  @Option(
+      names = "--role",
+      description =
+          "Instead of FILE: every credential with this role and --name that has been issued so far.")
+  private Principal.@Nullable Role role;
+
+  @Option(
+      names = "--name",
+      description = "The holder, as it was given when the credential was issued.")
+  private @Nullable String name;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    Principal principal;
+    Revocations revocations;
+    if (file != null && role == null && name == null) {
+      Credential credential = Credential.read(file);
+      principal = credential.getPrincipal();
+      revocations =
+          new Revocations(
+              Set.of(CredentialPolicy.formatSerialNumber(credential.getChain().getFirst())),
+              Set.of(),
+              Set.of());
+    } else if (file == null && role != null && name != null) {
+      principal = new Principal(role, name);
+      revocations =
+          new Revocations(
+              Set.of(), Set.of(new Revocations.Holder(principal, waitForNextSecond())), Set.of());
+    } else {
+      throw new CommandException(ExitStatus.USAGE, "pass either FILE, or --role and --name");
+    }
+    ClusterFile cluster = ClusterFile.read(clusterOptions.getClusterPath());
+    SafeRevocation.revoke(
+        cluster, clusterOptions.readCredential(cluster), revocations, principal.role());
+    spec.commandLine().getOut().println("Revoked " + principal + ".");
+    return ExitStatus.SUCCESS;
+  }
+
+  /** Certificates hold whole seconds, and one that is issued after this command must be valid. */
+  private static long waitForNextSecond() throws InterruptedException {
+    Instant next = Instant.now().truncatedTo(ChronoUnit.SECONDS).plusSeconds(1);
+    Thread.sleep(Duration.between(Instant.now(), next));
+    return next.toEpochMilli();
+  }
+}

@@ -1,0 +1,194 @@
+package io.sealflow.system;
+
+import static io.sealflow.system.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sealflow.cli.Main;
+import io.sealflow.client.ConsumerOptions;
+import io.sealflow.client.Producer;
+import io.sealflow.client.ProducerOptions;
+import io.sealflow.client.SealflowClient;
+import io.sealflow.client.SinkConsumer;
+import io.sealflow.node.ClusterLayout;
+import io.sealflow.node.LocalCluster;
+import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.env.NodeSpec;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Revokes credentials and replaces the authority while a producer keeps sending. */
+class CredentialLifecycleTest {
+  private static final String PIPELINE =
+      """
+      pipeline: credentials
+      sources: {events: {fields: {id: int64}, producers: 0}}
+      sinks: [events]
+      """;
+
+  @TempDir Path directory;
+  private DeployedPipeline pipeline;
+  private NodeSpec gateway;
+  private final List<SealflowClient> clients = new ArrayList<>();
+
+  @BeforeEach
+  void startCluster() {
+    LocalCluster cluster =
+        LocalCluster.start(directory, new ClusterLayout(3, 3, 3, 1, Map.of()).withSharedNodes());
+    pipeline = new DeployedPipeline(cluster, PIPELINE, 1);
+    gateway = cluster.getNodes(NodeRole.GATEWAY).getFirst();
+  }
+
+  @AfterEach
+  void stopCluster() {
+    clients.forEach(SealflowClient::close);
+    pipeline.close();
+  }
+
+  @Test
+  void refusesARevokedCredentialOnOpenConnectionsWhileOtherClientsContinue() throws Exception {
+    Path leakedFile = issueCredential("producer", "events/*");
+    Path readerFile = issueCredential("consumer", "reader");
+    Load leaked = new Load(leakedFile, "leaked");
+    Load other = new Load(issueCredential("producer", "events/*"), "other");
+    SinkConsumer reader = connect(readerFile).openConsumer(ConsumerOptions.of("events")).join();
+    GatewayClient httpReader = new GatewayClient(gateway, readerFile);
+    assertThat(httpReader.get("/metrics").body())
+        .contains("sealflow_credential_expiry_timestamp_seconds{credential=\"node\"}");
+
+    runCommand(0, "revoke", leakedFile);
+    runCommand(0, "revoke", "--role=consumer", "--name=reader");
+
+    assertThatThrownBy(leaked.result::join).hasMessageContaining("has been revoked");
+    assertThatThrownBy(() -> pollUntilFailure(reader)).hasMessageContaining("has been revoked");
+    waitUntil("HTTP is refused", () -> httpReader.get("/v1/sinks/events").status() == 403);
+    assertThat(
+            new GatewayClient(gateway, issueCredential("consumer", "reader"))
+                .get("/v1/sinks/events")
+                .status())
+        .isEqualTo(200);
+    assertThat(runCommand(1, "revoke", directory.resolve("credentials/admin.pem")))
+        .contains("of this command");
+    assertThat(runCommand(1, "revoke", directory.resolve("credentials/node.pem")))
+        .contains("still present");
+    other.stop();
+
+    // Without a leader the node has no metadata.
+    pipeline.cluster.getNodes().forEach(node -> pipeline.cluster.kill(node.id()));
+    pipeline.cluster.restart(gateway.id());
+    waitUntil("the restarted node refuses", () -> isRefusedAsRevoked(readerFile));
+  }
+
+  @Test
+  void replacesTheAuthorityTwiceWithoutLosingAnEvent() throws Exception {
+    long savedCount = 0;
+    for (int round = 0; round < 2; round++) {
+      Path oldFile = issueCredential("producer", "*");
+      Load oldLoad = new Load(oldFile, "old" + round);
+      runCommand(0, "rotate");
+      assertThat(runCommand(1, "rotate", "--finish")).contains("new node.pem");
+      for (NodeSpec node : pipeline.cluster.getNodes()) {
+        pipeline.cluster.kill(node.id());
+        pipeline.cluster.restart(node.id());
+        pipeline.cluster.waitUntilReady();
+      }
+      Load newLoad = new Load(issueCredential("producer", "*"), "new" + round);
+      savedCount += oldLoad.stop();
+
+      runCommand(0, "rotate", "--finish");
+
+      assertThatThrownBy(() -> connect(oldFile)).hasMessageContaining("has been retired");
+      savedCount += newLoad.stop();
+    }
+    SealflowClient admin = connect(directory.resolve("credentials/admin.pem"));
+    try (SinkRecords records =
+        new SinkRecords(admin.openConsumer(ConsumerOptions.of("events")).join())) {
+      assertThat(
+              records.readUpTo(
+                  admin.getAdminClient().waitUntilDrained(DeployedPipeline.TIMEOUT).join()))
+          .hasSize((int) savedCount);
+    }
+  }
+
+  private static void pollUntilFailure(SinkConsumer consumer) throws InterruptedException {
+    Instant deadline = Instant.now().plus(DeployedPipeline.TIMEOUT);
+    while (Instant.now().isBefore(deadline)) {
+      consumer.poll(Duration.ofMillis(100));
+    }
+  }
+
+  private boolean isRefusedAsRevoked(Path file) throws InterruptedException {
+    try {
+      return new GatewayClient(gateway, file).get("/health").body().contains("has been revoked");
+    } catch (IOException notListeningYet) {
+      return false;
+    }
+  }
+
+  private Path issueCredential(String role, String name) {
+    Path file = directory.resolve(UUID.randomUUID() + ".pem");
+    runCommand(0, "--role=" + role, "--name=" + name, "--output=" + file);
+    return file;
+  }
+
+  private SealflowClient connect(Path credentialFile) {
+    clients.add(SealflowClient.connect(directory, credentialFile));
+    return clients.getLast();
+  }
+
+  private String runCommand(int expectedStatus, Object... arguments) {
+    StringWriter output = new StringWriter();
+    String[] line =
+        Stream.of(
+                Stream.of("credentials"), Stream.of(arguments), Stream.of("--cluster=" + directory))
+            .flatMap(part -> part)
+            .map(Object::toString)
+            .toArray(String[]::new);
+    assertThat(Main.execute(new PrintWriter(output), new PrintWriter(output), line))
+        .as(output::toString)
+        .isEqualTo(expectedStatus);
+    return output.toString();
+  }
+
+  /** Sends one event after another. */
+  private final class Load {
+    private final AtomicBoolean isStopped = new AtomicBoolean();
+    final CompletableFuture<Long> result;
+
+    Load(Path credentialFile, String name) {
+      Producer producer =
+          connect(credentialFile).openProducer(ProducerOptions.of("events", name)).join();
+      result =
+          CompletableFuture.supplyAsync(
+              () -> sendEvents(producer), Thread.ofPlatform().daemon()::start);
+    }
+
+    /** Returns the number of saved events, the last of which was sent after this call. */
+    long stop() {
+      isStopped.set(true);
+      return result.join();
+    }
+
+    private long sendEvents(Producer producer) {
+      while (!isStopped.get()) {
+        producer.send(List.of(0L)).join();
+      }
+      return producer.send(List.of(0L)).join() + 1;
+    }
+  }
+}

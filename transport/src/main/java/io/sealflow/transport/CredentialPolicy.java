@@ -1,0 +1,80 @@
+package io.sealflow.transport;
+
+import io.sealflow.protocol.metadata.Revocations;
+import io.sealflow.protocol.wire.Principal;
+import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether a credential that TLS has verified is still accepted.
+ *
+ * @param authorities those that the local credential trusts
+ */
+public record CredentialPolicy(List<X509Certificate> authorities, Revocations revocations) {
+  public static CredentialPolicy of(Credential local, Revocations revocations) {
+    return new CredentialPolicy(local.getAuthorities(), revocations);
+  }
+
+  /** Returns {@code certificate}'s serial number as {@link Revocations} holds it. */
+  public static String formatSerialNumber(X509Certificate certificate) {
+    return certificate.getSerialNumber().toString(16);
+  }
+
+  /** Returns {@code authority}'s key as {@link Revocations} holds it. */
+  public static String formatKey(X509Certificate authority) {
+    return Base64.getEncoder().encodeToString(authority.getPublicKey().getEncoded());
+  }
+
+  /** Returns why {@code chain}, whose first certificate is the holder's, is refused, or null. */
+  public @Nullable String findRefusal(List<X509Certificate> chain) {
+    X509Certificate certificate = chain.get(0);
+    Principal principal = Credential.parseSubject(certificate);
+    long issuedMillis =
+        certificate.getNotBefore().toInstant().plus(Credential.MAX_CLOCK_SKEW).toEpochMilli();
+    if (revocations.serialNumbers().contains(formatSerialNumber(certificate))
+        || revocations.holders().stream()
+            .anyMatch(
+                holder ->
+                    holder.principal().equals(principal)
+                        && issuedMillis < holder.issuedBeforeMillis())) {
+      return principal + " has been revoked";
+    }
+    if (certificate.getNotAfter().toInstant().isBefore(Instant.now())) {
+      return principal + " has expired";
+    }
+    List<X509Certificate> current =
+        authorities.stream()
+            .filter(authority -> !revocations.authorities().contains(formatKey(authority)))
+            .toList();
+    return current.size() == authorities.size()
+            || current.stream().anyMatch(authority -> isIssuedUnder(chain, authority))
+        ? null
+        : "the authority of " + principal + " has been retired";
+  }
+
+  /**
+   * TLS may have verified the chain against a retired authority, so signatures are checked again.
+   */
+  private static boolean isIssuedUnder(List<X509Certificate> chain, X509Certificate authority) {
+    return isSignedBy(chain.get(0), authority)
+        || chain.stream()
+            .anyMatch(
+                issuer ->
+                    issuer.getBasicConstraints() >= 0
+                        && isSignedBy(issuer, authority)
+                        && isSignedBy(chain.get(0), issuer));
+  }
+
+  private static boolean isSignedBy(X509Certificate certificate, X509Certificate issuer) {
+    try {
+      certificate.verify(issuer.getPublicKey());
+      return true;
+    } catch (GeneralSecurityException otherKey) {
+      return false;
+    }
+  }
+}
