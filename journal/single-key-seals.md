@@ -18,7 +18,7 @@ and every step did so on every node.
 
 ## The design
 
-- `SealMap` is a list of immutable blocks of 64 to 128 intervals. A merge reuses a block that lies within one interval of the
+- `SealMap` is a list of immutable blocks of 32 to 64 intervals, with the key bytes of a block in one array. A merge reuses a block that lies within one interval of the
   other map, or that both share.
 - `omitKnown` replaces closed keys by the map's least time, not by "open". With `getAdvanceOver`, a seal of everything after a
   million single keys was the complement of those keys: a 66 MB step.
@@ -26,6 +26,14 @@ and every step did so on every node.
   steps have awaited. An earlier entry is committed, and may lie in the region.
 - A producer cannot prune by itself, because it does not follow steps. It sends its new marks to the leader, which returns
   the part that is not closed. That remainder is what a roll carries, and its limit bounds every message.
+
+## What real processes showed
+
+The first version passed in the simulator, and reached 854,000 UUIDs on ten processes of 1.5 GiB, on a machine with twice as many
+runnable threads as cores, with 17 leader changes. I blamed the collector and packed the keys, which cut the live heap from
+450 to 300 MB and changed nothing else. The allocation profile showed 2.8 GB of metadata snapshots. A controller received steps lazily while it
+followed, so on becoming the leader it replaced its published copy and lost its deltas. Every node that was one step behind then needed an 85 MB
+snapshot, whose encoding cost the next election. Followers now publish the commands that they apply.
 
 ## What it costs
 

@@ -38,6 +38,7 @@ import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.MetadataChange;
 import io.sealflow.protocol.metadata.MetadataDelta;
 import io.sealflow.protocol.metadata.MetadataScope;
 import java.util.List;
@@ -75,6 +76,7 @@ public final class ControllerRole implements AutoCloseable {
     leaderNetwork = new LeaderNetwork(context.network());
     context.network().setHandler(Call.class, this::handleCall);
     context.metrics().addCollector(this::collectMetrics);
+    stateMachine.getMetadata().addListener(this::publishAsFollower);
     consensus.start(new ConsensusListener());
   }
 
@@ -150,6 +152,20 @@ public final class ControllerRole implements AutoCloseable {
       published.applyDelta(committed.getVersion(), delta);
     } else if (published.getVersion() < committed.getVersion()) {
       published.installSnapshot(committed.createSnapshot(MetadataScope.NODE));
+    }
+  }
+
+  /**
+   * A follower publishes its commands too. If its copy lagged when it became the leader, it would
+   * have no deltas for the other nodes, and each would need a whole snapshot.
+   */
+  private void publishAsFollower(MetadataChange change) {
+    long publishedVersion = agent.getMetadata().getVersion();
+    if (term == null
+        && change.delta() != null
+        && publishedVersion > 0
+        && publishedVersion == stateMachine.getMetadata().getVersion() - 1) {
+      publishChange(change.delta());
     }
   }
 

@@ -2,11 +2,13 @@ package io.sealflow.protocol.seal;
 
 /** Visits the intervals of a {@link SealMap} in ascending order. */
 final class IntervalCursor {
+  private final SealMap map;
   private final IntervalBlock[] blocks;
   private int blockIndex;
   private int index;
 
   IntervalCursor(SealMap map) {
+    this.map = map;
     blocks = map.getBlocks();
   }
 
@@ -26,29 +28,33 @@ final class IntervalCursor {
     return getBlock().heads[index];
   }
 
-  byte[] getTail() {
-    return getBlock().getTail(index);
+  int getIndex() {
+    return index;
+  }
+
+  SealKey getStart() {
+    return getBlock().getStart(index);
   }
 
   long getTime() {
-    return getBlock().times[index];
+    return getBlock().getTime(index);
   }
 
   /** Returns the time of the interval before this one, or {@link SealMap#OPEN} at the first. */
   long getPreviousTime() {
     if (index > 0) {
-      return getBlock().times[index - 1];
+      return getBlock().getTime(index - 1);
     }
     return blockIndex == 0
         ? SealMap.OPEN
-        : blocks[blockIndex - 1].times[blocks[blockIndex - 1].size() - 1];
+        : blocks[blockIndex - 1].getTime(blocks[blockIndex - 1].size() - 1);
   }
 
   /** Compares the starts of the two intervals. The end is above every start. */
   int compareStart(IntervalCursor other) {
     return isAtEnd() || other.isAtEnd()
         ? Boolean.compare(isAtEnd(), other.isAtEnd())
-        : getBlock().compareStart(index, other.getHead(), other.getTail());
+        : getBlock().compareStart(index, other.getBlock(), other.index);
   }
 
   /**
@@ -57,8 +63,7 @@ final class IntervalCursor {
   boolean isBlockBefore(IntervalCursor other) {
     return isAtBlockStart()
         && (other.isAtEnd()
-            || getBlock().compareStart(getBlock().size() - 1, other.getHead(), other.getTail())
-                < 0);
+            || getBlock().compareStart(getBlock().size() - 1, other.getBlock(), other.index) < 0);
   }
 
   void advance() {
@@ -70,5 +75,18 @@ final class IntervalCursor {
   void skipBlock() {
     blockIndex++;
     index = 0;
+  }
+
+  /** Moves to the first interval that starts after that of {@code other}. */
+  void seekPast(IntervalCursor other) {
+    if (other.isAtEnd()) {
+      blockIndex = blocks.length;
+      index = 0;
+      return;
+    }
+    SealKey key = other.getStart();
+    blockIndex = map.findBlock(key.head(), key.tail());
+    index = getBlock().findInterval(key.head(), key.tail());
+    advance();
   }
 }

@@ -62,7 +62,11 @@ public final class SealMap {
   public static SealMap ofAllKeys(long time) {
     return new SealMap(
         new IntervalBlock[] {
-          new IntervalBlock(new long[] {Long.MIN_VALUE}, null, new long[] {time})
+          new IntervalBlock(
+              new long[] {Long.MIN_VALUE},
+              SealKey.NO_TAIL,
+              IntervalBlock.NO_BOUNDS,
+              new long[] {time})
         });
   }
 
@@ -190,14 +194,14 @@ public final class SealMap {
     do {
       IntervalBlock block = blocks[index++];
       for (int interval = 0; interval < block.size(); interval++) {
-        builder.addInterval(block.heads[interval], block.getTail(interval), block.times[interval]);
+        builder.addInterval(block, interval, block.getTime(interval));
       }
       bytes += block.encodedBytes;
     } while (index < blocks.length && bytes < maxBytes);
     if (index == blocks.length) {
       return new Page(builder.build(), null);
     }
-    SealKey next = new SealKey(blockHeads[index], blocks[index].getTail(0));
+    SealKey next = blocks[index].getStart(0);
     return new Page(builder.addInterval(next.head(), next.tail(), minTime).build(), next);
   }
 
@@ -237,10 +241,10 @@ public final class SealMap {
 
   private long findTime(long head, byte[] tail) {
     IntervalBlock block = blocks[findBlock(head, tail)];
-    return block.times[block.findInterval(head, tail)];
+    return block.getTime(block.findInterval(head, tail));
   }
 
-  private int findBlock(long head, byte[] tail) {
+  int findBlock(long head, byte[] tail) {
     int low = 0;
     int high = blocks.length - 1;
     while (low < high) {
@@ -266,7 +270,8 @@ public final class SealMap {
             && intervalCount == map.intervalCount
             && minTime == map.minTime
             && maxTime == map.maxTime
-            && combine(map, (time, otherTime) -> time == otherTime ? OPEN : CLOSED).isEmpty());
+            && covers(map)
+            && map.covers(this));
   }
 
   @Override
@@ -279,8 +284,7 @@ public final class SealMap {
     StringJoiner text = new StringJoiner(", ", "{", "}");
     IntervalCursor cursor = new IntervalCursor(this);
     for (int index = 0; index < Math.min(intervalCount, MAX_PRINTED_INTERVALS); index++) {
-      SealKey start = new SealKey(cursor.getHead(), cursor.getTail());
-      text.add((index == 0 ? "" : start) + "..: " + cursor.getTime());
+      text.add((index == 0 ? "" : cursor.getStart()) + "..: " + cursor.getTime());
       cursor.advance();
     }
     if (intervalCount > MAX_PRINTED_INTERVALS) {

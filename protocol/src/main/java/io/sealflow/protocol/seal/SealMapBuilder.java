@@ -3,26 +3,45 @@ package io.sealflow.protocol.seal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Collects intervals in ascending order of their start, from the least key, and merges equal
  * neighbors.
  */
 final class SealMapBuilder {
-  private static final int BLOCK_SIZE = 64;
+  private static final int BLOCK_SIZE = 32;
 
   private final List<IntervalBlock> blocks = new ArrayList<>();
 
-  // The intervals after the blocks.
-  private long[] heads = new long[4];
-  private long[] times = new long[4];
-  private byte[][] tails = new byte[4][];
+  // The intervals after the blocks. Tail i is a range of tailArrays[i].
+  private long[] heads = new long[2];
+  private long[] times = new long[2];
+  private byte[][] tailArrays = new byte[2][];
+  private int[] tailStarts = new int[2];
+  private int[] tailEnds = new int[2];
   private int count;
 
   /** Adds an interval, or replaces the one that the last call added if that has the same start. */
   SealMapBuilder addInterval(long head, byte[] tail, long time) {
-    if (count > 0 && heads[count - 1] == head && Arrays.equals(tails[count - 1], tail)) {
+    return addInterval(head, tail, 0, tail.length, time);
+  }
+
+  /** Adds an interval with the start of one of {@code block}. */
+  void addInterval(IntervalBlock block, int index, long time) {
+    addInterval(
+        block.heads[index],
+        block.tailBytes,
+        block.getTailStart(index),
+        block.getTailEnd(index),
+        time);
+  }
+
+  private SealMapBuilder addInterval(long head, byte[] tailArray, int start, int end, long time) {
+    int last = count - 1;
+    if (count > 0
+        && heads[last] == head
+        && Arrays.equals(
+            tailArrays[last], tailStarts[last], tailEnds[last], tailArray, start, end)) {
       count--;
     }
     if (endsWith(time)) {
@@ -33,19 +52,23 @@ final class SealMapBuilder {
     } else if (count == heads.length) {
       heads = Arrays.copyOf(heads, 2 * count);
       times = Arrays.copyOf(times, 2 * count);
-      tails = Arrays.copyOf(tails, 2 * count);
+      tailArrays = Arrays.copyOf(tailArrays, 2 * count);
+      tailStarts = Arrays.copyOf(tailStarts, 2 * count);
+      tailEnds = Arrays.copyOf(tailEnds, 2 * count);
     }
     heads[count] = head;
-    tails[count] = tail;
+    tailArrays[count] = tailArray;
+    tailStarts[count] = start;
+    tailEnds[count] = end;
     times[count++] = time;
     return this;
   }
 
   /** Shares {@code block}, unless it merges with the intervals before it. */
   void addBlock(IntervalBlock block) {
-    if (endsWith(block.times[0]) || (count > 0 && count + block.size() <= BLOCK_SIZE)) {
+    if (endsWith(block.getTime(0)) || (count > 0 && count + block.size() <= BLOCK_SIZE)) {
       for (int index = 0; index < block.size(); index++) {
-        addInterval(block.heads[index], block.getTail(index), block.times[index]);
+        addInterval(block, index, block.getTime(index));
       }
     } else {
       finishBlock(count);
@@ -63,22 +86,58 @@ final class SealMapBuilder {
       return count > 0 && times[count - 1] == time;
     }
     IntervalBlock last = blocks.get(blocks.size() - 1);
-    return last.times[last.size() - 1] == time;
+    return last.getTime(last.size() - 1) == time;
   }
 
   private void finishBlock(int size) {
     if (size == 0) {
       return;
     }
-    byte @Nullable [] @Nullable [] blockTails = null;
-    for (int index = 0; index < size && blockTails == null; index++) {
-      blockTails = tails[index].length > 0 ? Arrays.copyOf(tails, size) : null;
+    int[] bounds = findTailBounds(size);
+    byte[] tailBytes = bounds.length == 0 ? SealKey.NO_TAIL : new byte[bounds[2 * size - 1]];
+    for (int index = 0; 2 * index < bounds.length; index++) {
+      System.arraycopy(
+          tailArrays[index], tailStarts[index], tailBytes, bounds[2 * index], getTailLength(index));
     }
-    blocks.add(
-        new IntervalBlock(Arrays.copyOf(heads, size), blockTails, Arrays.copyOf(times, size)));
+    blocks.add(new IntervalBlock(Arrays.copyOf(heads, size), tailBytes, bounds, times));
     count -= size;
     System.arraycopy(heads, size, heads, 0, count);
     System.arraycopy(times, size, times, 0, count);
-    System.arraycopy(tails, size, tails, 0, count);
+    System.arraycopy(tailArrays, size, tailArrays, 0, count);
+    System.arraycopy(tailStarts, size, tailStarts, 0, count);
+    System.arraycopy(tailEnds, size, tailEnds, 0, count);
+  }
+
+  /** The end of a single key's interval extends its start, so the two share their bytes. */
+  private int[] findTailBounds(int size) {
+    int[] bounds = IntervalBlock.NO_BOUNDS;
+    int end = 0;
+    for (int index = 0; index < size; index++) {
+      if (bounds.length == 0 && getTailLength(index) > 0) {
+        bounds = new int[2 * size];
+      }
+      if (bounds.length > 0) {
+        bounds[2 * index] = extendsPreviousTail(index) ? bounds[2 * index - 2] : end;
+        end = bounds[2 * index] + getTailLength(index);
+        bounds[2 * index + 1] = end;
+      }
+    }
+    return bounds;
+  }
+
+  private boolean extendsPreviousTail(int index) {
+    return index > 0
+        && getTailLength(index) == getTailLength(index - 1) + 1
+        && Arrays.equals(
+            tailArrays[index - 1],
+            tailStarts[index - 1],
+            tailEnds[index - 1],
+            tailArrays[index],
+            tailStarts[index],
+            tailEnds[index] - 1);
+  }
+
+  private int getTailLength(int index) {
+    return tailEnds[index] - tailStarts[index];
   }
 }

@@ -34,12 +34,11 @@ public final class SealMapCodec {
     long[] lastTimes = {cursor.getTime(), 0};
     for (int interval = 1; interval < count; interval++) {
       bits.writeRice(advanceCursor(cursor), riceParameters[interval & 1]);
-      if (interval == 1
-          || cursor.getTime() != lastTimes[interval & 1]
-          || cursor.getTail().length > 0) {
+      byte[] tail = cursor.getStart().tail();
+      if (interval == 1 || cursor.getTime() != lastTimes[interval & 1] || tail.length > 0) {
         exceptions.writeUnsigned(interval - lastException);
         exceptions.writeSigned(cursor.getTime());
-        exceptions.writeBytes(cursor.getTail());
+        exceptions.writeBytes(tail);
         lastException = interval;
       }
       lastTimes[interval & 1] = cursor.getTime();

@@ -10,15 +10,18 @@ import java.util.function.LongUnaryOperator;
 final class SealMapMerge {
   private final IntervalCursor left;
   private final IntervalCursor right;
+  private final SealMap rightMap;
   private final LongBinaryOperator function;
   private final SealMapBuilder builder = new SealMapBuilder();
 
   private SealMapMerge(SealMap left, SealMap right, LongBinaryOperator function) {
     this.left = new IntervalCursor(left);
     this.right = new IntervalCursor(right);
+    rightMap = right;
     this.function = function;
   }
 
+  /** Requires that {@code function} is monotone in its second argument. */
   static SealMap combine(SealMap left, SealMap right, LongBinaryOperator function) {
     return new SealMapMerge(left, right, function).mergeIntervals();
   }
@@ -28,14 +31,14 @@ final class SealMapMerge {
       if (!skipBlock()) {
         int order = left.compareStart(right);
         IntervalCursor first = order <= 0 ? left : right;
-        long head = first.getHead();
-        byte[] tail = first.getTail();
+        IntervalBlock block = first.getBlock();
+        int index = first.getIndex();
         first.advance();
         if (order == 0) {
           right.advance();
         }
         builder.addInterval(
-            head, tail, function.applyAsLong(left.getPreviousTime(), right.getPreviousTime()));
+            block, index, function.applyAsLong(left.getPreviousTime(), right.getPreviousTime()));
       }
     }
     return builder.build();
@@ -47,7 +50,14 @@ final class SealMapMerge {
       addBlock(left, time -> function.applyAsLong(time, rightTime));
     } else if (right.isBlockBefore(left)) {
       long leftTime = left.getPreviousTime();
-      addBlock(right, time -> function.applyAsLong(leftTime, time));
+      if (function.applyAsLong(leftTime, rightMap.getMinTime())
+          == function.applyAsLong(leftTime, rightMap.getMaxTime())) {
+        builder.addInterval(
+            right.getBlock(), 0, function.applyAsLong(leftTime, rightMap.getMinTime()));
+        right.seekPast(left);
+      } else {
+        addBlock(right, time -> function.applyAsLong(leftTime, time));
+      }
     } else if (left.isAtBlockStart()
         && right.isAtBlockStart()
         && left.getBlock() == right.getBlock()) {
@@ -62,14 +72,12 @@ final class SealMapMerge {
   private void addBlock(IntervalCursor cursor, LongUnaryOperator mapping) {
     IntervalBlock block = cursor.getBlock();
     cursor.skipBlock();
-    long firstTime = mapping.applyAsLong(block.times[0]);
+    long firstTime = mapping.applyAsLong(block.getTime(0));
     boolean isUnchanged = true;
     boolean isConstant = true;
-    // Adjacent times differ, so the first two intervals of a binary block have all its times.
-    int checkedCount = block.isBinary ? Math.min(2, block.size()) : block.size();
-    for (int index = 0; index < checkedCount; index++) {
-      long time = mapping.applyAsLong(block.times[index]);
-      isUnchanged &= time == block.times[index];
+    for (int index = 0; index < block.getTimeCount(); index++) {
+      long time = mapping.applyAsLong(block.getTime(index));
+      isUnchanged &= time == block.getTime(index);
       isConstant &= time == firstTime;
     }
     if (isUnchanged) {
@@ -77,8 +85,7 @@ final class SealMapMerge {
       return;
     }
     for (int index = 0; index < (isConstant ? 1 : block.size()); index++) {
-      builder.addInterval(
-          block.heads[index], block.getTail(index), mapping.applyAsLong(block.times[index]));
+      builder.addInterval(block, index, mapping.applyAsLong(block.getTime(index)));
     }
   }
 }
