@@ -1,5 +1,7 @@
 package io.sealflow.client;
 
+import io.sealflow.protocol.call.Done;
+import io.sealflow.protocol.control.AdminRequests.CorrectShards;
 import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.control.ReplacementMessages.GetVersionStatus;
 import io.sealflow.protocol.control.ReplacementMessages.ReplacementStatus;
@@ -13,6 +15,7 @@ import io.sealflow.protocol.metadata.ComponentStart;
 import io.sealflow.protocol.metadata.Deployment;
 import io.sealflow.protocol.metadata.PipelineVersion;
 import io.sealflow.protocol.topology.Bundle;
+import io.sealflow.protocol.topology.Sink;
 import io.sealflow.protocol.topology.Topology;
 import java.time.Duration;
 import java.util.List;
@@ -26,6 +29,7 @@ public final class ReplacementClient {
   public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final int MAX_ALARM_POLL_COUNT = 200;
 
   /**
    * A checked change.
@@ -33,12 +37,15 @@ public final class ReplacementClient {
    * @param activeVersion the version against which it was checked
    * @param topology the plan of {@code bundle}
    * @param components by name, the state with which each component starts
+   * @param jarIncompatibilities by name, why components of the active version cannot run the new
+   *     jars; null if the jars are unchanged
    */
   public record Change(
       int activeVersion,
       Bundle bundle,
       Topology topology,
-      Map<String, ComponentStart> components) {}
+      Map<String, ComponentStart> components,
+      @Nullable Map<String, String> jarIncompatibilities) {}
 
   private final EventLoop loop;
   private final SealflowClient client;
@@ -76,11 +83,54 @@ public final class ReplacementClient {
                       .sendCall(new UploadReplacementChunk(chunk))
                       .thenApply(done -> id));
     }
+    ids =
+        ids.thenCompose(id -> correctStoppedShards(change, planned, timeout).thenApply(done -> id));
     return ids.thenCompose(
         id ->
             startReplacement(
                 new StartReplacement(
                     id, change.activeVersion, planned, change.components, timeout.toMillis())));
+  }
+
+  /**
+   * Resumes the shards that a poison record has stopped with the new jars, and waits until they
+   * have processed their backlog, so that they can reach a barrier.
+   */
+  private CompletableFuture<?> correctStoppedShards(
+      Change change, Deployment planned, Duration timeout) {
+    AdminClient admin = client.getAdminClient();
+    Map<String, String> incompatibilities = change.jarIncompatibilities;
+    return admin
+        .getStatus()
+        .thenCompose(
+            status -> {
+              if (incompatibilities == null || status.alarms().isEmpty()) {
+                return CompletableFuture.completedFuture(null);
+              }
+              CompletableFuture<?> result =
+                  admin
+                      .sendCall(
+                          new CorrectShards(
+                              planned.fingerprint(), planned.chunkCount(), incompatibilities))
+                      .thenCompose(done -> waitUntilAlarmsEnd(MAX_ALARM_POLL_COUNT));
+              for (Sink sink : status.requireDeployment().topology().sinks()) {
+                result = result.thenCompose(done -> admin.waitUntilProcessed(sink.name(), timeout));
+              }
+              return result;
+            });
+  }
+
+  /** Waits until the workers have applied a decision, or for {@code pollCount} polls. */
+  private CompletableFuture<Done> waitUntilAlarmsEnd(int pollCount) {
+    CompletableFuture<Done> delay = new CompletableFuture<>();
+    loop.schedule(POLL_INTERVAL, () -> delay.complete(new Done()));
+    return delay
+        .thenCompose(done -> client.getAdminClient().getStatus())
+        .thenCompose(
+            status ->
+                status.alarms().isEmpty() || pollCount == 1
+                    ? delay
+                    : waitUntilAlarmsEnd(pollCount - 1));
   }
 
   private CompletableFuture<PipelineVersion> startReplacement(StartReplacement request) {

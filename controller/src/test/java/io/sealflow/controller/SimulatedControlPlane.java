@@ -285,7 +285,7 @@ final class SimulatedControlPlane {
         status.checkpoint(),
         status.rebuildProgress(),
         busyNanos,
-        status.poisonRecord(),
+        status.poisonStop(),
         status.alarm());
   }
 

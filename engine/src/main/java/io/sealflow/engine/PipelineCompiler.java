@@ -11,6 +11,7 @@ import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.protocol.topology.Topology;
+import java.util.List;
 import java.util.Map;
 
 /** Makes the stored plan of a bundle executable. */
@@ -40,6 +41,11 @@ public final class PipelineCompiler implements CompiledPipeline.Compiler {
     @Override
     public CompiledPipeline startAfter(Map<String, Long> lastEventTimes) {
       return new Compiled(plan.startAfter(lastEventTimes), olderSnapshots);
+    }
+
+    @Override
+    public CompiledPipeline withJars(List<byte[]> jars) {
+      return new Compiled(plan.withCatalog(plan.catalog().withJars(jars)), olderSnapshots);
     }
 
     @Override

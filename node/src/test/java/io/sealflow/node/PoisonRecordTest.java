@@ -1,5 +1,9 @@
 package io.sealflow.node;
 
+import static java.lang.constant.ConstantDescs.CD_int;
+import static java.lang.constant.ConstantDescs.CD_void;
+import static java.lang.constant.ConstantDescs.INIT_NAME;
+import static java.lang.constant.ConstantDescs.MTD_void;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,32 +18,47 @@ import io.sealflow.client.AdminClient;
 import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
+import io.sealflow.client.ReplacementClient;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.client.SinkBatch;
 import io.sealflow.client.SinkConsumer;
 import io.sealflow.engine.PipelineCompiler;
+import io.sealflow.model.load.PipelineFiles;
+import io.sealflow.node.pipeline.CheckedChange;
 import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.control.ClusterStatus;
+import io.sealflow.protocol.control.ReplacementMessages.VersionStatus;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.Simulation;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.CodeBuilder;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** A record on which a callback exceeds its limits stops one shard, until an operator skips it. */
+/** A record on which a callback exceeds its limits stops one shard, until an operator acts. */
 class PoisonRecordTest {
   private static final long HOUR = 3_600_000;
   private static final long POISON_ID = 13;
+  private static final int CORRECTED_RELEASE = 3;
   private static final String PIPELINE =
       """
       pipeline: poison
@@ -53,10 +72,10 @@ class PoisonRecordTest {
       components:
         subject:
           type: custom
-          class: io.sealflow.node.PoisonRecordTest$Counter
+          class: example.Subject
           parameters: {counts: %s}
           inputs: {events: events}
-          outputs: {out: {id: int64, number: int64}}
+          outputs: {out: {id: int64, number: int64, release: int64}}
           %s
         totals: {type: aggregate, input: events, by: [hour, id], compute: {event_count: count(*)}}
       sinks: [subject.out, totals]
@@ -79,10 +98,16 @@ class PoisonRecordTest {
   }
 
   /** Emits each id, and numbers the records if the parameter {@code counts} is set. */
-  public static final class Counter implements Component {
+  public abstract static class Counter implements Component {
+    private final int release;
     private InputField id;
     private LongSlot count;
     private Output out;
+
+    /** Releases from {@link #CORRECTED_RELEASE} on do not fail. */
+    protected Counter(int release) {
+      this.release = release;
+    }
 
     @Override
     public void configure(Configuration configuration) {
@@ -96,12 +121,15 @@ class PoisonRecordTest {
 
     @Override
     public void onRecord(Row row, State state) {
-      if (row.getLong(id) == POISON_ID && REMAINING_FAILURES.getAndDecrement() > 0) {
+      if (row.getLong(id) == POISON_ID
+          && release < CORRECTED_RELEASE
+          && REMAINING_FAILURES.getAndDecrement() > 0) {
         throw new OutOfMemoryError("Requested array size exceeds VM limit");
       }
       if (count != null) {
         state.setLong(count, state.getLong(count) + 1);
       }
+      out.setLong(out.getField("release"), release);
       out.setLong(out.getField("id"), row.getLong(id));
       out.setLong(out.getField("number"), count == null ? 0 : state.getLong(count)).emit();
     }
@@ -150,10 +178,71 @@ class PoisonRecordTest {
     assertResults(placement, false);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void correctedJarProcessesTheRecordAndKeepsTheState(Placement placement) {
+    startPipeline(placement, 100);
+    assertThatThrownBy(() -> replacePipeline(placement, 2)).hasMessageContaining("\"id\":13");
+    simulation.runFor(Duration.ofSeconds(10));
+    getWorkers().getFirst().crash();
+    simulation.runFor(Duration.ofSeconds(5));
+    replacePipeline(placement, CORRECTED_RELEASE);
+    getWorkers().getFirst().restart();
+    sendHour(2);
+    assertResults(placement, false);
+    assertThat(readColumn("subject.out", "release"))
+        .filteredOn(release -> release.equals(1L))
+        .hasSize(10);
+  }
+
+  private void replacePipeline(Placement placement, int release) {
+    ReplacementClient replacements = new ReplacementClient(client);
+    VersionStatus status = await(replacements.getStatus());
+    CheckedChange checked =
+        CheckedChange.check(
+            status,
+            await(admin.downloadBundle(status.deployment())),
+            createBundle(placement, release),
+            CheckedChange.Overrides.NONE);
+    assertThat(checked.refusals()).isEmpty();
+    await(replacements.replace(checked.change(), ReplacementClient.DEFAULT_TIMEOUT));
+  }
+
+  private static Bundle createBundle(Placement placement, int release) {
+    String text = PIPELINE.formatted(placement != Placement.NONE, placement.yaml);
+    return Bundles.create(
+        new PipelineFiles("pipeline.yaml", text, Map.of()), List.of(createJar(release)), Map.of());
+  }
+
+  /** Returns a jar whose class {@code example.Subject} is {@code Counter(release)}. */
+  private static byte[] createJar(int release) {
+    ClassDesc counter = ClassDesc.of(Counter.class.getName());
+    Consumer<CodeBuilder> constructor =
+        code ->
+            code.aload(0)
+                .loadConstant(release)
+                .invokespecial(counter, INIT_NAME, MethodTypeDesc.of(CD_void, CD_int))
+                .return_();
+    ByteArrayOutputStream jar = new ByteArrayOutputStream();
+    try (ZipOutputStream zip = new ZipOutputStream(jar)) {
+      zip.putNextEntry(new ZipEntry("example/Subject.class"));
+      zip.write(
+          ClassFile.of()
+              .build(
+                  ClassDesc.of("example.Subject"),
+                  type ->
+                      type.withFlags(ClassFile.ACC_PUBLIC)
+                          .withSuperclass(counter)
+                          .withMethodBody(INIT_NAME, MTD_void, ClassFile.ACC_PUBLIC, constructor)));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    return jar.toByteArray();
+  }
+
   private void startPipeline(Placement placement, int failureCount) {
     REMAINING_FAILURES.set(failureCount);
-    Bundle bundle =
-        Bundles.create(PIPELINE.formatted(placement != Placement.NONE, placement.yaml), Map.of());
+    Bundle bundle = createBundle(placement, 1);
     await(admin.deploy(bundle, new PipelineCompiler().compile(bundle).getTopology()));
     producer = await(client.openProducer(ProducerOptions.of("events", "0")));
     sendHour(0);

@@ -5,6 +5,7 @@ import io.sealflow.model.Component;
 import io.sealflow.model.Source;
 import io.sealflow.operators.OperatorFactory;
 import io.sealflow.operators.StatelessOperator;
+import io.sealflow.operators.custom.ComponentJars;
 import io.sealflow.operators.factory.Operators;
 import java.util.HashMap;
 import java.util.List;
@@ -23,6 +24,11 @@ public final class OperatorCatalog {
   public OperatorCatalog(ClassLoader classLoader, Map<String, String> options) {
     this.classLoader = classLoader;
     this.options = options;
+  }
+
+  /** Returns a catalog that loads the custom classes from {@code jars}. */
+  public OperatorCatalog withJars(List<byte[]> jars) {
+    return new OperatorCatalog(ComponentJars.createClassLoader(jars), options);
   }
 
   /** Configures each custom class, and returns options that list the fields that it reads. */

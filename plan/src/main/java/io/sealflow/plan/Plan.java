@@ -34,4 +34,8 @@ public record Plan(
   public Plan withKeptShardings(List<String> components) {
     return new Plan(graph, catalog, topology, stages, feeds, components);
   }
+
+  public Plan withCatalog(OperatorCatalog newCatalog) {
+    return new Plan(graph, newCatalog, topology, stages, feeds, keptShardings);
+  }
 }

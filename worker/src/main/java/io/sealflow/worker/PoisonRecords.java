@@ -1,18 +1,19 @@
 package io.sealflow.worker;
 
+import io.sealflow.protocol.control.ShardStatus.PoisonStop;
 import io.sealflow.protocol.engine.CallbackPolicy;
 import io.sealflow.protocol.engine.PoisonRecordException;
-import io.sealflow.protocol.id.PoisonRecord;
-import io.sealflow.protocol.metadata.SkippedRecords.Decision;
+import io.sealflow.protocol.metadata.PoisonDecisions.Decision;
+import io.sealflow.protocol.metadata.PoisonDecisions.InputPoint;
 import io.sealflow.protocol.wire.RecordCodec;
 import io.sealflow.worker.checkpoint.CheckpointStore;
 import io.sealflow.worker.checkpoint.Manifest;
+import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.ShardContext;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,14 +24,14 @@ final class PoisonRecords {
   private static final RecordCodec<Marker> CODEC = RecordCodec.of(Marker.class);
 
   /**
-   * A failed callback. It is tried again if the node starts with other limits.
+   * A failed callback. It is tried again after a decision, or if the node starts with other limits.
    *
-   * @param isSkippable false if this replica has stored output of later input in an earlier run
+   * @param isFirstAttempt false if this replica has stored output of later input in an earlier run
    */
   public record Marker(
-      PoisonRecord record,
+      PoisonStop stop,
       String message,
-      boolean isSkippable,
+      boolean isFirstAttempt,
       long timeoutMillis,
       long heapBytes) {}
 
@@ -48,63 +49,60 @@ final class PoisonRecords {
 
   /** Reads the decisions and the marker for a new run of the replica. */
   void load() {
-    decisions = context.getSkipDecisions();
+    decisions = context.getPoisonDecisions();
     byte[] bytes = store.readMarker();
-    Marker stored = bytes == null ? null : CODEC.decode(bytes);
-    marker = stored;
-    if (stored != null
-        && (getSkippedRecords().contains(stored.record)
-            || stored.timeoutMillis != timeout.toMillis()
-            || stored.heapBytes != Runtime.getRuntime().maxMemory())) {
+    marker = bytes == null ? null : CODEC.decode(bytes);
+    if (marker != null
+        && (marker.stop.decisionCount() != decisions.size()
+            || marker.timeoutMillis != timeout.toMillis()
+            || marker.heapBytes != Runtime.getRuntime().maxMemory())) {
       deleteMarker();
     }
   }
 
   boolean hasNewDecision() {
-    return context.getSkipDecisions().size() != decisions.size();
-  }
-
-  /**
-   * Returns whether the replica's files, with the checkpoint {@code manifest} if it has one, are
-   * certain to precede the records that have been skipped since they were written.
-   *
-   * @throws IllegalStateException if {@code manifest} belongs to another pipeline
-   */
-  boolean isLocalStateValid(@Nullable Manifest manifest) {
-    int knownCount = manifest == null ? 0 : countKnownDecisions(manifest);
-    return decisions.subList(knownCount, decisions.size()).stream()
-        .allMatch(decision -> decision.stoppedNodes().contains(context.node().node().id()));
+    return context.getPoisonDecisions().size() != decisions.size();
   }
 
   /**
    * Returns the policy for an engine. A callback that cannot be aborted holds the event loop, so it
    * ends the node, after which the marker stops only this shard.
    */
-  CallbackPolicy createPolicy(BooleanSupplier isSkippable) {
+  CallbackPolicy createPolicy(Supplier<ShardReplica> replica) {
     return new CallbackPolicy(
         timeout,
-        getSkippedRecords(),
-        marker == null ? null : marker.record,
+        decisions.stream()
+            .filter(decision -> decision.correction() == null)
+            .map(Decision::record)
+            .toList(),
+        marker == null ? null : marker.stop.record(),
         failure -> {
-          writeMarker(failure, isSkippable.getAsBoolean());
+          recordFailure(failure, replica.get());
           throw new IllegalStateException(
               failure.getMessage() + ". After a restart, only its shard is stopped", failure);
         });
   }
 
-  boolean isKnown(PoisonRecord record) {
-    return marker != null && marker.record.equals(record);
-  }
-
-  void writeMarker(PoisonRecordException failure, boolean isSkippable) {
+  /**
+   * Stores {@code failure}, and returns whether its record was known. Runs that take rows in
+   * different orders stop at different frontiers, and the marker's point includes them all.
+   */
+  boolean recordFailure(PoisonRecordException failure, ShardReplica replica) {
+    Marker known =
+        marker != null && marker.stop.record().equals(failure.getRecord()) ? marker : null;
+    InputPoint point = replica.getFrontier().toInputPoint();
     marker =
         new Marker(
-            failure.getRecord(),
-            String.valueOf(failure.getMessage()),
-            isSkippable,
+            new PoisonStop(
+                failure.getRecord(),
+                decisions.size(),
+                marker == null ? point : point.merge(marker.stop.point())),
+            known == null ? String.valueOf(failure.getMessage()) : known.message,
+            known == null ? !replica.isRecomputing() : known.isFirstAttempt,
             timeout.toMillis(),
             Runtime.getRuntime().maxMemory());
     store.writeMarker(CODEC.encode(marker));
+    return known != null;
   }
 
   void deleteMarker() {
@@ -112,31 +110,33 @@ final class PoisonRecords {
     store.deleteMarker();
   }
 
-  /** Returns the failure of the marker, which must exist. */
-  Marker getMarker() {
-    return Objects.requireNonNull(marker);
+  /** Returns the last boundary before the record of the marker, or null if there is no marker. */
+  @Nullable Frontier getBoundary() {
+    return marker == null ? null : context.toFrontier(marker.stop.point());
   }
 
-  static String describeMarker(Marker marker) {
+  /**
+   * Returns what a stopped replica offers for a decision, or null. If it has stopped for another
+   * reason after a correction, a further correction can start from its checkpoint.
+   */
+  @Nullable PoisonStop getStop(boolean isAtMarker) {
+    if (isAtMarker) {
+      return Objects.requireNonNull(marker).isFirstAttempt ? marker.stop : null;
+    }
+    Manifest manifest = store.getManifest();
+    return manifest == null || decisions.isEmpty() || decisions.getLast().correction() == null
+        ? null
+        : new PoisonStop(
+            decisions.getLast().record(), decisions.size(), manifest.frontier().toInputPoint());
+  }
+
+  /** Returns the cause and the remedies of the marker, which must exist. */
+  String describeMarker() {
     String retry = "raise the setting callback_timeout or memory and restart the workers";
-    return marker.isSkippable
-        ? "%s. Send it to the sink errors with 'sealflow cluster skip-record %s', or %s"
-            .formatted(marker.message, marker.record.getId(), retry)
+    return Objects.requireNonNull(marker).isFirstAttempt
+        ? ("%s. Send it to the sink errors with 'sealflow cluster skip-record %s', deploy a"
+                + " corrected jar with --replace, or %s")
+            .formatted(marker.message, marker.stop.record().getId(), retry)
         : marker.message + ". This replica has processed it before, so " + retry;
-  }
-
-  private List<PoisonRecord> getSkippedRecords() {
-    return decisions.stream().map(Decision::record).toList();
-  }
-
-  private int countKnownDecisions(Manifest manifest) {
-    return IntStream.rangeClosed(0, decisions.size())
-        .filter(count -> manifest.fingerprint().equals(context.getFingerprint(count)))
-        .findFirst()
-        .orElseThrow(
-            () ->
-                new IllegalStateException(
-                    "the checkpoint belongs to pipeline %s, but pipeline %s is deployed"
-                        .formatted(manifest.fingerprint(), context.getFingerprint())));
   }
 }

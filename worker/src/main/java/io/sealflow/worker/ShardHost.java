@@ -4,9 +4,9 @@ import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.CorruptFileException;
 import io.sealflow.protocol.engine.PoisonRecordException;
 import io.sealflow.protocol.engine.SlicedIo;
-import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.worker.ShardState.Downloading;
+import io.sealflow.worker.ShardState.Inheriting;
 import io.sealflow.worker.ShardState.Loading;
 import io.sealflow.worker.ShardState.Restoring;
 import io.sealflow.worker.ShardState.Running;
@@ -16,10 +16,14 @@ import io.sealflow.worker.checkpoint.CheckpointStore;
 import io.sealflow.worker.checkpoint.Checkpointer;
 import io.sealflow.worker.checkpoint.Manifest;
 import io.sealflow.worker.checkpoint.ResumeOffsets;
+import io.sealflow.worker.handover.BarrierParticipant;
+import io.sealflow.worker.handover.FinalCheckpoint;
+import io.sealflow.worker.handover.Predecessors;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.OutputPosition;
 import io.sealflow.worker.shard.ShardContext;
-import java.io.DataInput;
+import io.sealflow.worker.shard.ShardId;
+import io.sealflow.worker.shard.ShardScheduler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collections;
@@ -39,13 +43,16 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   private final WorkerResources resources;
   private final CompiledPipeline pipeline;
   private final CheckpointStore store;
+  private final Function<ShardId, FinalCheckpoint> finalCheckpoints;
   private final ShardScheduler.Task task;
   private final StateTransfer transfer;
   private final ShardReport report;
   private final PoisonRecords poisonRecords;
   private ShardState state = new Loading();
+  private ShardProgram program;
+  private @Nullable InputHold hold;
 
-  /** Whether the uncommitted local output may include that of a record which is now skipped. */
+  /** Whether the uncommitted local output may include that of a poison record. */
   private boolean hasVoidOutput;
 
   private boolean isClosed;
@@ -54,16 +61,14 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
       Function<ShardContext.Listener, ShardContext> contextFactory,
       WorkerResources resources,
       CompiledPipeline pipeline,
-      Disk directory) {
+      CheckpointStore store,
+      Function<ShardId, FinalCheckpoint> finalCheckpoints) {
+    this.store = store;
+    this.finalCheckpoints = finalCheckpoints;
     this.resources = resources;
     this.pipeline = pipeline;
     context = contextFactory.apply(this);
-    store =
-        new CheckpointStore(
-            context.node().loop(),
-            context.getDescription(),
-            directory,
-            resources.settings().diskReserveBytes() / 2);
+    program = new ShardProgram(context.getFingerprint(), pipeline, null);
     task = resources.scheduler().createTask(() -> callGuarded(this::runTurn));
     poisonRecords = new PoisonRecords(context, store, resources.settings().callbackTimeout());
     report = new ShardReport(context, store, task, this::getState);
@@ -74,6 +79,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   void start() {
     runGuarded(
         () -> {
+          cancelDownload();
           closeReplica();
           transfer.releaseFiles();
           poisonRecords.load();
@@ -81,10 +87,27 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
         });
   }
 
-  void onSkipDecision() {
+  void onPoisonDecision() {
     if (poisonRecords.hasNewDecision()) {
       start();
     }
+  }
+
+  /** The previous version's checkpoints are about to be deleted, so peers have their own. */
+  void onHandoverEnd() {
+    if (state instanceof Inheriting
+        || (state instanceof Restoring restoring && restoring.isInheriting())) {
+      start();
+    }
+  }
+
+  /** Returns null unless the replica runs and is free to read. */
+  @Nullable BarrierParticipant getBarrier() {
+    return state instanceof Running running && hold == null ? running.barrier() : null;
+  }
+
+  CheckpointStore getStore() {
+    return store;
   }
 
   void close() {
@@ -105,12 +128,17 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     return state;
   }
 
+  @Override
+  public boolean awaitsSwitch() {
+    return program.switchPoint() != null;
+  }
+
   void onTick(long nodeCheckpointNanos) {
     boolean isDiskShort = !resources.journal().hasCredit();
     report.onTick();
     transfer.onTick(isDiskShort || !resources.hasSpillSpace().getAsBoolean());
     task.setBackground(!transfer.isNeededForQuorum());
-    if (state instanceof Stopped stopped && stopped.marker() != null && transfer.isOvertaken()) {
+    if (state instanceof Stopped stopped && stopped.isPoisoned() && transfer.isOvertaken()) {
       startDownload("its peers have processed the record that stopped it");
     }
     if (!(state instanceof Running running)) {
@@ -124,9 +152,25 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     running.checkpointer().onTick(nodeCheckpointNanos, isDiskShort);
     CheckpointDownload download = transfer.updateDownload(running);
     if (download != running.download()) {
-      state = new Running(replica, running.checkpointer(), download);
+      state = new Running(replica, running.checkpointer(), running.barrier(), download);
+    }
+    if (hold != null) {
+      advanceHold(hold, running);
     }
     onReady();
+  }
+
+  private void advanceHold(InputHold current, Running running) {
+    current.onTick();
+    if (awaitsSwitch()) {
+      if (current.hasCheckpoint()) {
+        start();
+      }
+    } else if (current.hasCheckpoint() || current.hasTimedOut()) {
+      hold = null;
+      running.replica().setInputLimit(null);
+      running.barrier().onReplacementChange();
+    }
   }
 
   @Override
@@ -137,7 +181,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   @Override
   public void onDiverged(LogId log, String detail) {
     String output = context.topology().outputs().get(log.group().index()).name();
-    stopReplica("output " + output + " is not deterministic: " + detail, null, null);
+    stopReplica("output " + output + " is not deterministic: " + detail, null, false);
   }
 
   @Override
@@ -167,6 +211,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   /** Does a bounded amount of work; returns whether there may be more. */
   private boolean runTurn() {
     return switch (state) {
+      case Inheriting inheriting -> inheritState(inheriting.predecessors());
       case Restoring restoring -> restoreSlice(restoring.slices());
       case Running running -> processInput(running);
       case Loading _, Downloading _, Stopped _ -> false;
@@ -183,47 +228,70 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
 
   private void startReplica() {
     Manifest manifest = store.getManifest();
-    hasVoidOutput = !poisonRecords.isLocalStateValid(manifest);
+    ShardProgram selected = ShardProgram.select(context, pipeline, manifest);
+    hasVoidOutput = selected == null;
+    program = selected == null ? program : selected;
     Frontier frontier = manifest == null ? context.getInitialFrontier() : manifest.frontier();
-    List<OutputPosition> positions =
-        manifest == null
-            ? Collections.nCopies(context.getStage().outputs().size(), OutputPosition.START)
-            : manifest.outputs();
+    List<OutputPosition> positions = manifest == null ? getInitialPositions() : manifest.outputs();
     report.setCommittedOffsets(positions.stream().mapToLong(OutputPosition::offset).toArray());
     if (hasVoidOutput) {
-      startDownload("it may have processed a record that has been skipped since");
+      startDownload("it may have processed the poison record of a later decision");
       transfer.deleteOwnCheckpoint();
     } else if (ResumeOffsets.isExpired(context, frontier, positions)) {
       startDownload("it has no checkpoint within the retained input");
     } else if (manifest == null) {
-      store.deleteCheckpoint();
-      startRunning(createReplica(frontier, positions));
-    } else if (!manifest.fingerprint().equals(context.getFingerprint())) {
+      startWithoutCheckpoint();
+    } else if (!manifest.fingerprint().equals(program.fingerprint())) {
       store.installManifest(
-          manifest.withFingerprint(context.getFingerprint()), () -> runGuarded(this::startReplica));
+          manifest.withFingerprint(program.fingerprint()), () -> runGuarded(this::startReplica));
     } else {
       store.deleteUnusedFiles(List.of());
       SlicedIo slices =
-          store.readStateFile(manifest.getStateFile(), input -> readState(manifest, input));
-      state = new Restoring(slices, null);
+          store.readStateFile(
+              manifest.getStateFile(),
+              input -> createRestoredReplica(frontier, positions).readState(input));
+      state = new Restoring(slices, false, null);
     }
     onReady();
+  }
+
+  private void startWithoutCheckpoint() {
+    store.deleteCheckpoint();
+    if (context.getVersion().number() == 1) {
+      startRunning(createReplica(context.getInitialFrontier(), getInitialPositions()));
+    } else if (context.metadata().getHandover() != null) {
+      state = new Inheriting(new Predecessors(context, pipeline, finalCheckpoints));
+    } else {
+      startDownload("it has no checkpoint, and the previous version has been retired");
+    }
+  }
+
+  private boolean inheritState(Predecessors predecessors) {
+    if (!predecessors.requestCheckpoints()) {
+      return false;
+    }
+    SlicedIo slices =
+        predecessors.readCheckpoints(
+            handover ->
+                createRestoredReplica(context.getInitialFrontier(), getInitialPositions())
+                    .inheritState(handover));
+    state = new Restoring(slices, true, null);
+    return true;
+  }
+
+  private List<OutputPosition> getInitialPositions() {
+    return Collections.nCopies(context.getStage().outputs().size(), OutputPosition.START);
   }
 
   private ShardReplica createReplica(Frontier frontier, List<OutputPosition> positions) {
     return new ShardReplica(
         context,
         resources,
-        pipeline,
+        program.pipeline(),
         store.getDirectory(),
         frontier,
         positions,
-        poisonRecords.createPolicy(this::isRecordSkippable));
-  }
-
-  private boolean isRecordSkippable() {
-    ShardReplica replica = state.replica();
-    return replica == null || !replica.isRecomputing();
+        poisonRecords.createPolicy(() -> Objects.requireNonNull(state.replica())));
   }
 
   /**
@@ -231,20 +299,19 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
    * run stops before the callback.
    */
   private void onPoisonRecord(PoisonRecordException failure) {
-    if (poisonRecords.isKnown(failure.getRecord())) {
-      PoisonRecords.Marker marker = poisonRecords.getMarker();
-      stopReplica(PoisonRecords.describeMarker(marker), null, marker);
+    if (poisonRecords.recordFailure(failure, Objects.requireNonNull(state.replica()))) {
+      stopReplica(poisonRecords.describeMarker(), null, true);
     } else {
       LOGGER.warn("{}: {}", context.getDescription(), failure.getMessage());
-      poisonRecords.writeMarker(failure, isRecordSkippable());
       start();
     }
   }
 
-  private SlicedIo readState(Manifest manifest, DataInput input) throws IOException {
-    ShardReplica replica = createReplica(manifest.frontier(), manifest.outputs());
-    state = new Restoring(((Restoring) state).slices(), replica);
-    return replica.readState(input);
+  private ShardReplica createRestoredReplica(Frontier frontier, List<OutputPosition> positions) {
+    ShardReplica replica = createReplica(frontier, positions);
+    Restoring restoring = (Restoring) state;
+    state = new Restoring(restoring.slices(), restoring.isInheriting(), replica);
+    return replica;
   }
 
   private boolean restoreSlice(SlicedIo slices) {
@@ -266,8 +333,14 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
             store,
             transfer.getServer(),
             replica,
+            program.fingerprint(),
             resources.settings().checkpointInterval());
-    state = new Running(replica, checkpointer, null);
+    state =
+        new Running(
+            replica, checkpointer, new BarrierParticipant(context, replica, checkpointer), null);
+    Frontier boundary = poisonRecords.getBoundary();
+    boundary = program.switchPoint() == null ? boundary : program.switchPoint();
+    hold = boundary == null ? null : new InputHold(replica, checkpointer, boundary);
   }
 
   /**
@@ -278,6 +351,13 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     state = new Downloading(transfer.startDownload(reason));
   }
 
+  private void cancelDownload() {
+    CheckpointDownload download = state.download();
+    if (download != null) {
+      download.cancel();
+    }
+  }
+
   private void closeReplica() {
     store.cancelOperations();
     ShardReplica replica = state.replica();
@@ -286,6 +366,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
       replica.close();
     }
     state = new Loading();
+    hold = null;
   }
 
   private void runGuarded(Runnable action) {
@@ -311,13 +392,12 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
       onPoisonRecord(e);
       return false;
     } catch (RuntimeException | LinkageError | AssertionError | StackOverflowError e) {
-      stopReplica(e.toString(), e, null);
+      stopReplica(e.toString(), e, false);
       return false;
     }
   }
 
-  private void stopReplica(
-      String reason, @Nullable Throwable cause, PoisonRecords.@Nullable Marker marker) {
+  private void stopReplica(String reason, @Nullable Throwable cause, boolean isPoisoned) {
     if (state instanceof Stopped || isClosed) {
       return;
     }
@@ -325,11 +405,8 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     String alarm = context.getDescription() + " stopped: " + reason;
     LOGGER.error("{}", alarm, cause);
     store.cancelOperations();
-    CheckpointDownload download = state.download();
-    if (download != null) {
-      download.cancel();
-    }
-    state = new Stopped(replica, alarm, marker);
+    cancelDownload();
+    state = new Stopped(replica, alarm, isPoisoned, poisonRecords.getStop(isPoisoned));
     // The engine may be on the call stack.
     if (replica != null) {
       context.node().loop().execute(() -> runGuarded(replica::stop));

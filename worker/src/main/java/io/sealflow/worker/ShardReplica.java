@@ -2,15 +2,17 @@ package io.sealflow.worker;
 
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchSizes;
+import io.sealflow.protocol.control.ShardStatus.GroupOffsets;
 import io.sealflow.protocol.engine.CallbackPolicy;
 import io.sealflow.protocol.engine.CompiledPipeline;
+import io.sealflow.protocol.engine.Handover;
 import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.topology.Stage;
-import io.sealflow.worker.checkpoint.Checkpointer;
+import io.sealflow.worker.handover.BarrierParticipant;
 import io.sealflow.worker.input.CutDriver;
 import io.sealflow.worker.input.InheritedOrderDriver;
 import io.sealflow.worker.input.InputDriver;
@@ -30,7 +32,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a shard replica, from a checkpoint on: its input driver, engine and output logs. */
-final class ShardReplica implements Checkpointer.Target {
+final class ShardReplica implements BarrierParticipant.Target {
   // When the disk has no space for spill files, buffered rows may exceed the memory budget by these
   // factors, so that the replica can still reach and apply the step that releases them.
   private static final double INPUT_MEMORY_FACTOR = 1.5;
@@ -45,6 +47,7 @@ final class ShardReplica implements Checkpointer.Target {
   private final List<OutputLog> outputs = new ArrayList<>();
   private final CommittedInput committedInput =
       new CommittedInput(this::getFrontier, () -> joinBarriers(OutputLog::createCommitBarrier));
+  private @Nullable Frontier inputLimit;
   private long emittedRowCount;
   private boolean isStopped;
   private boolean isOutOfSpillSpace;
@@ -70,7 +73,7 @@ final class ShardReplica implements Checkpointer.Target {
             new StageEngine.Context(this::emitRows, directory, memoryBudget, callbackPolicy));
     steps = new StepRunner(context, engine, start.step(), this::emitMarkers);
     Stage.Mode mode = context.getStage().mode();
-    int windowBytes = resources.settings().getFeedWindowBytes(context.topology());
+    int windowBytes = resources.settings().getFeedWindowBytes(context.getVersion().feeds());
     driver =
         switch (mode) {
           case ARRIVAL, SEAL ->
@@ -104,12 +107,15 @@ final class ShardReplica implements Checkpointer.Target {
     if (isAtBoundary) {
       committedInput.onBoundary();
     }
+    if (isAtInputLimit()) {
+      return false;
+    }
     boolean hasCredit = true;
     for (OutputLog output : outputs) {
       hasCredit &= isAtBoundary ? output.hasCredit() : output.hasReserve();
     }
     if (hasCredit) {
-      return processInput(null);
+      return processInput(inputLimit);
     }
     for (OutputLog output : outputs) {
       Frontier required = output.getRequiredFrontier();
@@ -132,6 +138,16 @@ final class ShardReplica implements Checkpointer.Target {
       return true;
     }
     return driver.processInput(limit);
+  }
+
+  /** Holds the replica at {@code limit}, a frontier of an earlier run; null releases it. */
+  void setInputLimit(@Nullable Frontier limit) {
+    inputLimit = limit;
+    driver.setFeedLimits(limit);
+  }
+
+  boolean isAtInputLimit() {
+    return inputLimit != null && isAtBoundary() && context.hasReached(getFrontier(), inputLimit);
   }
 
   /** Returns whether a checkpoint can be taken. */
@@ -227,6 +243,21 @@ final class ShardReplica implements Checkpointer.Target {
       log.readState(input);
     }
     return engine.readSnapshot(input);
+  }
+
+  /** Starts with the state of the previous pipeline version instead of a checkpoint. */
+  SlicedIo inheritState(Handover handover) throws IOException {
+    return engine.restoreSections(handover);
+  }
+
+  @Override
+  public void setSourceLimits(@Nullable List<GroupOffsets> limits) {
+    driver.setLimit(limits);
+  }
+
+  @Override
+  public boolean isOutputSettled() {
+    return isAtBoundary() && outputs.stream().allMatch(OutputLog::isSettled);
   }
 
   /** Stops computing. Committed output stays readable. Not called from within the engine. */

@@ -1,11 +1,9 @@
 package io.sealflow.worker;
 
 import io.sealflow.protocol.control.ShardStatus;
-import io.sealflow.protocol.control.ShardStatus.GroupOffsets;
 import io.sealflow.protocol.env.Metrics;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogPosition;
-import io.sealflow.protocol.id.PoisonRecord;
 import io.sealflow.worker.ShardState.Running;
 import io.sealflow.worker.ShardState.Stopped;
 import io.sealflow.worker.checkpoint.CheckpointStore;
@@ -13,6 +11,7 @@ import io.sealflow.worker.checkpoint.Manifest;
 import io.sealflow.worker.checkpoint.ResumeOffsets;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.ShardContext;
+import io.sealflow.worker.shard.ShardScheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -123,17 +122,17 @@ final class ShardReport {
     return new ShardStatus(
         context.id().stage(),
         context.id().shard(),
-        getInputOffsets(frontier),
+        context.getInputOffsets(frontier),
         getReportedStep(frontier),
         outputs,
         committed == null
             ? null
-            : new ShardStatus.Progress(getInputOffsets(committed), committed.step()),
+            : new ShardStatus.Progress(context.getInputOffsets(committed), committed.step()),
         !(state instanceof Running running) || running.replica().hasPendingWork(),
         getReportedCheckpoint(state.replica()),
         getRebuildProgress(state.replica()),
         task.getBusyNanos(),
-        getSkippableRecord(state),
+        state instanceof Stopped stopped ? stopped.stop() : null,
         getAlarm(state));
   }
 
@@ -158,24 +157,10 @@ final class ShardReport {
         (name, value) -> samples.add("sealflow_shard_" + name, labels, value.doubleValue()));
   }
 
-  List<GroupOffsets> getInputOffsets(Frontier frontier) {
-    List<GroupOffsets> inputs = new ArrayList<>();
-    frontier.feeds().forEach(feed -> inputs.add(new GroupOffsets(feed.group(), feed.offsets())));
-    if (context.getStage().mode().readsCuts()) {
-      inputs.add(new GroupOffsets(context.getCutGroup(), new long[] {frontier.cutOffset()}));
-    }
-    return inputs;
-  }
-
   private long getRebuildProgress(@Nullable ShardReplica replica) {
     return rebuildWorkCount == 0 || replica == null
         ? rebuildWorkCount
         : rebuildWorkCount + replica.getRepairedEntryCount();
-  }
-
-  private static @Nullable PoisonRecord getSkippableRecord(ShardState state) {
-    PoisonRecords.Marker marker = state instanceof Stopped stopped ? stopped.marker() : null;
-    return marker != null && marker.isSkippable() ? marker.record() : null;
   }
 
   private @Nullable String getAlarm(ShardState state) {

@@ -1,8 +1,11 @@
 package io.sealflow.worker;
 
+import io.sealflow.protocol.control.ShardStatus.PoisonStop;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.worker.checkpoint.CheckpointDownload;
 import io.sealflow.worker.checkpoint.Checkpointer;
+import io.sealflow.worker.handover.BarrierParticipant;
+import io.sealflow.worker.handover.Predecessors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,15 +13,17 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * Loading     to Restoring    the local checkpoint's input is retained
- * Loading     to Running      there is no checkpoint, and no input has been truncated
+ * Loading     to Running      there is none, and the first version's whole input is retained
+ * Loading     to Inheriting   there is none, and the previous version hands over its state
  * Loading     to Downloading  otherwise
+ * Inheriting  to Restoring    the predecessors' checkpoints are on this node
  * Restoring   to Running      the state is in memory
  * Running     to Running      a download starts or is cancelled beside the replay
  * Running     to Downloading  unread input has been truncated
  * Running     to Loading      the download has overtaken the replay
  * Downloading to Loading      the download is complete
  * any state   to Downloading  a local file is corrupt
- * any state   to Loading      a callback has exceeded its limits, or a record is skipped
+ * any state   to Loading      a callback has exceeded its limits, or an operator has decided about it
  * Stopped     to Downloading  both peers have processed its poison record
  * any state   to Stopped      a failure that a restart would repeat
  * </pre>
@@ -39,19 +44,28 @@ sealed interface ShardState {
   /** The replica cannot continue from its own checkpoint, and copies that of a peer. */
   record Downloading(CheckpointDownload download) implements ShardState {}
 
-  /** The checkpoint is being read. The replica is created once the state file is verified. */
-  record Restoring(SlicedIo slices, @Nullable ShardReplica replica) implements ShardState {}
+  /** A new shard waits for the final checkpoints of the previous pipeline version. */
+  record Inheriting(Predecessors predecessors) implements ShardState {}
+
+  /** Checkpoints are being read. The replica is created once the state files are verified. */
+  record Restoring(SlicedIo slices, boolean isInheriting, @Nullable ShardReplica replica)
+      implements ShardState {}
 
   /** The replica processes input. If it is far behind, it also downloads a peer's checkpoint. */
   record Running(
-      ShardReplica replica, Checkpointer checkpointer, @Nullable CheckpointDownload download)
+      ShardReplica replica,
+      Checkpointer checkpointer,
+      BarrierParticipant barrier,
+      @Nullable CheckpointDownload download)
       implements ShardState {}
 
   /**
-   * The replica has failed, at the poison record {@code marker} if there is one. It still serves
-   * its committed output.
+   * The replica has failed. It still serves its committed output.
+   *
+   * @param isPoisoned whether a callback has exceeded its limits, which may be the machine's fault
+   * @param stop null unless an operator's decision can resume it
    */
   record Stopped(
-      @Nullable ShardReplica replica, String alarm, PoisonRecords.@Nullable Marker marker)
+      @Nullable ShardReplica replica, String alarm, boolean isPoisoned, @Nullable PoisonStop stop)
       implements ShardState {}
 }

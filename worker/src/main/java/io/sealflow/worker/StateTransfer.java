@@ -1,12 +1,8 @@
 package io.sealflow.worker;
 
-import io.sealflow.protocol.env.Peer;
 import io.sealflow.worker.ShardState.Running;
 import io.sealflow.worker.checkpoint.CheckpointDownload;
-import io.sealflow.worker.checkpoint.CheckpointMessages.ChunkReply;
-import io.sealflow.worker.checkpoint.CheckpointMessages.ChunkRequest;
-import io.sealflow.worker.checkpoint.CheckpointMessages.ManifestReply;
-import io.sealflow.worker.checkpoint.CheckpointMessages.ManifestRequest;
+import io.sealflow.worker.checkpoint.CheckpointEndpoint;
 import io.sealflow.worker.checkpoint.CheckpointServer;
 import io.sealflow.worker.checkpoint.CheckpointStore;
 import io.sealflow.worker.checkpoint.Manifest;
@@ -16,6 +12,7 @@ import io.sealflow.worker.progress.ProgressMessages.CheckpointOffer;
 import io.sealflow.worker.progress.ProgressMessages.ReplicaProgress;
 import io.sealflow.worker.progress.ReplicaLag;
 import io.sealflow.worker.shard.ShardContext;
+import io.sealflow.worker.shard.ShardScheduler;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,12 +22,15 @@ import org.slf4j.LoggerFactory;
  * One replica's part in copying checkpoints. It serves its own in the background, compares its
  * progress with that of its peers, and decides when to download which of theirs.
  */
-final class StateTransfer implements CheckpointDownload.Listener {
+final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(StateTransfer.class);
 
   /** The host of the replica. */
   interface Owner {
     ShardState getState();
+
+    /** Returns whether the replica runs jars that a correction replaces at its switch point. */
+    boolean awaitsSwitch();
 
     /** The store has the staged files of {@code manifest}. */
     void onDownloaded(Manifest manifest);
@@ -41,7 +41,6 @@ final class StateTransfer implements CheckpointDownload.Listener {
   private final ShardReport report;
   private final Owner owner;
   private final CheckpointServer server;
-  private final ShardScheduler.Task servingTask;
   private final ReplicaLag lag = new ReplicaLag();
 
   StateTransfer(
@@ -54,13 +53,17 @@ final class StateTransfer implements CheckpointDownload.Listener {
     this.store = store;
     this.report = report;
     this.owner = owner;
-    server = new CheckpointServer(context.node(), store);
-    servingTask = scheduler.createTask(server::serveChunk);
-    servingTask.setBackground(true);
+    server = new CheckpointServer(context.node(), store, scheduler, true);
   }
 
-  CheckpointServer getServer() {
+  @Override
+  public CheckpointServer getServer() {
     return server;
+  }
+
+  @Override
+  public @Nullable CheckpointDownload getDownload() {
+    return owner.getState().download();
   }
 
   void onTick(boolean isDiskShort) {
@@ -99,6 +102,12 @@ final class StateTransfer implements CheckpointDownload.Listener {
   /** Returns the download that is to run beside the replay of {@code running}, or null. */
   @Nullable CheckpointDownload updateDownload(Running running) {
     CheckpointDownload download = running.download();
+    if (owner.awaitsSwitch()) {
+      // Peers that have switched no longer vote for the offsets of the switch point.
+      return download == null
+          ? startDownload("a peer may reach the corrected jar first")
+          : download;
+    }
     if (download == null) {
       return running.replica().isOutputComplete() && lag.isCopyFaster(getPosition(), getNowNanos())
           ? startDownload("that is faster than replaying its backlog")
@@ -135,32 +144,14 @@ final class StateTransfer implements CheckpointDownload.Listener {
     }
   }
 
-  void onManifestRequest(Peer peer, ManifestRequest request) {
-    server.onManifestRequest(peer, request);
-  }
-
-  void onChunkRequest(Peer peer, ChunkRequest request) {
-    server.onChunkRequest(peer, request);
-    servingTask.schedule();
-  }
-
-  void onManifestReply(Peer peer, ManifestReply reply) {
-    CheckpointDownload download = owner.getState().download();
-    if (download != null) {
-      download.onManifestReply(peer.getNodeId(), reply.manifest());
-    }
-  }
-
-  void onChunkReply(ChunkReply reply) {
-    CheckpointDownload download = owner.getState().download();
-    if (download != null && download.onChunkReply(reply)) {
-      report.recordRebuildWork();
-    }
+  @Override
+  public void onChunkReceived() {
+    report.recordRebuildWork();
   }
 
   @Override
   public List<Integer> getSourceNodes() {
-    return owner.getState() instanceof Running
+    return owner.getState() instanceof Running && !owner.awaitsSwitch()
         ? lag.findNodesWithLaterCheckpoint(getPosition())
         : context.getPeerNodes();
   }
@@ -174,8 +165,10 @@ final class StateTransfer implements CheckpointDownload.Listener {
     Manifest own = store.getManifest();
     return offered.fingerprint().equals(context.getFingerprint())
         && !ResumeOffsets.isExpired(context, offered.frontier(), offered.outputs())
-        && (!(owner.getState() instanceof Running)
+        && (!(owner.getState() instanceof Running running)
+            || owner.awaitsSwitch()
             || (InputPosition.of(offered.frontier()).isAheadOf(getPosition())
+                && running.barrier().allowsCopy(offered.frontier())
                 && (own == null || offered.hasReached(own))));
   }
 

@@ -4,6 +4,7 @@ import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.storage.journal.Journal;
 import io.sealflow.worker.arrival.ArrivalLogs;
 import io.sealflow.worker.computed.ComputedLogs;
+import io.sealflow.worker.shard.ShardScheduler;
 import java.util.function.BooleanSupplier;
 
 /**

@@ -2,6 +2,7 @@ package io.sealflow.worker;
 
 import io.sealflow.logclient.feed.Feeds;
 import io.sealflow.logclient.writer.LogWriter;
+import io.sealflow.protocol.control.BarrierStatus;
 import io.sealflow.protocol.control.ShardStatus;
 import io.sealflow.protocol.control.WorkerStatusSource;
 import io.sealflow.protocol.engine.CompiledPipeline;
@@ -10,7 +11,6 @@ import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Metrics;
 import io.sealflow.protocol.env.NodeContext;
-import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.CommittedLogs;
@@ -18,29 +18,16 @@ import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.MetadataChange;
 import io.sealflow.protocol.metadata.RecordKey;
-import io.sealflow.protocol.metadata.ShardPlacement;
-import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
-import io.sealflow.protocol.wire.Message;
 import io.sealflow.storage.journal.Journal;
 import io.sealflow.worker.arrival.ArrivalLogs;
-import io.sealflow.worker.checkpoint.CheckpointMessages.ChunkReply;
-import io.sealflow.worker.checkpoint.CheckpointMessages.ChunkRequest;
-import io.sealflow.worker.checkpoint.CheckpointMessages.ManifestReply;
-import io.sealflow.worker.checkpoint.CheckpointMessages.ManifestRequest;
 import io.sealflow.worker.computed.ComputedLogs;
-import io.sealflow.worker.progress.ProgressMessages.ProgressReport;
-import io.sealflow.worker.progress.ProgressMessages.ReplicaProgress;
-import io.sealflow.worker.shard.ShardContext;
-import io.sealflow.worker.shard.ShardId;
+import io.sealflow.worker.handover.BarrierParticipant;
+import io.sealflow.worker.shard.ShardScheduler;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,27 +37,24 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
   private static final Duration TICK = Duration.ofMillis(160);
-  private static final int PROGRESS_TICKS = 2;
 
-  /** The time for which a shard's files outlive its placement, so that pending syncs can finish. */
-  private static final Duration DELETION_DELAY = Duration.ofSeconds(10);
+  /** The period at which replicas advance their checkpoints while output waits for a barrier. */
+  private static final Duration SWITCH_TICK = Duration.ofMillis(10);
 
   private final NodeContext node;
   private final ClusterMetadata metadata;
-  private final Feeds feeds;
   private final Supplier<@Nullable CompiledPipeline> pipelineSupplier;
   private final Disk shardsDirectory;
   private final WorkerResources resources;
-  private final Map<ShardId, ShardHost> shards = new LinkedHashMap<>();
-  private EventLoop.@Nullable Timer deletionTimer;
-  private long tickCount;
+  private final LocalShards shards;
+  private EventLoop.@Nullable Timer switchTimer;
   private boolean hasPlacementChanged = true;
   private boolean hasSpillSpace = true;
 
   /**
    * Starts the role.
    *
-   * @param pipelineSupplier returns null until a pipeline is deployed
+   * @param pipelineSupplier returns the active version, or null while none is compiled
    */
   public WorkerRole(
       NodeContext node,
@@ -82,7 +66,6 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
       WorkerSettings settings) {
     this.node = node;
     this.metadata = metadata;
-    this.feeds = feeds;
     this.pipelineSupplier = pipelineSupplier;
     shardsDirectory = node.disk().openDirectory("shards");
     resources =
@@ -94,12 +77,7 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
             new MemoryBudget(settings.memoryBudgetBytes(), this::getSpillSpaceBytes),
             () -> hasSpillSpace,
             new ShardScheduler(node.loop()));
-    setHandler(ManifestRequest.class, ManifestRequest::shard, StateTransfer::onManifestRequest);
-    setHandler(ManifestReply.class, ManifestReply::shard, StateTransfer::onManifestReply);
-    setHandler(ChunkRequest.class, ChunkRequest::shard, StateTransfer::onChunkRequest);
-    setHandler(
-        ChunkReply.class, ChunkReply::shard, (transfer, _, reply) -> transfer.onChunkReply(reply));
-    node.network().setHandler(ProgressReport.class, this::onProgressReport);
+    shards = new LocalShards(node, metadata, feeds, resources, shardsDirectory);
     node.metrics().addCollector(this::collectMetrics);
     metadata.addListener(this::onMetadataChange);
     node.loop().scheduleRepeating(TICK, this::onTick);
@@ -134,61 +112,62 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
 
   @Override
   public List<ShardStatus> getShardStatuses() {
-    return getReports().map(ShardReport::getStatus).toList();
+    return shards.getStatuses();
+  }
+
+  @Override
+  public List<BarrierStatus> getBarrierStatuses() {
+    return getBarriers().map(BarrierParticipant::getStatus).filter(Objects::nonNull).toList();
   }
 
   private void onMetadataChange(MetadataChange change) {
-    if (change.affects(RecordKey.Kind.SHARD_PLACEMENT)) {
+    boolean hasVersionChanged = change.affects(RecordKey.Kind.PIPELINE_VERSION);
+    if (hasVersionChanged) {
+      shards.onVersionChange();
+    }
+    if (hasVersionChanged || change.affects(RecordKey.Kind.SHARD_PLACEMENT)) {
       hasPlacementChanged = true;
       node.loop().execute(this::updateShards);
     }
-    if (change.affects(RecordKey.Kind.SKIPPED_RECORDS)) {
-      shards.values().forEach(ShardHost::onSkipDecision);
+    if (change.affects(RecordKey.Kind.POISON_DECISIONS)) {
+      shards.getHosts().forEach(ShardHost::onPoisonDecision);
+    }
+    if (change.affects(RecordKey.Kind.REPLACEMENT)) {
+      getBarriers().forEach(BarrierParticipant::onReplacementChange);
+      if (switchTimer == null) {
+        switchTimer = node.loop().scheduleRepeating(SWITCH_TICK, this::onSwitchTick);
+      }
     }
     if (change.hasNewSteps()) {
-      shards.values().forEach(ShardHost::onReady);
+      shards.getHosts().forEach(ShardHost::onReady);
+    }
+  }
+
+  private void onSwitchTick() {
+    getBarriers().forEach(BarrierParticipant::advanceCheckpoint);
+    if (switchTimer != null && !metadata.isSwitching()) {
+      switchTimer.cancel();
+      switchTimer = null;
     }
   }
 
   private void onTick() {
     updateShards();
-    if (shards.isEmpty()) {
+    shards.onTick();
+    if (shards.getHosts().isEmpty()) {
       return;
     }
     hasSpillSpace = getSpillSpaceBytes() > resources.settings().diskReserveBytes() / 2;
     long checkpointNanos = getReports().mapToLong(ShardReport::getCheckpointNanos).sum();
-    shards.values().forEach(shard -> shard.onTick(checkpointNanos));
-    if (++tickCount % PROGRESS_TICKS == 0) {
-      sendProgress();
-    }
+    shards.getHosts().forEach(host -> host.onTick(checkpointNanos));
   }
 
   private Stream<ShardReport> getReports() {
-    return shards.values().stream().map(ShardHost::getReport);
+    return shards.getHosts().stream().map(ShardHost::getReport);
   }
 
-  private void sendProgress() {
-    Map<Integer, List<ReplicaProgress>> progressByPeer = new TreeMap<>();
-    shards.forEach(
-        (id, shard) -> {
-          ReplicaProgress progress = shard.getTransfer().getProgress();
-          for (int nodeId : metadata.getShardNodes(id.stage(), id.shard())) {
-            if (progress != null && nodeId != node.node().id()) {
-              progressByPeer.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(progress);
-            }
-          }
-        });
-    progressByPeer.forEach(
-        (nodeId, replicas) -> node.network().getPeer(nodeId).send(new ProgressReport(replicas)));
-  }
-
-  private void onProgressReport(Peer peer, ProgressReport report) {
-    for (ReplicaProgress progress : report.replicas()) {
-      ShardHost shard = shards.get(progress.shard());
-      if (shard != null) {
-        shard.getTransfer().onProgress(peer.getNodeId(), progress);
-      }
-    }
+  private Stream<BarrierParticipant> getBarriers() {
+    return shards.getHosts().stream().map(ShardHost::getBarrier).filter(Objects::nonNull);
   }
 
   /** Leaves room for a checkpoint, without which no spill file can be deleted. */
@@ -199,60 +178,10 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
 
   private void updateShards() {
     CompiledPipeline pipeline = hasPlacementChanged ? pipelineSupplier.get() : null;
-    if (pipeline == null) {
-      return;
+    if (pipeline != null) {
+      hasPlacementChanged = false;
+      shards.applyPlacements(pipeline);
     }
-    hasPlacementChanged = false;
-    for (ShardPlacement placement : metadata.getShardPlacements()) {
-      ShardId id = new ShardId(placement.stage(), placement.shard());
-      if (!placement.nodes().contains(node.node().id())) {
-        ShardHost removed = shards.remove(id);
-        if (removed != null) {
-          removed.close();
-        }
-      } else if (!shards.containsKey(id)) {
-        startShard(pipeline, id);
-      }
-    }
-    if (deletionTimer != null) {
-      deletionTimer.cancel();
-    }
-    deletionTimer =
-        node.loop().schedule(DELETION_DELAY, () -> deleteRemovedShards(pipeline.getTopology()));
-  }
-
-  private void startShard(CompiledPipeline pipeline, ShardId id) {
-    ShardHost shard =
-        new ShardHost(
-            host -> new ShardContext(node, metadata, feeds, pipeline.getTopology(), id, host),
-            resources,
-            pipeline,
-            shardsDirectory.openDirectory(getDirectoryName(id)));
-    shards.put(id, shard);
-    shard.start();
-  }
-
-  private void deleteRemovedShards(Topology topology) {
-    Set<String> directoryNames = Set.copyOf(shardsDirectory.listNames());
-    for (ShardPlacement placement : metadata.getShardPlacements()) {
-      ShardId id = new ShardId(placement.stage(), placement.shard());
-      if (shards.containsKey(id) || !directoryNames.contains(getDirectoryName(id))) {
-        continue;
-      }
-      Stage stage = topology.stages().get(id.stage());
-      if (!stage.mode().hasWrittenOutputs()) {
-        for (int output : stage.outputs()) {
-          resources
-              .journal()
-              .dropLog(new LogGroup(LogGroup.Kind.OUTPUT, output).getLog(id.shard()));
-        }
-      }
-      shardsDirectory.delete(getDirectoryName(id));
-    }
-  }
-
-  private static String getDirectoryName(ShardId id) {
-    return "stage-" + id.stage() + "-shard-" + id.shard();
   }
 
   private void collectMetrics(Metrics.Samples samples) {
@@ -264,22 +193,5 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
     samples.add("sealflow_worker_mismatches_total", Map.of(), (double) mismatchCount);
     samples.add("sealflow_worker_writer_takeovers_total", Map.of(), (double) takeoverCount);
     samples.add("sealflow_worker_buffered_bytes", Map.of(), (double) bufferedBytes);
-  }
-
-  private interface Handler<M> {
-    void handleMessage(StateTransfer transfer, Peer peer, M message);
-  }
-
-  private <M extends Message> void setHandler(
-      Class<M> type, Function<M, ShardId> getShard, Handler<M> handler) {
-    node.network()
-        .setHandler(
-            type,
-            (peer, message) -> {
-              ShardHost shard = shards.get(getShard.apply(message));
-              if (shard != null) {
-                handler.handleMessage(shard.getTransfer(), peer, message);
-              }
-            });
   }
 }

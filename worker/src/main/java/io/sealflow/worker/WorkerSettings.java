@@ -1,7 +1,7 @@
 package io.sealflow.worker;
 
 import io.sealflow.protocol.engine.CallbackPolicy;
-import io.sealflow.protocol.topology.Topology;
+import io.sealflow.protocol.metadata.IdRange;
 import java.time.Duration;
 
 /**
@@ -34,8 +34,9 @@ public record WorkerSettings(
           288 << 20);
 
   /** Returns the size of the encoded chunks that may wait at a shard, for each of its feeds. */
-  int getFeedWindowBytes(Topology topology) {
-    return (int) Math.min(MAX_FEED_WINDOW_BYTES, memoryBudgetBytes / 2 / topology.feeds().size());
+  int getFeedWindowBytes(IdRange feeds) {
+    return (int)
+        Math.min(MAX_FEED_WINDOW_BYTES, memoryBudgetBytes / 2 / (feeds.end() - feeds.start()));
   }
 
   /** Creates settings with the default {@code callbackTimeout}. */

@@ -67,7 +67,7 @@ final class ShardReporter {
         status.checkpoint(),
         status.rebuildProgress(),
         hasProgress ? status.busyNanos() : 0,
-        status.poisonRecord(),
+        status.poisonStop(),
         status.alarm());
   }
 }

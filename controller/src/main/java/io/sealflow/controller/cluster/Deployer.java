@@ -3,6 +3,7 @@ package io.sealflow.controller.cluster;
 import io.sealflow.controller.leader.CallTransactions;
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.leader.TopologyLookup;
+import io.sealflow.controller.store.BundleStore;
 import io.sealflow.controller.store.MetadataStore;
 import io.sealflow.controller.store.Transaction;
 import io.sealflow.protocol.call.Done;

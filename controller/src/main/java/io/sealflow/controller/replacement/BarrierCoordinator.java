@@ -1,10 +1,10 @@
 package io.sealflow.controller.replacement;
 
 import io.sealflow.controller.agent.Throttle;
-import io.sealflow.controller.cluster.BundleStore;
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.leader.LogCloser;
 import io.sealflow.controller.seal.SealProgress;
+import io.sealflow.controller.store.BundleStore;
 import io.sealflow.controller.store.Transaction;
 import io.sealflow.protocol.control.BarrierStatus;
 import io.sealflow.protocol.control.ReplacementMessages.BarrierReport;

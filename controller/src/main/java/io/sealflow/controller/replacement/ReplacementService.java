@@ -1,11 +1,11 @@
 package io.sealflow.controller.replacement;
 
-import io.sealflow.controller.cluster.BundleStore;
 import io.sealflow.controller.cluster.Deployer;
 import io.sealflow.controller.leader.CallTransactions;
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.leader.TopologyLookup;
 import io.sealflow.controller.shard.ShardReports;
+import io.sealflow.controller.store.BundleStore;
 import io.sealflow.controller.store.MetadataStore;
 import io.sealflow.controller.store.Transaction;
 import io.sealflow.protocol.call.Done;

@@ -1,9 +1,9 @@
 package io.sealflow.controller.replacement;
 
-import io.sealflow.controller.cluster.BundleStore;
 import io.sealflow.controller.cluster.Deployer;
 import io.sealflow.controller.seal.SealProgress;
 import io.sealflow.controller.shard.ShardPlacer;
+import io.sealflow.controller.store.BundleStore;
 import io.sealflow.controller.store.Transaction;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.Handover;

@@ -2,26 +2,32 @@ package io.sealflow.controller.shard;
 
 import io.sealflow.controller.leader.CallTransactions;
 import io.sealflow.controller.leader.LeaderContext;
+import io.sealflow.controller.leader.TopologyLookup;
+import io.sealflow.controller.store.BundleStore;
 import io.sealflow.controller.store.Transaction;
 import io.sealflow.protocol.call.Done;
+import io.sealflow.protocol.control.AdminRequests.CorrectShards;
 import io.sealflow.protocol.control.AdminRequests.SkipRecord;
 import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.control.ControlException.Code;
+import io.sealflow.protocol.control.ShardStatus.PoisonStop;
 import io.sealflow.protocol.id.PoisonRecord;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.Deployment;
+import io.sealflow.protocol.metadata.PoisonDecisions;
+import io.sealflow.protocol.metadata.PoisonDecisions.Correction;
+import io.sealflow.protocol.metadata.PoisonDecisions.Decision;
+import io.sealflow.protocol.metadata.PoisonDecisions.InputPoint;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.ShardPlacement;
-import io.sealflow.protocol.metadata.SkippedRecords;
-import io.sealflow.protocol.metadata.SkippedRecords.Decision;
+import io.sealflow.protocol.topology.Stage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Commits an operator's decision to skip a poison record. Two replicas must have stopped before it,
+ * Commits an operator's decision about a poison record. Two replicas must have stopped before it,
  * which proves that none of its output is committed or can be.
  */
 public final class PoisonRecordService {
@@ -36,64 +42,114 @@ public final class PoisonRecordService {
         (request, call) ->
             CallTransactions.commitAndReply(
                 context.getStore(), call, transaction -> skipRecord(request.id(), transaction)));
+    context.setCallHandler(
+        CorrectShards.class,
+        (request, call) ->
+            CallTransactions.commitAndReply(
+                context.getStore(), call, transaction -> correctShards(request, transaction)));
   }
 
   private Done skipRecord(String id, Transaction transaction) {
-    boolean isKnown = false;
+    TopologyLookup.requireDeployment(metadata);
+    boolean isReported = false;
     boolean isSkipped = false;
-    for (ShardPlacement placement : metadata.getShardPlacements()) {
-      List<Decision> decisions =
-          new ArrayList<>(
-              SkippedRecords.getDecisions(metadata, placement.stage(), placement.shard()));
-      if (decisions.stream().anyMatch(decision -> decision.record().getId().equals(id))) {
+    for (ShardPlacement placement : metadata.getActivePlacements()) {
+      if (getDecisions(placement).stream()
+          .anyMatch(old -> old.correction() == null && old.record().getId().equals(id))) {
         isSkipped = true;
         continue;
       }
-      Map<Integer, PoisonRecord> recordsByNode = getPoisonRecords(placement, decisions);
+      Map<Integer, PoisonStop> stops = getStops(placement);
       PoisonRecord record =
-          recordsByNode.values().stream()
+          stops.values().stream()
+              .map(PoisonStop::record)
               .filter(candidate -> candidate.getId().equals(id))
               .findFirst()
               .orElse(null);
-      if (record == null) {
-        continue;
-      }
-      isKnown = true;
-      List<Integer> stoppedNodes = findStoppedNodes(placement, record, recordsByNode);
-      if (stoppedNodes.size() >= 2) {
-        // A restarted node may have other limits, and process the record.
-        stoppedNodes.forEach(nodeId -> transaction.require(RecordKey.ofNode(nodeId)));
-        transaction.require(placement.getKey());
-        decisions.add(new Decision(record, stoppedNodes));
-        transaction.put(new SkippedRecords(placement.stage(), placement.shard(), decisions));
+      List<Integer> nodes = record == null ? List.of() : findStoppedNodes(placement, record, stops);
+      isReported |= record != null;
+      if (record != null && nodes.size() >= ShardPlacement.QUORUM) {
+        addDecision(placement, new Decision(record, nodes, null), transaction);
         isSkipped = true;
       }
     }
     if (isSkipped) {
       return new Done();
     }
-    throw isKnown
+    throw isReported
         ? new ControlException(
             Code.CONFLICT,
             "only one replica has stopped at the record '%s', so the others may have processed it"
                 .formatted(id))
         : new ControlException(
             Code.NOT_FOUND,
-            "no shard has stopped at a record '%s' that can be skipped; see the alarms in 'sealflow cluster status'"
+            ("no shard has stopped at a record '%s' that can be skipped; see the alarms in"
+                    + " 'sealflow cluster status'")
                 .formatted(id));
   }
 
-  /** Leaves out the reports that precede one of {@code decisions}. */
-  private Map<Integer, PoisonRecord> getPoisonRecords(
-      ShardPlacement placement, List<Decision> decisions) {
-    Map<Integer, PoisonRecord> records = new TreeMap<>();
-    for (ShardReports.Report report : reports.getReports(placement)) {
-      PoisonRecord record = report.status().poisonRecord();
-      if (record != null && decisions.stream().noneMatch(old -> old.record().equals(record))) {
-        records.put(report.nodeId(), record);
+  /**
+   * The switch point includes what either stopped replica has processed. One of them has computed
+   * any committed output, so the new jars need to reproduce only that of an unfinished step or cut.
+   */
+  private Done correctShards(CorrectShards request, Transaction transaction) {
+    Deployment active = TopologyLookup.requireDeployment(metadata);
+    BundleStore.requireBundle(
+        metadata,
+        new Deployment(active.topology(), request.fingerprint(), request.chunkCount()),
+        transaction);
+    for (ShardPlacement placement : metadata.getActivePlacements()) {
+      Map<Integer, PoisonStop> stops = getStops(placement);
+      for (PoisonStop stop : stops.values()) {
+        List<Integer> nodes = findStoppedNodes(placement, stop.record(), stops);
+        if (nodes.size() >= ShardPlacement.QUORUM) {
+          requireCompatibleJars(placement, request);
+          InputPoint switchPoint =
+              stops.entrySet().stream()
+                  .filter(entry -> nodes.contains(entry.getKey()))
+                  .map(entry -> entry.getValue().point())
+                  .reduce(stop.point(), InputPoint::merge);
+          Correction correction =
+              new Correction(request.fingerprint(), request.chunkCount(), switchPoint);
+          addDecision(placement, new Decision(stop.record(), nodes, correction), transaction);
+          break;
+        }
       }
     }
-    return records;
+    return new Done();
+  }
+
+  private void requireCompatibleJars(ShardPlacement placement, CorrectShards request) {
+    for (String component : getStage(placement).components()) {
+      String reason = request.incompatibilities().get(component);
+      if (reason != null) {
+        throw new ControlException(
+            Code.CONFLICT,
+            "the new jars cannot continue the stopped shard of component '%s': %s"
+                .formatted(component, reason));
+      }
+    }
+  }
+
+  private void addDecision(ShardPlacement placement, Decision decision, Transaction transaction) {
+    // A restarted node may have other limits, and process the record.
+    decision.stoppedNodes().forEach(nodeId -> transaction.require(RecordKey.ofNode(nodeId)));
+    transaction.require(placement.getKey());
+    List<Decision> decisions = new ArrayList<>(getDecisions(placement));
+    decisions.add(decision);
+    transaction.put(new PoisonDecisions(placement.stage(), placement.shard(), decisions));
+  }
+
+  /** Returns the stops by node, without those that precede the latest decision. */
+  private Map<Integer, PoisonStop> getStops(ShardPlacement placement) {
+    Map<Integer, PoisonStop> stops = new TreeMap<>();
+    for (ShardReports.Report report : reports.getReports(placement)) {
+      PoisonStop stop = report.status().poisonStop();
+      if (stop != null && stop.decisionCount() == getDecisions(placement).size()) {
+        stops.put(report.nodeId(), stop);
+      }
+    }
+    return stops;
   }
 
   /**
@@ -101,18 +157,22 @@ public final class PoisonRecordService {
    * no two agree on one, and all count as stopped.
    */
   private List<Integer> findStoppedNodes(
-      ShardPlacement placement, PoisonRecord record, Map<Integer, PoisonRecord> recordsByNode) {
-    boolean isOrdered =
-        Objects.requireNonNull(metadata.getTopology())
-            .stages()
-            .get(placement.stage())
-            .mode()
-            .isOrdered();
+      ShardPlacement placement, PoisonRecord record, Map<Integer, PoisonStop> stops) {
     boolean areAllDifferent =
-        !isOrdered
-            && Set.copyOf(recordsByNode.values()).size() == reports.getReports(placement).size();
-    return recordsByNode.keySet().stream()
-        .filter(nodeId -> areAllDifferent || record.equals(recordsByNode.get(nodeId)))
+        !getStage(placement).mode().isOrdered()
+            && stops.values().stream().map(PoisonStop::record).distinct().count()
+                == reports.getReports(placement).size();
+    return stops.entrySet().stream()
+        .filter(entry -> areAllDifferent || record.equals(entry.getValue().record()))
+        .map(Map.Entry::getKey)
         .toList();
+  }
+
+  private List<Decision> getDecisions(ShardPlacement placement) {
+    return PoisonDecisions.getDecisions(metadata, placement.stage(), placement.shard());
+  }
+
+  private Stage getStage(ShardPlacement placement) {
+    return metadata.getVersions().topology().stages().get(placement.stage());
   }
 }

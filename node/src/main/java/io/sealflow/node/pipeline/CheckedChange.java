@@ -64,7 +64,12 @@ public record CheckedChange(
             + lines.stream().map(line -> line + "\n").collect(Collectors.joining());
     return new CheckedChange(
         new ReplacementClient.Change(
-            active.number(), report.bundle(), topology, report.getStarts()),
+            active.number(),
+            report.bundle(),
+            topology,
+            report.getStarts(),
+            JarCompatibility.findIncompatibilities(
+                ReleasedBundles.addMissingPlan(activeBundle), report)),
         refusals,
         description);
   }

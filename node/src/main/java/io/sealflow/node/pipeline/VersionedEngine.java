@@ -62,10 +62,14 @@ final class VersionedEngine implements StageEngine {
   }
 
   @Override
-  public SlicedIo restoreSections(Handover handover) throws IOException { return engine.restoreSections(handover); }
+  public SlicedIo restoreSections(Handover handover) throws IOException {
+    return engine.restoreSections(handover);
+  }
 
   @Override
-  public long getWindowStateBytes() { return engine.getWindowStateBytes(); }
+  public long getWindowStateBytes() {
+    return engine.getWindowStateBytes();
+  }
 
   @Override
   public List<String> getSpillFiles() {

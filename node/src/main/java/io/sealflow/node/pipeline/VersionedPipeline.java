@@ -7,6 +7,7 @@ import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.metadata.PipelineVersion;
 import io.sealflow.protocol.metadata.PipelineVersions;
 import io.sealflow.protocol.topology.Topology;
+import java.util.List;
 import java.util.function.UnaryOperator;
 
 /** Translates between the cluster's ids and the list indexes of the active version's plan. */
@@ -58,6 +59,16 @@ final class VersionedPipeline implements CompiledPipeline {
           evaluator.evaluate(batches.stream().map(toPlannedLayout).toList());
       return (feed, shard) -> evaluation.getRows(feed - version.feeds().start(), shard);
     };
+  }
+
+  @Override
+  public boolean keepsSharding(String component) {
+    return planned.keepsSharding(component);
+  }
+
+  @Override
+  public CompiledPipeline withJars(List<byte[]> jars) {
+    return new VersionedPipeline(planned.withJars(jars), versions);
   }
 
   @Override

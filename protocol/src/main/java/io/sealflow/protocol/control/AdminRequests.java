@@ -131,6 +131,21 @@ public final class AdminRequests implements MessageCatalog {
     }
   }
 
+  /**
+   * Makes each shard that a poison record has stopped continue with the jars of an uploaded bundle.
+   *
+   * @param incompatibilities by component name, why it cannot continue with those jars
+   */
+  @MessageType(id = 442, senders = Role.ADMIN)
+  public record CorrectShards(
+      String fingerprint, int chunkCount, Map<String, String> incompatibilities)
+      implements ControlRequest<Done> {
+    @Override
+    public Class<Done> getReplyType() {
+      return Done.class;
+    }
+  }
+
   /** Asks any node directly, not through a call, for its {@link NodeStatus}. */
   @MessageType(id = 238, senders = Role.CONSUMER)
   public record GetNodeStatus(long queryId) implements Message {}

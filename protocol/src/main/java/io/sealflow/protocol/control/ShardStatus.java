@@ -4,6 +4,7 @@ import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.id.PoisonRecord;
+import io.sealflow.protocol.metadata.PoisonDecisions.InputPoint;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param rebuildProgress 0 unless it is being rebuilt from a peer; then a count that rises while
  *     the rebuild advances. A rebuild ends with the replica's first checkpoint of its own.
  * @param busyNanos the time for which the replica has run since its node started it
- * @param poisonRecord the record that has stopped the replica, if it may be skipped
+ * @param poisonStop null unless it has stopped, and an operator's decision can resume it
  * @param alarm why the replica has stopped; names the component if one is at fault
  */
 public record ShardStatus(
@@ -36,8 +37,16 @@ public record ShardStatus(
     @Nullable Checkpoint checkpoint,
     long rebuildProgress,
     long busyNanos,
-    @Nullable PoisonRecord poisonRecord,
+    @Nullable PoisonStop poisonStop,
     @Nullable String alarm) {
+
+  /**
+   * Where a replica has stopped.
+   *
+   * @param decisionCount the shard's decisions that it knows
+   * @param point the input that it has processed
+   */
+  public record PoisonStop(PoisonRecord record, int decisionCount, InputPoint point) {}
 
   /** Entries and steps that a replica has processed. */
   public record Progress(List<GroupOffsets> inputs, long appliedStep) {}

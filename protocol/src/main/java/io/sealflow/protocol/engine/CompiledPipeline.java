@@ -3,6 +3,7 @@ package io.sealflow.protocol.engine;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.protocol.topology.Topology;
+import java.util.List;
 import java.util.Map;
 
 /** The code of a planned pipeline. The planner implements it and the runtime calls it. */
@@ -33,6 +34,11 @@ public interface CompiledPipeline {
   /** Returns whether {@code output} belongs to a sink of this or of an earlier version. */
   default boolean isSinkOutput(int output) {
     return getTopology().sinks().stream().anyMatch(sink -> sink.outputs().contains(output));
+  }
+
+  /** Returns this plan with the custom classes of {@code jars}, which must read the same fields. */
+  default CompiledPipeline withJars(List<byte[]> jars) {
+    return this;
   }
 
   FeedEvaluator createEvaluator(LogGroup origin);

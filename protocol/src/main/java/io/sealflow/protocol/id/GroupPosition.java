@@ -1,5 +1,7 @@
 package io.sealflow.protocol.id;
 
+import java.util.Arrays;
+
 /**
  * A position in every log of {@code group}. Both arrays are indexed by log, and stand for 0 beyond
  * their length.
@@ -29,5 +31,14 @@ public record GroupPosition(LogGroup group, long[] offsets, long[] completedStep
       }
     }
     return true;
+  }
+
+  /** Returns the greater offset of each log. */
+  public static long[] getMaxOffsets(long[] first, long[] second) {
+    long[] maximum = Arrays.copyOf(first, Math.max(first.length, second.length));
+    for (int logIndex = 0; logIndex < second.length; logIndex++) {
+      maximum[logIndex] = Math.max(maximum[logIndex], second[logIndex]);
+    }
+    return maximum;
   }
 }

@@ -24,7 +24,7 @@ public sealed interface MetadataRecord
         PipelineVersion,
         Replacement,
         Handover,
-        SkippedRecords,
+        PoisonDecisions,
         Revocations {
   RecordKey getKey();
 }

@@ -23,7 +23,7 @@ public enum MetadataScope {
           RETENTION_SAMPLE,
           RETENTION_CLOCK,
           RETIRED_PRODUCER,
-          SKIPPED_RECORDS,
+          POISON_DECISIONS,
           REPLACEMENT,
           HANDOVER ->
           this == NODE;

@@ -28,7 +28,7 @@ public record RecordKey(Kind kind, int first, int second, String name)
     PIPELINE_VERSION,
     REPLACEMENT,
     HANDOVER,
-    SKIPPED_RECORDS,
+    POISON_DECISIONS,
     REVOCATIONS
   }
 

@@ -150,6 +150,11 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   }
 
   @Override
+  public boolean isSettled() {
+    return OutputLog.super.isSettled() && difference.getUnmatchedLogRowCount() == 0;
+  }
+
+  @Override
   public long getCommittedOffset() {
     return difference.getOffset();
   }

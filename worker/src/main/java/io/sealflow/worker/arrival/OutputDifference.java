@@ -184,6 +184,11 @@ public final class OutputDifference {
     }
   }
 
+  /** Reads past the checkpointed form of a difference. */
+  public static void skipState(DataInput input) throws IOException {
+    new OutputDifference(0).readState(input);
+  }
+
   void readState(DataInput input) throws IOException {
     State state = readRecord(State.class, input);
     loggedStep = state.step();

@@ -37,6 +37,8 @@ public final class CheckpointDownload {
     /** The staged files of {@code manifest} are complete, verified and durable. */
     void onDownloaded(Manifest manifest);
 
+    default void onChunkReceived() {}
+
     /** The disk has no space for an offered checkpoint. */
     default void onDiskFull() {}
   }
@@ -84,7 +86,7 @@ public final class CheckpointDownload {
     }
   }
 
-  public void onManifestReply(int nodeId, Manifest offered) {
+  void onManifestReply(int nodeId, Manifest offered) {
     if (manifest != null) {
       if (isVerifying() || !isSourceLost(manifest, nodeId, offered)) {
         return;
@@ -107,23 +109,22 @@ public final class CheckpointDownload {
     continueAtFile(offered, 0);
   }
 
-  /** Returns whether the chunk advanced the download. */
-  public boolean onChunkReply(ChunkReply reply) {
+  void onChunkReply(ChunkReply reply) {
     Manifest copied = manifest;
     if (copied == null
         || isVerifying()
         || !reply.file().equals(copied.files().get(fileIndex))
         || reply.position() != receivedPosition) {
-      return false;
+      return;
     }
     if (reply.bytes().length == 0) {
       abandonManifest("the file " + reply.file().name() + " is too short");
-      return false;
+      return;
     }
     if (reply.bytes().length > store.getUsableBytes()) {
       abandonManifest("the disk has no space for it");
       store.stageFiles(List.of());
-      return false;
+      return;
     }
     try (DiskFile file = store.openStagedFile(reply.file())) {
       file.write(receivedPosition, ByteBuffer.wrap(reply.bytes()));
@@ -131,12 +132,12 @@ public final class CheckpointDownload {
     receivedPosition += reply.bytes().length;
     otherReplyCount = 0;
     silentTickCount = 0;
+    listener.onChunkReceived();
     if (receivedPosition < reply.file().sizeBytes()) {
       requestChunks(copied);
     } else {
       continueAtFile(copied, fileIndex + 1);
     }
-    return true;
   }
 
   /** Returns whether a usable checkpoint has been chosen. */

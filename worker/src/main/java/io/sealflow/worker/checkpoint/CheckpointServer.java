@@ -7,6 +7,7 @@ import io.sealflow.worker.checkpoint.CheckpointMessages.ChunkReply;
 import io.sealflow.worker.checkpoint.CheckpointMessages.ChunkRequest;
 import io.sealflow.worker.checkpoint.CheckpointMessages.ManifestReply;
 import io.sealflow.worker.checkpoint.CheckpointMessages.ManifestRequest;
+import io.sealflow.worker.shard.ShardScheduler;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -37,30 +38,35 @@ public final class CheckpointServer {
   private final CheckpointStore store;
   private final SequencedSet<QueuedRequest> requests = new LinkedHashSet<>();
   private final Map<Integer, Lease> leasesByNode = new HashMap<>();
+  private final ShardScheduler.Task task;
   private long tick;
   private long pinEndTick;
 
-  public CheckpointServer(NodeContext node, CheckpointStore store) {
+  /** Creates a server; {@code isBackground} unless output waits for its readers. */
+  public CheckpointServer(
+      NodeContext node, CheckpointStore store, ShardScheduler scheduler, boolean isBackground) {
+    task = scheduler.createTask(this::serveChunk);
+    task.setBackground(isBackground);
     this.node = node;
     this.store = store;
   }
 
-  public void onManifestRequest(Peer peer, ManifestRequest request) {
+  void onManifestRequest(Peer peer, ManifestRequest request) {
     Manifest manifest = store.getManifest();
     if (manifest != null) {
       peer.send(new ManifestReply(request.shard(), manifest));
     }
   }
 
-  /** Queues {@code request} for {@link #serveChunk}. */
-  public void onChunkRequest(Peer peer, ChunkRequest request) {
+  void onChunkRequest(Peer peer, ChunkRequest request) {
     if (requests.size() < MAX_QUEUED_REQUEST_COUNT) {
       requests.add(new QueuedRequest(peer.getNodeId(), request));
     }
+    task.schedule();
   }
 
   /** Answers one request; returns whether more are queued. */
-  public boolean serveChunk() {
+  private boolean serveChunk() {
     if (!requests.isEmpty()) {
       QueuedRequest next = requests.removeFirst();
       Peer peer = node.network().getPeer(next.nodeId);

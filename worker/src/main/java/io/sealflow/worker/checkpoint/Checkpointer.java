@@ -58,6 +58,7 @@ public final class Checkpointer {
   private final CheckpointStore store;
   private final CheckpointServer server;
   private final Target target;
+  private final String fingerprint;
   private final CheckpointSchedule schedule;
 
   /** The files of the checkpoint in progress; empty if there is none. */
@@ -80,11 +81,13 @@ public final class Checkpointer {
       CheckpointStore store,
       CheckpointServer server,
       Target target,
+      String fingerprint,
       Duration interval) {
     this.server = server;
     this.context = context;
     this.store = store;
     this.target = target;
+    this.fingerprint = fingerprint;
     schedule = new CheckpointSchedule(context.node().loop(), interval);
     checkpointedFrontier = target.getFrontier();
     checkpointedOutputs = target.getOutputPositions();
@@ -110,15 +113,8 @@ public final class Checkpointer {
     idleTickCount = receivedBytes == lastReceivedBytes ? idleTickCount + 1 : 0;
     lastReceivedBytes = receivedBytes;
     ticksSinceCleanup++;
-    Candidate candidate = durableCandidate;
-    if (candidate != null && !server.isPinned() && candidate.commitBarrier.getAsBoolean()) {
-      durableCandidate = null;
-      store.installManifest(
-          candidate.manifest,
-          () -> {
-            pendingNames = List.of();
-            hasInstalledCheckpoint = true;
-          });
+    if (!server.isPinned()) {
+      installCandidate();
     }
     isDue =
         pendingNames.isEmpty()
@@ -155,6 +151,30 @@ public final class Checkpointer {
     }
     writeSlice(snapshot);
     return true;
+  }
+
+  /** Starts or installs a checkpoint of the present state without waiting for the schedule. */
+  public void expediteCheckpoint() {
+    installCandidate();
+    isDue |= pendingNames.isEmpty() && !hasReportedFullDisk && hasChanged();
+  }
+
+  /** Returns whether the installed checkpoint holds the present state. */
+  public boolean isCheckpointCurrent() {
+    return pendingNames.isEmpty() && !hasChanged();
+  }
+
+  private void installCandidate() {
+    Candidate candidate = durableCandidate;
+    if (candidate != null && candidate.commitBarrier.getAsBoolean()) {
+      durableCandidate = null;
+      store.installManifest(
+          candidate.manifest,
+          () -> {
+            pendingNames = List.of();
+            hasInstalledCheckpoint = true;
+          });
+    }
   }
 
   private boolean hasChanged() {
@@ -207,8 +227,7 @@ public final class Checkpointer {
         spillFiles -> {
           files.addAll(spillFiles);
           Manifest manifest =
-              new Manifest(
-                  context.getFingerprint(), checkpointedFrontier, checkpointedOutputs, files);
+              new Manifest(fingerprint, checkpointedFrontier, checkpointedOutputs, files);
           store.syncFiles(
               unsyncedNames,
               () -> durableCandidate = new Candidate(manifest, written.commitBarrier));

@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
  * The description of a checkpoint. A stored manifest implies that its files are durable and that
  * the output up to it is committed.
  *
- * @param fingerprint identifies the pipeline version and the records that the shard skips
+ * @param fingerprint identifies the pipeline version and the poison decisions that are in effect
  * @param outputs in the order of the stage's outputs
  * @param files the state file, followed by the engine's spill files
  */

@@ -146,6 +146,11 @@ final class ComputedLog implements OutputLog {
     return isStopped || !hasRecovered;
   }
 
+  /** States that no entry beyond the start has ever been committed. */
+  void markRecovered() {
+    hasRecovered = true;
+  }
+
   Vote createVote() {
     return new Vote(
         log,

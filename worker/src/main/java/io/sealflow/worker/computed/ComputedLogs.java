@@ -61,6 +61,19 @@ public final class ComputedLogs implements CommittedLogs {
   }
 
   /**
+   * Opens a log that is known to end at {@code end}. Its local entries are committed below {@code
+   * committedOffset}; what is missing is fetched from peers.
+   */
+  public OutputLog openEndedLog(
+      ShardContext context, LogId log, long committedOffset, OutputPosition end) {
+    discardUnverifiedEntries(log, committedOffset, end);
+    ComputedLog opened = new ComputedLog(this, context, journal, log, end);
+    opened.markRecovered();
+    logs.put(log, opened);
+    return opened;
+  }
+
+  /**
    * Prepares a closed log for a peer's checkpoint at {@code position}, below which every local
    * entry will count as committed. Deletes the entries from {@code committedOffset} on, unless the
    * running hash proves them right.

@@ -26,6 +26,9 @@ public interface InputDriver {
    */
   default void setLimit(@Nullable List<GroupOffsets> ends) {}
 
+  /** As {@link #setLimit}, but with the offsets of {@code limit} for each feed. */
+  default void setFeedLimits(@Nullable Frontier limit) {}
+
   /**
    * In mode ARRIVAL, reads next what the writer has read up to {@code frontier}, and nothing beyond
    * it. Null returns to reading whatever arrives.

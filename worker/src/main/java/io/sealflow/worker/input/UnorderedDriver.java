@@ -105,6 +105,15 @@ public final class UnorderedDriver implements InputDriver {
   }
 
   @Override
+  public void setFeedLimits(@Nullable Frontier limit) {
+    for (int index = 0; index < inputs.size(); index++) {
+      inputs.get(index).chunks.setLimit(limit == null ? null : limit.feeds().get(index).offsets());
+    }
+    requestSteps();
+    context.listener().onReady();
+  }
+
+  @Override
   public void followWriter(@Nullable Frontier frontier) {
     if (isFollowing != (frontier != null)) {
       isFollowing = frontier != null;

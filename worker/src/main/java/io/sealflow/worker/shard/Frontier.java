@@ -1,7 +1,12 @@
 package io.sealflow.worker.shard;
 
+import io.sealflow.protocol.control.ShardStatus.GroupOffsets;
 import io.sealflow.protocol.id.GroupPosition;
+import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.metadata.PoisonDecisions.InputPoint;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -18,5 +23,19 @@ public record Frontier(List<GroupPosition> feeds, long cutOffset, long step) {
         && cutOffset >= other.cutOffset
         && IntStream.range(0, feeds.size())
             .allMatch(index -> feeds.get(index).hasReached(other.feeds.get(index)));
+  }
+
+  /** Returns, for each group, the greatest offsets of the feeds that read it. */
+  public List<GroupOffsets> getMaxOffsets() {
+    Map<LogGroup, long[]> offsets = new LinkedHashMap<>();
+    feeds.forEach(
+        feed -> offsets.merge(feed.group(), feed.offsets(), GroupPosition::getMaxOffsets));
+    return offsets.entrySet().stream()
+        .map(entry -> new GroupOffsets(entry.getKey(), entry.getValue()))
+        .toList();
+  }
+
+  public InputPoint toInputPoint() {
+    return new InputPoint(feeds.stream().map(GroupPosition::offsets).toList(), cutOffset, step);
   }
 }

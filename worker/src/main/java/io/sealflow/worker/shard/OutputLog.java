@@ -37,6 +37,11 @@ public interface OutputLog {
     return createCommitBarrier();
   }
 
+  /** Returns whether the committed log, as far as this replica knows it, equals its own output. */
+  default boolean isSettled() {
+    return isComplete() && createCommitBarrier().getAsBoolean();
+  }
+
   long getCommittedOffset();
 
   /** Returns the position at which a checkpoint taken now would resume. */

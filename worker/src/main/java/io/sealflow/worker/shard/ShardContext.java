@@ -1,16 +1,20 @@
 package io.sealflow.worker.shard;
 
 import io.sealflow.logclient.feed.Feeds;
+import io.sealflow.protocol.control.ShardStatus.GroupOffsets;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.id.GroupPosition;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.metadata.Barrier;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.PipelineVersion;
-import io.sealflow.protocol.metadata.SkippedRecords;
+import io.sealflow.protocol.metadata.PoisonDecisions;
+import io.sealflow.protocol.metadata.PoisonDecisions.InputPoint;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
 import io.sealflow.protocol.wire.Message;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The environment of one shard replica. */
@@ -23,6 +27,16 @@ public record ShardContext(
     Listener listener) {
   /** The owner of the replica. */
   public interface Listener {
+    /** The listener of a shard that processes no input. */
+    Listener NONE =
+        new Listener() {
+          @Override
+          public void onReady() {}
+
+          @Override
+          public void onDiverged(LogId log, String detail) {}
+        };
+
     /** The replica may have work to do. */
     void onReady();
 
@@ -38,18 +52,18 @@ public record ShardContext(
     return metadata.getVersions().getVersionOfStage(id.stage());
   }
 
-  public List<SkippedRecords.Decision> getSkipDecisions() {
-    return SkippedRecords.getDecisions(metadata, id.stage(), id.shard());
+  public List<PoisonDecisions.Decision> getPoisonDecisions() {
+    return PoisonDecisions.getDecisions(metadata, id.stage(), id.shard());
   }
 
   /** Identifies the computation to which the shard's checkpoints belong. */
   public String getFingerprint() {
-    return getFingerprint(getSkipDecisions().size());
+    return getFingerprint(getPoisonDecisions().size());
   }
 
-  /** Returns the fingerprint after the first {@code skipCount} decisions to skip a record. */
-  public String getFingerprint(int skipCount) {
-    return getVersion().fingerprint() + (skipCount == 0 ? "" : "+" + skipCount);
+  /** Returns the fingerprint after the first {@code count} poison decisions. */
+  public String getFingerprint(int count) {
+    return getVersion().fingerprint() + (count == 0 ? "" : "+" + count);
   }
 
   public LogId getOutputLog(int output) {
@@ -68,13 +82,42 @@ public record ShardContext(
     return !getStage().stepSources().isEmpty();
   }
 
+  /** Returns the frontier at the barrier from which the shard's pipeline version starts. */
   public Frontier getInitialFrontier() {
+    Barrier start = getVersion().start();
     return new Frontier(
         getStage().feeds().stream()
-            .map(feed -> GroupPosition.atStart(topology.feeds().get(feed).origin()))
+            .map(feed -> start.getPosition(topology.feeds().get(feed).origin()))
             .toList(),
         0,
-        0);
+        readsSteps() ? start.step() : 0);
+  }
+
+  /** Returns the offsets of {@code frontier} for each feed, and for the cut log if there is one. */
+  public List<GroupOffsets> getInputOffsets(Frontier frontier) {
+    List<GroupOffsets> inputs = new ArrayList<>();
+    frontier.feeds().forEach(feed -> inputs.add(new GroupOffsets(feed.group(), feed.offsets())));
+    if (getStage().mode().readsCuts()) {
+      inputs.add(new GroupOffsets(getCutGroup(), new long[] {frontier.cutOffset()}));
+    }
+    return inputs;
+  }
+
+  /** Returns {@code point} as a frontier, without the step markers that it has passed. */
+  public Frontier toFrontier(InputPoint point) {
+    List<GroupPosition> positions = new ArrayList<>();
+    for (int feed : getStage().feeds()) {
+      long[] offsets = point.feedOffsets().get(positions.size());
+      positions.add(new GroupPosition(topology.feeds().get(feed).origin(), offsets, new long[0]));
+    }
+    return new Frontier(positions, point.cutOffset(), point.step());
+  }
+
+  /** The offsets and the step of a limit that was taken within a cut lie beyond its boundary. */
+  public boolean hasReached(Frontier frontier, Frontier limit) {
+    return getStage().mode().readsCuts()
+        ? frontier.cutOffset() >= limit.cutOffset()
+        : frontier.hasReached(limit);
   }
 
   public List<Integer> getReplicaNodes() {

@@ -1,4 +1,4 @@
-package io.sealflow.worker;
+package io.sealflow.worker.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,19 +1,22 @@
-package io.sealflow.controller.cluster;
+package io.sealflow.controller.store;
 
-import io.sealflow.controller.store.Transaction;
 import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.control.ControlException.Code;
 import io.sealflow.protocol.metadata.BundleChunk;
 import io.sealflow.protocol.metadata.BundleEncoding;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.Deployment;
+import io.sealflow.protocol.metadata.PoisonDecisions;
 import io.sealflow.protocol.metadata.RecordKey;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Keeps the active version's bundle and the latest upload, which bounds abandoned uploads. */
+/**
+ * Keeps the active version's bundle, its corrected jars and the latest upload, which bounds
+ * abandoned uploads.
+ */
 public final class BundleStore {
   private BundleStore() {}
 
@@ -37,14 +40,16 @@ public final class BundleStore {
 
   public static void deleteOtherBundles(
       ClusterMetadata metadata, Set<String> keptFingerprints, Transaction transaction) {
+    List<String> corrections = PoisonDecisions.getCorrectionFingerprints(metadata);
     for (BundleChunk chunk : metadata.getRecords(RecordKey.Kind.BUNDLE_CHUNK, BundleChunk.class)) {
-      if (!keptFingerprints.contains(chunk.fingerprint())) {
+      if (!keptFingerprints.contains(chunk.fingerprint())
+          && !corrections.contains(chunk.fingerprint())) {
         transaction.delete(chunk.getKey());
       }
     }
   }
 
-  static BundleChunk requireChunk(ClusterMetadata metadata, String fingerprint, int index) {
+  public static BundleChunk requireChunk(ClusterMetadata metadata, String fingerprint, int index) {
     BundleChunk chunk =
         metadata.getRecord(BundleChunk.getKey(fingerprint, index), BundleChunk.class);
     if (chunk == null) {
@@ -57,7 +62,7 @@ public final class BundleStore {
   }
 
   /** Makes {@code transaction} require the whole bundle of {@code deployment}, or throws. */
-  static void requireBundle(
+  public static void requireBundle(
       ClusterMetadata metadata, Deployment deployment, Transaction transaction) {
     List<BundleChunk> chunks = new ArrayList<>();
     for (int index = 0; index < deployment.chunkCount(); index++) {

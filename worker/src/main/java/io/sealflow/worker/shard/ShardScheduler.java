@@ -1,4 +1,4 @@
-package io.sealflow.worker;
+package io.sealflow.worker.shard;
 
 import io.sealflow.protocol.env.EventLoop;
 import java.time.Duration;
@@ -15,7 +15,7 @@ import java.util.function.BooleanSupplier;
  * time runs next. Equal numbers of turns would let shards with long turns starve one that needs
  * many short ones, such as one for each cut.
  */
-final class ShardScheduler {
+public final class ShardScheduler {
   private static final long SLICE_NANOS = Duration.ofMillis(4).toNanos();
 
   /** Bounds the turns of a slice under a simulated clock, which stands still during a task. */
@@ -36,7 +36,7 @@ final class ShardScheduler {
   }
 
   /** An entry in the scheduler. */
-  final class Task {
+  public final class Task {
     private final BooleanSupplier turn;
     private RunQueue queue = foreground;
     private long virtualNanos;
@@ -50,7 +50,7 @@ final class ShardScheduler {
     }
 
     /** Runs turns until one returns false. Time spent idle earns no credit. */
-    void schedule() {
+    public void schedule() {
       isRunRequested = true;
       if (!isQueued) {
         isQueued = true;
@@ -64,7 +64,7 @@ final class ShardScheduler {
       }
     }
 
-    void setBackground(boolean isBackground) {
+    public void setBackground(boolean isBackground) {
       RunQueue target = isBackground ? background : foreground;
       if (queue != target) {
         boolean wasReady = queue.tasks.remove(this);
@@ -76,12 +76,12 @@ final class ShardScheduler {
       }
     }
 
-    boolean isBackground() {
+    public boolean isBackground() {
       return queue == background;
     }
 
     /** Returns the total duration of the task's turns. */
-    long getBusyNanos() {
+    public long getBusyNanos() {
       return busyNanos;
     }
   }
@@ -96,12 +96,12 @@ final class ShardScheduler {
   private long nextSequence;
   private boolean isScheduled;
 
-  ShardScheduler(EventLoop loop) {
+  public ShardScheduler(EventLoop loop) {
     this.loop = loop;
   }
 
   /** Returns a task for {@code turn}, which does bounded work and returns whether there is more. */
-  Task createTask(BooleanSupplier turn) {
+  public Task createTask(BooleanSupplier turn) {
     return new Task(turn);
   }
 

@@ -1,0 +1,70 @@
+package io.sealflow.protocol.metadata;
+
+import io.sealflow.protocol.id.GroupPosition;
+import io.sealflow.protocol.id.PoisonRecord;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** How operators have resolved the poison records of a shard, for all its replicas. */
+public record PoisonDecisions(int stage, int shard, List<Decision> decisions)
+    implements MetadataRecord {
+  /**
+   * One decision.
+   *
+   * @param stoppedNodes the replicas that had stopped before the record. Another replica may have
+   *     processed it, so its earlier checkpoints are void.
+   * @param correction null if the record goes to the sink {@code errors} without a callback
+   */
+  public record Decision(
+      PoisonRecord record, List<Integer> stoppedNodes, @Nullable Correction correction) {}
+
+  /** The shard runs the jars of another bundle for all input after {@code switchPoint}. */
+  public record Correction(String fingerprint, int chunkCount, InputPoint switchPoint) {}
+
+  /**
+   * A boundary in the input of a shard.
+   *
+   * @param feedOffsets for each feed of the stage, the next offset in each log
+   */
+  public record InputPoint(List<long[]> feedOffsets, long cutOffset, long step) {
+    /** Returns the earliest point that includes both this one and {@code other}. */
+    public InputPoint merge(InputPoint other) {
+      return new InputPoint(
+          IntStream.range(0, feedOffsets.size())
+              .mapToObj(
+                  feed ->
+                      GroupPosition.getMaxOffsets(
+                          feedOffsets.get(feed), other.feedOffsets.get(feed)))
+              .toList(),
+          Math.max(cutOffset, other.cutOffset),
+          Math.max(step, other.step));
+    }
+  }
+
+  /** Returns the decisions for a shard, the oldest first. */
+  public static List<Decision> getDecisions(ClusterMetadata metadata, int stage, int shard) {
+    PoisonDecisions stored = metadata.getRecord(createKey(stage, shard), PoisonDecisions.class);
+    return stored == null ? List.of() : stored.decisions;
+  }
+
+  /** Returns the bundles whose jars shards of the active version run or are about to run. */
+  public static List<String> getCorrectionFingerprints(ClusterMetadata metadata) {
+    return metadata.getRecords(RecordKey.Kind.POISON_DECISIONS, PoisonDecisions.class).stream()
+        .filter(stored -> metadata.getVersions().getActive().stages().contains(stored.stage))
+        .flatMap(stored -> stored.decisions.stream())
+        .flatMap(decision -> Stream.ofNullable(decision.correction))
+        .map(Correction::fingerprint)
+        .toList();
+  }
+
+  @Override
+  public RecordKey getKey() {
+    return createKey(stage, shard);
+  }
+
+  private static RecordKey createKey(int stage, int shard) {
+    return RecordKey.of(RecordKey.Kind.POISON_DECISIONS, stage, shard);
+  }
+}

@@ -1,0 +1,217 @@
+package io.sealflow.worker;
+
+import io.sealflow.logclient.feed.Feeds;
+import io.sealflow.protocol.control.ShardStatus;
+import io.sealflow.protocol.engine.CompiledPipeline;
+import io.sealflow.protocol.env.Disk;
+import io.sealflow.protocol.env.EventLoop;
+import io.sealflow.protocol.env.NodeContext;
+import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.PipelineVersion;
+import io.sealflow.protocol.metadata.ShardPlacement;
+import io.sealflow.protocol.topology.Topology;
+import io.sealflow.worker.checkpoint.CheckpointEndpoint;
+import io.sealflow.worker.checkpoint.CheckpointStore;
+import io.sealflow.worker.handover.FinalCheckpoint;
+import io.sealflow.worker.handover.FinishedShard;
+import io.sealflow.worker.shard.ShardContext;
+import io.sealflow.worker.shard.ShardId;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What this node holds of each shard, following the placements and the pipeline versions: replicas
+ * of the active version, the output logs of earlier ones, and the checkpoints that are handed over.
+ */
+final class LocalShards {
+  /** The time for which a shard's files outlive its placement, so that pending syncs can finish. */
+  private static final Duration DELETION_DELAY = Duration.ofSeconds(10);
+
+  private final NodeContext node;
+  private final ClusterMetadata metadata;
+  private final Feeds feeds;
+  private final WorkerResources resources;
+  private final Disk shardsDirectory;
+  private final Map<ShardId, ShardHost> hosts = new LinkedHashMap<>();
+  private final Map<ShardId, FinishedShard> finishedShards = new LinkedHashMap<>();
+  private final Map<ShardId, FinalCheckpoint> finalCheckpoints = new LinkedHashMap<>();
+  private EventLoop.@Nullable Timer deletionTimer;
+
+  LocalShards(
+      NodeContext node,
+      ClusterMetadata metadata,
+      Feeds feeds,
+      WorkerResources resources,
+      Disk shardsDirectory) {
+    this.node = node;
+    this.metadata = metadata;
+    this.feeds = feeds;
+    this.resources = resources;
+    this.shardsDirectory = shardsDirectory;
+    CheckpointEndpoint.setHandlers(node.network(), this::findEndpoint);
+    new ProgressExchange(node, metadata, hosts);
+  }
+
+  /** Returns the replicas of the active version. */
+  Collection<ShardHost> getHosts() {
+    return hosts.values();
+  }
+
+  List<ShardStatus> getStatuses() {
+    return Stream.concat(
+            finishedShards.values().stream().map(FinishedShard::getStatus),
+            hosts.values().stream().map(host -> host.getReport().getStatus()))
+        .toList();
+  }
+
+  void onTick() {
+    finalCheckpoints.values().forEach(FinalCheckpoint::onTick);
+  }
+
+  /** Must be called before any replica runs again, since later steps belong to the next version. */
+  void onVersionChange() {
+    for (ShardId id : List.copyOf(hosts.keySet())) {
+      if (!getVersion(id).isActive()) {
+        ShardHost host = Objects.requireNonNull(hosts.remove(id));
+        host.close();
+        openFinishedShard(id, host.getStore(), host.getReport().getCommittedOffsets());
+      }
+    }
+    if (metadata.getHandover() == null) {
+      hosts.values().forEach(ShardHost::onHandoverEnd);
+    }
+    finalCheckpoints
+        .entrySet()
+        .removeIf(
+            entry -> {
+              boolean isRetired =
+                  getVersion(entry.getKey()).state() == PipelineVersion.State.RETIRED;
+              if (isRetired) {
+                entry.getValue().delete();
+              }
+              return isRetired;
+            });
+  }
+
+  /** Starts and ends replicas; {@code pipeline} is that of the active version. */
+  void applyPlacements(CompiledPipeline pipeline) {
+    for (ShardId id : List.copyOf(hosts.keySet())) {
+      if (!isPlacedHere(id)) {
+        Objects.requireNonNull(hosts.remove(id)).close();
+      }
+    }
+    for (ShardId id : List.copyOf(finishedShards.keySet())) {
+      if (!isPlacedHere(id)) {
+        Objects.requireNonNull(finishedShards.remove(id)).close();
+      }
+    }
+    for (ShardPlacement placement : metadata.getShardPlacements()) {
+      ShardId id = new ShardId(placement.stage(), placement.shard());
+      if (!isPlacedHere(id) || hosts.containsKey(id) || finishedShards.containsKey(id)) {
+        continue;
+      }
+      if (getVersion(id).isActive()) {
+        startHost(pipeline, id);
+      } else {
+        int outputCount = createContext(id).getStage().outputs().size();
+        openFinishedShard(id, createStore(id), new long[outputCount]);
+      }
+    }
+    if (deletionTimer != null) {
+      deletionTimer.cancel();
+    }
+    deletionTimer = node.loop().schedule(DELETION_DELAY, this::deleteRemovedShards);
+  }
+
+  private void startHost(CompiledPipeline pipeline, ShardId id) {
+    ShardHost host =
+        new ShardHost(
+            listener -> new ShardContext(node, metadata, feeds, getTopology(), id, listener),
+            resources,
+            pipeline,
+            createStore(id),
+            old ->
+                finalCheckpoints.computeIfAbsent(old, _ -> openCheckpoint(old, createStore(old))));
+    hosts.put(id, host);
+    host.start();
+  }
+
+  private void openFinishedShard(ShardId id, CheckpointStore store, long[] committedOffsets) {
+    finishedShards.put(
+        id, new FinishedShard(createContext(id), resources.computedLogs(), committedOffsets));
+    if (getVersion(id).state() == PipelineVersion.State.HANDOVER) {
+      finalCheckpoints.computeIfAbsent(id, _ -> openCheckpoint(id, store));
+    } else {
+      store.deleteCheckpoint();
+    }
+  }
+
+  private FinalCheckpoint openCheckpoint(ShardId id, CheckpointStore store) {
+    return new FinalCheckpoint(
+        createContext(id),
+        store,
+        resources.scheduler(),
+        () -> hosts.values().forEach(ShardHost::onReady));
+  }
+
+  private @Nullable CheckpointEndpoint findEndpoint(ShardId id) {
+    ShardHost host = hosts.get(id);
+    return host == null ? finalCheckpoints.get(id) : host.getTransfer();
+  }
+
+  private void deleteRemovedShards() {
+    for (String name : shardsDirectory.listNames()) {
+      ShardId id = ShardId.parseDirectoryName(name);
+      if (id != null && isRemoved(id)) {
+        ShardContext context = createContext(id);
+        if (!context.getStage().mode().hasWrittenOutputs()) {
+          for (LogId log : context.getOutputLogs()) {
+            resources.journal().dropLog(log);
+          }
+        }
+        shardsDirectory.delete(name);
+      }
+    }
+  }
+
+  /** A shard of the active version that has no placement yet may still get one here. */
+  private boolean isRemoved(ShardId id) {
+    return id.stage() < getTopology().stages().size()
+        && !isPlacedHere(id)
+        && findEndpoint(id) == null
+        && !finishedShards.containsKey(id)
+        && !(getVersion(id).isActive() && metadata.getShardNodes(id.stage(), id.shard()).isEmpty());
+  }
+
+  private boolean isPlacedHere(ShardId id) {
+    return metadata.getShardNodes(id.stage(), id.shard()).contains(node.node().id());
+  }
+
+  private PipelineVersion getVersion(ShardId id) {
+    return metadata.getVersions().getVersionOfStage(id.stage());
+  }
+
+  private Topology getTopology() {
+    return metadata.getVersions().topology();
+  }
+
+  /** Returns the context of a shard that does not run. */
+  private ShardContext createContext(ShardId id) {
+    return new ShardContext(node, metadata, feeds, getTopology(), id, ShardContext.Listener.NONE);
+  }
+
+  private CheckpointStore createStore(ShardId id) {
+    return new CheckpointStore(
+        node.loop(),
+        createContext(id).getDescription(),
+        shardsDirectory.openDirectory(id.getDirectoryName()),
+        resources.settings().diskReserveBytes() / 2);
+  }
+}

@@ -1,0 +1,127 @@
+package io.sealflow.worker.handover;
+
+import io.sealflow.protocol.control.BarrierStatus;
+import io.sealflow.protocol.control.ShardStatus.GroupOffsets;
+import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.metadata.LogEnd;
+import io.sealflow.protocol.metadata.Replacement;
+import io.sealflow.worker.checkpoint.Checkpointer;
+import io.sealflow.worker.shard.Frontier;
+import io.sealflow.worker.shard.OutputPosition;
+import io.sealflow.worker.shard.ShardContext;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes one run of a replica through a {@link Replacement}: it pauses the sources, reads them
+ * exactly to the barrier, and checkpoints once all its inputs have ended.
+ */
+public final class BarrierParticipant {
+  /** A running replica. */
+  public interface Target extends Checkpointer.Target {
+    /** Sets the source offsets from which no entry is processed; null lifts the limits. */
+    void setSourceLimits(@Nullable List<GroupOffsets> limits);
+
+    /** Returns whether the committed output logs hold exactly the output of the frontier. */
+    boolean isOutputSettled();
+  }
+
+  private final ShardContext context;
+  private final Target target;
+  private final Checkpointer checkpointer;
+
+  /** The replacement whose phase the limits reflect; null if there are no limits. */
+  private @Nullable Replacement current;
+
+  public BarrierParticipant(ShardContext context, Target target, Checkpointer checkpointer) {
+    this.context = context;
+    this.target = target;
+    this.checkpointer = checkpointer;
+    onReplacementChange();
+  }
+
+  /** Must be called before the replica processes further input. */
+  public void onReplacementChange() {
+    Replacement replacement = context.metadata().getReplacement();
+    if (replacement == null || !replacement.phase().isSwitching()) {
+      if (current != null) {
+        target.setSourceLimits(null);
+      }
+      current = null;
+      return;
+    }
+    current = replacement;
+    List<GroupOffsets> limits = new ArrayList<>();
+    for (GroupOffsets reached : target.getFrontier().getMaxOffsets()) {
+      LogGroup group = reached.group();
+      if (group.kind() == LogGroup.Kind.SOURCE) {
+        boolean hasBarrier = replacement.phase() != Replacement.Phase.PAUSING;
+        limits.add(
+            hasBarrier
+                ? new GroupOffsets(group, replacement.barrier().getOffsets(group))
+                : reached);
+      }
+    }
+    target.setSourceLimits(limits);
+  }
+
+  /** Returns whether the replica may continue from a peer's checkpoint at {@code frontier}. */
+  public boolean allowsCopy(Frontier frontier) {
+    return current == null
+        || (current.phase() != Replacement.Phase.PAUSING
+            && getPosition(current).includes(frontier));
+  }
+
+  /** Advances the checkpoint of the barrier if it is due. Called often during a replacement. */
+  public void advanceCheckpoint() {
+    if (current != null && hasEnded(current, target.getFrontier())) {
+      checkpointer.expediteCheckpoint();
+      context.listener().onReady();
+    }
+  }
+
+  /** Returns null unless a replacement is switching. */
+  public @Nullable BarrierStatus getStatus() {
+    if (current == null) {
+      return null;
+    }
+    Frontier frontier = target.getFrontier();
+    BarrierStatus.State state = BarrierStatus.State.PAUSED;
+    if (hasEnded(current, frontier) && checkpointer.isCheckpointCurrent()) {
+      state = BarrierStatus.State.CHECKPOINTED;
+    } else if (isDrained(current, frontier)) {
+      state = BarrierStatus.State.DRAINED;
+    }
+    List<LogEnd> ends = new ArrayList<>();
+    List<OutputPosition> positions = target.getOutputPositions();
+    for (LogId log : context.getOutputLogs()) {
+      OutputPosition position = positions.get(ends.size());
+      ends.add(new LogEnd(log, position.offset(), position.hash()));
+    }
+    return new BarrierStatus(
+        context.id().stage(),
+        context.id().shard(),
+        state,
+        context.getInputOffsets(frontier),
+        frontier.step(),
+        ends);
+  }
+
+  private boolean isDrained(Replacement replacement, Frontier frontier) {
+    return replacement.phase() != Replacement.Phase.PAUSING
+        && getPosition(replacement).matchesSources(frontier)
+        && target.isOutputSettled();
+  }
+
+  private boolean hasEnded(Replacement replacement, Frontier frontier) {
+    return replacement.phase() == Replacement.Phase.CHECKPOINTING
+        && getPosition(replacement).isFinal(frontier, replacement.outputEnds())
+        && target.isOutputSettled();
+  }
+
+  private BarrierPosition getPosition(Replacement replacement) {
+    return new BarrierPosition(replacement.barrier(), context.getStage(), context.id().shard());
+  }
+}

@@ -1,0 +1,136 @@
+package io.sealflow.worker.handover;
+
+import io.sealflow.protocol.engine.Handover;
+import io.sealflow.protocol.engine.SlicedIo;
+import io.sealflow.protocol.metadata.PipelineVersion;
+import io.sealflow.worker.arrival.OutputDifference;
+import io.sealflow.worker.checkpoint.CheckpointDownload;
+import io.sealflow.worker.checkpoint.CheckpointEndpoint;
+import io.sealflow.worker.checkpoint.CheckpointServer;
+import io.sealflow.worker.checkpoint.CheckpointStore;
+import io.sealflow.worker.checkpoint.Manifest;
+import io.sealflow.worker.shard.ShardContext;
+import io.sealflow.worker.shard.ShardScheduler;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's copy of the checkpoint that a shard of the previous version took at the barrier. It
+ * is served to other nodes, and downloaded once if shards of this node need it.
+ */
+public final class FinalCheckpoint implements CheckpointEndpoint, CheckpointDownload.Listener {
+  private final ShardContext context;
+  private final CheckpointStore store;
+  private final CheckpointServer server;
+  private final Runnable onAvailable;
+  private @Nullable CheckpointDownload download;
+  private boolean isLoaded;
+  private boolean isRequested;
+
+  /** Creates the copy; {@code store} may hold any checkpoint of the shard, or none. */
+  public FinalCheckpoint(
+      ShardContext context, CheckpointStore store, ShardScheduler scheduler, Runnable onAvailable) {
+    this.context = context;
+    this.store = store;
+    this.onAvailable = onAvailable;
+    server = new CheckpointServer(context.node(), store, scheduler, false);
+    if (isUsable(store.getManifest())) {
+      isLoaded = true;
+    } else {
+      store.loadManifest(this::onLoaded);
+    }
+  }
+
+  /** Returns whether the checkpoint is on this node; starts its download otherwise. */
+  public boolean requestCheckpoint() {
+    isRequested = true;
+    if (isLoaded && download == null && store.getManifest() == null) {
+      download = new CheckpointDownload(context.node(), context.id(), store, this);
+    }
+    return isLoaded && store.getManifest() != null;
+  }
+
+  /** Returns the slices that verify the state file and then pass on the engine's snapshot. */
+  SlicedIo openSnapshot(Consumer<Handover.Snapshot> consumer) {
+    return store.readStateFile(
+        Objects.requireNonNull(store.getManifest()).getStateFile(),
+        input -> {
+          if (context.getStage().mode().hasWrittenOutputs()) {
+            for (int _ : context.getStage().outputs()) {
+              OutputDifference.skipState(input);
+            }
+          }
+          consumer.accept(new Handover.Snapshot(input, store.getDirectory()));
+          return SlicedIo.DONE;
+        });
+  }
+
+  public void onTick() {
+    server.onTick(false);
+    if (download != null) {
+      download.onTick();
+    }
+  }
+
+  /** Deletes the files, which no shard needs any more. */
+  public void delete() {
+    server.releaseFiles();
+    store.deleteCheckpoint();
+    if (download != null) {
+      download.cancel();
+    }
+  }
+
+  @Override
+  public CheckpointServer getServer() {
+    return server;
+  }
+
+  @Override
+  public @Nullable CheckpointDownload getDownload() {
+    return download;
+  }
+
+  /** Prefers live nodes, and spreads the readers over them. */
+  @Override
+  public List<Integer> getSourceNodes() {
+    List<Integer> nodes = new ArrayList<>(context.getPeerNodes());
+    Collections.rotate(nodes, context.node().node().id());
+    nodes.sort(
+        (first, second) ->
+            Boolean.compare(context.metadata().isLive(second), context.metadata().isLive(first)));
+    return nodes;
+  }
+
+  /** A replica that took no part in the switch may hold an earlier or a later checkpoint. */
+  @Override
+  public boolean isUsable(@Nullable Manifest manifest) {
+    PipelineVersion version = context.getVersion();
+    PipelineVersion next = context.metadata().getVersions().getVersion(version.number() + 1);
+    return manifest != null
+        && manifest.fingerprint().equals(context.getFingerprint())
+        && new BarrierPosition(next.start(), context.getStage(), context.id().shard())
+            .isFinal(manifest.frontier(), version.outputEnds());
+  }
+
+  @Override
+  public void onDownloaded(Manifest manifest) {
+    isLoaded = false;
+    download = null;
+    store.installStagedFiles(manifest, this::onLoaded);
+  }
+
+  private void onLoaded() {
+    isLoaded = true;
+    if (!isUsable(store.getManifest())) {
+      store.deleteCheckpoint();
+    }
+    if (isRequested) {
+      onAvailable.run();
+    }
+  }
+}
