@@ -13,9 +13,9 @@ import java.util.function.ToDoubleFunction;
 /** The recent loads that the nodes have reported to this leader. */
 public final class NodeLoads {
   /** The longest interval over which a load can be averaged. */
-  public static final Duration MAX_WINDOW = Duration.ofSeconds(30);
+  public static final Duration MAX_WINDOW = Duration.ofSeconds(60);
 
-  /** Placement takes work from a node whose load stays above this. */
+  /** Placement gives a node no work that would take its load above this. */
   public static final double HIGH_LOAD = 0.7;
 
   /**

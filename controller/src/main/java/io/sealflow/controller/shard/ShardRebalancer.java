@@ -20,10 +20,18 @@ import org.jspecify.annotations.Nullable;
  * replica and a shard loses at most one.
  */
 final class ShardRebalancer {
+  /**
+   * A moved replica copies state and replays input, so only a nearly saturated worker sheds one.
+   */
+  private static final double SATURATED_LOAD = 0.85;
+
   /** A move copies the replica's state, so it must lower the higher of two loads by this much. */
   private static final double MIN_GAIN = 0.05;
 
-  /** A worker that has started or returned is busy with its backlog, which a move would add to. */
+  /**
+   * A worker that has started, returned or received a replica is busy with its backlog, which a
+   * move would add to.
+   */
   private static final Duration CATCH_UP_PERIOD = Duration.ofSeconds(90);
 
   /** Bounds the cost of a wrong estimate. */
@@ -49,22 +57,22 @@ final class ShardRebalancer {
     for (NodeRecord worker : loads.getEligibleWorkers()) {
       int nodeId = worker.spec().id();
       Move move =
-          hasSteadyLoad(nodeId) && loads.getBusyShare(nodeId) > NodeLoads.HIGH_LOAD
+          hasSteadyLoad(nodeId) && loads.getBusyShare(nodeId) > SATURATED_LOAD
               ? findLoadMove(nodeId, unmoved, targets, loads)
               : null;
       if (move != null) {
         moves.moveReplica(move.placement(), nodeId, move.targetId(), loads, transaction);
         unmoved.remove(move.placement());
-        long nanos = context.getLoop().getMonotonicNanos() + NodeLoads.MAX_WINDOW.toNanos();
+        long nanos = context.getLoop().getMonotonicNanos() + CATCH_UP_PERIOD.toNanos();
         settledNanos.put(nodeId, nanos);
         settledNanos.put(move.targetId(), nanos);
       }
     }
-    previousStep = context.getMetadata().getLastStep();
     targets.removeIf(node -> !isSettled(node.spec().id()));
     int minCount =
         targets.stream().mapToInt(node -> loads.getTotalCount(node.spec().id())).min().orElse(0);
     unmoved.forEach(placement -> balanceCounts(placement, targets, minCount, loads, transaction));
+    previousStep = context.getMetadata().getLastStep();
   }
 
   private record Move(ShardPlacement placement, int targetId) {}
@@ -92,7 +100,8 @@ final class ShardRebalancer {
         }
         double targetShare =
             loads.getBusyShare(targetId) + loads.estimateCost(placement, nodeId, targetId);
-        if (Math.max(remainingShare, targetShare) < bestShare) {
+        if (targetShare <= NodeLoads.HIGH_LOAD
+            && Math.max(remainingShare, targetShare) < bestShare) {
           bestShare = Math.max(remainingShare, targetShare);
           best = new Move(placement, targetId);
         }
@@ -126,6 +135,8 @@ final class ShardRebalancer {
       int zoneGain = loads.getZoneGain(placement, nodeId, target);
       boolean evensOutCounts =
           loads.getTotalCount(target.id()) + 2 <= loads.getTotalCount(nodeId)
+              && hasSteadyLoad(target.id())
+              && moves.havePeersApplied(placement, nodeId, previousStep)
               && loads.getBusyShare(target.id())
                       + loads.estimateCost(placement, nodeId, target.id())
                   < NodeLoads.LOW_LOAD;
