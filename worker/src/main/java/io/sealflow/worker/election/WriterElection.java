@@ -22,6 +22,12 @@ public final class WriterElection {
   private static final int MAX_STALLED_TICKS = 25;
 
   private static final int MAX_BACKOFF_EXPONENT = 5;
+
+  // About 1 s and 16 s. The hold-off doubles with each change of the writer, and is forgotten after
+  // twice its maximum without one.
+  private static final int MIN_HOLD_OFF_TICKS = 25;
+  private static final int MAX_HOLD_OFF_TICKS = 400;
+
   private static final int NO_NODE = -1;
 
   /** The user of the writer. */
@@ -51,6 +57,8 @@ public final class WriterElection {
   private int silentTickCount;
   private int stalledTickCount;
   private int backoffExponent;
+  private int holdOffTicks;
+  private int ticksSinceChange;
 
   WriterElection(
       WriterElections owner, LogId log, Supplier<List<Integer>> candidates, Listener listener) {
@@ -60,11 +68,14 @@ public final class WriterElection {
     this.listener = listener;
   }
 
-  /** Opens the writer now, unless this node already has. */
+  /**
+   * Replaces a live writer, unless this node is the writer or the writer has changed recently.
+   * Replicas that all have a backlog overtake each other all the time, and every change stalls the
+   * log for a recovery.
+   */
   public void takeOver() {
-    if (writer == null) {
-      stalledTickCount = 0;
-      writer = owner.openWriter(log, new WriterListener());
+    if (writer == null && ticksSinceChange >= holdOffTicks) {
+      openWriter();
     }
   }
 
@@ -77,6 +88,9 @@ public final class WriterElection {
   }
 
   void onHeartbeat(int nodeId) {
+    if (nodeId != lastWriterNode && lastWriterNode != NO_NODE) {
+      recordChange();
+    }
     lastWriterNode = nodeId;
     silentTickCount = 0;
     backoffExponent = 0;
@@ -89,8 +103,9 @@ public final class WriterElection {
 
   /** Returns the nodes that get a heartbeat. */
   List<Integer> onTick() {
+    ticksSinceChange = Math.min(ticksSinceChange + 1, 2 * MAX_HOLD_OFF_TICKS);
     if (writer == null && isTimedOut()) {
-      takeOver();
+      openWriter();
     }
     if (writer == null) {
       return List.of();
@@ -98,6 +113,21 @@ public final class WriterElection {
     boolean isStalled = !isElected || writer.getCommittedOffset() < writer.getNextOffset();
     stalledTickCount = isStalled ? stalledTickCount + 1 : 0;
     return stalledTickCount > MAX_STALLED_TICKS ? List.of() : candidates.get();
+  }
+
+  private void openWriter() {
+    stalledTickCount = 0;
+    writer = owner.openWriter(log, new WriterListener());
+  }
+
+  /** While one writer replaces another, both send heartbeats, which counts as one change. */
+  private void recordChange() {
+    if (holdOffTicks == 0 || ticksSinceChange == 2 * MAX_HOLD_OFF_TICKS) {
+      holdOffTicks = MIN_HOLD_OFF_TICKS;
+    } else if (ticksSinceChange >= MIN_HOLD_OFF_TICKS) {
+      holdOffTicks = Math.min(2 * holdOffTicks, MAX_HOLD_OFF_TICKS);
+    }
+    ticksSinceChange = 0;
   }
 
   private boolean isTimedOut() {
@@ -135,6 +165,7 @@ public final class WriterElection {
     public void onFenced(String reason) {
       LOGGER.info("no longer writing log {}: {}", log, reason);
       writer = null;
+      recordChange();
       silentTickCount = 0;
       // Two candidates that cannot hear each other must leave each other time to write.
       backoffExponent = Math.min(backoffExponent + 1, MAX_BACKOFF_EXPONENT);
