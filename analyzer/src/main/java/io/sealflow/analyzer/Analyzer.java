@@ -87,6 +87,7 @@ public final class Analyzer {
         signature.getWriters().stream().map(Signature.Input::name).toList(),
         placement.partitionTerms(),
         placement.prefixTerms(),
+        new TimeRangeRule(component, seals::getTerms).getProgressTerms(placement, rules),
         placement.orderBy(),
         CanonicalOrderRule.getTieOrder(component, rules),
         byPartition && CanonicalOrderRule.canFoldOnArrival(labelling.paths(), rules),

@@ -19,11 +19,16 @@ import org.jspecify.annotations.Nullable;
  * @param gate the effective gate, in declaration order
  * @param writers the names of the inputs that are writers; the others are readers
  * @param partitionTerms the writers' terms restricted to the gate: a partition is closed when all
- *     are closed for it. Empty if the gate does not cover every writer. Set under every placement,
- *     and under release PREFIX held back until the partition's writes have been applied, so it also
- *     tells when final paths emit and when the writers have finished with a partition's state
+ *     are closed for it. Empty if the gate does not cover every writer. For a sliding aggregate,
+ *     they close its panes. Set under every placement, and under release PREFIX held back until the
+ *     partition's writes have been applied, so it also tells when final paths emit and when the
+ *     writers have finished with a partition's state
  * @param prefixTerms under release PREFIX, all inputs' terms restricted to the first {@code
- *     orderBy} field: a record is released when all are closed for it. Otherwise empty
+ *     orderBy} field: a record is released when all are closed for it. For an interval join, those
+ *     that close a left record's matches. Otherwise empty
+ * @param progressTerms for each input, terms that tell the operator the least time that it can
+ *     still get there; each has at most one time field. Empty unless that completes results or
+ *     frees state
  * @param orderBy the leading keys of the canonical order: the explicit {@code order_by}, else the
  *     finest time field that all writers have, else empty. The input follows, then all other fields
  *     that the component reads or copies, in schema order
@@ -46,6 +51,7 @@ public record ComponentAnalysis(
     List<String> writers,
     List<SealTerm> partitionTerms,
     List<SealTerm> prefixTerms,
+    List<List<SealTerm>> progressTerms,
     List<SortKey> orderBy,
     List<String> tieOrder,
     boolean foldsOnArrival,

@@ -37,12 +37,16 @@ record DiagnosticRules(
         && component.paths().stream().anyMatch(ComponentPath::isFinal)) {
       String alternative =
           component.component() instanceof Component.Aggregate ? ", or set `emit: running`" : "";
+      String remedy =
+          component.component().sliding() == null
+              ? "partition it by a sealed field" + alternative
+              : "slide it over a sealed time";
       return createError(
           "NEVER_FINAL",
           "emits when a partition closes, but none ever closes, because "
               + SealPreconditions.findPartitionViolation(component, streams).orElseThrow()
-              + "; partition it by a sealed field"
-              + alternative);
+              + "; "
+              + remedy);
     }
     if (component.component() instanceof Component.Join join
         && (join.kind() == Component.JoinKind.LEFT || join.kind() == Component.JoinKind.ANTI)
@@ -54,7 +58,7 @@ record DiagnosticRules(
               + SealPreconditions.findPartitionViolation(component, streams)
                   .or(() -> SealPreconditions.findPrefixViolation(component, streams))
                   .orElseThrow()
-              + "; join on a sealed field, or set `force_order: true` to accept \"no match has arrived yet\"");
+              + "; join on a sealed field or within an `interval` of a sealed time, or set `force_order: true` to accept \"no match has arrived yet\"");
     }
     return Optional.empty();
   }
@@ -175,7 +179,8 @@ record DiagnosticRules(
         switch (component.component()) {
           case Component.Custom _ ->
               "add a sealed window to the gate, unless the class expires or clears its state";
-          case Component.Join _ -> "add a sealed window to `on`";
+          case Component.Join _ ->
+              "add a sealed window to `on`, or join within an `interval` of sealed times";
           default -> "add a sealed window to `by`, unless it has few values";
         };
     return createDiagnostic(

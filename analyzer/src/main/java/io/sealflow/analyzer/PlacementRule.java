@@ -1,10 +1,12 @@
 package io.sealflow.analyzer;
 
 import io.sealflow.model.Component;
+import io.sealflow.model.JoinInterval;
 import io.sealflow.model.Release;
 import io.sealflow.model.RuleVersion;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
+import io.sealflow.model.SlidingWindow;
 import io.sealflow.model.SortKey;
 import io.sealflow.model.expression.TimeMapping;
 import java.util.ArrayList;
@@ -27,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  *       release until its end. A {@code latest} join has a default order.
  *   <li>Otherwise: order.
  * </ol>
+ *
+ * <p>A sliding aggregate and an interval join wait for the terms of {@link TimeRangeRule} instead.
  */
 final class PlacementRule {
   /**
@@ -58,7 +62,27 @@ final class PlacementRule {
   }
 
   Placement placeComponent(boolean confluent) {
-    List<SealTerm> partitionTerms = restrictTerms(signature.getWriters(), gate);
+    TimeRangeRule timeRanges = new TimeRangeRule(component, streamTerms);
+    JoinInterval interval = component.interval();
+    List<SealTerm> matchTerms = interval == null ? List.of() : timeRanges.getMatchTerms(interval);
+    if (interval != null && !matchTerms.isEmpty() && !confluent && !signature.forceOrder()) {
+      return new Placement(
+          Coordination.SEAL,
+          Release.PREFIX,
+          false,
+          List.of(),
+          timeRanges.getLeftWaitTerms(interval),
+          List.of(new SortKey(interval.leftField(), false)));
+    }
+    SlidingWindow sliding = component.sliding();
+    return placeByRules(
+        confluent,
+        sliding == null
+            ? restrictTerms(signature.getWriters(), gate)
+            : timeRanges.getPaneTerms(sliding));
+  }
+
+  private Placement placeByRules(boolean confluent, List<SealTerm> partitionTerms) {
     List<SortKey> orderBy = signature.orderBy();
     List<SortKey> prefixOrder =
         LatestJoinRule.needsDefaultOrder(component, streamTerms, rules)
@@ -81,7 +105,7 @@ final class PlacementRule {
           false,
           partitionTerms,
           List.of(),
-          orderBy.isEmpty() ? CanonicalOrderRule.getDefaultOrder(signature, streamTerms) : orderBy);
+          orderBy.isEmpty() ? getDefaultOrder() : orderBy);
     }
     return new Placement(
         Coordination.SEAL,
@@ -90,6 +114,14 @@ final class PlacementRule {
         holdBackPartitions(partitionTerms, prefixTerms),
         prefixTerms,
         prefixOrder);
+  }
+
+  /** A sliding aggregate applies its panes one after the other. */
+  private List<SortKey> getDefaultOrder() {
+    SlidingWindow sliding = component.sliding();
+    return sliding == null
+        ? CanonicalOrderRule.getDefaultOrder(signature, streamTerms)
+        : List.of(new SortKey(sliding.timeField(), false));
   }
 
   /**

@@ -2,11 +2,13 @@ package io.sealflow.analyzer;
 
 import io.sealflow.api.FieldType;
 import io.sealflow.model.ComponentPath;
+import io.sealflow.model.JoinInterval;
 import io.sealflow.model.PathLabel;
 import io.sealflow.model.Release;
 import io.sealflow.model.RuleVersion;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
+import io.sealflow.model.SlidingWindow;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -71,8 +73,12 @@ final class PlanChecker {
     boolean sensitive =
         component.paths().stream()
             .anyMatch(path -> path.label() == PathLabel.OR || path.label() == PathLabel.OW);
-    boolean partitionsClose = signature.release() != Release.PREFIX && doPartitionsClose(component);
-    boolean prefixAdvances = doesPrefixAdvance(component);
+    JoinInterval interval = component.component().interval();
+    boolean intervalsClose =
+        interval != null && isTimeSealed(signature.inputs().getLast(), interval.rightField());
+    boolean partitionsClose =
+        !intervalsClose && signature.release() != Release.PREFIX && doPartitionsClose(component);
+    boolean prefixAdvances = intervalsClose || doesPrefixAdvance(component);
     boolean automatic = !signature.forceOrder();
     boolean valid =
         switch (component.coordination()) {
@@ -123,6 +129,10 @@ final class PlanChecker {
   }
 
   private boolean doPartitionsClose(ComponentAnalysis component) {
+    SlidingWindow sliding = component.component().sliding();
+    if (sliding != null) {
+      return isTimeSealed(component.component().getInputs().getFirst(), sliding.timeField());
+    }
     List<String> gate = component.gate();
     return component.component().signature().getWriters().stream()
         .allMatch(
@@ -136,6 +146,12 @@ final class PlanChecker {
                                 .noneMatch(copies -> Collections.disjoint(copies, gate))));
   }
 
+  private boolean isTimeSealed(Signature.Input input, String field) {
+    boolean isOptional = input.schema().getField(input.schema().requireIndex(field)).optional();
+    return doAllTermsMatch(
+        input, term -> hasTimeField(term, List.of(field)) || (term.isEndOfStream() && !isOptional));
+  }
+
   private void checkWaits(ComponentAnalysis component) {
     Signature signature = component.component().signature();
     if (component.release() == Release.PARTITION) {
@@ -145,7 +161,11 @@ final class PlanChecker {
           "does not wait for every source of its writers");
     } else if (component.release() == Release.PREFIX) {
       require(
-          awaitsSources(component.prefixTerms(), signature.inputs()),
+          awaitsSources(
+              component.prefixTerms(),
+              component.component().interval() == null
+                  ? signature.inputs()
+                  : signature.getWriters()),
           component.getName(),
           "does not wait for every source of its inputs");
     }

@@ -3,6 +3,7 @@ package io.sealflow.analyzer;
 import io.sealflow.model.Release;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
+import io.sealflow.model.SlidingWindow;
 import io.sealflow.model.SortKey;
 import java.util.Map;
 import java.util.Objects;
@@ -20,6 +21,12 @@ public final class SealPreconditions {
       if (!stream.isSealed()) {
         return Optional.of(describeUnsealed(stream));
       }
+    }
+    SlidingWindow sliding = component.component().sliding();
+    if (sliding != null) {
+      return component.partitionTerms().isEmpty()
+          ? Optional.of("`" + sliding.timeField() + "` is not a sealed time of its input")
+          : Optional.empty();
     }
     for (Signature.Input writer : component.component().signature().getWriters()) {
       for (SealTerm term : Objects.requireNonNull(streams.get(writer.stream())).terms()) {

@@ -3,11 +3,13 @@ package io.sealflow.analyzer;
 import io.sealflow.analyzer.PlacementRule.Placement;
 import io.sealflow.model.Component;
 import io.sealflow.model.ComponentPath;
+import io.sealflow.model.JoinInterval;
 import io.sealflow.model.Pipeline;
 import io.sealflow.model.Release;
 import io.sealflow.model.RuleVersion;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
+import io.sealflow.model.SlidingWindow;
 import io.sealflow.model.Source;
 import io.sealflow.model.expression.Expressions.Lineage;
 import io.sealflow.model.expression.TimeMapping;
@@ -128,6 +130,12 @@ final class SealPropagation {
     if (path.isFinal() && getPlacement(component).partitionTerms().isEmpty()) {
       return new SealLoss("the partitions of `" + name + "` never close", null);
     }
+    SlidingWindow sliding = component.sliding();
+    if (sliding != null) {
+      // A time in `by` says nothing about the windows in which its group is emitted.
+      carried.addAll(new TimeRangeRule(component, this::getTerms).getWindowTerms(sliding));
+      return null;
+    }
     List<SealTerm> required = new ArrayList<>(inputTerms);
     List<String> commonTimeFields = SealTerms.getCommonTimeFields(inputTerms);
     // Terms with equal windows give equal extensions, so a union of many sources needs only one.
@@ -195,8 +203,12 @@ final class SealPropagation {
     int index = join.signature().paths().indexOf(path);
     List<SealTerm> ownTerms = getTerms(join.getInputs().get(index).stream());
     List<SealTerm> partnerTerms = getTerms(join.getInputs().get(1 - index).stream());
-    return !SealTerms.getCommonTimeFields(ownTerms).isEmpty()
-            && partnerTerms.stream().allMatch(SealTerm::isEndOfStream)
+    List<String> timeFields = SealTerms.getCommonTimeFields(ownTerms);
+    JoinInterval interval = join.interval();
+    if (interval != null && index == 0 && timeFields.contains(interval.leftField())) {
+      return new TimeRangeRule(join, this::getTerms).getMatchTerms(interval);
+    }
+    return !timeFields.isEmpty() && partnerTerms.stream().allMatch(SealTerm::isEndOfStream)
         ? partnerTerms
         : List.of();
   }

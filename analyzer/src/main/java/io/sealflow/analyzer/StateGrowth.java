@@ -5,6 +5,8 @@ import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
 import io.sealflow.model.expression.AggregateFunction;
 import io.sealflow.model.expression.Expressions;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -13,8 +15,11 @@ import java.util.Optional;
 public record StateGrowth(ComponentAnalysis component, Map<String, StreamAnalysis> streams) {
   /** Returns why the state is never freed, or nothing if it is or if there is none. */
   public Optional<String> findRetentionCause() {
-    if (component.isStateless()) {
+    if (component.isStateless() || isFreedByInterval()) {
       return Optional.empty();
+    }
+    if (component.component().interval() != null && component.partitionTerms().isEmpty()) {
+      return Optional.of("the time of its `interval` is not sealed in both inputs");
     }
     if (component.partitionTerms().isEmpty()) {
       return Optional.of(
@@ -37,12 +42,32 @@ public record StateGrowth(ComponentAnalysis component, Map<String, StreamAnalysi
 
   /** Returns whether the state is never freed, and an endless input keeps adding to it. */
   public boolean growsForever() {
-    boolean areWritersFinite =
-        !component.partitionTerms().isEmpty()
-            && component.partitionTerms().stream().allMatch(SealTerm::awaitsEndOfStream);
     return findRetentionCause().isPresent()
-        && !areWritersFinite
+        && !isBoundedByFiniteInput()
         && (!component.gate().isEmpty() || hasGrowingPartitions());
+  }
+
+  /** Each side that a join stores is freed by the progress of the other. */
+  private boolean isFreedByInterval() {
+    return component.component() instanceof Component.Join join
+        && join.interval() != null
+        && component
+            .progressTerms()
+            .subList(0, join.kind() == Component.JoinKind.INNER ? 2 : 1)
+            .stream()
+            .noneMatch(List::isEmpty);
+  }
+
+  /** State stops growing when its writers end, or when either side of an inner join does. */
+  private boolean isBoundedByFiniteInput() {
+    List<List<SealTerm>> candidates = new ArrayList<>(List.of(component.partitionTerms()));
+    if (component.component().interval() != null) {
+      candidates.add(component.prefixTerms());
+    }
+    candidates.addAll(component.progressTerms());
+    return candidates.stream()
+        .anyMatch(
+            terms -> !terms.isEmpty() && terms.stream().allMatch(SealTerm::awaitsEndOfStream));
   }
 
   private boolean hasGrowingPartitions() {

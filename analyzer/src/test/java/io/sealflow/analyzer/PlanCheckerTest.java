@@ -63,6 +63,7 @@ class PlanCheckerTest {
             old.writers(),
             partitionTerms,
             old.prefixTerms(),
+            old.progressTerms(),
             old.orderBy(),
             old.tieOrder(),
             old.foldsOnArrival(),

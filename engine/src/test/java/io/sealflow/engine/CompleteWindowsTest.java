@@ -55,6 +55,25 @@ class CompleteWindowsTest {
   }
 
   @Test
+  void newSlidingAggregateOmitsEveryWindowThatOverlapsEarlierInput() {
+    Bundle bundle =
+        replace(
+            createBundle(KEPT + "sinks: [kept]\n"),
+            Map.of(),
+            KEPT
+                + """
+      sliding: {type: aggregate, input: events, by: [], sliding: {time: time, size: 2s, every: 1s}, compute: {n: count(*)}}
+    sinks: [kept, sliding]
+    """);
+
+    PipelineFixture fixture = run(new PipelineCompiler().compile(bundle).startAfter(BARRIER));
+
+    assertThat(fixture.drainAndRead("sliding"))
+        .hasSize(4)
+        .startsWith(createRow(HOUR + 1_000, HOUR + 3_000, 2));
+  }
+
+  @Test
   void laterReplacementKeepsTheFirstWindow() {
     Bundle later = replace(added, BARRIER, ADDED);
 

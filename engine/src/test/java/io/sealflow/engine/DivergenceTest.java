@@ -43,6 +43,15 @@ class DivergenceTest {
             Stage.Mode.ARRIVAL,
             "type: join, kind: anti, inputs: {left: unsealed, right: events}, on: [value, second]"),
         Arguments.of(Stage.Mode.ORDER, HOLD + "input: unsealed, by: [key]"),
+        Arguments.of(
+            Stage.Mode.SEAL,
+            "type: aggregate, input: events, by: [], sliding: {time: time, size: 2s, every: 1s}, compute: {total: sum(value / 7.0)}"),
+        Arguments.of(
+            Stage.Mode.SEAL,
+            "type: join, kind: anti, inputs: {left: events, right: others}, on: [key], interval: {time: time, from: 0s, to: 200ms}"),
+        Arguments.of(
+            Stage.Mode.ARRIVAL,
+            "type: join, kind: left, inputs: {left: unsealed, right: others}, on: [key], interval: {time: time, from: -1s, to: 0s}"),
         Arguments.of(Stage.Mode.ORDER, "type: sequence, input: unsealed"),
         Arguments.of(
             Stage.Mode.ORDER,

@@ -29,6 +29,16 @@ public sealed interface Component {
     return signature().outputs();
   }
 
+  /** Returns the windows of a sliding aggregate, and null for any other component. */
+  default @Nullable SlidingWindow sliding() {
+    return null;
+  }
+
+  /** Returns the interval of a join that has one, and null for any other component. */
+  default @Nullable JoinInterval interval() {
+    return null;
+  }
+
   /** Returns the value of {@code type} in the pipeline file. */
   default String getTypeName() {
     return this instanceof Mapping ? "map" : getClass().getSimpleName().toLowerCase(Locale.ROOT);
@@ -66,7 +76,8 @@ public sealed interface Component {
    * Emits the left fields, then (unless ANTI) the right fields other than {@code on}, in schema
    * order. Input 0 is left and input 1 is right. A null in {@code on} matches nothing.
    */
-  record Join(Signature signature, JoinKind kind, List<String> on) implements Component {
+  record Join(Signature signature, JoinKind kind, List<String> on, @Nullable JoinInterval interval)
+      implements Component {
     /**
      * Maps each output field that comes from the right input, other than {@code on}, to its origin.
      */
@@ -85,7 +96,8 @@ public sealed interface Component {
   }
 
   /**
-   * Emits {@code by}, then {@code compute}.
+   * Emits {@code by}, then the start and end of a {@code sliding} window, if any, then {@code
+   * compute}.
    *
    * @param compute expressions that read only {@code by} fields outside their aggregates; if {@code
    *     running}, any field of the current record
@@ -97,7 +109,8 @@ public sealed interface Component {
       List<String> by,
       List<NamedExpression> compute,
       @Nullable Expression having,
-      boolean running)
+      boolean running,
+      @Nullable SlidingWindow sliding)
       implements Component {}
 
   /**

@@ -19,6 +19,9 @@ import java.util.List;
 
 /** Builds the rows of the sink {@code errors} for one component. */
 public record ErrorReporter(String componentName) {
+  /** Starts the name of a field that an operator adds for itself. */
+  private static final String INTERNAL_PREFIX = "$";
+
   private static final JsonFactory JSON = new JsonFactory();
   private static final int ABBREVIATED_LENGTH = 256;
 
@@ -51,7 +54,7 @@ public record ErrorReporter(String componentName) {
     try (JsonGenerator json = JSON.createGenerator(text)) {
       json.writeStartObject();
       for (int index = 0; index < schema.size(); index++) {
-        if (rows.hasColumn(index)) {
+        if (rows.hasColumn(index) && !schema.getField(index).name().startsWith(INTERNAL_PREFIX)) {
           Field field = schema.getField(index);
           Object value = rows.getColumn(index).getObject(row);
           if (isAbbreviated && value instanceof String string) {

@@ -34,4 +34,9 @@ public record OperatorOptions(
     return new OperatorOptions(
         windowFields, heldInputs, timeField, newTimerRules, isSpeculative, sharedTable);
   }
+
+  public OperatorOptions withWindowFields(List<String> newWindowFields) {
+    return new OperatorOptions(
+        newWindowFields, heldInputs, timeField, timerRules, isSpeculative, sharedTable);
+  }
 }

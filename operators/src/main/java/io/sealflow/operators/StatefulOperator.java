@@ -5,6 +5,7 @@ import io.sealflow.operators.row.Rows;
 import io.sealflow.operators.state.NamedTable;
 import io.sealflow.protocol.engine.SlicedIo;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * One instance of a built-in with state keyed by the effective gate, or of any custom component.
@@ -60,6 +61,17 @@ public interface StatefulOperator {
    */
   default void retractRows(Rows rows) {
     throw new UnsupportedOperationException(getClass().getSimpleName() + " cannot speculate");
+  }
+
+  /**
+   * No further row of {@code input} has a time below {@code timeMillis}; at the previous step, that
+   * was {@code previousMillis}. Emits the results that this completes, and frees state.
+   *
+   * @return does a few milliseconds of that work, and returns true when it is complete. Nothing
+   *     else may be called until then
+   */
+  default BooleanSupplier advanceInput(int input, long previousMillis, long timeMillis) {
+    return () -> true;
   }
 
   /** Returns the whole state, to be stored, or to be restored into a new operator. */

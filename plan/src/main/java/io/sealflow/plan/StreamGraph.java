@@ -6,6 +6,7 @@ import io.sealflow.model.Component;
 import io.sealflow.model.Pipeline;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
+import io.sealflow.model.SlidingWindow;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.operators.aggregate.RelevantRows;
 import java.util.ArrayDeque;
@@ -78,8 +79,10 @@ public final class StreamGraph {
         switch (filter) {
           case AddedFilter.Relevance _ ->
               Objects.requireNonNull(RelevantRows.findCondition((Component.Threshold) reader));
-          case AddedFilter.CompleteWindows _ ->
-              createCondition(Objects.requireNonNull(findWindowStart(reader.getName())), schema);
+          case AddedFilter.CompleteWindows _ -> {
+            WindowStart start = Objects.requireNonNull(findWindowStart(reader.getName()));
+            yield createCondition(start, start.field(), schema);
+          }
         };
     inlineComponents.put(filter.name(), new Component.Filter(signature, condition));
     schemas.put(filter.name(), schema);
@@ -87,8 +90,8 @@ public final class StreamGraph {
   }
 
   /** A row without a window passes, because ignoring it would never end. */
-  private static Expression createCondition(WindowStart start, Schema schema) {
-    int index = schema.requireIndex(start.field());
+  private static Expression createCondition(WindowStart start, String fieldName, Schema schema) {
+    int index = schema.requireIndex(fieldName);
     Expression field = new Expression.FieldReference(schema.getField(index), index);
     long bound = Objects.requireNonNullElse(start.lastPartialValue(), Long.MAX_VALUE);
     if (bound == WindowStart.NONE) {
@@ -100,6 +103,31 @@ public final class StreamGraph {
             field,
             new Expression.Literal(FieldType.TIMESTAMP, bound));
     return new Expression.Or(List.of(isLater, new Expression.IsNull(field)));
+  }
+
+  /**
+   * Returns {@code component}, but a sliding aggregate that has missed input without the windows
+   * that overlap that input. They also contain later records, so no filter of its input can remove
+   * them.
+   */
+  public Component excludePartialWindows(Component component) {
+    WindowStart start = findWindowStart(component.getName());
+    if (start == null
+        || !(component instanceof Component.Aggregate aggregate)
+        || aggregate.sliding() == null) {
+      return component;
+    }
+    Expression isComplete =
+        createCondition(
+            start, SlidingWindow.START_FIELD, aggregate.getOutputs().getFirst().schema());
+    Expression having = aggregate.having();
+    return new Component.Aggregate(
+        aggregate.signature(),
+        aggregate.by(),
+        aggregate.compute(),
+        having == null ? isComplete : new Expression.And(List.of(isComplete, having)),
+        aggregate.running(),
+        aggregate.sliding());
   }
 
   public @Nullable WindowStart findWindowStart(String component) {

@@ -64,6 +64,8 @@ public record Task(
    * @param fields what the operator, the wait and the sort read, in schema order
    * @param tieRank of SORT rows with equal {@code order_by} keys, those of the lower rank go first
    * @param isOutputHeld whether the output and errors that its rows cause wait for their partition
+   * @param progressTerms tell the operator after each step the least time that it can still get on
+   *     this input; may be empty
    */
   public record Input(
       int index,
@@ -72,7 +74,8 @@ public record Task(
       List<SealTerm> waitTerms,
       List<String> fields,
       int tieRank,
-      boolean isOutputHeld) {}
+      boolean isOutputHeld,
+      List<SealTerm> progressTerms) {}
 
   public String getName() {
     return component.getName();

@@ -77,6 +77,12 @@ record Derivation(Analysis analysis, ComponentAnalysis component) {
     if (component.coordination() == Coordination.NONE) {
       return "No path is order-sensitive, so nothing waits.";
     }
+    if (component.coordination() == Coordination.SEAL
+        && (component.component().sliding() != null
+            || (component.component().interval() != null
+                && component.release() == Release.PREFIX))) {
+      return "Only records that are close in a sealed time interact, so each result becomes complete.";
+    }
     if (component.release() == Release.PARTITION) {
       return "The partition key covers the seals of every writer, so each partition closes.";
     }

@@ -9,10 +9,12 @@ import io.sealflow.analyzer.report.Explanation.AwaitedSource;
 import io.sealflow.analyzer.report.Explanation.StateBound;
 import io.sealflow.model.Component;
 import io.sealflow.model.ComponentPath;
+import io.sealflow.model.Durations;
 import io.sealflow.model.PathLabel;
 import io.sealflow.model.Release;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
+import io.sealflow.model.SlidingWindow;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -130,6 +132,18 @@ final class Explainer {
   private String describeRelease() {
     String sources =
         Phrases.joinNames(getAwaitedSources().stream().map(AwaitedSource::source).toList(), "and");
+    SlidingWindow sliding = component.component().sliding();
+    if (sliding != null) {
+      return "it emits each window when the seals of "
+          + sources
+          + " pass its end, every "
+          + Durations.formatMillis(sliding.everyMillis());
+    }
+    if (component.release() == Release.PREFIX && component.component().interval() != null) {
+      return "each left record waits until the seals of "
+          + sources
+          + " show that its interval is complete";
+    }
     if (component.release() == Release.PREFIX) {
       return "it processes records in `"
           + component.orderBy().getFirst()
@@ -210,9 +224,7 @@ final class Explainer {
   private String describeState(StateBound bound) {
     return switch (bound) {
       case STATELESS -> "None.";
-      case FREED_BY_SEAL ->
-          "Freed when a seal closes "
-              + (component.gate().isEmpty() ? "its single partition." : "each " + key + ".");
+      case FREED_BY_SEAL -> describeFreeing();
       case UNBOUNDED ->
           (growth.growsForever() ? "Grows forever" : "Kept forever")
               + (component.component() instanceof Component.Custom
@@ -221,6 +233,17 @@ final class Explainer {
               + growth.findRetentionCause().orElseThrow()
               + ".";
     };
+  }
+
+  private String describeFreeing() {
+    if (component.component().sliding() != null) {
+      return "Freed when a seal closes the last window of a record.";
+    }
+    if (component.component().interval() != null && component.partitionTerms().isEmpty()) {
+      return "Freed when the seals show that no later record can match.";
+    }
+    return "Freed when a seal closes "
+        + (component.gate().isEmpty() ? "its single partition." : "each " + key + ".");
   }
 
   private List<AwaitedSource> getAwaitedSources() {

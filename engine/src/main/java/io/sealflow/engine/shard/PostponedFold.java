@@ -5,6 +5,7 @@ import io.sealflow.engine.buffer.RowBuffer;
 import io.sealflow.engine.progress.Wait;
 import io.sealflow.engine.snapshot.Section;
 import io.sealflow.engine.snapshot.SnapshotFormat;
+import io.sealflow.model.SlidingWindow;
 import io.sealflow.operators.expression.RowOrder;
 import io.sealflow.operators.row.Rows;
 import io.sealflow.operators.state.PartitionTable;
@@ -14,6 +15,7 @@ import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.seal.SealMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -32,30 +34,67 @@ final class PostponedFold {
   private final InputPort port;
   private final Wait wait;
   private final PartitionTable table;
-  private final int windowColumn;
+  private final int foldedWindowCount;
+
+  /** Returns the greatest time of a row in the window with the given values. */
+  private final ToLongFunction<Batch> lastTimeOfWindow;
+
   private final int timeColumn;
   private final MemoryBudget budget;
   private final RowBuffer buffer;
 
-  /**
-   * Creates the buffer of {@code member}, whose finest window field is {@code
-   * windowFields[windowColumn]}.
-   */
-  PostponedFold(
+  /** Creates the buffer of {@code member}, whose finest window field is {@code field}. */
+  static PostponedFold ofWindows(
       Member member,
       List<String> windowFields,
-      int windowColumn,
+      String field,
+      Map<String, SealMap> sources,
+      StageEngine.Context context) {
+    int column = windowFields.indexOf(field);
+    return new PostponedFold(
+        member,
+        field,
+        FOLDED_WINDOW_COUNT,
+        window -> window.getColumn(column).values()[0],
+        sources,
+        context);
+  }
+
+  /**
+   * Creates the buffer of a sliding aggregate, whose table numbers its panes and keeps the closed
+   * ones of a window.
+   */
+  static PostponedFold ofPanes(
+      Member member,
+      SlidingWindow sliding,
+      Map<String, SealMap> sources,
+      StageEngine.Context context) {
+    return new PostponedFold(
+        member,
+        sliding.timeField(),
+        sliding.getPaneCount() + FOLDED_WINDOW_COUNT,
+        pane -> (pane.getColumn(0).values()[0] + 1) * sliding.everyMillis() - 1,
+        sources,
+        context);
+  }
+
+  private PostponedFold(
+      Member member,
+      String timeField,
+      int foldedWindowCount,
+      ToLongFunction<Batch> lastTimeOfWindow,
       Map<String, SealMap> sources,
       StageEngine.Context context) {
     this.member = member;
-    this.windowColumn = windowColumn;
+    this.foldedWindowCount = foldedWindowCount;
+    this.lastTimeOfWindow = lastTimeOfWindow;
     List<String> fields = member.runner().getDeliveredFields(member.input());
     layout = new Layout(fields, List.of());
     inputColumns = fields.stream().mapToInt(member.getSchema()::requireIndex).toArray();
     port = new InputPort(member, layout, 0);
     wait = Wait.of(member.input().waitTerms(), fields, List.of(member.getSchema()));
     table = member.runner().getTables().getLast().table();
-    timeColumn = layout.requireColumn(windowFields.get(windowColumn));
+    timeColumn = layout.requireColumn(timeField);
     budget = context.memoryBudget();
     // Rows that tie are released in one slice, so all columns are sorted.
     RowOrder order =
@@ -73,11 +112,11 @@ final class PostponedFold {
    */
   Rows admitRows(Rows rows) {
     List<Batch> windows =
-        budget.isWindowStateFull() ? table.getFirstWindows(FOLDED_WINDOW_COUNT) : List.of();
-    if (windows.size() < FOLDED_WINDOW_COUNT) {
+        budget.isWindowStateFull() ? table.getFirstWindows(foldedWindowCount) : List.of();
+    if (windows.size() < foldedWindowCount) {
       return rows;
     }
-    long lastTime = windows.getLast().getColumn(windowColumn).values()[0];
+    long lastTime = lastTimeOfWindow.applyAsLong(windows.getLast());
     Batch batch = rows.project(inputColumns).toBatch();
     long[] times = batch.getColumn(timeColumn).values();
     boolean[] isAdmitted = buffer.getRegion().findClosed(batch);

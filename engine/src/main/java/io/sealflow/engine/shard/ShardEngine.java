@@ -85,7 +85,10 @@ public final class ShardEngine implements StageEngine {
     List<Task> tasks = stagePlan.tasks();
     List<OperatorFactory> factories =
         tasks.stream()
-            .map(task -> plan.catalog().createFactory(task.component()))
+            .map(
+                task ->
+                    plan.catalog()
+                        .createFactory(plan.graph().excludePartialWindows(task.component())))
             .map(factory -> factory.withCallbackPolicy(context.callbackPolicy()))
             .toList();
     Speculations speculations = stagePlan.speculations();
@@ -143,6 +146,7 @@ public final class ShardEngine implements StageEngine {
     getHeldOutputs().forEach(held -> phases.add(() -> held.release(sources)));
     runners.forEach(runner -> phases.add(runner::finishPartitions));
     reads.forEach(input -> phases.add(() -> input.deliverClosedRows(sources)));
+    runners.forEach(runner -> phases.addAll(runner.getInputAdvances()));
     runners.forEach(runner -> phases.add(runner::deletePartitions));
     addAction(outputs::flush);
     addAction(this::freeLanesAtEnd);

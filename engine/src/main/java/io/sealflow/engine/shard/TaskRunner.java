@@ -7,6 +7,7 @@ import io.sealflow.engine.snapshot.Section;
 import io.sealflow.model.Component;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
+import io.sealflow.model.SlidingWindow;
 import io.sealflow.operators.OperatorFactory;
 import io.sealflow.operators.OperatorOptions;
 import io.sealflow.operators.OperatorOutput;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +49,7 @@ final class TaskRunner {
   private final Map<String, HeldOutput> heldOutputs = new LinkedHashMap<>();
   private final @Nullable PartitionCloser finisher;
   private final @Nullable PartitionCloser deleter;
+  private final List<InputProgress> inputProgress;
   private final List<int[]> gateColumns;
   private final StatefulOperator operator;
   private final Sharing sharing;
@@ -92,6 +95,33 @@ final class TaskRunner {
         task.freeTerms().isEmpty()
             ? null
             : new PartitionCloser(Wait.of(task.freeTerms(), gate, schemas), windowFields, sources);
+    addHeldOutputs(schemas, context);
+    Set<Integer> heldInputs =
+        task.inputs().stream()
+            .filter(Task.Input::isOutputHeld)
+            .map(Task.Input::index)
+            .collect(Collectors.toSet());
+    inputProgress = InputProgress.of(task);
+    this.sharing = sharing;
+    operator =
+        factory.createOperator(
+            new OperatorOptions(
+                windowFields,
+                heldInputs,
+                task.timeField(),
+                task.timerRules(),
+                sharing.isSpeculative,
+                sharing.table),
+            new Router());
+    windowTables =
+        (windowFields.isEmpty() && component.sliding() == null)
+                || (sharing.isSpeculative && sharing.table != null)
+            ? List.of()
+            : operator.getTables().stream().map(NamedTable::table).toList();
+    addPostponedFolds(windowFields, context);
+  }
+
+  private void addHeldOutputs(List<Schema> schemas, StageEngine.Context context) {
     for (Signature.Output output : task.outputs()) {
       List<String> heldLayout = task.heldOutputs().get(output.stream());
       if (heldLayout != null) {
@@ -107,27 +137,6 @@ final class TaskRunner {
                 rows -> outputs.writeStream(output.stream(), rows)));
       }
     }
-    Set<Integer> heldInputs =
-        task.inputs().stream()
-            .filter(Task.Input::isOutputHeld)
-            .map(Task.Input::index)
-            .collect(Collectors.toSet());
-    this.sharing = sharing;
-    operator =
-        factory.createOperator(
-            new OperatorOptions(
-                windowFields,
-                heldInputs,
-                task.timeField(),
-                task.timerRules(),
-                sharing.isSpeculative,
-                sharing.table),
-            new Router());
-    windowTables =
-        windowFields.isEmpty() || (sharing.isSpeculative && sharing.table != null)
-            ? List.of()
-            : operator.getTables().stream().map(NamedTable::table).toList();
-    addPostponedFolds(windowFields, context);
   }
 
   /**
@@ -135,7 +144,12 @@ final class TaskRunner {
    */
   private void addPostponedFolds(List<String> windowFields, StageEngine.Context context) {
     for (Task.Input input : task.inputs()) {
-      if (input.handling() == Task.Handling.FOLD && sharing.table == null) {
+      SlidingWindow sliding = component.sliding();
+      if (input.handling() == Task.Handling.FOLD && sliding != null) {
+        postponedFolds.put(
+            input.index(),
+            PostponedFold.ofPanes(new Member(this, input), sliding, sources, context));
+      } else if (input.handling() == Task.Handling.FOLD && sharing.table == null) {
         input.waitTerms().stream()
             .flatMap(term -> term.timeFields().stream())
             .map(SealTerm.TimeField::name)
@@ -145,12 +159,8 @@ final class TaskRunner {
                 field ->
                     postponedFolds.put(
                         input.index(),
-                        new PostponedFold(
-                            new Member(this, input),
-                            windowFields,
-                            windowFields.indexOf(field),
-                            sources,
-                            context)));
+                        PostponedFold.ofWindows(
+                            new Member(this, input), windowFields, field, sources, context)));
       }
     }
   }
@@ -253,7 +263,8 @@ final class TaskRunner {
   /** Returns false if the current step closes none of the task's partitions. */
   boolean isCloseDue() {
     return (finisher != null && finisher.canAdvance(sources))
-        || (deleter != null && deleter.canAdvance(sources));
+        || (deleter != null && deleter.canAdvance(sources))
+        || inputProgress.stream().anyMatch(progress -> progress.canAdvance(sources));
   }
 
   /** Emits the final output of the partitions that are closed for writers but not for readers. */
@@ -264,6 +275,16 @@ final class TaskRunner {
   /** Emits the final output of the partitions that are closed for all inputs, and deletes them. */
   Work deletePartitions() {
     return closePartitions(deleter, false);
+  }
+
+  /**
+   * Returns for each input the work of telling the operator its progress. Each must end before the
+   * next is created.
+   */
+  List<Supplier<Work>> getInputAdvances() {
+    return inputProgress.stream()
+        .<Supplier<Work>>map(progress -> () -> progress.advance(operator, sources))
+        .toList();
   }
 
   private Work closePartitions(@Nullable PartitionCloser closer, boolean isStateRetained) {
@@ -291,6 +312,7 @@ final class TaskRunner {
     Stream.concat(Stream.ofNullable(finisher), Stream.ofNullable(deleter))
         .forEach(closer -> closer.advance(sources));
     heldOutputs.values().forEach(held -> held.restoreRegion(sources));
+    inputProgress.forEach(progress -> progress.restore(operator, sources));
     postponedFolds.values().forEach(fold -> fold.restoreRegion(sources));
   }
 

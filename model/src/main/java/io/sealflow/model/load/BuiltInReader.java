@@ -9,6 +9,7 @@ import io.sealflow.model.LookupTable;
 import io.sealflow.model.PathLabel;
 import io.sealflow.model.Position;
 import io.sealflow.model.Signature;
+import io.sealflow.model.SlidingWindow;
 import io.sealflow.model.expression.AggregateFunction;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expressions;
@@ -227,7 +228,8 @@ final class BuiltInReader {
                 false,
                 false)),
         kind,
-        on);
+        on,
+        new TimeRangeReader(section, values.errors()).readInterval(inputs, kind));
   }
 
   private Component readAggregate() {
@@ -249,9 +251,21 @@ final class BuiltInReader {
             && compute.stream()
                 .flatMap(named -> Expressions.getAggregates(named.expression()).stream())
                 .noneMatch(BuiltInReader::isFloatSum);
+    SlidingWindow sliding =
+        new TimeRangeReader(section, values.errors()).readSliding(input, running);
+    // The placeholders only give the bounds of a window their type.
+    List<NamedExpression> bounds =
+        Stream.of(SlidingWindow.START_FIELD, SlidingWindow.END_FIELD)
+            .filter(_ -> sliding != null)
+            .map(name -> new NamedExpression(name, new Expression.Literal(FieldType.TIMESTAMP, 0L)))
+            .toList();
     Signature signature =
         createProjection(
-            concatenate(createReferences(by), compute), PathLabel.OW, by, !running, commutative);
+            concatenate(concatenate(createReferences(by), bounds), compute),
+            PathLabel.OW,
+            by,
+            !running,
+            commutative);
     Expression having =
         section.find("having") == null
             ? null
@@ -261,7 +275,7 @@ final class BuiltInReader {
                 Scope.createScalar(
                     signature.outputs().getFirst().schema(),
                     "the output of '" + definition.name() + "'"));
-    return new Component.Aggregate(signature, by, compute, having, running);
+    return new Component.Aggregate(signature, by, compute, having, running, sliding);
   }
 
   private static boolean isFloatSum(Expression.Aggregate aggregate) {

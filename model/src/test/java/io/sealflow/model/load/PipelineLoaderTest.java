@@ -150,6 +150,11 @@ class PipelineLoaderTest {
       a: {type: map, input: events, add: {m: window(time, '1m')}}                  | in double quotes
       a: {type: aggregate, input: events, by: [hour], compute: {x: amount}}        | add it to 'by'
       a: {type: sequence, input: events, order_by: [tme]}                          | did you mean 'time'?
+      a: {type: map, input: events, add: {d: "window(time, '1d', 'New York')"}}    | is not a time zone
+      a: {type: aggregate, input: events, by: [], compute: {n: count(*)}, sliding: {time: time, size: 10m, every: 3m}} | 1 to 1440 times
+      a: {type: aggregate, input: events, by: [], compute: {n: count(*)}, sliding: {time: card, size: 9m, every: 3m}} | must be a timestamp
+      a: {type: join, inputs: {left: events, right: events}, on: [], interval: {time: time, from: 1s, to: -1s}} | 'from' is after 'to'
+      a: {type: join, inputs: {left: events, right: events}, on: [], interval: {time: time, from: 0s, to: 1s}, order_by: [time]} | remove 'order_by'
       a: {type: sequence, input: events, as: card}                                 | choose another name
       a: {type: top, input: events, by: [hour], order_by: [amount], limit: 0}      | but is '0'
       a: {type: filter, input: events, where: amount, force_order: true}           | write a comparison

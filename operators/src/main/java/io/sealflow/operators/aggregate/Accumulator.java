@@ -39,6 +39,19 @@ interface Accumulator {
   /** Adds partial states; {@code running} is as in {@link #addRows}. */
   void mergePartials(Slots slots, List<Column> partials, @Nullable VectorBuilder running);
 
+  /** Returns whether {@link #negatePartials} is supported. */
+  default boolean isInvertible() {
+    return false;
+  }
+
+  /**
+   * Returns the partial states whose merge undoes that of the first {@code rowCount} of {@code
+   * partials}.
+   */
+  default List<Column> negatePartials(List<Column> partials, int rowCount) {
+    throw new UnsupportedOperationException(getClass().getSimpleName() + " is not invertible");
+  }
+
   /** Returns the aggregate's value for each slot. */
   default ValueVector readValues(Slots slots, FieldType type) {
     VectorBuilder values = new VectorBuilder(type, slots.getCount());

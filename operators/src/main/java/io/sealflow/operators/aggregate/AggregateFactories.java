@@ -2,6 +2,7 @@ package io.sealflow.operators.aggregate;
 
 import io.sealflow.api.FieldType;
 import io.sealflow.model.Component;
+import io.sealflow.model.SlidingWindow;
 import io.sealflow.model.expression.AggregateFunction;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expressions;
@@ -22,6 +23,10 @@ public final class AggregateFactories {
     Gate gate = Gate.of(component.signature());
     List<Expression> compute = getExpressions(component.compute());
     AggregateList list = AggregateList.of(compute);
+    SlidingWindow sliding = component.sliding();
+    if (sliding != null) {
+      return new SlidingFactory(component, sliding, list, getReadColumns(gate, compute));
+    }
     Expression having = component.having();
     boolean canFail =
         canEmissionFail(compute) || (having != null && ExpressionProperties.canFail(having));

@@ -35,13 +35,17 @@ record AggregateList(List<Aggregate> declared, List<Aggregate> accumulated) {
   }
 
   boolean isCombinable() {
-    return !canArgumentsFail()
-        && accumulated.stream()
-            .noneMatch(
-                aggregate ->
-                    aggregate.function() == AggregateFunction.COUNT_DISTINCT
-                        || (aggregate.function() == AggregateFunction.SUM
-                            && aggregate.type() == FieldType.FLOAT64));
+    return !canArgumentsFail() && isMergeable();
+  }
+
+  /** Returns whether the states of two sets of rows give that of their union. */
+  boolean isMergeable() {
+    return accumulated.stream()
+        .noneMatch(
+            aggregate ->
+                aggregate.function() == AggregateFunction.COUNT_DISTINCT
+                    || (aggregate.function() == AggregateFunction.SUM
+                        && aggregate.type() == FieldType.FLOAT64));
   }
 
   /** Returns the values of the declared aggregates over no rows. */

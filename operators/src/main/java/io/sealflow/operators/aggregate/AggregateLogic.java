@@ -1,14 +1,11 @@
 package io.sealflow.operators.aggregate;
 
 import io.sealflow.model.Component;
-import io.sealflow.model.expression.Expression;
 import io.sealflow.operators.SharedTable;
 import io.sealflow.operators.expression.Bitmaps;
-import io.sealflow.operators.expression.ConditionEvaluator;
 import io.sealflow.operators.expression.ExpressionCompiler;
 import io.sealflow.operators.expression.Failures;
 import io.sealflow.operators.expression.Scope;
-import io.sealflow.operators.expression.TruthVector;
 import io.sealflow.operators.expression.ValueVector;
 import io.sealflow.operators.keyed.OperatorContext;
 import io.sealflow.operators.keyed.OperatorLogic;
@@ -31,7 +28,7 @@ final class AggregateLogic implements OperatorLogic {
   /** In a shared table, a restore may have created slots for the other component alone. */
   private final StateLayout.@Nullable Flag isPresent;
 
-  private final @Nullable ConditionEvaluator having;
+  private final HavingFilter having;
 
   AggregateLogic(Component.Aggregate component, AggregateList list, OperatorContext context) {
     this.context = context;
@@ -47,8 +44,7 @@ final class AggregateLogic implements OperatorLogic {
             component.by(),
             component.compute(),
             new ExpressionCompiler(list.declared()));
-    Expression condition = component.having();
-    having = condition == null ? null : ExpressionCompiler.SCALAR.compileCondition(condition);
+    having = new HavingFilter(component.having());
     table = context.createTable(layout, isRunning ? null : this::finishPartitions);
     if (sharedTable != null) {
       sharedTable.attachOwner(table, this::addRows);
@@ -73,7 +69,7 @@ final class AggregateLogic implements OperatorLogic {
       if (isRunning) {
         Failures outputFailures = new Failures(keys.rowCount());
         Rows output = projection.computeRows(new Scope(arguments.rows(), running), outputFailures);
-        int[] selected = selectRows(output, outputFailures);
+        int[] selected = having.selectRows(output, outputFailures);
         context.emitRows(0, output.filter(selected).toBatch(), Rows.of(keys).filter(selected));
         failures.addSelected(outputFailures, arguments.inputRows());
       }
@@ -110,17 +106,7 @@ final class AggregateLogic implements OperatorLogic {
     Rows groups = context.getGate().expandKeys(keys, context.getInputSchema(0).size());
     Failures failures = new Failures(keys.rowCount());
     Rows output = projection.computeRows(new Scope(groups, aggregates.readValues(slots)), failures);
-    context.emitFinalRows(0, output.filter(selectRows(output, failures)).toBatch());
+    context.emitFinalRows(0, output.filter(having.selectRows(output, failures)).toBatch());
     context.reportPartitionFailures(keys, failures);
-  }
-
-  /** Returns the rows that satisfy {@code having} and have not failed. */
-  private int[] selectRows(Rows output, Failures failures) {
-    if (having == null) {
-      return failures.getSuccessfulRows();
-    }
-    TruthVector truth = having.evaluate(Scope.of(output));
-    failures.addAll(truth.failures());
-    return Bitmaps.toIndexes(failures.removeFailedRows(truth.trueRows()), output.getRowCount());
   }
 }

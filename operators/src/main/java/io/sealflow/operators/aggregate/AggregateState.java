@@ -224,6 +224,18 @@ final class AggregateState {
     return fields;
   }
 
+  /** Returns whether {@link #readNegatedPartials} is supported. */
+  boolean isInvertible() {
+    return accumulators.stream().allMatch(Accumulator::isInvertible);
+  }
+
+  /** Returns the partial states whose merge undoes that of {@link #readPartials}. */
+  List<Column> readNegatedPartials(Slots slots) {
+    return accumulators.stream()
+        .flatMap(each -> each.negatePartials(each.readPartials(slots), slots.getCount()).stream())
+        .toList();
+  }
+
   List<Column> readPartials(Slots slots) {
     return accumulators.stream().flatMap(each -> each.readPartials(slots).stream()).toList();
   }

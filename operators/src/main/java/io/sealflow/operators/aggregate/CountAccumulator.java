@@ -6,6 +6,7 @@ import io.sealflow.operators.expression.Bitmaps;
 import io.sealflow.operators.expression.VectorBuilder;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.protocol.batch.Column;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -53,5 +54,18 @@ record CountAccumulator(int word) implements Accumulator {
         running.getValues()[row] = count;
       }
     }
+  }
+
+  @Override
+  public boolean isInvertible() {
+    return true;
+  }
+
+  @Override
+  public List<Column> negatePartials(List<Column> partials, int rowCount) {
+    long[] counts = partials.getFirst().values();
+    long[] negated = new long[rowCount];
+    Arrays.setAll(negated, row -> -counts[row]);
+    return List.of(Column.of(FieldType.INT64, negated));
   }
 }

@@ -120,6 +120,24 @@ final class IntegerSumAccumulator implements Accumulator {
     }
   }
 
+  /** A subtraction does not make the sum null again. */
+  @Override
+  public boolean isInvertible() {
+    return hasValue == null;
+  }
+
+  @Override
+  public List<Column> negatePartials(List<Column> partials, int rowCount) {
+    long[] lows = new long[rowCount];
+    long[] carries = new long[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      lows[row] = -partials.get(0).values()[row];
+      // The negation of Long.MIN_VALUE is that value plus 2^64.
+      carries[row] = (lows[row] == Long.MIN_VALUE ? 1 : 0) - partials.get(1).values()[row];
+    }
+    return List.of(Column.of(FieldType.INT64, lows), Column.of(FieldType.INT64, carries));
+  }
+
   /** Returns the new low word. */
   private long addValue(Slots slots, int row, long value) {
     long[] words = slots.getWords(row);

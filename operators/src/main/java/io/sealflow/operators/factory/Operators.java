@@ -78,7 +78,7 @@ public final class Operators {
       case Component.Aggregate aggregate -> AggregateFactories.createAggregate(aggregate);
       case Component.Threshold threshold -> AggregateFactories.createThreshold(threshold);
       case Component.Distinct distinct -> AggregateFactories.createDistinct(distinct);
-      case Component.Join join -> JoinLogic.createFactory(signature, join.kind());
+      case Component.Join join -> JoinLogic.createFactory(join);
       case Component.Top top ->
           BuiltInFactory.createCopying(signature, context -> new TopLogic(context, top.limit()));
       case Component.Deduplicate _ ->

@@ -5,14 +5,12 @@ import io.sealflow.operators.StatefulOperator;
 import io.sealflow.operators.row.PartitionSelector;
 import io.sealflow.operators.row.Rows;
 import io.sealflow.operators.state.NamedTable;
-import io.sealflow.operators.state.PartitionCloser;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.engine.SlicedIo;
-import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -26,7 +24,7 @@ public class KeyedOperator implements StatefulOperator {
   private final OperatorContext context;
   private final List<BitSet> readColumns;
   private final OperatorLogic logic;
-  private final Queue<PartitionCloser> closers = new ArrayDeque<>();
+  private BooleanSupplier close = () -> true;
 
   /** Creates an operator. Errors show only {@code readColumns}, whatever else the rows carry. */
   public KeyedOperator(OperatorContext context, List<BitSet> readColumns, OperatorLogic logic) {
@@ -68,25 +66,22 @@ public class KeyedOperator implements StatefulOperator {
 
   @Override
   public void beginClose(PartitionSelector selector, boolean isStateRetained) {
-    int gateFieldCount = context.getGate().fields().size();
-    for (OperatorContext.RegisteredTable each : context.getTables()) {
-      closers.add(
-          new PartitionCloser(
-              each.named().table(), gateFieldCount, each.finisher(), selector, isStateRetained));
-    }
+    close = context.closePartitions(selector, isStateRetained);
   }
 
   @Override
   public boolean continueClose() {
-    while (!closers.isEmpty() && closers.element().continueClose()) {
-      closers.remove();
-    }
-    return closers.isEmpty();
+    return close.getAsBoolean();
   }
 
   @Override
   public boolean advanceTime(long timeMillis) {
     return logic.advanceTime(timeMillis);
+  }
+
+  @Override
+  public BooleanSupplier advanceInput(int input, long previousMillis, long timeMillis) {
+    return logic.advanceInput(input, previousMillis, timeMillis);
   }
 
   @Override

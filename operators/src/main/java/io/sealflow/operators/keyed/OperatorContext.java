@@ -7,14 +7,18 @@ import io.sealflow.operators.ErrorReporter;
 import io.sealflow.operators.OperatorOptions;
 import io.sealflow.operators.OperatorOutput;
 import io.sealflow.operators.expression.Failures;
+import io.sealflow.operators.row.PartitionSelector;
 import io.sealflow.operators.row.Rows;
 import io.sealflow.operators.state.NamedTable;
 import io.sealflow.operators.state.PartitionCloser;
 import io.sealflow.operators.state.PartitionTable;
 import io.sealflow.operators.state.StateLayout;
 import io.sealflow.protocol.batch.Batch;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -120,6 +124,34 @@ public final class OperatorContext {
   /** Reports the partitions whose final output or timer failed. */
   public void reportPartitionFailures(Batch keys, Failures failures) {
     reporter.reportFailures(gate.getSchema(), Rows.of(keys), failures, output);
+  }
+
+  /** Reports failed results that are described by other fields than those of the gate. */
+  public void reportResultFailures(Schema schema, Rows rows, Failures failures) {
+    reporter.reportFailures(schema, rows, failures, output);
+  }
+
+  /**
+   * Returns the work of closing the matching partitions of all tables; it returns true when it is
+   * complete.
+   */
+  public BooleanSupplier closePartitions(PartitionSelector selector, boolean isStateRetained) {
+    Queue<PartitionCloser> closers = new ArrayDeque<>();
+    for (RegisteredTable each : tables) {
+      closers.add(
+          new PartitionCloser(
+              each.named().table(),
+              gate.fields().size(),
+              each.finisher(),
+              selector,
+              isStateRetained));
+    }
+    return () -> {
+      while (!closers.isEmpty() && closers.element().continueClose()) {
+        closers.remove();
+      }
+      return closers.isEmpty();
+    };
   }
 
   List<RegisteredTable> getTables() {

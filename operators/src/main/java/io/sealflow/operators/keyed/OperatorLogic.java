@@ -5,6 +5,7 @@ import io.sealflow.operators.row.Rows;
 import io.sealflow.operators.state.NamedTable;
 import io.sealflow.protocol.engine.SlicedIo;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** What distinguishes one stateful component from another. {@link KeyedOperator} drives it. */
 public interface OperatorLogic {
@@ -32,6 +33,11 @@ public interface OperatorLogic {
   /** See {@link io.sealflow.operators.StatefulOperator#advanceTime}. */
   default boolean advanceTime(long timeMillis) {
     return true;
+  }
+
+  /** See {@link io.sealflow.operators.StatefulOperator#advanceInput}. */
+  default BooleanSupplier advanceInput(int input, long previousMillis, long timeMillis) {
+    return () -> true;
   }
 
   /** Rebuilds what derives from the tables, after a snapshot has been read into them. */

@@ -70,13 +70,22 @@ final class JoinSide {
   /** Keeps only the last row of each key. */
   void replaceRows(Slots slots, Batch rows) {
     for (int row = 0; row < rows.rowCount(); row++) {
-      if (findList(slots, row) != null) {
-        slots.setObject(row, listObject, null);
-      }
+      removeList(slots, row);
       inlinedRows[row] = row;
     }
     slots.setFlag(hasInlineRow);
     inlineRow.writeRows(slots, rows.project(inlineColumns), inlinedRows, rows.rowCount());
+  }
+
+  void removeList(Slots slots, int row) {
+    if (findList(slots, row) != null) {
+      slots.setObject(row, listObject, null);
+    }
+  }
+
+  /** Returns the field at {@code index}, which is not in the key, of the row in each slot. */
+  Column readInlineColumn(Slots slots, int index) {
+    return inlineRow.readColumn(slots, Arrays.binarySearch(inlineColumns, index));
   }
 
   boolean hasInlineRow(Slots slots, int row) {
@@ -117,11 +126,12 @@ final class JoinSide {
     return columns;
   }
 
-  /** A slot without a row has the value 0, as a null must. */
+  /** A null must have the value 0, whatever row its slot has. */
   private static Column addNulls(Column column, boolean[] isMissing) {
     boolean[] nulls = column.nulls() == null ? isMissing : column.nulls();
     for (int row = 0; row < isMissing.length; row++) {
       nulls[row] |= isMissing[row];
+      column.values()[row] = isMissing[row] ? 0 : column.values()[row];
     }
     return new Column(column.type(), column.values(), nulls, column.dictionary());
   }

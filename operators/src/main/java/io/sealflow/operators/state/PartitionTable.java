@@ -11,12 +11,16 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * State by key, in one hash table per value of the window fields. The window is therefore not
  * stored with each key, and closing it frees its state without inspecting keys.
  */
 public final class PartitionTable {
+  /** The slots that one slice of a longer visit covers. */
+  public static final int SLOTS_PER_SLICE = 16 * Slots.CHUNK_ROW_COUNT;
+
   private static final int RECENT_WINDOW_COUNT = 8;
 
   private final TreeMap<Batch, WindowTable> windows =
@@ -75,19 +79,50 @@ public final class PartitionTable {
   public void visitPartitions(
       double fromFraction, double toFraction, BiConsumer<Slots, Supplier<Batch>> visitor) {
     for (WindowTable window : getWindows()) {
-      int end = (int) (toFraction * window.getCapacity());
+      visitWindow(window, fromFraction, toFraction, visitor);
+    }
+  }
 
-      for (int from = (int) (fromFraction * window.getCapacity());
-          from < end;
-          from += Slots.CHUNK_ROW_COUNT) {
-        int[] chunk = window.getLiveSlots(from, Math.min(end, from + Slots.CHUNK_ROW_COUNT), 0);
-        if (chunk.length > 0) {
-          visitor.accept(new Slots(store, chunk, chunk.length), () -> readKeys(window, chunk));
-        }
+  /**
+   * Returns the values of the first window that is not before {@code values}, or null if there is
+   * none.
+   */
+  public @Nullable Batch findWindowFrom(Batch values) {
+    return windows.ceilingKey(values);
+  }
+
+  /**
+   * Returns slices of a few milliseconds each, which together visit the partitions of one window.
+   */
+  public List<Runnable> planVisit(Batch windowValues, BiConsumer<Slots, Supplier<Batch>> visitor) {
+    WindowTable window = windows.get(windowValues);
+    if (window == null) {
+      return List.of();
+    }
+    int count = Math.ceilDiv(window.getCapacity(), SLOTS_PER_SLICE);
+    return IntStream.range(0, count)
+        .<Runnable>mapToObj(
+            slice ->
+                () -> visitWindow(window, (double) slice / count, (slice + 1.0) / count, visitor))
+        .toList();
+  }
+
+  private void visitWindow(
+      WindowTable window,
+      double fromFraction,
+      double toFraction,
+      BiConsumer<Slots, Supplier<Batch>> visitor) {
+    int end = (int) (toFraction * window.getCapacity());
+    for (int from = (int) (fromFraction * window.getCapacity());
+        from < end;
+        from += Slots.CHUNK_ROW_COUNT) {
+      int[] chunk = window.getLiveSlots(from, Math.min(end, from + Slots.CHUNK_ROW_COUNT), 0);
+      if (chunk.length > 0) {
+        visitor.accept(new Slots(store, chunk, chunk.length), () -> readKeys(window, chunk));
       }
-      if (toFraction == 1) {
-        window.shrinkIfSparse();
-      }
+    }
+    if (toFraction == 1) {
+      window.shrinkIfSparse();
     }
   }
 

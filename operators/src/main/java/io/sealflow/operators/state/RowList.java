@@ -90,7 +90,7 @@ public final class RowList {
   public void appendRow(Batch batch, int row) {
     int first = size * width;
     if (values.length < first + width) {
-      values = Arrays.copyOf(values, 2 * first);
+      values = Arrays.copyOf(values, Math.max(width, 2 * first));
       strings = strings == null ? null : Arrays.copyOf(strings, values.length);
       nulls = nulls == null ? null : Arrays.copyOf(nulls, values.length);
     }
@@ -105,6 +105,44 @@ public final class RowList {
       }
     }
     size++;
+  }
+
+  /** Returns a value of a column that holds no strings. */
+  public long getLong(int index, int column) {
+    return values[index * width + column];
+  }
+
+  /**
+   * Removes the rows whose value of {@code column} is below {@code minValue}, and keeps the order
+   * of the others.
+   */
+  public void removeRowsBelow(int column, long minValue) {
+    int count = 0;
+    for (int index = 0; index < size; index++) {
+      if (getLong(index, column) >= minValue) {
+        moveRow(index, count++);
+      }
+    }
+    // A later row sets only the strings and nulls that it has.
+    if (strings != null) {
+      Arrays.fill(strings, count * width, size * width, null);
+    }
+    if (nulls != null) {
+      Arrays.fill(nulls, count * width, size * width, false);
+    }
+    size = count;
+  }
+
+  private void moveRow(int from, int to) {
+    if (from != to) {
+      System.arraycopy(values, from * width, values, to * width, width);
+      if (strings != null) {
+        System.arraycopy(strings, from * width, strings, to * width, width);
+      }
+      if (nulls != null) {
+        System.arraycopy(nulls, from * width, nulls, to * width, width);
+      }
+    }
   }
 
   /** Appends the row at {@code index} to {@code target}. */

@@ -30,6 +30,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -103,6 +104,12 @@ public final class ComponentHarness {
 
   /** Ends the stream: runs each chain of timers to its end and closes all partitions. */
   public ComponentHarness closePartitions() {
+    for (int input = 0; input < signature.inputs().size(); input++) {
+      BooleanSupplier work = operator.advanceInput(input, Long.MIN_VALUE, Long.MAX_VALUE);
+      for (boolean isComplete = false; !isComplete; ) {
+        isComplete = work.getAsBoolean();
+      }
+    }
     return advanceTime(Long.MAX_VALUE).closePartitions(PartitionSelector.ALL, false);
   }
 

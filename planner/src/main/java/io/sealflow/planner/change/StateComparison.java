@@ -262,7 +262,8 @@ final class StateComparison {
   private static Set<String> getAwaitedSources(Task task) {
     return Stream.concat(
             Stream.of(task.finishTerms(), task.freeTerms()),
-            task.inputs().stream().map(Task.Input::waitTerms))
+            task.inputs().stream()
+                .flatMap(input -> Stream.of(input.waitTerms(), input.progressTerms())))
         .flatMap(List::stream)
         .map(SealTerm::source)
         .collect(Collectors.toCollection(TreeSet::new));

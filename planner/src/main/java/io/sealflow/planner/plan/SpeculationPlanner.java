@@ -64,6 +64,7 @@ final class SpeculationPlanner {
     Task owner = tasks.get(ownerIndex);
     Task task = tasks.get(index);
     return owner.component() instanceof Component.Aggregate
+        && owner.component().sliding() == null
         && owner.inputs().getFirst().handling() == Task.Handling.FOLD
         && catalog.canCombine(owner.component())
         && owner.inputs().getFirst().stream().equals(task.inputs().getFirst().stream())

@@ -64,7 +64,9 @@ final class StepDemand {
     return switch (input.handling()) {
       case FOLD, SORT, READ -> true;
       case IMMEDIATE, UNSEALED_READ ->
-          !task.freeTerms().isEmpty() || (isWriter && !task.finishTerms().isEmpty());
+          !task.freeTerms().isEmpty()
+              || !input.progressTerms().isEmpty()
+              || (isWriter && !task.finishTerms().isEmpty());
     };
   }
 

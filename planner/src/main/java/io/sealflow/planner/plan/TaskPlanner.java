@@ -4,6 +4,7 @@ import io.sealflow.analyzer.ComponentAnalysis;
 import io.sealflow.analyzer.Coordination;
 import io.sealflow.model.Component;
 import io.sealflow.model.ComponentPath;
+import io.sealflow.model.JoinInterval;
 import io.sealflow.model.Release;
 import io.sealflow.model.RuleVersion;
 import io.sealflow.model.SealTerm;
@@ -56,6 +57,10 @@ final class TaskPlanner {
           .map(output -> createTask(inputs, List.of(output), List.of(), List.of(), List.of()))
           .toList();
     }
+    if (analysis.component().sliding() != null) {
+      // The operator closes its windows itself, by the progress of its input.
+      return List.of(createTask(inputs, outputs, List.of(), List.of(), List.of()));
+    }
     boolean hasFinalPath = analysis.paths().stream().anyMatch(ComponentPath::isFinal);
     return List.of(
         createTask(
@@ -84,7 +89,9 @@ final class TaskPlanner {
         analysis.orderBy(),
         // The default order is a window, in which all rows would tie.
         inputs.size() == 1 && !signature.orderBy().isEmpty(),
-        analysis.release() == Release.PREFIX ? analysis.orderBy().getFirst().field() : null,
+        analysis.release() == Release.PREFIX && analysis.component().interval() == null
+            ? analysis.orderBy().getFirst().field()
+            : null,
         analysis.timerRules(),
         inputs,
         outputs,
@@ -96,22 +103,54 @@ final class TaskPlanner {
   }
 
   private Task.Input planInput(Signature.Input input) {
-    Handling handling = Handling.IMMEDIATE;
-    List<SealTerm> waitTerms = waitsForSeals ? analysis.partitionTerms() : List.of();
-    if (waitsForSeals && (analysis.release() == Release.PREFIX || isWriter(input))) {
-      handling = foldsOnArrival() ? Handling.FOLD : Handling.SORT;
-      if (analysis.release() == Release.PREFIX) {
-        waitTerms = getPrefixTerms(signature.inputs());
-      } else if (foldsEarly()) {
-        waitTerms = getPrefixTerms(signature.getWriters());
-      }
-    } else if (waitsForSeals && coversAllInputs()) {
-      // Waiting for the reader's own terms makes the step that releases a row the same everywhere.
-      handling = Handling.READ;
-      waitTerms = concatenate(waitTerms, graph.getTerms(input.stream()));
-    } else if (waitsForSeals) {
-      handling = Handling.UNSEALED_READ;
+    if (!waitsForSeals) {
+      return createInput(input, Handling.IMMEDIATE, List.of());
     }
+    if (analysis.release() == Release.PREFIX) {
+      JoinInterval interval = analysis.component().interval();
+      return interval == null
+          ? createInput(input, Handling.SORT, getPrefixTerms(signature.inputs()))
+          : planIntervalInput(input, interval);
+    }
+    if (isWriter(input)) {
+      return createInput(
+          input,
+          foldsOnArrival() ? Handling.FOLD : Handling.SORT,
+          foldsEarly() ? getPrefixTerms(signature.getWriters()) : analysis.partitionTerms());
+    }
+    // Waiting for the reader's own terms makes the step that releases a row the same everywhere.
+    return coversAllInputs()
+        ? createInput(
+            input,
+            Handling.READ,
+            concatenate(analysis.partitionTerms(), graph.getTerms(input.stream())))
+        : createInput(input, Handling.UNSEALED_READ, analysis.partitionTerms());
+  }
+
+  /** A left row waits for its matches, which are stored in the same order on every replica. */
+  private Task.Input planIntervalInput(Signature.Input input, JoinInterval interval) {
+    if (isWriter(input)) {
+      String time = interval.rightField();
+      return createInput(
+          input,
+          Handling.SORT,
+          graph.getTerms(input.stream()).stream()
+              .map(
+                  term ->
+                      Objects.requireNonNull(
+                          term.convertToTimed(time, TimeMapping.IDENTITY)
+                              .restrictTo(List.of(time))))
+              .distinct()
+              .toList());
+    }
+    List<SealTerm> terms = analysis.progressTerms().getFirst();
+    return terms.isEmpty()
+        ? createInput(input, Handling.UNSEALED_READ, analysis.prefixTerms())
+        : createInput(input, Handling.READ, terms);
+  }
+
+  private Task.Input createInput(
+      Signature.Input input, Handling handling, List<SealTerm> waitTerms) {
     int index = signature.inputs().indexOf(input);
     Set<String> fields = getOperatorFields(index);
     fields.addAll(analysis.gate());
@@ -131,7 +170,15 @@ final class TaskPlanner {
         waitTerms,
         orderedFields,
         analysis.tieOrder().indexOf(input.name()),
-        isOutputHeld(handling));
+        isOutputHeld(handling),
+        getProgressTerms(index));
+  }
+
+  /** If a comparison mode removes the wait of an interval join, no step awaits its right input. */
+  private List<SealTerm> getProgressTerms(int index) {
+    return analysis.release() == Release.PREFIX && !waitsForSeals
+        ? List.of()
+        : analysis.progressTerms().get(index);
   }
 
   /** A read follows the close of its partition, so nothing would release its output. */
@@ -167,6 +214,7 @@ final class TaskPlanner {
     if (!waitsForSeals
         || analysis.release() != Release.PARTITION
         || foldsOnArrival()
+        || analysis.component().sliding() != null
         || analysis.orderBy().isEmpty()) {
       return false;
     }

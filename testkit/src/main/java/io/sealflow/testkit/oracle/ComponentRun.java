@@ -35,7 +35,9 @@ final class ComponentRun implements Processor.Emitter {
 
   /** Returns the inputs that a component placed {@code seal} waits for. */
   List<Signature.Input> getAwaitedInputs() {
-    return placement.release() == Release.PREFIX ? signature.inputs() : signature.getWriters();
+    return placement.release() == Release.PREFIX && placement.component().interval() == null
+        ? signature.inputs()
+        : signature.getWriters();
   }
 
   /** Applies the records that have arrived, if the component waits for nothing; true if any did. */

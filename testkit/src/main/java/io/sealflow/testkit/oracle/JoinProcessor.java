@@ -3,6 +3,8 @@ package io.sealflow.testkit.oracle;
 import io.sealflow.api.Schema;
 import io.sealflow.model.Component;
 import io.sealflow.model.Component.JoinKind;
+import io.sealflow.model.JoinInterval;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -10,6 +12,7 @@ import java.util.Map;
 
 /** The four kinds of join, on records in the given order. */
 final class JoinProcessor implements Processor {
+  private final Component.Join join;
   private final JoinKind kind;
   private final Emitter emitter;
   private final int[] leftKey;
@@ -20,6 +23,7 @@ final class JoinProcessor implements Processor {
 
   JoinProcessor(Component.Join join, Emitter emitter) {
     this.emitter = emitter;
+    this.join = join;
     kind = join.kind();
     Schema rightSchema = join.getInputs().get(1).schema();
     leftKey = Processor.findIndexes(join.getInputs().get(0).schema(), join.on());
@@ -32,19 +36,22 @@ final class JoinProcessor implements Processor {
     if (input == 0) {
       processLeft(row.project(leftKey), row);
     } else {
-      processRight(row.project(rightKey), row.project(rightValues));
+      processRight(row.project(rightKey), row);
     }
   }
 
   private void processLeft(Tuple key, Tuple left) {
-    List<Tuple> matches = rightRows.getOrDefault(key, List.of());
+    List<Tuple> matches =
+        rightRows.getOrDefault(key, List.of()).stream()
+            .filter(right -> isInInterval(left, right))
+            .toList();
     if (kind == JoinKind.ANTI) {
       if (matches.isEmpty()) {
         emitter.emit(0, left);
       }
       return;
     }
-    matches.forEach(right -> emitter.emit(0, left.concatenate(right)));
+    matches.forEach(right -> emitPair(left, right));
     if (kind == JoinKind.INNER) {
       leftRows.computeIfAbsent(key, _ -> new ArrayList<>()).add(left);
     } else if (matches.isEmpty()) {
@@ -61,6 +68,28 @@ final class JoinProcessor implements Processor {
       stored.clear();
     }
     stored.add(right);
-    leftRows.getOrDefault(key, List.of()).forEach(left -> emitter.emit(0, left.concatenate(right)));
+    leftRows.getOrDefault(key, List.of()).stream()
+        .filter(left -> isInInterval(left, right))
+        .forEach(left -> emitPair(left, right));
+  }
+
+  private void emitPair(Tuple left, Tuple right) {
+    emitter.emit(0, left.concatenate(right.project(rightValues)));
+  }
+
+  private boolean isInInterval(Tuple left, Tuple right) {
+    JoinInterval interval = join.interval();
+    if (interval == null) {
+      return true;
+    }
+    if (!(left.get(join.getInputs().getFirst().schema().requireIndex(interval.leftField()))
+            instanceof Long leftTime)
+        || !(right.get(join.getInputs().getLast().schema().requireIndex(interval.rightField()))
+            instanceof Long rightTime)) {
+      return false;
+    }
+    BigInteger distance = BigInteger.valueOf(rightTime).subtract(BigInteger.valueOf(leftTime));
+    return distance.compareTo(BigInteger.valueOf(interval.fromMillis())) >= 0
+        && distance.compareTo(BigInteger.valueOf(interval.toMillis())) <= 0;
   }
 }

@@ -51,7 +51,10 @@ final class Processors {
       }
       case Component.Top top -> createTop(top, Processor.findIndexes(schema, top.by()), emitter);
       case Component.Join join -> new JoinProcessor(join, emitter);
-      case Component.Aggregate aggregate -> GroupProcessor.createAggregate(aggregate, emitter);
+      case Component.Aggregate aggregate ->
+          aggregate.sliding() == null
+              ? GroupProcessor.createAggregate(aggregate, emitter)
+              : new SlidingProcessor(aggregate, emitter);
       case Component.Threshold threshold -> GroupProcessor.createThreshold(threshold, emitter);
       case Component.Custom custom ->
           new CustomProcessor(custom, placement.timerRules(), classLoader, emitter);

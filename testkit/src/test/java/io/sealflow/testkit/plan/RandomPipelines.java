@@ -94,7 +94,7 @@ final class RandomPipelines {
     String by = ", by: " + chooseGate(input, input) + chooseOptions(input);
     String number = chooseField(input.schema(), field -> field.type() == FieldType.INT64);
     String anyField = chooseField(input.schema(), _ -> true);
-    return switch (random.nextInt(20)) {
+    return switch (random.nextInt(25)) {
       case 0 -> head + "filter, where: '%s %% 3 <> 1'".formatted(number) + chooseForcedOrder();
       case 1 -> head + createMap(input, number);
       case 2, 3 -> "type: union, inputs: [%s, %s]".formatted(input.name(), other.name());
@@ -114,12 +114,10 @@ final class RandomPipelines {
       case 11 -> head + "top, limit: 2, as: rank" + streams.size() + by;
       case 12 -> head + "deduplicate" + by;
       case 13 -> head + "sequence, as: number" + streams.size() + by;
+      case 15, 16 -> head + createSliding(input, number);
+      case 17, 18, 19 -> createIntervalJoin(input, other);
       case 14 -> head + createWindowSelection(input);
-      default ->
-          input.schema().indexOf("v") < 0 || other.schema().indexOf("v") < 0
-              ? createJoin(input, other)
-              : new RandomCustomComponents(random, input, other)
-                  .createDefinition(chooseGate(input, other), chooseOptions(input));
+      default -> createCustom(input, other);
     };
   }
 
@@ -145,6 +143,66 @@ final class RandomPipelines {
             compute.formatted(number),
             random.nextInt(4) == 0 ? ", total: sum(f)" : "",
             random.nextInt(4) == 0 ? "running" : "final");
+  }
+
+  private String createCustom(StreamAnalysis input, StreamAnalysis other) {
+    return input.schema().indexOf("v") < 0 || other.schema().indexOf("v") < 0
+        ? createJoin(input, other)
+        : new RandomCustomComponents(random, input, other)
+            .createDefinition(chooseGate(input, other), chooseOptions(input));
+  }
+
+  private String createSliding(StreamAnalysis input, String number) {
+    int everyMillis = choose(List.of(10, 25, 40));
+    String compute =
+        choose(
+            List.of(
+                "sum(%s)",
+                "sum(%s)",
+                "avg(%s)",
+                "max(%s)",
+                "count(distinct %s)",
+                "sum(100 / %s)",
+                "count(%s)",
+                "sum(%s) FILTER (WHERE j = 1)",
+                "sum(%s * 900000000000000000)",
+                "sum(f + %s)"));
+    return "aggregate, by: %s, sliding: {time: %s, size: %dms, every: %dms}, compute: {v: \"%s\", n: count(*)}%s%s"
+        .formatted(
+            chooseGate(input, input),
+            chooseTime(input),
+            everyMillis * random.nextInt(1, 6),
+            everyMillis,
+            compute.formatted(number),
+            choose(List.of("", "", ", having: n > 2", ", having: 10 / (n - 2) > 1")),
+            random.nextInt(3) == 0 ? chooseForcedOrder() : "");
+  }
+
+  private String createIntervalJoin(StreamAnalysis left, StreamAnalysis right) {
+    String kind = choose(List.of("inner", "left", "anti"));
+    List<String> on = chooseGate(left, right);
+    // Chains of joins would otherwise grow exponentially.
+    boolean isSelective =
+        kind.equals("anti") || (streams.indexOf(left) < 4 && streams.indexOf(right) < 4);
+    on.add(isSelective ? "v" : "id");
+    int fromMillis = random.nextInt(-40, 30);
+    return "type: join, kind: %s, inputs: {left: %s, right: %s}, on: %s, interval: {time: %s, right_time: %s, from: %dms, to: %dms}%s"
+        .formatted(
+            kind,
+            left.name(),
+            right.name(),
+            on,
+            chooseTime(left),
+            chooseTime(right),
+            fromMillis,
+            fromMillis + choose(List.of(0, 4, 20, 50, 110)),
+            random.nextInt(3) == 0 ? chooseForcedOrder() : "");
+  }
+
+  private String chooseTime(StreamAnalysis input) {
+    return input.schema().indexOf("ts") >= 0 && random.nextBoolean()
+        ? "ts"
+        : chooseField(input.schema(), field -> field.type() == FieldType.TIMESTAMP);
   }
 
   private String createJoin(StreamAnalysis left, StreamAnalysis right) {

@@ -1,0 +1,159 @@
+package io.sealflow.operators.aggregate;
+
+import io.sealflow.api.Schema;
+import io.sealflow.model.Component;
+import io.sealflow.operators.expression.CanonicalOrder;
+import io.sealflow.operators.keyed.Gate;
+import io.sealflow.operators.state.PartitionTable;
+import io.sealflow.operators.state.Slots;
+import io.sealflow.operators.state.StateLayout;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.BatchBuilder;
+import io.sealflow.protocol.batch.Column;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Computes the windows of a sliding aggregate from its panes, in a table of totals. If the
+ * aggregates are invertible, the next window subtracts one pane and adds one; otherwise it merges
+ * all its panes. The totals are only a cache, and are in no snapshot.
+ */
+final class PaneMerger {
+  private static final Batch NO_WINDOW = Batch.of(1);
+
+  private final Panes panes;
+  private final PartitionTable paneTable;
+  private final AggregateState paneAggregates;
+  private final SlidingResults results;
+  private final Schema keySchema;
+  private final AggregateState aggregates;
+
+  /** The number of merged panes that have the group. */
+  private final int paneCountWord;
+
+  private final PartitionTable totals;
+  private final Deque<Runnable> slices = new ArrayDeque<>();
+
+  /** The totals hold the panes from the next window's first to the one before this. */
+  private long mergedEnd = Long.MIN_VALUE;
+
+  private long nextWindow;
+
+  PaneMerger(
+      Component.Aggregate component,
+      AggregateList list,
+      Panes panes,
+      PartitionTable paneTable,
+      AggregateState paneAggregates,
+      SlidingResults results) {
+    this.panes = panes;
+    this.paneTable = paneTable;
+    this.paneAggregates = paneAggregates;
+    this.results = results;
+    keySchema = Gate.of(component.signature()).getSchema();
+    StateLayout layout = new StateLayout();
+    aggregates = new AggregateState(list, layout, "", null);
+    paneCountWord = layout.addWord("pane count");
+    totals = new PartitionTable(keySchema.fields(), new int[0], layout);
+  }
+
+  /**
+   * Returns the work of emitting the windows from {@code fromWindow} to before {@code toWindow}.
+   */
+  BooleanSupplier emitWindows(long fromWindow, long toWindow) {
+    nextWindow = fromWindow;
+    return () -> {
+      if (slices.isEmpty() && !planNextWindow(toWindow)) {
+        return true;
+      }
+      slices.remove().run();
+      return false;
+    };
+  }
+
+  /** Returns false if no window before {@code toWindow} has a record. */
+  private boolean planNextWindow(long toWindow) {
+    long window =
+        Math.max(nextWindow, findPaneFrom(nextWindow) - panes.sliding().getPaneCount() + 1);
+    if (window >= toWindow || findPaneFrom(window) == Long.MAX_VALUE) {
+      return false;
+    }
+    long end = window + panes.sliding().getPaneCount();
+    for (long pane = findPaneFrom(Math.max(window, mergedEnd));
+        pane < end;
+        pane = findPaneFrom(pane + 1)) {
+      planMerge(pane, 1);
+    }
+    // The scan can be planned only when the totals have their final size.
+    slices.add(() -> planScan(window));
+    mergedEnd = aggregates.isInvertible() ? end : Long.MIN_VALUE;
+    nextWindow = window + 1;
+    return true;
+  }
+
+  /** Returns {@code Long.MAX_VALUE} if there is no such pane. */
+  private long findPaneFrom(long pane) {
+    Batch values = paneTable.findWindowFrom(Panes.createWindowValues(pane));
+    return values == null ? Long.MAX_VALUE : values.getColumn(0).values()[0];
+  }
+
+  /** Adds {@code pane} to the totals, or subtracts it for a {@code sign} of -1. */
+  private void planMerge(long pane, int sign) {
+    slices.addAll(
+        paneTable.planVisit(
+            Panes.createWindowValues(pane),
+            (paneSlots, keys) -> {
+              Slots slots = totals.findOrInsert(keys.get());
+              List<Column> partials =
+                  sign > 0
+                      ? paneAggregates.readPartials(paneSlots)
+                      : paneAggregates.readNegatedPartials(paneSlots);
+              aggregates.mergePartials(slots, new Batch(slots.getCount(), partials), 0, false);
+              for (int row = 0; row < slots.getCount(); row++) {
+                long[] words = slots.getWords(row);
+                words[slots.getOffset(row) + paneCountWord] += sign;
+                if (words[slots.getOffset(row) + paneCountWord] == 0) {
+                  slots.removePartition(row);
+                }
+              }
+            }));
+  }
+
+  /**
+   * Only the groups that pass {@code having} are sorted, which a risk rule's few results make
+   * cheap.
+   */
+  private void planScan(long window) {
+    BatchBuilder visibleKeys = new BatchBuilder(keySchema);
+    slices.addAll(
+        totals.planVisit(
+            NO_WINDOW,
+            (slots, keySupplier) -> {
+              Batch keys = keySupplier.get();
+              for (int row : results.findVisibleRows(window, keys, aggregates.readValues(slots))) {
+                visibleKeys.addRange(keys, row, row + 1);
+              }
+            }));
+    slices.add(() -> planOutput(window, visibleKeys.build()));
+  }
+
+  private void planOutput(long window, Batch keys) {
+    int[] order = CanonicalOrder.sortRows(keys);
+    for (int chunk = 0; chunk < order.length; chunk += Slots.CHUNK_ROW_COUNT) {
+      int from = chunk;
+      slices.add(
+          () -> {
+            Batch sorted =
+                keys.gather(order, from, Math.min(order.length, from + Slots.CHUNK_ROW_COUNT));
+            results.emitRows(window, sorted, aggregates.readValues(totals.find(sorted)));
+          });
+    }
+    if (aggregates.isInvertible()) {
+      planMerge(window, -1);
+    } else {
+      slices.add(totals::clear);
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package io.sealflow.operators.aggregate;
+
+import io.sealflow.api.Field;
+import io.sealflow.api.FieldType;
+import io.sealflow.api.Schema;
+import io.sealflow.model.ComponentPath;
+import io.sealflow.model.Signature;
+import io.sealflow.model.SlidingWindow;
+import io.sealflow.operators.row.Rows;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.batch.ValueRange;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Numbers the panes of a sliding aggregate from the epoch. A window has the number of its first
+ * pane. The operator treats that number as a further, last field of the input and of the gate.
+ */
+record Panes(SlidingWindow sliding, int timeColumn) {
+  static final String FIELD = "$pane";
+
+  /** Returns {@code signature} with the further field. */
+  static Signature extendSignature(Signature signature) {
+    Signature.Input input = signature.inputs().getFirst();
+    Schema schema =
+        new Schema(
+            Stream.concat(
+                    input.schema().fields().stream(),
+                    Stream.of(Field.of(FIELD, FieldType.TIMESTAMP)))
+                .toList());
+    ComponentPath path = signature.paths().getFirst();
+    List<String> gate =
+        Stream.concat(signature.getEffectiveGate().stream(), Stream.of(FIELD)).toList();
+    return new Signature(
+        signature.name(),
+        signature.position(),
+        List.of(new Signature.Input(input.name(), input.stream(), schema)),
+        signature.outputs(),
+        List.of(
+            new ComponentPath(
+                path.from(),
+                path.to(),
+                path.label(),
+                gate,
+                path.preserves(),
+                path.emits(),
+                path.isFinal(),
+                path.commutative())),
+        signature.orderBy(),
+        signature.release(),
+        signature.forceOrder(),
+        signature.replicas());
+  }
+
+  /** Returns the one row that names {@code pane} among the windows of a table. */
+  static Batch createWindowValues(long pane) {
+    return Batch.of(1, Column.of(FieldType.TIMESTAMP, new long[] {pane}));
+  }
+
+  /** Appends to each row the number of its pane, minus {@code offset}. */
+  Rows appendPane(Rows rows, int offset) {
+    int rowCount = rows.getRowCount();
+    long[] times = rows.getColumn(timeColumn).values();
+    ValueRange range = ValueRange.of(times, rowCount);
+    long first = Math.floorDiv(range.min(), sliding.everyMillis());
+    if (rowCount > 0 && first == Math.floorDiv(range.max(), sliding.everyMillis())) {
+      return rows.appendColumn(
+          () ->
+              new Column(
+                  FieldType.TIMESTAMP,
+                  rows.getArena().getConstant(first - offset, rowCount),
+                  null,
+                  Column.NO_DICTIONARY,
+                  true));
+    }
+    long[] panes = rows.getArena().allocateLongs(rowCount);
+    for (int row = 0; row < rowCount; row++) {
+      panes[row] = Math.floorDiv(times[row], sliding.everyMillis()) - offset;
+    }
+    return rows.appendColumn(() -> Column.of(FieldType.TIMESTAMP, panes));
+  }
+
+  /** Returns the first window that a record with at least {@code timeMillis} may be in. */
+  long getFirstOpenWindow(long timeMillis) {
+    return timeMillis == Long.MAX_VALUE
+        ? timeMillis
+        : Math.floorDiv(timeMillis, sliding.everyMillis()) - sliding.getPaneCount() + 1;
+  }
+
+  /** Returns whether the start and the end of {@code window} are timestamps. */
+  boolean isInRange(long window) {
+    return window >= Math.ceilDiv(Long.MIN_VALUE, sliding.everyMillis())
+        && window <= Long.MAX_VALUE / sliding.everyMillis() - sliding.getPaneCount();
+  }
+}

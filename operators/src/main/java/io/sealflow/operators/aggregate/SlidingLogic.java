@@ -1,0 +1,123 @@
+package io.sealflow.operators.aggregate;
+
+import io.sealflow.model.Component;
+import io.sealflow.operators.expression.Failures;
+import io.sealflow.operators.keyed.OperatorContext;
+import io.sealflow.operators.keyed.OperatorLogic;
+import io.sealflow.operators.row.PartitionSelector;
+import io.sealflow.operators.row.Rows;
+import io.sealflow.operators.state.PartitionTable;
+import io.sealflow.operators.state.Slots;
+import io.sealflow.operators.state.StateLayout;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.Column;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A sliding aggregate. If its states can be merged, a record updates only its pane, and {@link
+ * PaneMerger} computes the windows. Otherwise a record updates each of its windows.
+ */
+final class SlidingLogic implements OperatorLogic {
+  private final OperatorContext context;
+  private final Panes panes;
+  private final AggregateState aggregates;
+  private final SlidingResults results;
+  private final PartitionTable table;
+  private final @Nullable PaneMerger merger;
+
+  /** Creates the logic; {@code context} has the signature of {@link Panes#extendSignature}. */
+  SlidingLogic(
+      Component.Aggregate component, AggregateList list, Panes panes, OperatorContext context) {
+    this.context = context;
+    this.panes = panes;
+    StateLayout layout = new StateLayout();
+    aggregates = new AggregateState(list, layout, "", context);
+    results = new SlidingResults(component, list, panes, context);
+    // A pane's state must not be restored as a window's.
+    table =
+        list.isMergeable()
+            ? context.createTable("panes", layout, null)
+            : context.createTable("windows", layout, this::emitWindow);
+    merger =
+        list.isMergeable()
+            ? new PaneMerger(component, list, panes, table, aggregates, results)
+            : null;
+  }
+
+  @Override
+  public void processChunk(int input, Rows rows) {
+    if (context.getSignature().paths().getFirst().commutative()) {
+      addRows(rows);
+      return;
+    }
+    // A window gets its earlier panes' rows first, which keeps their order only while the panes
+    // ascend.
+    long[] numbers = panes.appendPane(rows, 0).getColumn(rows.getColumnCount()).values();
+    for (int from = 0, to = 1; from < rows.getRowCount(); to++) {
+      if (to == rows.getRowCount() || numbers[to] < numbers[to - 1]) {
+        addRows(rows.slice(from, to));
+        from = to;
+      }
+    }
+  }
+
+  private void addRows(Rows rows) {
+    Failures failures = new Failures(rows.getRowCount());
+    AggregateState.Arguments arguments = aggregates.evaluateArguments(rows, failures);
+    int updateCount = merger == null ? panes.sliding().getPaneCount() : 1;
+    for (int offset = 0; offset < updateCount && arguments.rows().getRowCount() > 0; offset++) {
+      Rows numbered = panes.appendPane(arguments.rows(), offset);
+      Slots slots = table.findOrInsert(context.getGate().getKeys(0, numbered).toBatch());
+      aggregates.addRows(
+          slots,
+          new AggregateState.Arguments(
+              numbered, arguments.inputRows(), arguments.values(), arguments.masks()),
+          false);
+    }
+    if (!failures.isEmpty()) {
+      context.reportFailures(0, panes.appendPane(rows, 0), failures);
+    }
+  }
+
+  @Override
+  public void mergeChunk(Rows partials) {
+    Batch batch = partials.toBatch();
+    aggregates.mergePartials(
+        table.findOrInsert(batch), batch, context.getGate().fields().size(), false);
+  }
+
+  @Override
+  public BooleanSupplier advanceInput(int input, long previousMillis, long timeMillis) {
+    long fromWindow = panes.getFirstOpenWindow(previousMillis);
+    long toWindow = panes.getFirstOpenWindow(timeMillis);
+    if (fromWindow == toWindow) {
+      return () -> true;
+    }
+    BooleanSupplier merge = merger == null ? () -> true : merger.emitWindows(fromWindow, toWindow);
+    BooleanSupplier close = context.closePartitions(new EarlierWindows(toWindow), false);
+    return () -> merge.getAsBoolean() && close.getAsBoolean();
+  }
+
+  private void emitWindow(Slots slots, Batch keys) {
+    List<Column> columns = keys.columns();
+    results.emitRows(
+        columns.getLast().values()[0],
+        new Batch(keys.rowCount(), columns.subList(0, columns.size() - 1)),
+        aggregates.readValues(slots));
+  }
+
+  /** Selects the windows before {@code end}, and their first panes, which no later window has. */
+  private record EarlierWindows(long end) implements PartitionSelector {
+    @Override
+    public Match matchWindow(Batch window) {
+      return window.getColumn(0).values()[0] < end ? Match.ALL : Match.NONE;
+    }
+
+    @Override
+    public void matchPartitions(Batch gateValues, boolean[] isMatch) {
+      throw new UnsupportedOperationException("a window closes for all groups at once");
+    }
+  }
+}

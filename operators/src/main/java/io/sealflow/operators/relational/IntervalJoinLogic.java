@@ -1,0 +1,162 @@
+package io.sealflow.operators.relational;
+
+import static io.sealflow.operators.relational.JoinOutput.LEFT;
+import static io.sealflow.operators.relational.JoinOutput.RIGHT;
+
+import io.sealflow.model.Component.JoinKind;
+import io.sealflow.model.JoinInterval;
+import io.sealflow.operators.keyed.OperatorContext;
+import io.sealflow.operators.keyed.OperatorLogic;
+import io.sealflow.operators.row.Rows;
+import io.sealflow.operators.state.RowList;
+import io.sealflow.operators.state.Slots;
+import io.sealflow.protocol.batch.Column;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/**
+ * A join with an {@code interval}. An inner join stores both sides; the other kinds store only the
+ * right side and emit for left records. The progress of each input frees the other's rows.
+ */
+final class IntervalJoinLogic implements OperatorLogic {
+  private final OperatorContext context;
+  private final JoinKind kind;
+  private final JoinInterval interval;
+  private final List<IntervalSide> sides;
+  private final List<JoinOutput> outputs;
+
+  /** For each side, whether its stream has ended, so that the other side need not be stored. */
+  private final boolean[] hasEnded = new boolean[2];
+
+  IntervalJoinLogic(OperatorContext context, JoinKind kind, JoinInterval interval) {
+    this.context = context;
+    this.kind = kind;
+    this.interval = interval;
+    int[][] outputColumns = JoinOutput.getOutputColumns(context, kind);
+    sides =
+        List.of(
+            new IntervalSide(context, LEFT, interval, outputColumns[LEFT]),
+            new IntervalSide(context, RIGHT, interval, outputColumns[RIGHT]));
+    outputs =
+        Stream.of(LEFT, RIGHT)
+            .map(
+                input ->
+                    new JoinOutput(context, outputColumns, input, sides.get(1 - input).getRows()))
+            .toList();
+  }
+
+  @Override
+  public void processChunk(int input, Rows rows) {
+    if (kind == JoinKind.INNER || input == LEFT) {
+      // Each row probes two slots.
+      for (int from = 0; from < rows.getRowCount(); from += Slots.CHUNK_ROW_COUNT / 2) {
+        new Probe(
+                input,
+                rows.slice(from, Math.min(rows.getRowCount(), from + Slots.CHUNK_ROW_COUNT / 2)))
+            .emitMatches();
+      }
+    }
+    if ((kind == JoinKind.INNER || input == RIGHT) && !hasEnded[1 - input]) {
+      BitSet columns = context.getGate().getColumns(input);
+      columns.set(getTimeColumn(input));
+      Rows matchable = JoinOutput.removeNulls(rows, columns);
+      if (matchable.getRowCount() > 0) {
+        sides.get(input).addRows(matchable, context.getGate().getKeys(input, matchable));
+      }
+    }
+  }
+
+  @Override
+  public BooleanSupplier advanceInput(int input, long previousMillis, long timeMillis) {
+    IntervalSide other = sides.get(1 - input);
+    hasEnded[input] = timeMillis == Long.MAX_VALUE;
+    if (hasEnded[input]) {
+      other.clear();
+    }
+    return timeMillis == previousMillis
+        ? () -> true
+        : other.freeRows(
+            IntervalSide.addSaturated(timeMillis, getLeastDistance(input)),
+            (double) timeMillis - (double) previousMillis);
+  }
+
+  /** The matches of some rows of one input. */
+  private final class Probe {
+    private final int input;
+    private final Rows rows;
+    private final IntervalSide other;
+    private final JoinOutput output;
+    private final Column times;
+    private final Slots slots;
+    private final long[] inlineTimes;
+
+    Probe(int input, Rows rows) {
+      this.input = input;
+      this.rows = rows;
+      other = sides.get(1 - input);
+      output = outputs.get(input);
+      times = rows.getColumn(getTimeColumn(input));
+      slots =
+          other.findSlots(
+              context.getGate().getKeys(input, rows), times.values(), getLeastDistance(input));
+      inlineTimes = other.readInlineTimes(slots);
+    }
+
+    void emitMatches() {
+      if (kind == JoinKind.ANTI) {
+        JoinOutput.emitUnmatched(context, rows, this::addMatches);
+        return;
+      }
+      for (int row = 0; row < rows.getRowCount(); row++) {
+        if (!addMatches(row) && kind == JoinKind.LEFT) {
+          output.addMatch(rows, slots, row, 2 * row, JoinSide.MISSING);
+        }
+      }
+      output.flush(rows, slots);
+    }
+
+    /** Returns whether {@code row} has a match. An anti-join only looks for the first. */
+    private boolean addMatches(int row) {
+      boolean isMatched = false;
+      for (int slot = 2 * row; slot < 2 * row + 2 && !times.isNull(row); slot++) {
+        if (slots.isPresent(slot)) {
+          isMatched |= addIfMatching(row, slot, JoinSide.INLINE, inlineTimes[slot]);
+          RowList list = other.getRows().findList(slots, slot);
+          for (int index = 0;
+              list != null && index < list.size() && !(isMatched && kind == JoinKind.ANTI);
+              index++) {
+            isMatched |= addIfMatching(row, slot, index, other.getTime(list, index));
+          }
+        }
+      }
+      return isMatched;
+    }
+
+    private boolean addIfMatching(int row, int slot, int position, long otherTime) {
+      long time = times.values()[row];
+      boolean isMatch =
+          input == LEFT ? isInInterval(time, otherTime) : isInInterval(otherTime, time);
+      if (isMatch && kind != JoinKind.ANTI) {
+        output.addMatch(rows, slots, row, slot, position);
+      }
+      return isMatch;
+    }
+  }
+
+  private boolean isInInterval(long leftTime, long rightTime) {
+    long distance = rightTime - leftTime;
+    boolean isExact = (distance < 0) == (rightTime < leftTime);
+    return isExact && distance >= interval.fromMillis() && distance <= interval.toMillis();
+  }
+
+  /** Returns the least time from a row of {@code input} to a match. */
+  private long getLeastDistance(int input) {
+    return input == LEFT ? interval.fromMillis() : -interval.toMillis();
+  }
+
+  private int getTimeColumn(int input) {
+    return context.getInputSchema(input).requireIndex(interval.getTimeField(input));
+  }
+}

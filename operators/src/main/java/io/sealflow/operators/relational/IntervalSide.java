@@ -1,0 +1,167 @@
+package io.sealflow.operators.relational;
+
+import io.sealflow.api.Field;
+import io.sealflow.api.FieldType;
+import io.sealflow.api.Schema;
+import io.sealflow.model.JoinInterval;
+import io.sealflow.operators.keyed.OperatorContext;
+import io.sealflow.operators.row.Rows;
+import io.sealflow.operators.state.PartitionTable;
+import io.sealflow.operators.state.RowList;
+import io.sealflow.operators.state.Slots;
+import io.sealflow.operators.state.StateLayout;
+import io.sealflow.operators.state.TableSweep;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.Column;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/**
+ * The stored rows of one input of an interval join. They are listed by key and by a bucket of time
+ * that is as long as the interval, so a probe reads two slots, however many rows wait for a seal.
+ */
+final class IntervalSide {
+  /**
+   * A sweep inspects this many stored rows for each new one, which bounds the expired rows to a
+   * third.
+   */
+  private static final int SWEPT_ROWS_PER_ROW = 2;
+
+  /** If rows stop, a round of the sweep takes at most the interval, or this much event time. */
+  private static final long MIN_ROUND_MILLIS = 10_000;
+
+  private final long bucketMillis;
+
+  /** The input's columns that the output needs, and its time if that is none of them. */
+  private final int[] storedColumns;
+
+  private final int timeIndex;
+  private final JoinSide rows;
+  private final PartitionTable table;
+  private final TableSweep sweep;
+
+  /** Too low after a restore, which only makes the sweep faster. */
+  private long rowCount;
+
+  private long unsweptRowCount;
+
+  IntervalSide(OperatorContext context, int input, JoinInterval interval, int[] outputColumns) {
+    bucketMillis = interval.toMillis() - interval.fromMillis() + 1;
+    int timeColumn = context.getInputSchema(input).requireIndex(interval.getTimeField(input));
+    storedColumns =
+        IntStream.concat(Arrays.stream(outputColumns), IntStream.of(timeColumn))
+            .distinct()
+            .toArray();
+    timeIndex = Arrays.stream(storedColumns).boxed().toList().indexOf(timeColumn);
+    String name = context.getSignature().inputs().get(input).name();
+    List<Field> fields = JoinOutput.getFields(context, input, storedColumns);
+    // The time is stored even if it is in the key, so that it is read in one way.
+    Schema key =
+        new Schema(
+            context.getGate().fields().stream()
+                .map(
+                    field ->
+                        field.name().equals(interval.getTimeField(input))
+                            ? field.withName("$time")
+                            : field)
+                .toList());
+    StateLayout layout = new StateLayout();
+    rows = new JoinSide(layout, name, fields, key, layout.addRowList(name + " rows", fields));
+    table = context.createTable(name + " rows", layout, null, Field.of("$bucket", FieldType.INT64));
+    sweep = new TableSweep(table);
+  }
+
+  JoinSide getRows() {
+    return rows;
+  }
+
+  /** Stores {@code added}, which have no null in their {@code keys} or their time. */
+  void addRows(Rows added, Rows keys) {
+    Batch stored = added.project(storedColumns).toBatch();
+    long[] times = stored.getColumn(timeIndex).values();
+    long[] buckets = keys.getArena().allocateLongs(stored.rowCount());
+    for (int row = 0; row < stored.rowCount(); row++) {
+      buckets[row] = Math.floorDiv(times[row], bucketMillis);
+    }
+    rows.appendRows(table.findOrInsert(appendBuckets(keys, buckets)), stored);
+    rowCount += stored.rowCount();
+    unsweptRowCount += stored.rowCount();
+  }
+
+  /**
+   * Returns two consecutive slots for each key. They have the stored rows from its value of {@code
+   * times} plus {@code offsetMillis} to one interval later, among others.
+   */
+  Slots findSlots(Rows keys, long[] times, long offsetMillis) {
+    int count = 2 * keys.getRowCount();
+    int[] keyRows = keys.getArena().allocateInts(count);
+    long[] buckets = keys.getArena().allocateLongs(count);
+    for (int index = 0; index < count; index += 2) {
+      keyRows[index] = index / 2;
+      keyRows[index + 1] = index / 2;
+      buckets[index] = Math.floorDiv(addSaturated(times[index / 2], offsetMillis), bucketMillis);
+      buckets[index + 1] = buckets[index] + 1;
+    }
+    return table.find(appendBuckets(keys.select(keyRows, count), buckets));
+  }
+
+  /** Returns the time of the row in each slot that has one. */
+  long[] readInlineTimes(Slots slots) {
+    return rows.readInlineColumn(slots, timeIndex).values();
+  }
+
+  long getTime(RowList list, int index) {
+    return list.getLong(index, timeIndex);
+  }
+
+  /**
+   * Returns the work of freeing a share of the rows before {@code minTime}, which no later row can
+   * match.
+   */
+  BooleanSupplier freeRows(long minTime, double elapsedMillis) {
+    double share =
+        Math.max(
+            (double) SWEPT_ROWS_PER_ROW
+                * (double) unsweptRowCount
+                / (double) Math.max(1, Math.max(rowCount, table.getPartitionCount())),
+            elapsedMillis / (double) Math.max(bucketMillis, MIN_ROUND_MILLIS));
+    unsweptRowCount = 0;
+    return sweep.advance(share, slots -> removeRowsBelow(slots, minTime));
+  }
+
+  /** An expired row in a slot stays as long as the slot does. */
+  private void removeRowsBelow(Slots slots, long minTime) {
+    long[] inlineTimes = readInlineTimes(slots);
+    for (int row = 0; row < slots.getCount(); row++) {
+      RowList list = rows.findList(slots, row);
+      if (list != null) {
+        rowCount -= list.size();
+        list.removeRowsBelow(timeIndex, minTime);
+        rowCount += list.size();
+      }
+      if (inlineTimes[row] < minTime && (list == null || list.size() == 0)) {
+        slots.removePartition(row);
+        rowCount--;
+      }
+    }
+    rowCount = Math.max(0, rowCount);
+  }
+
+  void clear() {
+    table.clear();
+  }
+
+  /** Adds two times, and returns the nearest int64 on overflow. */
+  static long addSaturated(long time, long millis) {
+    long sum = time + millis;
+    return ((time ^ sum) & (millis ^ sum)) < 0
+        ? (millis < 0 ? Long.MIN_VALUE : Long.MAX_VALUE)
+        : sum;
+  }
+
+  private static Batch appendBuckets(Rows keys, long[] buckets) {
+    return keys.appendColumn(() -> Column.of(FieldType.INT64, buckets)).toBatch();
+  }
+}

@@ -1,0 +1,41 @@
+package io.sealflow.operators.state;
+
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * Visits the partitions of a table in rounds, each time a share of them, to free what has expired.
+ */
+public final class TableSweep {
+  private final PartitionTable table;
+
+  /** The fraction of the slots that the current round has visited. */
+  private double position;
+
+  public TableSweep(PartitionTable table) {
+    this.table = table;
+  }
+
+  /**
+   * Returns the work of visiting the next {@code share} of the slots, or all if that is 1 or more.
+   * It does a few milliseconds of that in each call, and returns true when it is complete.
+   */
+  public BooleanSupplier advance(double share, Consumer<Slots> visitor) {
+    double sliceShare = PartitionTable.SLOTS_PER_SLICE / (table.getPartitionCount() + 1.0);
+    position = share >= 1 ? 0 : position;
+    return new BooleanSupplier() {
+      private double remaining = share >= 1 ? Double.POSITIVE_INFINITY : share;
+
+      @Override
+      public boolean getAsBoolean() {
+        double from = position;
+        double to = Math.min(1, from + Math.min(remaining, sliceShare));
+        table.visitPartitions(from, to, (slots, _) -> visitor.accept(slots));
+        position = to % 1;
+        remaining -= sliceShare;
+        // A round ends its share, so that it is not repeated.
+        return to == 1 || remaining <= 0;
+      }
+    };
+  }
+}
