@@ -143,6 +143,7 @@ class HealthTest {
 
       cluster.kill(getNodeId("ingest-1"));
       cluster.kill(getNodeId("ingest-2"));
+      producer.abort();
       waitForAgreement("unhealthy", "No event can be saved", "stall");
       client.getAdminClient().removeProducer("notes", "0");
       waitForAgreement("unhealthy", "is blocked", "log_blocked");

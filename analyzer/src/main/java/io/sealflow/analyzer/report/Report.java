@@ -71,10 +71,24 @@ public final class Report {
     if (stream.label() == StreamLabel.ASYNC && stream.enforcedLabel() == StreamLabel.ASYNC) {
       return stream.isSealed() ? Derivation.formatTerms(stream) : "Async";
     }
+    if (stream.label() == stream.enforcedLabel()) {
+      return describeAnomaly(stream.label());
+    }
     String label =
         (stream.label() == StreamLabel.ASYNC && stream.isSealed())
             ? Derivation.formatTerms(stream)
-            : stream.label().toString();
-    return label + " if unordered, " + stream.enforcedLabel() + " under this plan";
+            : "without an order, " + describeAnomaly(stream.label());
+    return label + "; as deployed, " + describeAnomaly(stream.enforcedLabel());
+  }
+
+  private static String describeAnomaly(StreamLabel label) {
+    String meaning =
+        switch (label) {
+          case ASYNC -> "only the order of records varies";
+          case RUN -> "replicas agree, but another run may give other results";
+          case INST -> "replicas emit different results";
+          case DIVERGE -> "replicas keep different state forever";
+        };
+    return meaning + " (" + label + ")";
   }
 }

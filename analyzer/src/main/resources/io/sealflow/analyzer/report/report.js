@@ -6,7 +6,9 @@ const NODE_HEIGHT = 36;
 const CHARACTER_WIDTH = 7.6;
 const ARROW_LENGTH = 6;
 const ZOOM_FACTOR = 1.25;
-const MIN_FIT_SCALE = 0.4;
+// A larger graph scrolls, because its labels would be below 12 px. The button Fit shows all of it.
+const MIN_LEGIBLE_SCALE = 0.86;
+const MAX_LISTED_MATCHES = 50;
 
 const getElement = id => document.getElementById(id);
 const report = JSON.parse(getElement('report').textContent);
@@ -102,7 +104,7 @@ function drawGraph(names) {
   const layout = new dagre.graphlib.Graph({multigraph: true});
   layout.setGraph({rankdir: 'LR', nodesep: 8, edgesep: 6, ranksep: 44, marginx: 14, marginy: 14});
   for (const name of names) {
-    const width = 14 + CHARACTER_WIDTH * Math.max(name.length, 0.75 * getCaption(name).length);
+    const width = 14 + CHARACTER_WIDTH * Math.max(name.length, 0.82 * getCaption(name).length);
     layout.setNode(getId(name), {width, height: NODE_HEIGHT});
   }
   edges.filter(edge => names.has(edge.from) && names.has(edge.to))
@@ -118,18 +120,28 @@ function drawGraph(names) {
     ...[...names].map(name => createNode(name, layout.node(getId(name)))));
   graphSize = layout.graph();
   getElement('graph').setAttribute('viewBox', `0 0 ${graphSize.width} ${graphSize.height}`);
-  fitGraph();
+  fitGraph(MIN_LEGIBLE_SCALE);
 }
 
+/**
+ * Keeps the selection in the center, or else the point that is there.
+ * @type {(newScale: number) => void}
+ */
 function setScale(newScale) {
+  const canvas = getElement('canvas');
+  const centerX = (canvas.scrollLeft + canvas.clientWidth / 2) / canvas.scrollWidth;
+  const centerY = (canvas.scrollTop + canvas.clientHeight / 2) / canvas.scrollHeight;
   scale = newScale;
   getElement('graph').setAttribute('width', Math.floor(graphSize.width * scale));
   getElement('graph').setAttribute('height', Math.floor(graphSize.height * scale));
+  canvas.scrollTo(centerX * canvas.scrollWidth - canvas.clientWidth / 2, centerY * canvas.scrollHeight - canvas.clientHeight / 2);
+  document.querySelector('.node.selected')?.scrollIntoView({block: 'center', inline: 'center'});
 }
 
-function fitGraph() {
+/** @type {(minScale: number) => void} */
+function fitGraph(minScale) {
   const {offsetWidth, offsetHeight} = getElement('canvas');
-  setScale(Math.max(MIN_FIT_SCALE, Math.min(1.2, offsetWidth / graphSize.width, offsetHeight / graphSize.height)));
+  setScale(Math.max(minScale, Math.min(1.2, offsetWidth / graphSize.width, offsetHeight / graphSize.height)));
 }
 
 function createSection(title, sentences, listTag = 'ul') {
@@ -160,6 +172,11 @@ function createOverview() {
     createElement('h2', {}, 'Overview'),
     createElement('p', {}, 'Select a component to see why it has its placement.'),
     ...createDiagnostics(report.diagnostics),
+    ...createSection('Terms', [
+      "A seal is a producer's promise to send no more events for some keys, or before some time. `Seal[source: fields]` names what a stream is sealed on.",
+      'No coordination: every order of the input gives the same result, so records are processed as they arrive.',
+      'Waits for seals: the result depends on the order, so records wait until all producers have sealed their partition, and are then sorted.',
+      'Needs an order: no seal ends the wait, so all replicas follow one agreed arrival order.']),
     ...createSection('Need an order', ordered.map(([name, component]) => `\`${name}\`: ${component.placement}`)),
     ...createSection('Longest wait for seals, by sink',
       Object.entries(report.sinks).map(([name, sink]) => `\`${name}\`: ${describeWait(sink)}`)),
@@ -168,13 +185,17 @@ function createOverview() {
 
 function createDetails(name) {
   const component = components.get(name);
-  if (!component) return [createElement('h2', {}, name), ...createSection('Source', [describeStream(name)])];
+  const consumers = [...new Set(edges.filter(edge => edge.from === name).map(edge => `\`${edge.to}\``))];
+  const consumerSection = createSection('Consumers', [...consumers, ...(sinkProducers.has(name) ? ['The readers of its sink'] : [])]);
+  if (!component) return [createElement('h2', {}, name), ...createSection('Source', [describeStream(name)]), ...consumerSection];
   return [
     createElement('h2', {}, name),
     createElement('p', {}, createElement('span', {class: 'badge ' + component.coordination}, component.placement.replaceAll('`', '')),
       ` ${component.type}, line ${component.line}`),
     ...createDiagnostics(report.diagnostics.filter(each => each.component === name)),
     ...createSection('Reason', [component.reason]),
+    ...createSection('Inputs', component.inputs.map(stream => `\`${stream}\``)),
+    ...consumerSection,
     ...createSection('Advice', component.advice_note ? [component.advice_note] : component.advice),
     ...createSection('Anomaly without coordination', [component.anomaly]),
     ...createSection('Seals awaited', component.awaits.map(each => each.description)),
@@ -183,6 +204,28 @@ function createDetails(name) {
     ...createSection('Derivation', component.derivation, 'ol'),
     ...createSection('Output', component.outputs.map(describeStream)),
   ];
+}
+
+/** @type {(text: string) => string[]} */
+function findNames(text) {
+  const normalize = name => name.toLowerCase().replace(/[\s_-]/g, '');
+  return [...nodeNames].filter(name => normalize(name).includes(normalize(text))).sort((first, second) => first.length - second.length);
+}
+
+/** @type {(text: string) => void} */
+function showMatches(text) {
+  if (text.trim() === '') return showSelection();
+  const names = findNames(text);
+  getElement('details').replaceChildren(
+    createElement('h2', {}, 'Search'),
+    createElement('p', {}, names.length === 0 ? `No component or source has "${text}" in its name.` : 'Enter selects the first match.'),
+    ...createSection(`Matches: ${names.length}`, names.slice(0, MAX_LISTED_MATCHES).map(name => `\`${name}\``)));
+}
+
+/** @type {(name: string) => void} */
+function selectName(name) {
+  location.hash = name;
+  showSelection();
 }
 
 function showSelection() {
@@ -197,20 +240,25 @@ function showSelection() {
   for (const shape of getElement('drawing').children) {
     shape.classList.toggle('selected', [shape.dataset.name, shape.dataset.from, shape.dataset.to].includes(name));
   }
-  document.querySelector('.node.selected')?.scrollIntoView({block: 'nearest', inline: 'nearest'});
+  document.querySelector('.node.selected')?.scrollIntoView({block: 'center', inline: 'center'});
 }
 
 document.title = `${report.pipeline}: coordination report`;
 getElement('pipeline').textContent = report.pipeline;
 getElement('summary').textContent = report.summary;
 if (nodeNames.size > MAX_DRAWN_NODES) getElement('legend').append(' Only the neighbours of the selection are drawn.');
-nodeNames.forEach(name => getElement('names').append(createElement('option', {value: name})));
-getElement('search').addEventListener('input', ({target}) => {
-  if (nodeNames.has(target.value)) location.hash = target.value;
+getElement('search').addEventListener('input', ({target}) => showMatches(target.value));
+getElement('search').addEventListener('keydown', ({key, target}) => {
+  const [name] = findNames(target.value);
+  if (key === 'Enter' && name !== undefined) selectName(name);
+});
+getElement('details').addEventListener('click', ({target}) => {
+  if (target.closest('a')?.hash === location.hash) showSelection();
 });
 getElement('zoom-in').addEventListener('click', () => setScale(scale * ZOOM_FACTOR));
 getElement('zoom-out').addEventListener('click', () => setScale(scale / ZOOM_FACTOR));
-getElement('zoom-fit').addEventListener('click', fitGraph);
+getElement('zoom-fit').addEventListener('click', () => fitGraph(0));
 window.addEventListener('hashchange', showSelection);
-window.addEventListener('resize', fitGraph);
+window.addEventListener('resize', () => fitGraph(MIN_LEGIBLE_SCALE));
 showSelection();
+if (!document.querySelector('.node.selected')) document.querySelector('.node.source')?.scrollIntoView({block: 'center', inline: 'start'});

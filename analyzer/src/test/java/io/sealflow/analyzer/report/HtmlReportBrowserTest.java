@@ -46,9 +46,33 @@ class HtmlReportBrowserTest {
             "class=\"node seal selected\" data-name=\"fraud_holds\"",
             "<h2>fraud_holds</h2>",
             "<h3>Derivation</h3>",
+            "<h3>Inputs</h3>",
+            "<h3>Consumers</h3>",
             "(Diverge)",
             "up to 1h",
             "Freed when a seal closes");
+  }
+
+  @Test
+  void keepsLabelsLegibleAndTheSelectionVisibleAndFindsPartsOfNames() throws Exception {
+    String script =
+        """
+        const search = text => {
+          getElement('search').value = text;
+          getElement('search').dispatchEvent(new Event('input'));
+          return getElement('details').innerText;
+        };
+        const results = [`legible=${14 * scale >= 12}`, search('no such name').split('\\n').at(-1)];
+        search('Fraud Hold');
+        getElement('search').dispatchEvent(new KeyboardEvent('keydown', {key: 'Enter'}));
+        [1, 2, 3].forEach(() => getElement('zoom-in').click());
+        const {x, y, width, height} = document.querySelector('.node.selected').getBoundingClientRect();
+        results.push(`visible=${document.elementFromPoint(x + width / 2, y + height / 2).closest('.node').dataset.name}`);
+        getElement('summary').textContent = results.join(' ');
+        """;
+
+    assertThat(loadPage(TestPipelines.createReport(TestPipelines.PIVARA), script))
+        .contains("legible=true", "No component or source has", "visible=fraud_holds");
   }
 
   @Test
