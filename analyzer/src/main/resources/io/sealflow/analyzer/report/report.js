@@ -171,7 +171,7 @@ function createOverview() {
   return [
     createElement('h2', {}, 'Overview'),
     createElement('p', {}, 'Select a component to see why it has its placement.'),
-    ...createDiagnostics(report.diagnostics),
+    ...createDiagnostics(report.diagnostics.filter(each => each.severity === 'error')),
     ...createSection('Terms', [
       "A seal is a producer's promise to send no more events for some keys, or before some time. `Seal[source: fields]` names what a stream is sealed on.",
       'No coordination: every order of the input gives the same result, so records are processed as they arrive.',
@@ -180,6 +180,7 @@ function createOverview() {
     ...createSection('Need an order', ordered.map(([name, component]) => `\`${name}\`: ${component.placement}`)),
     ...createSection('Longest wait for seals, by sink',
       Object.entries(report.sinks).map(([name, sink]) => `\`${name}\`: ${describeWait(sink)}`)),
+    ...createSection('Warnings', report.diagnostics.filter(each => each.severity !== 'error').map(each => `Line ${each.line}, ${each.code}: ${each.message}`)),
   ];
 }
 
@@ -261,4 +262,3 @@ getElement('zoom-fit').addEventListener('click', () => fitGraph(0));
 window.addEventListener('hashchange', showSelection);
 window.addEventListener('resize', () => fitGraph(MIN_LEGIBLE_SCALE));
 showSelection();
-if (!document.querySelector('.node.selected')) document.querySelector('.node.source')?.scrollIntoView({block: 'center', inline: 'start'});

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the errors of one load, so that all are reported at once. */
@@ -66,6 +67,10 @@ final class ErrorCollector {
   void addAll(ErrorCollector other) {
     diagnostics.addAll(other.diagnostics);
     invalidFields.addAll(other.invalidFields);
+  }
+
+  Set<Integer> getLines() {
+    return diagnostics.stream().map(each -> each.position().line()).collect(Collectors.toSet());
   }
 
   boolean hasErrors() {

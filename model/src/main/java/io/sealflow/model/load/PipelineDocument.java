@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class PipelineDocument {
   private record Context(
       String fileName,
+      String text,
       ErrorCollector yamlErrors,
       ExpressionParser parser,
       TableReader tables,
@@ -78,12 +79,14 @@ public final class PipelineDocument {
     Node.Mapping root =
         errors.tryGet(() -> YamlReader.readDocument(text, errors).asMapping("the file"));
     if (root == null) {
+      InvisibleCharacters.addErrors(text, errors);
       throw errors.createException(fileName);
     }
     return new PipelineDocument(
         root,
         new Context(
             fileName,
+            text,
             errors,
             new ExpressionParser(rules, zones),
             new TableReader(tables, rules),
@@ -103,6 +106,7 @@ public final class PipelineDocument {
         new PipelineReader(root, new ValueReader(errors, context.parser()))
             .readPipeline(context.resolver(), context.tables(), context.cache(), context.rules());
     if (errors.hasErrors()) {
+      InvisibleCharacters.addErrors(context.text(), errors);
       throw errors.createException(context.fileName());
     }
     return pipeline;

@@ -2,9 +2,12 @@ package io.sealflow.model.load;
 
 import io.sealflow.model.Pipeline;
 import io.sealflow.model.Position;
+import io.sealflow.model.text.TextInput;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
@@ -61,7 +64,10 @@ public final class PipelineLoader {
 
   static String readText(Path file) {
     try {
-      return new String(readBytes(file, Limits.MAX_FILE_BYTES), StandardCharsets.UTF_8);
+      byte[] bytes = readBytes(file, Limits.MAX_FILE_BYTES);
+      return StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+    } catch (CharacterCodingException _) {
+      throw createReadError(file, TextInput.NOT_UTF_8);
     } catch (IOException exception) {
       throw createReadError(file, "cannot read the pipeline file: " + exception.getMessage());
     }

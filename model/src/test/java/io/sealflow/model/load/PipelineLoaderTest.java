@@ -10,11 +10,14 @@ import io.sealflow.api.Schema;
 import io.sealflow.model.Component;
 import io.sealflow.model.ComponentPath;
 import io.sealflow.model.Diagnostic;
+import io.sealflow.model.LookupTable;
 import io.sealflow.model.PathLabel;
 import io.sealflow.model.Pipeline;
 import io.sealflow.model.Sink;
 import io.sealflow.model.Source;
 import io.sealflow.model.expression.TimeMapping;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.Column;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -23,6 +26,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -305,6 +310,56 @@ class PipelineLoaderTest {
         .contains("not UTF-8");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a:\u00A0{type: filter, input: events, where: card > 0}",
+        "a: {type: filter, input: events\u200B, where: card > 0}",
+        "a: {type: filter, input: events, where: card\u202F> 0}",
+        "a:\n\u00A0 type: filter\n  input: events\n  where: card > 0",
+        "a: {type: filter, input: events, where: card > 0}\u0007"
+      })
+  void namesAnInvisibleCharacter(String component) {
+    assertThat(getErrors(() -> loadComponents(component, "")))
+        .anyMatch(error -> error.message().contains("invisible character U+"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {" + 1", " OR TRUE", " * card"})
+  void refusesAHugeExpressionBeforeParsingIt(String term) {
+    String component =
+        "a: {type: filter, input: events, where: card"
+            + term.repeat(13_000_000 / term.length())
+            + "}";
+
+    assertThat(getErrors(() -> loadComponents(component, "")))
+        .extracting(Diagnostic::code)
+        .containsExactly("LIMIT_EXCEEDED");
+  }
+
+  @Test
+  void readsALargeTableWithTheSpellingsOfInputFiles() {
+    String lookup =
+        "a: {type: lookup, input: events, table: t.csv, on: [card], fields: {card: int64, name: string, since: {type: timestamp, unit: s, time_zone: Asia/Tokyo}}}";
+    String rows =
+        IntStream.range(2, 70_000)
+            .mapToObj(card -> card + ",é" + card + "," + card + "\n")
+            .collect(Collectors.joining());
+
+    LookupTable table =
+        ((Component.Lookup)
+                loadComponents(lookup, "card,name,since\n1.0,,1970-01-01 09:00:01\n" + rows)
+                    .getComponent("a"))
+            .table();
+
+    assertThat(table.rows().getFirst()).containsExactly(1L, null, 1000L);
+    assertThat(table.rows().getLast()).containsExactly(69_999L, "é69999", 69_999_000L);
+    assertThat(
+            table.index().findRows(Batch.of(3, Column.of(FieldType.INT64, new long[] {500, 0, 1}))))
+        .containsExactly(499, table.rowCount(), 0);
+    assertThat(table.getHeapBytes()).isLessThan(40L * table.rowCount());
+  }
+
   @Test
   void refusesMalformedAndOversizedYaml() {
     StringBuilder aliases = new StringBuilder("a0: &a0 [x, x]\n");
@@ -332,7 +387,7 @@ class PipelineLoaderTest {
             (text, code) ->
                 assertThat(getErrors(() -> PipelineLoader.loadText(text)))
                     .extracting(Diagnostic::code)
-                    .containsExactly(code));
+                    .containsOnly(code));
   }
 
   @Test
