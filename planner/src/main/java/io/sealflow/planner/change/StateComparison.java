@@ -125,8 +125,9 @@ final class StateComparison {
         .equals(after.definitions().describeRows(newInput.stream()))) {
       meaningChanges.add("its input '" + newInput.stream() + "' selects other rows");
     }
+    // A fold collects rows before it applies them.
     boolean storesRows =
-        input.handling().isBuffered()
+        input.handling() != Handling.IMMEDIATE
             || next.component() instanceof Component.Join
             || next.component() instanceof Component.Top;
     List<String> keyFields = new ArrayList<>(next.gate());
