@@ -92,7 +92,10 @@ public final class NodeJvm {
   }
 
   private static List<String> createOptions(NodeSettings settings, NodeSpec node, long heapBytes) {
-    boolean isControllerOnly = node.roles().equals(Set.of(NodeRole.CONTROLLER));
+    // A sequencer handles offsets, not rows, so it does not change a controller's needs.
+    boolean isControllerOnly =
+        node.roles().contains(NodeRole.CONTROLLER)
+            && Set.of(NodeRole.CONTROLLER, NodeRole.SEQUENCER).containsAll(node.roles());
     long maxYoungBytes =
         node.roles().contains(NodeRole.WORKER) ? MAX_WORKER_YOUNG_BYTES : MAX_YOUNG_BYTES;
     long youngBytes = Math.min(heapBytes / 4, maxYoungBytes / (isControllerOnly ? 4 : 1));

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealflow.client.Producer;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -70,12 +72,25 @@ class ControllerRestartTest {
   }
 
   @Test
-  void sealsContinueAfterARestartWhileAnotherControllerIsGone() throws InterruptedException {
+  void sealsContinueAfterARestartWhileAnotherControllerIsGone() throws Exception {
     List<Integer> ids = cluster.getControllerIds();
     cluster.nodes.kill(ids.get(2));
-    Thread.sleep(Duration.ofSeconds(3));
+    Conditions.waitUntil(
+        "the leader removes the third controller",
+        () -> hasLogged(1, "Continuing with") || hasLogged(2, "Continuing with"));
+    // The removal takes two commits.
+    closeNextSecond();
     closeNextSecond();
     cluster.nodes.kill(ids.get(1));
+    // A leader still answers for 2 s after it has lost its majority.
+    Conditions.waitUntil(
+        "no controller leads",
+        () ->
+            cluster
+                .admin
+                .getStatus(Duration.ofMillis(500))
+                .handle((status, _) -> status == null)
+                .join());
     assertThat(cluster.runCommand(3, "cluster status"))
         .contains("No controller leads", "sealflow cluster start --node controller-2");
     cluster.nodes.wipe(ids.get(1));
@@ -84,6 +99,11 @@ class ControllerRestartTest {
     cluster.nodes.restart(ids.get(2));
     cluster.nodes.waitUntilReady();
     assertThat(cluster.getClosedTime()).isEqualTo(sealedTime);
+  }
+
+  private boolean hasLogged(int controllerNumber, String text) throws IOException {
+    return Files.readString(directory.resolve("logs/controller-" + controllerNumber + ".log"))
+        .contains(text);
   }
 
   /** Ratis shuts a server down after a pause of a minute, which the property can provoke. */
