@@ -3,6 +3,7 @@ package io.sealflow.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.api.FieldType;
+import io.sealflow.client.AdminClient;
 import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
@@ -55,6 +56,10 @@ class CatchUpTest {
         1,
         NUMBERED,
         "counts: {type: map, input: numbered, select: {count: 1, number: sequence_number}}"),
+    ALERTS(
+        1,
+        "alerts: {type: threshold, input: events, by: [key, id, second], when: count(*) >= 1, select: {one: 1}}",
+        "counts: {type: map, input: alerts, select: {count: one, id: id}}"),
     ALL_MODES(
         3,
         SEALED_COUNTS,
@@ -97,6 +102,9 @@ class CatchUpTest {
   private final Simulation simulation = new Simulation(1);
   private final List<Producer> producers = new ArrayList<>();
   private final Map<SinkConsumer, Long> deliveredCounts = new LinkedHashMap<>();
+  private long memoryBudgetBytes = 64 << 20;
+  private int stuckProducerCount;
+  private AdminClient admin;
   private long sentCount;
   private long eventTimeMillis;
 
@@ -113,8 +121,7 @@ class CatchUpTest {
     assertThat(getDeliveredCount() - startCount).isGreaterThan(10L * CAPACITY * 8 / 10);
     runLoad(CAPACITY / 2, 14);
     assertCurrent();
-    // During the burst no reader catches up, so none is waited for.
-    assertEvaluationCountBelow(1.8);
+    assertEvaluationCountBelow(1.3);
   }
 
   @Test
@@ -143,13 +150,30 @@ class CatchUpTest {
     }
   }
 
+  @Test
+  void openWindowsThatFillTheMemoryLeaveTheInputInItsLogsUntilTheyAreSealed() {
+    memoryBudgetBytes = 1 << 20;
+    stuckProducerCount = 1;
+    startJob(Job.ALERTS);
+
+    runLoad(CAPACITY / 8, 40);
+
+    assertThat(getDeliveredCount()).isBetween(1L, sentCount / 2);
+    assertThat(getNodes(NodeRole.WORKER))
+        .allMatch(node -> node.getMetric("sealflow_shard_state_memory_full") == 1);
+    assertThat(await(admin.getStalls()).getFirst().cause()).contains("'events'", "'0'");
+    stuckProducerCount = 0;
+    runLoad(CAPACITY / 8, 10);
+    assertCurrent();
+  }
+
   private void startJob(Job job) {
     CompiledPipeline.Compiler compiler = new PipelineCompiler();
     SealflowClient client =
         new AssembledCluster(
                 simulation,
                 ClusterLayout.DEFAULT.createNodes(),
-                new WorkerSettings(64 << 20, Duration.ofSeconds(2), 1 << 20, 1 << 15, 0),
+                new WorkerSettings(memoryBudgetBytes, Duration.ofSeconds(2), 1 << 20, 1 << 15, 0),
                 new JournalSettings(1 << 20, 1 << 20, 1L << 30, 0, Duration.ofMillis(2)),
                 node ->
                     bundle ->
@@ -159,11 +183,12 @@ class CatchUpTest {
                             SECOND_NANOS / CAPACITY / 2,
                             SECOND_NANOS / CAPACITY / job.fullRateStageCount))
             .connect(simulation.addClient());
+    admin = client.getAdminClient();
     Bundle bundle =
         Bundles.create(
             PIPELINE.formatted(PRODUCER_COUNT, job.components, job.getSinks()),
             Map.of(PlannerOptions.COMBINE, "false"));
-    await(client.getAdminClient().deploy(bundle, compiler.compile(bundle).getTopology()));
+    await(admin.deploy(bundle, compiler.compile(bundle).getTopology()));
     for (String sink : job.getSinks()) {
       deliveredCounts.put(await(client.openConsumer(ConsumerOptions.of(sink))), 0L);
     }
@@ -179,7 +204,7 @@ class CatchUpTest {
         if (eventsPerSecond > 0) {
           sendEvents(producer, eventsPerSecond / PERIODS_PER_SECOND / PRODUCER_COUNT);
         }
-        if (endMillis % 1000 == 0) {
+        if (endMillis % 1000 == 0 && producers.indexOf(producer) >= stuckProducerCount) {
           var _ = producer.seal(endMillis);
         }
       }

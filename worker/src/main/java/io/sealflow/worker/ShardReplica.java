@@ -78,7 +78,13 @@ final class ShardReplica implements BarrierParticipant.Target {
         switch (mode) {
           case ARRIVAL, SEAL ->
               new UnorderedDriver(
-                  context, engine, steps, start, windowBytes, resources.hasSpillSpace());
+                  context,
+                  engine,
+                  steps,
+                  start,
+                  windowBytes,
+                  memoryBudget,
+                  resources.hasSpillSpace());
           case ORDER ->
               new CutDriver(
                   context,
@@ -158,6 +164,10 @@ final class ShardReplica implements BarrierParticipant.Target {
   /** Returns whether the last turn could take no rows, for lack of both memory and disk space. */
   boolean isOutOfSpillSpace() {
     return isOutOfSpillSpace;
+  }
+
+  boolean isOutOfStateMemory() {
+    return driver.isOutOfStateMemory();
   }
 
   boolean hasPendingWork() {

@@ -33,6 +33,8 @@ final class ShardReport {
   private final ShardScheduler.Task task;
   private final Supplier<ShardState> states;
   private int diskWaitTickCount;
+  private boolean isOutOfStateMemory;
+  private boolean hasWarnedOfStateMemory;
   private long downloadCount;
 
   /** Counts the copied chunks and the turns of a rebuild; 0 if there is no rebuild. */
@@ -54,6 +56,15 @@ final class ShardReport {
   }
 
   void onTick() {
+    isOutOfStateMemory =
+        states.get() instanceof Running shard && shard.replica().isOutOfStateMemory();
+    if (isOutOfStateMemory && !hasWarnedOfStateMemory) {
+      hasWarnedOfStateMemory = true;
+      LOGGER.warn(
+          "{} leaves its input in the logs whenever open windows fill its memory, until a seal closes some;"
+              + " 'sealflow cluster status' names the producers that it waits for",
+          context.getDescription());
+    }
     boolean isWaiting =
         states.get() instanceof Running running && running.replica().isOutOfSpillSpace();
     diskWaitTickCount = isWaiting ? diskWaitTickCount + 1 : 0;
@@ -144,6 +155,7 @@ final class ShardReport {
     values.put("stopped", state instanceof Stopped ? 1 : 0);
     values.put("restoring", state instanceof Running || state instanceof Stopped ? 0 : 1);
     values.put("background", task.isBackground() ? 1 : 0);
+    values.put("state_memory_full", isOutOfStateMemory ? 1 : 0);
     values.put("mismatch", replica != null && replica.hasUnresolvedMismatch() ? 1 : 0);
     values.put("checkpoint_downloads_total", downloadCount);
     values.put("checkpoint_pause_seconds", (double) getCheckpointNanos() / 1e9);

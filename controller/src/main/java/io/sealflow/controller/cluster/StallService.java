@@ -118,6 +118,6 @@ public final class StallService {
         : new Stall(
             stage.name(),
             "%s has had work but no progress for %d s.".formatted(subject, STALL_TIME.toSeconds()),
-            "Resolve the alarms of nodes, logs and earlier stages first; then read the logs of its workers.");
+            "Resolve the alarms of sources, nodes, logs and earlier stages first; then read the logs of its workers.");
   }
 }

@@ -139,6 +139,15 @@ public final class MemoryBudget {
     return windowStateBytes > limitBytes / 2;
   }
 
+  /**
+   * Returns whether a shard with {@code shardStateBytes} in open windows must take no row that its
+   * next step does not need. State that cannot be postponed would otherwise exhaust the heap.
+   */
+  public boolean isWindowStateExhausted(long shardStateBytes) {
+    return windowStateBytes > limitBytes + limitBytes / 4
+        && shardStateBytes > windowStateBytes / 32;
+  }
+
   public boolean isExceeded() {
     return usedBytes > limitBytes;
   }

@@ -60,6 +60,15 @@ final class ServedStream {
     return positions;
   }
 
+  ReaderSession getSession() {
+    return session;
+  }
+
+  /** Returns whether the reader has yet to consume half of the window. */
+  boolean hasBufferedChunks() {
+    return unconsumedBytes >= demand.windowBytes() / 2;
+  }
+
   StreamProgress getProgress() {
     return progress;
   }

@@ -27,28 +27,27 @@ final class SharedScan {
   private long @Nullable [] rangeEnd;
 
   /**
-   * Creates the scan of the streams with at most {@code maxLag}.
+   * Creates a scan.
    *
-   * @param readyCursors the group's ready streams, by ascending lag
-   * @param isThrottled whether to wait for blocked streams
+   * @param readyCursors the group's ready streams; any of them gets a read that starts at its
+   *     offset
+   * @param servedCursors the ready streams for which the scan reads, by ascending lag
+   * @param awaitedCursors the streams that it does not pass while they are blocked
    */
   SharedScan(
-      StreamGroup group, List<StreamCursor> readyCursors, double maxLag, boolean isThrottled) {
+      StreamGroup group,
+      List<StreamCursor> readyCursors,
+      List<StreamCursor> servedCursors,
+      List<StreamCursor> awaitedCursors) {
     this.group = group;
     this.readyCursors = readyCursors;
     startOffsets = new long[group.getLogCount()];
     Arrays.fill(startOffsets, UNREADABLE);
-    for (StreamCursor cursor : readyCursors.reversed()) {
-      if (cursor.getLag() <= maxLag) {
-        addStartOffsets(cursor);
-        rangeEnd = rangeEnd == null ? cursor.findRangeEnd() : rangeEnd;
-      }
+    for (StreamCursor cursor : servedCursors.reversed()) {
+      addStartOffsets(cursor);
+      rangeEnd = rangeEnd == null ? cursor.findRangeEnd() : rangeEnd;
     }
-    for (StreamCursor cursor : isThrottled ? group.getCursors() : List.<StreamCursor>of()) {
-      if (cursor.getLag() <= maxLag && cursor.getStream().getProgress().isAwaited()) {
-        excludeBlockedLogs(cursor);
-      }
-    }
+    awaitedCursors.forEach(this::excludeBlockedLogs);
   }
 
   /** Returns null if every log waits for a reader. */

@@ -48,6 +48,15 @@ final class StreamCursor {
     return stream;
   }
 
+  StreamProgress getProgress() {
+    return stream.getProgress();
+  }
+
+  /** Returns whether the stream has a backlog, and its reader has not needed more chunks yet. */
+  boolean isWaitingForReader() {
+    return backlog > 0 && (!isReady() || stream.hasBufferedChunks());
+  }
+
   long getOffset(int slot) {
     return offsets[slot];
   }

@@ -8,7 +8,10 @@ import io.sealflow.protocol.log.CommittedLogs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The streams that read one group of logs with one type of view. */
@@ -21,6 +24,9 @@ final class StreamGroup {
 
   /** The entries of each log by which even a stream without lag lets others catch up. */
   private static final int MERGE_LAG = 32;
+
+  /** Checkpoints that are up to 30 s apart lie within this factor after any restart. */
+  private static final int WAITING_LAG_FACTOR = 4;
 
   private final LogGroup logGroup;
   private final int[] logIndexes;
@@ -93,31 +99,65 @@ final class StreamGroup {
 
   /**
    * Plans a read for the ready stream with the smallest lag, among the lagging or the other ones.
-   * Streams with up to twice its lag share a scan with it, so the lags that are evaluated
-   * separately form a geometric series. Only lagging streams wait for other readers.
+   * Streams with up to a multiple of its lag share a scan with it, so the lags that are evaluated
+   * separately form a geometric series.
    *
    * @return null if nothing can be read for such a stream now
    */
   @Nullable SharedRead planRead(boolean isLagging) {
-    List<StreamCursor> readyCursors = new ArrayList<>();
-    for (StreamCursor cursor : cursors) {
-      if (cursor.isReady()) {
-        readyCursors.add(cursor);
-      }
-    }
+    List<StreamCursor> readyCursors = select(cursors, StreamCursor::isReady);
     readyCursors.sort(Comparator.comparingDouble(StreamCursor::getLag));
     double maxLag = 0;
     for (StreamCursor first : readyCursors) {
-      if (first.getStream().getProgress().isLagging() == isLagging && first.getLag() > maxLag) {
-        maxLag = 2 * first.getLag() + MERGE_LAG;
-        SharedRead read =
-            new SharedScan(this, readyCursors, maxLag, isLagging && isEvaluated).planRead();
+      if (first.getProgress().isLagging() == isLagging && first.getLag() > maxLag) {
+        boolean mayWait = isEvaluated && first.getProgress().mayWait();
+        maxLag = (mayWait ? WAITING_LAG_FACTOR : 2) * first.getLag() + MERGE_LAG;
+        SharedRead read = planScan(readyCursors, maxLag, mayWait);
         if (read != null) {
           return read;
         }
       }
     }
     return null;
+  }
+
+  /**
+   * Plans a read for the streams with at most {@code maxLag}. If they may wait, they do so for
+   * every advancing stream while their own reader has other chunks to work on, which costs it
+   * nothing, and otherwise only for the streams that are catching up.
+   */
+  private @Nullable SharedRead planScan(
+      List<StreamCursor> readyCursors, double maxLag, boolean mayWait) {
+    List<StreamCursor> served = select(readyCursors, cursor -> cursor.getLag() <= maxLag);
+    List<StreamCursor> advancing =
+        mayWait
+            ? select(
+                cursors, cursor -> cursor.getLag() <= maxLag && cursor.getProgress().isAdvancing())
+            : List.of();
+    SharedRead read = new SharedScan(this, readyCursors, served, advancing).planRead();
+    if (read != null) {
+      return read;
+    }
+    Set<ReaderSession> busyReaders = new HashSet<>();
+    select(advancing, StreamCursor::isWaitingForReader)
+        .forEach(cursor -> busyReaders.add(cursor.getStream().getSession()));
+    return new SharedScan(
+            this,
+            readyCursors,
+            select(served, cursor -> !busyReaders.contains(cursor.getStream().getSession())),
+            select(advancing, cursor -> cursor.getProgress().isCatchingUp()))
+        .planRead();
+  }
+
+  private static List<StreamCursor> select(
+      List<StreamCursor> cursors, Predicate<StreamCursor> condition) {
+    List<StreamCursor> selected = new ArrayList<>();
+    for (StreamCursor cursor : cursors) {
+      if (condition.test(cursor)) {
+        selected.add(cursor);
+      }
+    }
+    return selected;
   }
 
   /** Moves the cursors of {@code read} to the end of {@code span}, which took {@code nanos}. */
@@ -136,8 +176,6 @@ final class StreamGroup {
         }
       }
     }
-    read.cursors()
-        .forEach(
-            cursor -> cursor.getStream().getProgress().recordSpan(span.getEntryCount(), nanos));
+    read.cursors().forEach(cursor -> cursor.getProgress().recordSpan(span.getEntryCount(), nanos));
   }
 }

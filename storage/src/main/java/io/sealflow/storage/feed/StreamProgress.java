@@ -10,17 +10,26 @@ final class StreamProgress {
   /** The backlog age at which a stream lags, and the interval at which it is classified again. */
   private static final long INTERVAL_MILLIS = 1_000;
 
-  /** Waiting must leave the others at least this multiple of the rate at which the logs grow. */
-  private static final double MIN_CATCH_UP_FACTOR = 1.5;
+  /** A stream that has been current waits for no other for this long, or as long as it was. */
+  private static final long MAX_EXEMPTION_MILLIS = 10_000;
 
-  /** Waiting may take at most this multiple of the time of the evaluations that it saves. */
-  private static final int MAX_WAIT_FACTOR = 16;
+  // Multiples of the rate at which the logs grow.
+  private static final double MIN_ADVANCING_RATE = 0.25;
+  private static final double MIN_CATCH_UP_RATE = 1.5;
+
+  /**
+   * While the logs do not grow, waiting may take this multiple of the evaluations that it saves.
+   */
+  private static final int MAX_WAIT_FACTOR = 32;
 
   private long backlogAgeMillis;
-  private boolean isAwaited = true;
+  private long exemptionMillis;
+  private boolean isAdvancing = true;
+  private boolean isCatchingUp = true;
   private boolean isQueued;
+  private long unclassifiedMillis;
 
-  // Sums over the current interval.
+  // Sums that are halved after each interval.
   private long elapsedMillis;
   private long blockedMillis;
   private long newEntryCount;
@@ -30,7 +39,9 @@ final class StreamProgress {
   StreamProgress copy() {
     StreamProgress copy = new StreamProgress();
     copy.backlogAgeMillis = backlogAgeMillis;
-    copy.isAwaited = isAwaited;
+    copy.exemptionMillis = exemptionMillis;
+    copy.isAdvancing = isAdvancing;
+    copy.isCatchingUp = isCatchingUp;
     return copy;
   }
 
@@ -39,14 +50,24 @@ final class StreamProgress {
     return backlogAgeMillis >= INTERVAL_MILLIS;
   }
 
+  /** Returns whether the stream may wait for others. After a short delay it may not. */
+  boolean mayWait() {
+    return isLagging() && exemptionMillis == 0;
+  }
+
   /** Returns whether the last period left entries that the reader could have taken. */
   boolean isQueued() {
     return isQueued;
   }
 
-  /** Returns whether lagging streams should wait for this one's reader, to share an evaluation. */
-  boolean isAwaited() {
-    return isAwaited;
+  /** Returns whether the reader is so fast that waiting for it is worth the saved evaluations. */
+  boolean isAdvancing() {
+    return isAdvancing;
+  }
+
+  /** Returns whether the stream is advancing, and its backlog is shrinking fast enough. */
+  boolean isCatchingUp() {
+    return isAdvancing && isCatchingUp;
   }
 
   void recordSpan(long entryCount, long nanos) {
@@ -63,23 +84,39 @@ final class StreamProgress {
    */
   void recordPeriod(long periodMillis, boolean hasBacklog, boolean isBlocked, long entryCount) {
     backlogAgeMillis = hasBacklog ? backlogAgeMillis + periodMillis : 0;
+    if (hasBacklog || entryCount > 0) {
+      exemptionMillis =
+          Math.clamp(
+              exemptionMillis + (hasBacklog ? -periodMillis : periodMillis),
+              0,
+              MAX_EXEMPTION_MILLIS);
+    }
     isQueued = hasBacklog && !isBlocked;
     elapsedMillis += periodMillis;
     blockedMillis += isBlocked ? periodMillis : 0;
     newEntryCount += entryCount;
-    if (elapsedMillis >= INTERVAL_MILLIS) {
-      boolean isBottleneck = blockedMillis > elapsedMillis / 4;
-      isAwaited = !isBottleneck || isFastEnough();
-      elapsedMillis = 0;
-      blockedMillis = 0;
-      newEntryCount = 0;
-      sentEntryCount = 0;
-      evaluationNanos = 0;
+    unclassifiedMillis += periodMillis;
+    if (unclassifiedMillis >= INTERVAL_MILLIS) {
+      classifyStream();
     }
   }
 
-  private boolean isFastEnough() {
-    return (double) sentEntryCount >= MIN_CATCH_UP_FACTOR * (double) newEntryCount
-        && MAX_WAIT_FACTOR * evaluationNanos >= TimeUnit.MILLISECONDS.toNanos(blockedMillis);
+  private void classifyStream() {
+    boolean isBottleneck = blockedMillis > elapsedMillis / 4;
+    isAdvancing =
+        !isBottleneck
+            || (newEntryCount > 0 && hasRate(MIN_ADVANCING_RATE))
+            || MAX_WAIT_FACTOR * evaluationNanos >= TimeUnit.MILLISECONDS.toNanos(blockedMillis);
+    isCatchingUp = !isBottleneck || hasRate(MIN_CATCH_UP_RATE);
+    unclassifiedMillis = 0;
+    elapsedMillis /= 2;
+    blockedMillis /= 2;
+    newEntryCount /= 2;
+    sentEntryCount /= 2;
+    evaluationNanos /= 2;
+  }
+
+  private boolean hasRate(double minRate) {
+    return (double) sentEntryCount >= minRate * (double) newEntryCount;
   }
 }

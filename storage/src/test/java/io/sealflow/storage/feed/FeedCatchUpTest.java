@@ -3,6 +3,7 @@ package io.sealflow.storage.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.logclient.feed.FeedReader;
+import io.sealflow.logclient.feed.Feeds;
 import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.feed.FeedView;
 import io.sealflow.protocol.wire.Principal;
@@ -29,11 +30,15 @@ class FeedCatchUpTest extends FeedFixture {
     private double allowedOffset;
 
     PacedReader(long startOffset, double speed) {
+      this(addReader(), startOffset, speed);
+    }
+
+    PacedReader(Feeds process, long startOffset, double speed) {
       this.speed = speed;
       offset = startOffset;
       allowedOffset = startOffset;
       FeedView view = new FeedView.Rows(0, readers.size());
-      reader = addReader().openReader(SINK_LOGS, 0, view, new long[] {offset}, 0, () -> {});
+      reader = process.openReader(SINK_LOGS, 0, view, new long[] {offset}, 0, () -> {});
       readers.add(this);
     }
 
@@ -74,6 +79,20 @@ class FeedCatchUpTest extends FeedFixture {
 
     assertThat(readers).allMatch(reader -> reader.getLagSeconds() < 0.2);
     assertThat(evaluatedRowCount).isLessThan(committedOffsets[0] * ROW_COUNT * 12 / 10);
+  }
+
+  @Test
+  void aProcessThatCannotCatchUpCostsOneEvaluationForAllItsStreams() {
+    Feeds process = addReader();
+    for (int index = 0; index < shardCount; index++) {
+      new PacedReader(process, 0, 0.8 + index * 0.1);
+    }
+
+    runLoad(2 * BACKLOG_SECONDS);
+
+    assertThat(readers.getFirst().offset)
+        .isGreaterThan(BACKLOG_SECONDS * ENTRIES_PER_SECOND * 3 / 2);
+    assertThat(evaluatedRowCount).isLessThan(readers.getLast().offset * ROW_COUNT * 13 / 10);
   }
 
   @ParameterizedTest

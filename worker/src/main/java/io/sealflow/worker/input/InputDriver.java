@@ -40,6 +40,11 @@ public interface InputDriver {
     return false;
   }
 
+  /** Returns whether input stays in its logs until a step closes some of the open windows. */
+  default boolean isOutOfStateMemory() {
+    return false;
+  }
+
   /** Returns whether the engine has been flushed and {@link #getFrontier} describes its state. */
   boolean isAtBoundary();
 

@@ -3,6 +3,7 @@ package io.sealflow.worker.input;
 import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.BatchDecoder;
 import io.sealflow.protocol.control.ShardStatus.GroupOffsets;
+import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.id.GroupPosition;
@@ -33,10 +34,12 @@ public final class UnorderedDriver implements InputDriver {
   private final StageEngine engine;
   private final StepRunner steps;
   private final BooleanSupplier hasSpillSpace;
+  private final MemoryBudget memoryBudget;
   private final boolean isSealed;
   private final List<Input> inputs = new ArrayList<>();
   private int nextInputIndex;
   private boolean isFollowing;
+  private boolean isOutOfStateMemory;
 
   public UnorderedDriver(
       ShardContext context,
@@ -44,7 +47,9 @@ public final class UnorderedDriver implements InputDriver {
       StepRunner steps,
       Frontier start,
       int windowBytes,
+      MemoryBudget memoryBudget,
       BooleanSupplier hasSpillSpace) {
+    this.memoryBudget = memoryBudget;
     this.context = context;
     this.engine = engine;
     this.steps = steps;
@@ -130,6 +135,11 @@ public final class UnorderedDriver implements InputDriver {
   }
 
   @Override
+  public boolean isOutOfStateMemory() {
+    return isOutOfStateMemory && steps.getNextStep() == null;
+  }
+
+  @Override
   public boolean isLagging() {
     return inputs.stream().anyMatch(input -> input.chunks.isLagging());
   }
@@ -184,17 +194,19 @@ public final class UnorderedDriver implements InputDriver {
 
   /**
    * In mode SEAL, rows that the next step does not need are better left in their log than buffered
-   * or spilled. Rows that it needs are always taken, because only the step frees the space. An
-   * upstream stage's logs are all read, because the missing marker may wait for the journal space
-   * that this frees.
+   * or spilled, and so they are in mode ARRIVAL once open windows have filled the memory. Rows that
+   * it needs are always taken, because only the step frees the space. An upstream stage's logs are
+   * all read, because the missing marker may wait for the journal space that this frees.
    */
   private @Nullable FeedChunk pollChunk(Input input) {
     SealStep step = steps.getNextStep();
-    if (!isSealed || (step != null && !input.isAwaited)) {
+    isOutOfStateMemory =
+        context.readsSteps() && memoryBudget.isWindowStateExhausted(engine.getWindowStateBytes());
+    if (!(isSealed || isOutOfStateMemory) || (step != null && !input.isAwaited)) {
       return input.chunks.pollChunk();
     }
     if (step == null) {
-      return hasSpillSpace.getAsBoolean() ? input.chunks.pollChunk() : null;
+      return !isOutOfStateMemory && hasSpillSpace.getAsBoolean() ? input.chunks.pollChunk() : null;
     }
     if (input.getTracker().isSource()) {
       return pollChunkBelow(input, input.getTracker().getStepOffsets(step));
