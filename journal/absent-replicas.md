@@ -57,6 +57,13 @@ would not lose it. But a voter that was later *removed* also ends as a non-voter
 partner when it saw its group form, which a long pause could have skipped. The partner is now kept only if the stopped server's log has no configuration of
 several voters.
 
+## What three machines found
+
+On three machines with all roles, one was cut off, a second lost power, and then the first survivor was wiped. Nothing was lost, but after the heal the cut-off controller
+never joined again, and `cluster status` showed it as live. It still took itself for a voter of the first generation, and only non-voters followed another group.
+The models check safety alone, and the tests had either a cut or a new generation. A controller now follows any later group that has formed, and
+stops counting as a voter after 2 s without a leader.
+
 ## Timeouts
 
 With a round trip of 800 ms, no vote arrived within the 300 to 500 ms that Ratis waits. Ratis fixes its timeouts when a server starts.

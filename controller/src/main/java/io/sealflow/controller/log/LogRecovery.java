@@ -1,5 +1,6 @@
 package io.sealflow.controller.log;
 
+import static io.sealflow.protocol.log.WrittenLog.QUORUM;
 import static java.util.Objects.requireNonNull;
 
 import io.sealflow.protocol.env.EventLoop;
@@ -30,7 +31,7 @@ import org.slf4j.LoggerFactory;
  */
 final class LogRecovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogRecovery.class);
-  private static final int QUORUM = 2;
+
   private static final long NO_TARGET = -1;
   private static final long ATTEMPT_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
   private static final int ATTEMPTS_PER_WARNING = 10;

@@ -51,6 +51,7 @@ public final class RatisConsensus implements Consensus {
   private static final Duration CHECK_PERIOD = Duration.ofMillis(250);
   private static final Duration POLL_PERIOD = Duration.ofMillis(50);
   private static final int WARNING_POLL_COUNT = 200;
+  private static final int MAX_ELECTION_CHECK_COUNT = 8;
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
   private final NodeContext context;
@@ -81,6 +82,7 @@ public final class RatisConsensus implements Consensus {
   private boolean isChangingVoters;
   private long ledTerm;
   private int pollCount;
+  private long leaderlessCheckCount;
   private volatile boolean isClosed;
 
   /** Reads {@code directory}, and throws if it has an unknown format version. */
@@ -145,6 +147,11 @@ public final class RatisConsensus implements Consensus {
 
   @Override
   public boolean isVoter() {
+    // A controller that was removed while it was cut off knows only that it has no leader.
+    return isInFormedGroup() && leaderlessCheckCount <= MAX_ELECTION_CHECK_COUNT;
+  }
+
+  private boolean isInFormedGroup() {
     return server != null && server.isInFormedGroup(Math.min(2, controllerIds.size()));
   }
 
@@ -188,6 +195,7 @@ public final class RatisConsensus implements Consensus {
     if (!isClosed && server != null && !server.isRunning()) {
       restartSession("Ratis has stopped its server");
     }
+    leaderlessCheckCount = getLeaderId() == NO_LEADER ? leaderlessCheckCount + 1 : 0;
     updateRole();
     removeAbsentVoter();
     if (pollCount == 0) {
@@ -209,7 +217,7 @@ public final class RatisConsensus implements Consensus {
   }
 
   private void pollUntilSettled() {
-    if (isClosed || (isVoter() && getLeaderId() != NO_LEADER)) {
+    if (isClosed || (isInFormedGroup() && getLeaderId() != NO_LEADER)) {
       pollCount = 0;
       return;
     }
@@ -227,7 +235,7 @@ public final class RatisConsensus implements Consensus {
 
   private void updateRole() {
     RatisServer current = server;
-    if (isClosed || current == null || !isVoter()) {
+    if (isClosed || current == null || !isInFormedGroup()) {
       endLeadership();
       return;
     }
@@ -301,7 +309,10 @@ public final class RatisConsensus implements Consensus {
       if (!server.isVoter()) {
         leader.send(new JoinGroup(generation, session));
       }
-    } else if (server != null && !isVoter()) {
+    } else if (server != null
+        && (!isInFormedGroup()
+            || (invitedSessions.isEmpty()
+                && generation.number() > server.getGeneration().number()))) {
       restartSession("another group has a leader");
     }
   }

@@ -177,12 +177,19 @@ class RatisConsensusTest {
     verifyAllNodes();
   }
 
-  @Test
-  void aControllerThatWasRemovedWhileCutOffJoinsAgain() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aControllerThatWasRemovedWhileCutOffJoinsAgain(boolean hasNewGroup) {
     int nodeId = findLeader();
     group.get(nodeId).setIsolated(true);
     waitUntil(() -> !group.get(nodeId).isLeader());
     commitValuesFor(Duration.ofSeconds(12));
+    assertThat(group.get(nodeId).isVoter()).isFalse();
+    if (hasNewGroup) {
+      stopNode((nodeId + 1) % 3);
+      startNode((nodeId + 1) % 3);
+      commitValues(1);
+    }
     group.get(nodeId).setIsolated(false);
     verifyAllNodes();
     stopNode((nodeId + 1) % 3);

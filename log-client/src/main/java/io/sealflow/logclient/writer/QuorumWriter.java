@@ -1,5 +1,6 @@
 package io.sealflow.logclient.writer;
 
+import static io.sealflow.protocol.log.WrittenLog.QUORUM;
 import static java.util.Objects.requireNonNull;
 
 import io.sealflow.logclient.control.ControllerClient;
@@ -34,7 +35,6 @@ public final class QuorumWriter implements LogWriter {
   private static final Duration CALL_RETRY_DELAY = Duration.ofMillis(100);
   private static final long ROLL_SPREAD_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long URGENT_ROLL_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
-  private static final int QUORUM = 2;
 
   private enum Phase {
     OPENING,
