@@ -13,5 +13,6 @@
   </properties>
   <dependencies>
     <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-protocol</artifactId></dependency>
+    <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-simulator</artifactId><scope>test</scope></dependency>
   </dependencies>
 </project>

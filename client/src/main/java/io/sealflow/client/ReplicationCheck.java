@@ -1,5 +1,7 @@
 package io.sealflow.client;
 
+import static io.sealflow.protocol.id.Replication.REPLICA_COUNT;
+
 import io.sealflow.protocol.control.AdminRequests.NodeStatus;
 import io.sealflow.protocol.control.ClusterStatus;
 import io.sealflow.protocol.control.ShardStatus;
@@ -64,7 +66,7 @@ final class ReplicationCheck {
                           && replica.checkpoint() != null
                           && sumInputOffsets(replica) >= minSum)
               .count();
-      if (currentCount < ShardPlacement.REPLICA_COUNT) {
+      if (currentCount < REPLICA_COUNT) {
         ShardPlacement placement = cluster.placements().get(index);
         return PollResult.ofPending(
             "shard %d of stage %d has %d current replicas"

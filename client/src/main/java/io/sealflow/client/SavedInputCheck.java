@@ -1,5 +1,7 @@
 package io.sealflow.client;
 
+import static io.sealflow.protocol.id.Replication.QUORUM;
+
 import io.sealflow.protocol.control.AdminRequests.NodeStatus;
 import io.sealflow.protocol.control.AdminRequests.SourceLogStatus;
 import io.sealflow.protocol.control.ClusterStatus;
@@ -22,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  * seal of one source that was acknowledged before the first round. Producers may keep sending.
  */
 final class SavedInputCheck {
-  private static final int QUORUM = 2;
 
   private final int source;
   private final int logCount;

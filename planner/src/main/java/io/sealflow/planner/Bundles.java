@@ -1,5 +1,7 @@
 package io.sealflow.planner;
 
+import static io.sealflow.protocol.id.Replication.REPLICA_COUNT;
+
 import io.sealflow.analyzer.Analysis;
 import io.sealflow.analyzer.Analyzer;
 import io.sealflow.model.Component;
@@ -29,7 +31,6 @@ import java.util.TreeMap;
  * can prune columns without running custom code.
  */
 public final class Bundles {
-  private static final int REPLICA_COUNT = 3;
 
   private Bundles() {}
 

@@ -1,5 +1,7 @@
 package io.sealflow.client.health;
 
+import static io.sealflow.protocol.id.Replication.QUORUM;
+
 import io.sealflow.client.AdminClient;
 import io.sealflow.client.health.ClusterHealth.SourceProgress;
 import io.sealflow.client.health.ClusterHealth.StageProgress;
@@ -89,7 +91,7 @@ final class PipelineProgress {
             .mapToLong(ShardStatus::appliedStep)
             .sorted()
             .toArray();
-    if (appliedSteps.length < ShardPlacement.QUORUM) {
+    if (appliedSteps.length < QUORUM) {
       return new StageProgress(stage.name(), stage.components(), 0, true);
     }
     long lastStep =
@@ -97,7 +99,7 @@ final class PipelineProgress {
             .mapToLong(source -> status.sources().get(source).lastStep())
             .max()
             .orElse(0);
-    long lag = lastStep - appliedSteps[appliedSteps.length - ShardPlacement.QUORUM];
+    long lag = lastStep - appliedSteps[appliedSteps.length - QUORUM];
     return new StageProgress(stage.name(), stage.components(), Math.max(0, lag), false);
   }
 

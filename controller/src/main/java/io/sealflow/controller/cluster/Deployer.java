@@ -1,5 +1,7 @@
 package io.sealflow.controller.cluster;
 
+import static io.sealflow.protocol.id.Replication.REPLICA_COUNT;
+
 import io.sealflow.controller.leader.CallTransactions;
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.leader.TopologyLookup;
@@ -20,7 +22,6 @@ import io.sealflow.protocol.metadata.Deployment;
 import io.sealflow.protocol.metadata.NodeRecord;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.metadata.ProducerSet;
-import io.sealflow.protocol.metadata.ShardPlacement;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.Source;
 import io.sealflow.protocol.topology.Topology;
@@ -109,9 +110,8 @@ public final class Deployer {
   }
 
   private void validateRoles(Topology topology) {
-    requireNodeCount(NodeRole.INGEST, ShardPlacement.REPLICA_COUNT);
-    requireNodeCount(
-        NodeRole.WORKER, topology.stages().isEmpty() ? 0 : ShardPlacement.REPLICA_COUNT);
+    requireNodeCount(NodeRole.INGEST, REPLICA_COUNT);
+    requireNodeCount(NodeRole.WORKER, topology.stages().isEmpty() ? 0 : REPLICA_COUNT);
     if (topology.stages().stream().anyMatch(stage -> stage.mode().readsCuts())) {
       requireNodeCount(NodeRole.SEQUENCER, 1);
     }

@@ -2,6 +2,7 @@ package io.sealflow.controller.cluster;
 
 import static io.sealflow.protocol.control.StallRequests.REPORT_PERIOD;
 import static io.sealflow.protocol.control.StallRequests.STALL_TIME;
+import static io.sealflow.protocol.id.Replication.QUORUM;
 
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.seal.SourceStalls;
@@ -98,7 +99,7 @@ public final class StallService {
             .filter(report -> report != null && report.shards().contains(shard))
             .count();
     String subject = "Shard %d of stage '%s'".formatted(placement.shard(), stage.name());
-    if (liveNodes.size() < ShardPlacement.QUORUM) {
+    if (liveNodes.size() < QUORUM) {
       return new Stall(
           stage.name(),
           "%s commits no output, because %d of its workers are live."
@@ -113,7 +114,7 @@ public final class StallService {
           "Stage '%s' needs an order, and no sequencer is live.".formatted(stage.name()),
           "Start a node with the role 'sequencer'.");
     }
-    return liveNodes.size() - stalledCount >= ShardPlacement.QUORUM
+    return liveNodes.size() - stalledCount >= QUORUM
         ? null
         : new Stall(
             stage.name(),

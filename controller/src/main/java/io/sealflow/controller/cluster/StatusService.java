@@ -1,5 +1,7 @@
 package io.sealflow.controller.cluster;
 
+import static io.sealflow.protocol.id.Replication.QUORUM;
+
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.leader.ProblemRegistry;
 import io.sealflow.controller.seal.SealProgress;
@@ -71,7 +73,7 @@ public final class StatusService {
         metadata.getNodes().stream()
             .filter(node -> node.live() && node.hasRole(NodeRole.INGEST))
             .count();
-    return liveCount >= ShardPlacement.QUORUM
+    return liveCount >= QUORUM
         ? Stream.empty()
         : Stream.of(
             "No event can be saved, because that takes two ingest nodes. Start those that are down.");

@@ -1,6 +1,6 @@
 package io.sealflow.controller.log;
 
-import static io.sealflow.protocol.log.WrittenLog.QUORUM;
+import static io.sealflow.protocol.id.Replication.QUORUM;
 import static java.util.Objects.requireNonNull;
 
 import io.sealflow.protocol.env.EventLoop;

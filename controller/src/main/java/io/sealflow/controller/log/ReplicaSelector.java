@@ -1,5 +1,6 @@
 package io.sealflow.controller.log;
 
+import static io.sealflow.protocol.id.Replication.REPLICA_COUNT;
 import static java.util.Objects.requireNonNull;
 
 import io.sealflow.controller.leader.LeaderContext;
@@ -27,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Chooses the ingest nodes of a segment: available, in different zones, and evenly loaded. */
 final class ReplicaSelector {
-  static final int REPLICA_COUNT = 3;
 
   /** The interval over which the load of an ingest node is measured. */
   static final Duration LOAD_WINDOW = Duration.ofSeconds(10);

@@ -1,5 +1,6 @@
 package io.sealflow.controller.log;
 
+import static io.sealflow.protocol.id.Replication.REPLICA_COUNT;
 import static java.util.Objects.requireNonNull;
 
 import io.sealflow.controller.leader.LeaderContext;
@@ -84,14 +85,14 @@ final class SegmentMover {
     }
     List<Integer> stayingNodes =
         segment.getNodeIds().stream().filter(nodeId -> !leavingNodes.contains(nodeId)).toList();
-    if (stayingNodes.size() < ReplicaSelector.REPLICA_COUNT) {
+    if (stayingNodes.size() < REPLICA_COUNT) {
       Replica added = selector.selectAdditionalReplica(stayingNodes);
       return added == null
           ? segment
           : setReplicas(
               segment, Stream.concat(segment.replicas().stream(), Stream.of(added)).toList());
     }
-    if (segment.replicas().size() == ReplicaSelector.REPLICA_COUNT) {
+    if (segment.replicas().size() == REPLICA_COUNT) {
       return segment;
     }
     SegmentId id = new SegmentId(log, segment.number());
@@ -100,9 +101,9 @@ final class SegmentMover {
             .map(nodeId -> requireNonNull(context.getMetadata().getNode(nodeId)))
             .map(node -> new Replica(node.spec().id(), node.incarnation()))
             .filter(completeCopies.getOrDefault(id, Set.of())::contains)
-            .limit(ReplicaSelector.REPLICA_COUNT)
+            .limit(REPLICA_COUNT)
             .toList();
-    if (complete.size() == ReplicaSelector.REPLICA_COUNT) {
+    if (complete.size() == REPLICA_COUNT) {
       return setReplicas(segment, complete);
     }
     stayingNodes.forEach(nodeId -> queries.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(id));

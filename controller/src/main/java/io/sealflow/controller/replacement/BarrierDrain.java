@@ -1,5 +1,7 @@
 package io.sealflow.controller.replacement;
 
+import static io.sealflow.protocol.id.Replication.QUORUM;
+
 import io.sealflow.protocol.control.BarrierStatus;
 import io.sealflow.protocol.control.ShardStatus.GroupOffsets;
 import io.sealflow.protocol.id.LogGroup;
@@ -28,7 +30,6 @@ import org.jspecify.annotations.Nullable;
  * follow. The statements need not be simultaneous, and the stages may form cycles.
  */
 final class BarrierDrain {
-  static final int QUORUM = 2;
 
   private final ClusterMetadata metadata;
   private final Topology topology;

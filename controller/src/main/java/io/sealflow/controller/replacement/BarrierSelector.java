@@ -1,5 +1,7 @@
 package io.sealflow.controller.replacement;
 
+import static io.sealflow.protocol.id.Replication.QUORUM;
+
 import io.sealflow.controller.seal.SealProgress;
 import io.sealflow.protocol.control.BarrierStatus;
 import io.sealflow.protocol.control.ReplacementMessages.BarrierReport;
@@ -45,7 +47,7 @@ final class BarrierSelector {
     for (ShardPlacement placement : metadata.getActivePlacements()) {
       Stage stage = topology.stages().get(placement.stage());
       long liveCount = placement.nodes().stream().filter(metadata::isLive).count();
-      long requiredCount = Math.max(BarrierDrain.QUORUM, awaitsAllReplicas ? liveCount : 0);
+      long requiredCount = Math.max(QUORUM, awaitsAllReplicas ? liveCount : 0);
       if (reports.getStatuses(placement).size() < requiredCount) {
         return BarrierDrain.describeShard(topology, placement) + " did not pause on two replicas";
       }

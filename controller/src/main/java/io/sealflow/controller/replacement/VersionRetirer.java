@@ -1,5 +1,6 @@
 package io.sealflow.controller.replacement;
 
+import static io.sealflow.protocol.id.Replication.QUORUM;
 import static java.util.Objects.requireNonNull;
 
 import io.sealflow.controller.leader.LeaderContext;
@@ -53,8 +54,7 @@ public final class VersionRetirer {
     Transaction transaction = context.getStore().beginTransaction();
     List<ShardPlacement> active = metadata.getActivePlacements();
     if (metadata.getHandover() != null
-        && active.stream()
-            .allMatch(placement -> reports.countCheckpoints(placement) >= BarrierDrain.QUORUM)) {
+        && active.stream().allMatch(placement -> reports.countCheckpoints(placement) >= QUORUM)) {
       retirePreviousVersion(metadata, transaction);
       transaction.delete(Handover.KEY);
       active.forEach(placement -> transaction.require(placement.getKey()));

@@ -1,5 +1,7 @@
 package io.sealflow.controller.shard;
 
+import static io.sealflow.protocol.id.Replication.QUORUM;
+
 import io.sealflow.controller.leader.CallTransactions;
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.leader.TopologyLookup;
@@ -68,7 +70,7 @@ public final class PoisonRecordService {
               .orElse(null);
       List<Integer> nodes = record == null ? List.of() : findStoppedNodes(placement, record, stops);
       isReported |= record != null;
-      if (record != null && nodes.size() >= ShardPlacement.QUORUM) {
+      if (record != null && nodes.size() >= QUORUM) {
         addDecision(placement, new Decision(record, nodes, null), transaction);
         isSkipped = true;
       }
@@ -102,7 +104,7 @@ public final class PoisonRecordService {
       Map<Integer, PoisonStop> stops = getStops(placement);
       for (PoisonStop stop : stops.values()) {
         List<Integer> nodes = findStoppedNodes(placement, stop.record(), stops);
-        if (nodes.size() >= ShardPlacement.QUORUM) {
+        if (nodes.size() >= QUORUM) {
           requireCompatibleJars(placement, request);
           InputPoint switchPoint =
               stops.entrySet().stream()

@@ -1,5 +1,7 @@
 package io.sealflow.controller.shard;
 
+import static io.sealflow.protocol.id.Replication.REPLICA_COUNT;
+
 import io.sealflow.controller.store.Transaction;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.metadata.RecordKey;
@@ -42,7 +44,7 @@ final class ReplicaMoves {
         reports.getReports(placement).stream()
                 .allMatch(report -> report.status().checkpoint() == null)
             && !hasMovedWithin(placement, IDLE_TIMEOUT);
-    return peers.size() == ShardPlacement.REPLICA_COUNT - 1
+    return peers.size() == REPLICA_COUNT - 1
         && (isIdle || peers.stream().allMatch(report -> report.status().checkpoint() != null));
   }
 

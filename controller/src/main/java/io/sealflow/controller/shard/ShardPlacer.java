@@ -1,5 +1,7 @@
 package io.sealflow.controller.shard;
 
+import static io.sealflow.protocol.id.Replication.REPLICA_COUNT;
+
 import io.sealflow.controller.agent.Throttle;
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.leader.NodeOutages;
@@ -124,11 +126,11 @@ public final class ShardPlacer {
     inherited.forEach(transaction::put);
     WorkerLoads loads = new WorkerLoads(context, reports, inherited);
     List<NodeRecord> candidates = loads.getEligibleWorkers();
-    if (candidates.size() < ShardPlacement.REPLICA_COUNT) {
+    if (candidates.size() < REPLICA_COUNT) {
       candidates =
           metadata.getNodes().stream().filter(node -> node.hasRole(NodeRole.WORKER)).toList();
     }
-    if (candidates.size() < ShardPlacement.REPLICA_COUNT) {
+    if (candidates.size() < REPLICA_COUNT) {
       return;
     }
     Set<Integer> placedStages =
@@ -137,7 +139,7 @@ public final class ShardPlacer {
       int shardCount = placedStages.contains(stage) ? 0 : topology.stages().get(stage).shardCount();
       for (int shard = 0; shard < shardCount; shard++) {
         List<Integer> nodes = new ArrayList<>();
-        while (nodes.size() < ShardPlacement.REPLICA_COUNT) {
+        while (nodes.size() < REPLICA_COUNT) {
           nodes.add(Objects.requireNonNull(loads.selectWorker(stage, nodes, candidates)).id());
           loads.addReplicas(stage, nodes.getLast(), 1);
         }

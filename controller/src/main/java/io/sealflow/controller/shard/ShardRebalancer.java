@@ -1,5 +1,7 @@
 package io.sealflow.controller.shard;
 
+import static io.sealflow.protocol.id.Replication.REPLICA_COUNT;
+
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.leader.NodeLoads;
 import io.sealflow.controller.store.Transaction;
@@ -117,7 +119,7 @@ final class ShardRebalancer {
       int minCount,
       WorkerLoads loads,
       Transaction transaction) {
-    boolean sharesZone = loads.getZones(placement.nodes()).size() < ShardPlacement.REPLICA_COUNT;
+    boolean sharesZone = loads.getZones(placement.nodes()).size() < REPLICA_COUNT;
     // A replica that shares a zone goes first.
     List<Integer> nodeIds = new ArrayList<>(placement.nodes());
     if (sharesZone) {

@@ -25,9 +25,6 @@ public record WrittenLog(
     long baseOffset,
     ProducerState baseState) {
 
-  /** The replicas that must have synced an entry before it is committed. */
-  public static final int QUORUM = 2;
-
   /**
    * The epoch of a segment that stands for entries whose loss an operator has accepted, and of a
    * producer's log that has lost its last entries, which admits no writer again.

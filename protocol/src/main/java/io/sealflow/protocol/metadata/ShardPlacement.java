@@ -9,10 +9,6 @@ import java.util.List;
  *     node starts from a peer's checkpoint.
  */
 public record ShardPlacement(int stage, int shard, List<Integer> nodes) implements MetadataRecord {
-  public static final int REPLICA_COUNT = 3;
-
-  /** The replicas that must agree on a commit, for shards and for written logs. */
-  public static final int QUORUM = 2;
 
   @Override
   public RecordKey getKey() {

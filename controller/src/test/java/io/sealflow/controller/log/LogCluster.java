@@ -1,4 +1,4 @@
-package io.sealflow.node.log;
+package io.sealflow.controller.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,7 +13,6 @@ import io.sealflow.controller.ControllerRole;
 import io.sealflow.controller.agent.NodeAgent;
 import io.sealflow.controller.consensus.InMemoryConsensusGroup;
 import io.sealflow.controller.leader.LeaderContext;
-import io.sealflow.controller.log.LogCoordinator;
 import io.sealflow.controller.store.Transaction;
 import io.sealflow.logclient.control.ControllerClient;
 import io.sealflow.logclient.writer.LogWriters;

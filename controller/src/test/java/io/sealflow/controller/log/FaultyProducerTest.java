@@ -1,4 +1,4 @@
-package io.sealflow.node.log;
+package io.sealflow.controller.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,6 +1,6 @@
-package io.sealflow.node.log;
+package io.sealflow.controller.log;
 
-import static io.sealflow.node.log.LogCluster.FIRST_LOG;
+import static io.sealflow.controller.log.LogCluster.FIRST_LOG;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.client.Producer;

@@ -1,4 +1,4 @@
-package io.sealflow.node.log;
+package io.sealflow.controller.log;
 
 import io.sealflow.logclient.writer.LogWriter;
 import io.sealflow.protocol.log.LogEntry;

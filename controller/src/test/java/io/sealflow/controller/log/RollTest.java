@@ -1,6 +1,6 @@
-package io.sealflow.node.log;
+package io.sealflow.controller.log;
 
-import static io.sealflow.node.log.LogCluster.CUT_LOG;
+import static io.sealflow.controller.log.LogCluster.CUT_LOG;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.protocol.bytes.WireReader;
