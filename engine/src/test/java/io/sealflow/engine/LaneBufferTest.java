@@ -6,6 +6,7 @@ import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.engine.buffer.LaneBuffer;
 import io.sealflow.operators.state.Lanes;
+import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.batch.BatchCodec;
@@ -19,12 +20,15 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Compares a buffer with lists, while columns change between constant, null and varying. */
+/** Compares a buffer with lists, while columns change between constant, null, narrow and wide. */
 class LaneBufferTest {
+  private static final List<FieldType> TYPES =
+      List.of(FieldType.INT64, FieldType.TIMESTAMP, FieldType.STRING);
+
   private final MemoryBudget budget = new MemoryBudget(Long.MAX_VALUE);
   private final LaneBuffer buffer =
       new LaneBuffer(
-          List.of(Field.of("key", FieldType.INT64)), new int[] {0}, budget.openAccount());
+          TYPES, List.of(Field.of("key", FieldType.INT64)), new int[] {0}, budget.openAccount());
   private final List<List<List<Object>>> expectedLanes =
       Stream.<List<List<Object>>>generate(ArrayList::new).limit(Lanes.COUNT).toList();
 
@@ -32,11 +36,11 @@ class LaneBufferTest {
   @ValueSource(longs = {1, 2, 3, 4})
   void lanesHoldExactlyTheRetainedRows(long seed) {
     Random random = new Random(seed);
-    for (int round = 0; round < 300; round++) {
+    for (int round = 0; round < 100; round++) {
       Batch batch = generateBatch(random);
       int[] rows =
           IntStream.range(0, batch.rowCount()).filter(_ -> random.nextInt(9) > 0).toArray();
-      long[] lanes = buffer.computeLanes(batch);
+      long[] lanes = buffer.computeLanes(batch, ArrayArena.HEAP);
       Arrays.stream(rows)
           .forEach(row -> expectedLanes.get((int) lanes[row]).add(batch.getRow(row)));
       buffer.addRows(batch, rows);
@@ -62,7 +66,12 @@ class LaneBufferTest {
                 .toArray();
         expected.clear();
         Arrays.stream(kept).mapToObj(rows::getRow).forEach(expected::add);
-        buffer.retainRows(lane, kept);
+        buffer.removeRows(
+            lane,
+            IntStream.range(0, rows.rowCount())
+                .filter(row -> Arrays.binarySearch(kept, row) < 0)
+                .toArray(),
+            kept);
       }
     }
     buffer.trimMemory();
@@ -70,17 +79,19 @@ class LaneBufferTest {
 
   /** Decoding marks the constant columns. */
   private static Batch generateBatch(Random random) {
-    BatchBuilder builder =
-        new BatchBuilder(List.of(FieldType.INT64, FieldType.TIMESTAMP, FieldType.STRING));
+    BatchBuilder builder = new BatchBuilder(TYPES);
     int least = random.nextInt(-1, 2);
     int timeCount = random.nextInt(1, 3);
-    int stringCount = random.nextInt(1, 3);
-    for (int count = random.nextInt(1, 100); count > 0; count--) {
+    int stringCount = random.nextInt(3) == 0 ? 100_000 : random.nextInt(1, 3);
+    int keyShift = random.nextInt(Long.SIZE);
+    for (int count = random.nextInt(1, 500); count > 0; count--) {
       long time = least + random.nextInt(timeCount);
       int string = least + random.nextInt(stringCount);
       builder.addRow(
           Arrays.asList(
-              random.nextLong(), time < 0 ? null : time, string < 0 ? null : "s" + string));
+              random.nextLong() >> keyShift,
+              time < 0 ? null : time,
+              string < 0 ? null : "s" + string));
     }
     return BatchCodec.decode(BatchCodec.encode(builder.build()));
   }

@@ -354,7 +354,7 @@ class ReleaseTest {
     PipelineFixture unlimited = new PipelineFixture(TOTALS_AND_HOLDS, options, Long.MAX_VALUE);
     for (PipelineFixture test : List.of(spilling, unlimited)) {
       Random random = new Random(1);
-      for (int entry = 0; entry < 100; entry++) {
+      for (int entry = 0; entry < 200; entry++) {
         long[] values = new long[3000];
         for (int index = 0; index < values.length; index += 3) {
           values[index] = random.nextLong(HOUR);

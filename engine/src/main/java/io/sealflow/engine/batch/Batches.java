@@ -30,9 +30,13 @@ public final class Batches {
   public static long getMemoryBytes(String[] dictionary) {
     long byteCount = 0;
     for (String string : dictionary) {
-      byteCount += STRING_OVERHEAD_BYTES + string.length();
+      byteCount += getMemoryBytes(string);
     }
     return byteCount;
+  }
+
+  public static long getMemoryBytes(String string) {
+    return STRING_OVERHEAD_BYTES + string.length();
   }
 
   /** Returns the indexes {@code from} to {@code to - 1}. */

@@ -1,75 +1,115 @@
 package io.sealflow.engine.buffer;
 
 import io.sealflow.api.Field;
+import io.sealflow.api.FieldType;
 import io.sealflow.engine.batch.Batches;
 import io.sealflow.operators.state.Lanes;
 import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
-import io.sealflow.protocol.batch.BatchSizes;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.engine.MemoryBudget;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Holds rows in the {@link Lanes} of their keys, unsorted, in arrays that it reuses. It cannot
- * spill; its owner empties it instead.
+ * Holds rows in the {@link Lanes} of their keys, unsorted and packed, in arrays that it reuses. It
+ * cannot spill; its owner empties it instead.
  */
 public final class LaneBuffer implements AutoCloseable {
-  /** Beyond this, strings are too diverse for a dictionary that only grows. */
-  private static final int MAX_DICTIONARY_SIZE = 1024;
+  /** All buffers of a thread use the same few arrays, which therefore stay in the cache. */
+  private static final ThreadLocal<ArrayArena> WRITE_ARENA =
+      ThreadLocal.withInitial(ArrayArena::new);
+
+  private static final ThreadLocal<ArrayArena> READ_ARENA =
+      ThreadLocal.withInitial(ArrayArena::new);
 
   private final List<Field> keyFields;
   private final int[] keyColumns;
+  private final List<FieldType> types;
   private final MemoryBudget.Account budget;
   private final LaneRows rows = new LaneRows();
-  private final List<LaneColumn> columns = new ArrayList<>();
-  private final List<LaneColumn.Word> words = new ArrayList<>();
-  private final ArrayArena constants = new ArrayArena();
 
-  /** The columns of the last lane that was read. */
-  private long[][] readWords = {};
+  /** For each column its values, and then its null flags. */
+  private final PackedLanes packed;
 
-  private long[] scratch = {};
+  private final Map<Integer, LaneStrings> strings = new TreeMap<>();
   private long reportedBytes;
-  private long dictionaryBytes;
 
-  /** Creates a buffer for batches whose {@code keyColumns} are {@code keyFields}. */
-  public LaneBuffer(List<Field> keyFields, int[] keyColumns, MemoryBudget.Account budget) {
+  /**
+   * Creates a buffer for batches with columns of {@code types}, whose {@code keyColumns} are {@code
+   * keyFields}.
+   */
+  public LaneBuffer(
+      List<FieldType> types, List<Field> keyFields, int[] keyColumns, MemoryBudget.Account budget) {
+    this.types = types;
     this.keyFields = keyFields;
     this.keyColumns = keyColumns;
     this.budget = budget;
+    packed = new PackedLanes(rows, 2 * types.size());
+    IntStream.range(0, types.size())
+        .filter(column -> types.get(column) == FieldType.STRING)
+        .forEach(column -> strings.put(column, new LaneStrings()));
   }
 
-  /** Returns the lane of each row, in an array that is valid until the next call. */
-  public long[] computeLanes(Batch batch) {
-    if (scratch.length < batch.rowCount()) {
-      scratch = new long[batch.rowCount() + batch.rowCount() / 4];
-    }
-    Lanes.computeLanes(keyFields, batch.project(keyColumns), scratch);
-    return scratch;
+  /** Returns the lane of each row, in an array of {@code arena}. */
+  public long[] computeLanes(Batch batch, ArrayArena arena) {
+    long[] lanes = arena.allocateLongs(batch.rowCount());
+    Lanes.computeLanes(keyFields, batch.project(keyColumns), lanes);
+    return lanes;
   }
 
-  /** Copies {@code batchRows} of {@code batch}. */
+  /** Copies {@code batchRows} of {@code batch}, which ascend. */
   public void addRows(Batch batch, int[] batchRows) {
     if (batchRows.length == 0) {
       return;
     }
-    for (int index = 0; index < batch.columns().size(); index++) {
-      if (index == columns.size()) {
-        columns.add(new LaneColumn(batch.getColumn(index).type()));
-        Collections.addAll(words, columns.getLast().values, columns.getLast().nulls);
-      }
-      columns.get(index).prepareWords(batch.getColumn(index), rows);
+    if (batchRows.length < batch.rowCount() / 2) {
+      addRows(Batches.select(batch, batchRows), Batches.getRange(0, batchRows.length));
+      return;
     }
-    rows.appendRows(computeLanes(batch), batchRows);
-    for (int index = 0; index < columns.size(); index++) {
-      columns.get(index).storeValues(batch.getColumn(index), batchRows, rows, scratch);
+    ArrayArena arena = WRITE_ARENA.get();
+    arena.reset();
+    long[] lanes = computeLanes(batch, arena);
+    List<Column> integers = new ArrayList<>();
+    for (int index = 0; index < types.size(); index++) {
+      Column column = batch.getColumn(index);
+      integers.add(
+          column.type() == FieldType.STRING
+              ? encodeStrings(index, column, batch.rowCount(), arena)
+              : column);
+      integers.add(encodeNulls(column.nulls(), batch.rowCount(), arena));
     }
+    packed.appendRows(new Batch(batch.rowCount(), integers), lanes, batchRows);
+    strings.forEach(
+        (index, column) -> column.addReferences(batch.getColumn(index), batchRows, lanes, rows));
     reportMemory();
+  }
+
+  private Column encodeStrings(int index, Column source, int rowCount, ArrayArena arena) {
+    LaneStrings column = Objects.requireNonNull(strings.get(index));
+    if (column.isDictionaryFull(source)) {
+      column.replaceCodes(
+          rows, lane -> packed.readLane(lane, ArrayArena.HEAP).getColumn(2 * index).values());
+    }
+    return column.encode(source, rowCount, arena);
+  }
+
+  private static Column encodeNulls(boolean @Nullable [] nulls, int rowCount, ArrayArena arena) {
+    if (nulls == null) {
+      return LaneStrings.createConstant(0, rowCount, arena);
+    }
+    long[] flags = arena.allocateLongs(rowCount);
+    for (int row = 0; row < rowCount; row++) {
+      flags[row] = nulls[row] ? 1 : 0;
+    }
+    return Column.of(FieldType.INT64, flags);
   }
 
   public int getRowCount() {
@@ -80,68 +120,87 @@ public final class LaneBuffer implements AutoCloseable {
     return rows.getRowCount(lane);
   }
 
-  /** Returns whether the owner should remove all rows, so that the dictionaries start again. */
-  public boolean hasLargeDictionary() {
-    for (LaneColumn column : columns) {
-      if (column.getDictionary().length > MAX_DICTIONARY_SIZE) {
-        return true;
-      }
-    }
-    return dictionaryBytes > BatchSizes.MAX_BYTES;
+  /** Returns whether the owner should remove all rows, before a lane becomes too large a batch. */
+  public boolean hasLongStrings() {
+    return strings.values().stream().anyMatch(LaneStrings::hasLongStrings);
   }
 
-  /** Returns the rows of a lane that is not empty, in arrays that the next call overwrites. */
+  /**
+   * Returns the rows of a lane that is not empty, in arrays that the next call to any buffer of the
+   * thread overwrites.
+   */
   public Batch getLane(int lane) {
-    int rowCount = rows.getRowCount(lane);
-    if (readWords.length < words.size()) {
-      readWords = new long[words.size()][0];
+    ArrayArena arena = READ_ARENA.get();
+    arena.reset();
+    Batch integers = packed.readLane(lane, arena);
+    int rowCount = integers.rowCount();
+    List<Column> columns = new ArrayList<>(types.size());
+    for (int index = 0; index < types.size(); index++) {
+      Column values = integers.getColumn(2 * index);
+      boolean[] nulls = decodeNulls(integers.getColumn(2 * index + 1), rowCount);
+      LaneStrings stringColumn = strings.get(index);
+      columns.add(
+          stringColumn != null
+              ? stringColumn.decode(lane, values, nulls, rowCount, arena)
+              : new Column(
+                  types.get(index),
+                  values.values(),
+                  nulls,
+                  Column.NO_DICTIONARY,
+                  values.isConstant() && nulls == null));
     }
-    for (LaneColumn.Word word : words) {
-      if (word.index != LaneColumn.Word.NOT_STORED && readWords[word.index].length < rowCount) {
-        readWords[word.index] = new long[rowCount + rowCount / 4];
-      }
-    }
-    rows.readColumns(lane, readWords);
-    List<Column> laneColumns = new ArrayList<>(columns.size());
-    for (LaneColumn column : columns) {
-      laneColumns.add(column.createColumn(readWords, rowCount, constants));
-    }
-    return new Batch(rowCount, laneColumns);
+    return new Batch(rowCount, columns);
   }
 
-  /** Removes all rows of {@code lane} except {@code keptRows}, which ascend. */
-  public void retainRows(int lane, int[] keptRows) {
-    rows.retainRows(lane, keptRows);
+  private static boolean @Nullable [] decodeNulls(Column flags, int rowCount) {
+    long[] values = flags.values();
+    if (flags.isConstant() && values[0] == 0) {
+      return null;
+    }
+    boolean[] nulls = new boolean[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      nulls[row] = values[row] != 0;
+    }
+    return nulls;
+  }
+
+  /**
+   * Removes {@code removedRows} from {@code lane}, whose other rows are {@code keptRows}. Both
+   * ascend.
+   */
+  public void removeRows(int lane, int[] removedRows, int[] keptRows) {
+    // The last kept rows fill the gaps before the new end, so the others do not move.
+    int position = Arrays.binarySearch(removedRows, keptRows.length);
+    int gapCount = position < 0 ? -position - 1 : position;
+    retainRows(
+        lane,
+        keptRows.length,
+        Arrays.copyOfRange(keptRows, keptRows.length - gapCount, keptRows.length),
+        Arrays.copyOf(removedRows, gapCount));
   }
 
   public void clearLane(int lane) {
-    rows.retainRows(lane, new int[0]);
+    retainRows(lane, 0, new int[0], new int[0]);
   }
 
-  /** After a round of removals, stops storing what the remaining rows do not need. */
+  private void retainRows(int lane, int keptCount, int[] sources, int[] targets) {
+    strings
+        .values()
+        .forEach(
+            column -> column.retainRows(lane, rows.getRowCount(lane), keptCount, sources, targets));
+    rows.retainRows(lane, keptCount, sources, targets);
+  }
+
+  /** After a round of removals, frees what recent rounds have not needed. */
   public void trimMemory() {
     rows.trimMemory(!budget.allowsMoreRows());
-    words.forEach(this::dropIfConstant);
     if (rows.getRowCount() == 0) {
-      columns.forEach(LaneColumn::clearDictionary);
+      strings.values().forEach(LaneStrings::clear);
     }
     reportMemory();
   }
 
-  private void dropIfConstant(LaneColumn.Word word) {
-    int index = word.index;
-    if (index == LaneColumn.Word.NOT_STORED) {
-      return;
-    }
-    word.constant = rows.getRowCount() == 0 ? 0 : rows.getAnyWord(index);
-    if (rows.isWordConstant(index, word.constant)) {
-      rows.removeWord(index);
-      word.index = LaneColumn.Word.NOT_STORED;
-      words.forEach(other -> other.index -= other.index > index ? 1 : 0);
-    }
-  }
-
-  /** Returns all rows. Each batch is valid until the next one is requested. */
+  /** Returns all rows. Each batch is valid as that of {@link #getLane} is. */
   public List<Supplier<Batch>> getBatches() {
     return IntStream.range(0, Lanes.COUNT)
         .filter(lane -> getRowCount(lane) > 0)
@@ -150,11 +209,10 @@ public final class LaneBuffer implements AutoCloseable {
   }
 
   private void reportMemory() {
-    dictionaryBytes = 0;
-    for (LaneColumn column : columns) {
-      dictionaryBytes += Batches.getMemoryBytes(column.getDictionary());
+    long byteCount = rows.getMemoryBytes();
+    for (LaneStrings column : strings.values()) {
+      byteCount += column.estimateBytes(rows.getRowCount());
     }
-    long byteCount = rows.getMemoryBytes() + dictionaryBytes;
     budget.addUsage(byteCount - reportedBytes);
     reportedBytes = byteCount;
   }

@@ -1,6 +1,7 @@
 package io.sealflow.engine.buffer;
 
 import io.sealflow.operators.state.Lanes;
+import io.sealflow.protocol.batch.ArrayArena;
 import java.util.Arrays;
 
 /**
@@ -24,10 +25,10 @@ final class LaneRows {
   private int rowCount;
   private long capacity;
 
-  /** The lane and the first word of each row of the last {@link #appendRows}. */
+  /** The lane, and the index in it, of each row of the last {@link #appendRows}. */
   private int[] appendedLanes = {};
 
-  private int[] appendedOffsets = {};
+  private int[] appendedRows = {};
 
   /** Consumes the loads that only fetch rows into the cache, so that the compiler keeps them. */
   long prefetchSink;
@@ -48,17 +49,17 @@ final class LaneRows {
   void appendRows(long[] lanes, int[] rows) {
     if (appendedLanes.length < rows.length) {
       appendedLanes = new int[rows.length + rows.length / 4];
-      appendedOffsets = new int[appendedLanes.length];
+      appendedRows = new int[appendedLanes.length];
     }
     int[] oldRowCounts = rowCounts.clone();
     for (int index = 0; index < rows.length; index++) {
       int lane = (int) lanes[rows[index]];
       appendedLanes[index] = lane;
-      appendedOffsets[index] = rowCounts[lane]++ * stride;
+      appendedRows[index] = rowCounts[lane]++;
     }
     rowCount += rows.length;
     for (int lane = 0; lane < Lanes.COUNT; lane++) {
-      reserveWords(lane);
+      reserveWords(lane, rowCounts[lane] * stride);
     }
     prefetchRows(oldRowCounts);
   }
@@ -79,20 +80,48 @@ final class LaneRows {
   /** Sets {@code word} of the rows just appended to {@code values} at the same {@code rows}. */
   void setWords(int word, long[] values, int[] rows) {
     int[] lanes = appendedLanes;
-    int[] offsets = appendedOffsets;
+    int[] laneRows = appendedRows;
+    int wordCount = stride;
     for (int index = 0; index < rows.length; index++) {
-      words[lanes[index]][offsets[index] + word] = values[rows[index]];
+      words[lanes[index]][laneRows[index] * wordCount + word] = values[rows[index]];
     }
   }
 
-  /** Copies each word of the rows of {@code lane} to the array of {@code columns} at its index. */
-  void readColumns(int lane, long[][] columns) {
+  /** Returns an array of {@code arena} for each word of the rows of {@code lane}. */
+  long[][] readColumns(int lane, ArrayArena arena) {
+    long[][] columns = new long[stride][];
+    Arrays.setAll(columns, _ -> arena.allocateLongs(rowCounts[lane]));
     for (int from = 0; from < rowCounts[lane]; from += BLOCK_ROW_COUNT) {
       int to = Math.min(rowCounts[lane], from + BLOCK_ROW_COUNT);
       for (int word = 0; word < stride; word++) {
         readColumn(words[lane], word, from, to, columns[word]);
       }
     }
+    return columns;
+  }
+
+  /**
+   * Replaces the words of {@code lane}. If their number changes, all lanes must be replaced before
+   * {@link #setStride}.
+   */
+  void writeColumns(int lane, long[][] columns) {
+    reserveWords(lane, rowCounts[lane] * columns.length);
+    long[] laneWords = words[lane];
+    for (int word = 0; word < columns.length; word++) {
+      long[] column = columns[word];
+      for (int row = 0; row < rowCounts[lane]; row++) {
+        laneWords[row * columns.length + word] = column[row];
+      }
+    }
+  }
+
+  void setStride(int wordCount) {
+    stride = wordCount;
+  }
+
+  /** Returns for each row of the last {@link #appendRows} its index in its lane. */
+  int[] getAppendedRows() {
+    return appendedRows;
   }
 
   private void readColumn(long[] laneWords, int word, int from, int to, long[] column) {
@@ -101,66 +130,19 @@ final class LaneRows {
     }
   }
 
-  /** Removes all rows of {@code lane} except {@code keptRows}, which ascend. */
-  void retainRows(int lane, int[] keptRows) {
-    // The last kept rows fill the gaps before the new end, so the others do not move.
-    int last = keptRows.length - 1;
-    for (int row = 0, next = 0; row < keptRows.length; row++) {
-      if (keptRows[next] == row) {
-        next++;
-      } else {
-        System.arraycopy(words[lane], keptRows[last--] * stride, words[lane], row * stride, stride);
+  /**
+   * Keeps the first {@code keptCount} rows of {@code lane}, after row {@code sources[i]} has
+   * replaced row {@code targets[i]}.
+   */
+  void retainRows(int lane, int keptCount, int[] sources, int[] targets) {
+    long[] laneWords = words[lane];
+    for (int word = 0; word < stride; word++) {
+      for (int index = 0; index < targets.length; index++) {
+        laneWords[targets[index] * stride + word] = laneWords[sources[index] * stride + word];
       }
     }
-    rowCount -= rowCounts[lane] - keptRows.length;
-    rowCounts[lane] = keptRows.length;
-  }
-
-  /** Returns {@code word} of any row. There must be one. */
-  long getAnyWord(int word) {
-    int lane = 0;
-    while (rowCounts[lane] == 0) {
-      lane++;
-    }
-    return words[lane][word];
-  }
-
-  boolean isWordConstant(int word, long value) {
-    for (int lane = 0; lane < Lanes.COUNT; lane++) {
-      for (int row = 0; row < rowCounts[lane]; row++) {
-        if (words[lane][row * stride + word] != value) {
-          return false;
-        }
-      }
-    }
-    return true;
-  }
-
-  /** Adds a last word with {@code value} to every row, and returns its index. */
-  int addWord(long value) {
-    int word = stride++;
-    for (int lane = 0; lane < Lanes.COUNT; lane++) {
-      reserveWords(lane);
-      for (int row = rowCounts[lane] - 1; row >= 0; row--) {
-        System.arraycopy(words[lane], row * word, words[lane], row * stride, word);
-        words[lane][row * stride + word] = value;
-      }
-    }
-    return word;
-  }
-
-  /** Removes {@code word} from every row, which lowers the indexes of the later words. */
-  void removeWord(int word) {
-    int oldStride = stride--;
-    for (int lane = 0; lane < Lanes.COUNT; lane++) {
-      long[] laneWords = words[lane];
-      for (int row = 0; row < rowCounts[lane]; row++) {
-        int source = row * oldStride;
-        System.arraycopy(laneWords, source, laneWords, row * stride, word);
-        System.arraycopy(
-            laneWords, source + word + 1, laneWords, row * stride + word, stride - word);
-      }
-    }
+    rowCount -= rowCounts[lane] - keptCount;
+    rowCounts[lane] = keptCount;
   }
 
   /** Frees what recent calls have not needed, or all of each empty lane if {@code isUrgent}. */
@@ -176,11 +158,10 @@ final class LaneRows {
     }
   }
 
-  private void reserveWords(int lane) {
-    int wordCount = rowCounts[lane] * stride;
+  private void reserveWords(int lane, int wordCount) {
     peakWordCounts[lane] = Math.max(peakWordCounts[lane], wordCount);
     if (wordCount > words[lane].length) {
-      resizeLane(lane, wordCount + wordCount / 2 + MIN_CAPACITY);
+      resizeLane(lane, wordCount + wordCount / 4 + MIN_CAPACITY);
     }
   }
 

@@ -45,7 +45,7 @@ final class FoldedLanes implements AutoCloseable {
       return;
     }
     lanes.addRows(batch, rows);
-    if (lanes.hasLargeDictionary()) {
+    if (lanes.hasLongStrings()) {
       applyAllLanes();
     } else {
       applyFullLanes(2 * rows.length);

@@ -6,6 +6,7 @@ import io.sealflow.api.Schema;
 import io.sealflow.engine.buffer.LaneBuffer;
 import io.sealflow.protocol.engine.MemoryBudget;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Chooses the fields whose hash is the lane of a row. */
 final class LaneKey {
@@ -33,7 +34,16 @@ final class LaneKey {
 
     List<Field> fields = findFields(members);
     int[] columns = fields.stream().map(Field::name).mapToInt(layout::requireColumn).toArray();
-    return new LaneBuffer(fields, columns, budget);
+    Schema schema = members.getFirst().getSchema();
+    List<FieldType> types =
+        IntStream.range(0, layout.getColumnCount())
+            .mapToObj(
+                column ->
+                    column < layout.fields().size()
+                        ? schema.getField(schema.requireIndex(layout.fields().get(column))).type()
+                        : FieldType.INT64)
+            .toList();
+    return new LaneBuffer(types, fields, columns, budget);
   }
 
   private static List<String> getGate(Member member) {

@@ -68,7 +68,7 @@ final class SortedLanes implements SortFront {
   private void acceptRows(Batch batch, int[] rows) {
     if (!budget.allowsMoreRows()) {
       moveAllRows();
-      buffer.add(Batches.appendColumn(batch, lanes.computeLanes(batch)), rows);
+      buffer.add(Batches.appendColumn(batch, lanes.computeLanes(batch, ArrayArena.HEAP)), rows);
       return;
     }
     ClosedRegion region = buffer.getRegion();
@@ -77,7 +77,7 @@ final class SortedLanes implements SortFront {
       region.requireOpen(selected, region.getMinimums(selected));
     }
     lanes.addRows(batch, rows);
-    if (lanes.hasLargeDictionary()) {
+    if (lanes.hasLongStrings()) {
       moveAllRows();
     }
     for (int lane = 0; lane < Lanes.COUNT; lane++) {
@@ -114,6 +114,7 @@ final class SortedLanes implements SortFront {
     Batch batch = lanes.getLane(lane);
     boolean[] isClosed = next.findClosed(batch);
     int[] closedRows = Batches.findRows(isClosed, true);
+    lanes.removeRows(lane, closedRows, Batches.findRows(isClosed, false));
     if (isMerged) {
       moveRows(lane, batch, closedRows);
     } else if (closedRows.length > 0) {
@@ -122,7 +123,6 @@ final class SortedLanes implements SortFront {
       reader.accept(
           new SortedRows.Slice(numbered, closedRows, sorter.sort(numbered, closedRows, order)));
     }
-    lanes.retainRows(lane, Batches.findRows(isClosed, false));
   }
 
   private void moveAllRows() {

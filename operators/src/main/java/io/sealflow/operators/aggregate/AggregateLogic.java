@@ -36,8 +36,8 @@ final class AggregateLogic implements OperatorLogic {
     SharedTable sharedTable = context.getOptions().sharedTable();
     StateLayout layout =
         sharedTable == null ? new StateLayout() : sharedTable.getLayout().createSharingLayout();
-    aggregates = new AggregateState(list, layout, "", context);
     isPresent = sharedTable == null ? null : layout.addPresenceFlag();
+    aggregates = new AggregateState(list, layout, "", context);
     projection =
         new GroupProjection(
             context.getInputSchema(0),
@@ -53,7 +53,6 @@ final class AggregateLogic implements OperatorLogic {
 
   /** Adds rows whose arguments cannot fail. */
   private void addRows(Slots slots, Rows rows) {
-    markPresent(slots);
     aggregates.addRows(
         slots, aggregates.evaluateArguments(rows, new Failures(rows.getRowCount())), false);
   }
@@ -65,7 +64,7 @@ final class AggregateLogic implements OperatorLogic {
     Batch keys = context.getGate().getKeys(0, arguments.rows()).toBatch();
     if (keys.rowCount() > 0) {
       List<ValueVector> running =
-          aggregates.addRows(markPresent(table.findOrInsert(keys)), arguments, isRunning);
+          aggregates.addRows(table.findOrInsert(keys), arguments, isRunning);
       if (isRunning) {
         Failures outputFailures = new Failures(keys.rowCount());
         Rows output = projection.computeRows(new Scope(arguments.rows(), running), outputFailures);

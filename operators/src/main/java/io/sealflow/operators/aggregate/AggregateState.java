@@ -28,7 +28,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +39,7 @@ final class AggregateState {
   private final List<ValueEvaluator> declaredValues;
   private final List<Accumulator> accumulators = new ArrayList<>();
   private final Map<Integer, DistinctFilter> distinctFilters = new HashMap<>();
+  private final AccumulatorLoops loops;
   private final Operands<ValueEvaluator> arguments;
   private final Operands<ConditionEvaluator> filters;
 
@@ -101,6 +101,7 @@ final class AggregateState {
               layout,
               namePrefix + text + " (" + aggregate.type().name().toLowerCase(Locale.ROOT) + ")"));
     }
+    loops = new AccumulatorLoops(accumulators, layout.getPresenceFlag());
   }
 
   boolean hasDistinctCounts() {
@@ -148,17 +149,16 @@ final class AggregateState {
 
   /** Adds rows. Returns the running values of the declared aggregates if {@code isRunning}. */
   List<ValueVector> addRows(Slots slots, Arguments chunk, boolean isRunning) {
-    return applyAccumulators(
-        isRunning ? chunk.rows() : null,
-        (index, running) -> {
-          Column values = chunk.values().get(index);
-          long[] mask = chunk.masks().get(index);
-          DistinctFilter distinct = distinctFilters.get(index);
-          if (distinct != null) {
-            mask = distinct.findFirstOccurrences(chunk.rows(), values, mask);
-          }
-          accumulators.get(index).addRows(slots, values, mask, running);
-        });
+    List<long[]> masks = new ArrayList<>(chunk.masks());
+    distinctFilters.forEach(
+        (index, distinct) ->
+            masks.set(
+                index,
+                distinct.findFirstOccurrences(
+                    chunk.rows(), chunk.values().get(index), masks.get(index))));
+    List<VectorBuilder> running = isRunning ? createBuilders(chunk.rows()) : List.of();
+    loops.addRows(slots, chunk.values(), masks, running);
+    return isRunning ? buildDeclared(running, chunk.rows()) : List.of();
   }
 
   /**
@@ -175,10 +175,11 @@ final class AggregateState {
               .findIrreversibleRows(slots, chunk.values().get(index), chunk.masks().get(index));
       skipped = Bitmaps.unite(skipped, irreversible);
     }
-    for (int index = 0; index < aggregates.size(); index++) {
-      long[] mask = Bitmaps.subtract(chunk.masks().get(index), skipped);
-      accumulators.get(index).addRows(slots, chunk.values().get(index), mask, null);
+    List<long[]> masks = new ArrayList<>();
+    for (long[] mask : chunk.masks()) {
+      masks.add(Bitmaps.subtract(mask, skipped));
     }
+    loops.addRows(slots, chunk.values(), masks, List.of());
     return skipped;
   }
 
@@ -195,14 +196,14 @@ final class AggregateState {
   /** Adds partial rows, whose state starts at {@code firstColumn}; returns as {@link #addRows}. */
   List<ValueVector> mergePartials(Slots slots, Batch partials, int firstColumn, boolean isRunning) {
     Iterator<Column> columns = partials.columns().listIterator(firstColumn);
-    return applyAccumulators(
-        isRunning ? Rows.of(Batch.of(slots.getCount())) : null,
-        (index, running) -> {
-          Accumulator accumulator = accumulators.get(index);
-          List<Column> state = new ArrayList<>();
-          accumulator.getPartialFields().forEach(_ -> state.add(columns.next()));
-          accumulator.mergePartials(slots, state, running);
-        });
+    Rows rows = Rows.of(Batch.of(slots.getCount()));
+    List<VectorBuilder> running = isRunning ? createBuilders(rows) : List.of();
+    for (int index = 0; index < accumulators.size(); index++) {
+      List<Column> state = new ArrayList<>();
+      accumulators.get(index).getPartialFields().forEach(_ -> state.add(columns.next()));
+      accumulators.get(index).mergePartials(slots, state, isRunning ? running.get(index) : null);
+    }
+    return isRunning ? buildDeclared(running, rows) : List.of();
   }
 
   /** Returns the values of the declared aggregates. */
@@ -240,21 +241,19 @@ final class AggregateState {
     return accumulators.stream().flatMap(each -> each.readPartials(slots).stream()).toList();
   }
 
-  /** Returns the running values, in the arena of {@code runningRows}, unless that is null. */
-  private List<ValueVector> applyAccumulators(
-      @Nullable Rows runningRows, BiConsumer<Integer, @Nullable VectorBuilder> action) {
-    List<ValueVector> values = new ArrayList<>();
+  /** Returns a builder for the running values of each accumulator, in the arena of {@code rows}. */
+  private List<VectorBuilder> createBuilders(Rows rows) {
+    List<VectorBuilder> builders = new ArrayList<>(aggregates.size());
     for (int index = 0; index < aggregates.size(); index++) {
-      VectorBuilder running =
-          runningRows == null
-              ? null
-              : new VectorBuilder(aggregates.get(index).type(), Scope.of(runningRows));
-      action.accept(index, running);
-      if (running != null) {
-        values.add(running.build());
-      }
+      builders.add(new VectorBuilder(aggregates.get(index).type(), Scope.of(rows)));
     }
-    return runningRows == null ? values : computeDeclared(values, runningRows);
+    return builders;
+  }
+
+  private List<ValueVector> buildDeclared(List<VectorBuilder> running, Rows rows) {
+    List<ValueVector> values = new ArrayList<>(running.size());
+    running.forEach(builder -> values.add(builder.build()));
+    return computeDeclared(values, rows);
   }
 
   private List<ValueVector> computeDeclared(List<ValueVector> accumulated, Rows rows) {
@@ -279,8 +278,8 @@ final class AggregateState {
                   name,
                   aggregate.filter() == null
                       && !Expressions.isNullable(Objects.requireNonNull(aggregate.argument())));
-      case MIN -> new ExtremeAccumulator(layout, name, aggregate.type(), false);
-      case MAX -> new ExtremeAccumulator(layout, name, aggregate.type(), true);
+      case MIN -> ExtremeAccumulator.create(layout, name, aggregate.type(), false);
+      case MAX -> ExtremeAccumulator.create(layout, name, aggregate.type(), true);
       case AVG -> throw new IllegalArgumentException("avg must be expanded to sum and count");
     };
   }

@@ -11,16 +11,16 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Counts rows. */
-record CountAccumulator(int word) implements Accumulator {
+record CountAccumulator(int word) implements WordAccumulator {
   @Override
-  public void addRows(Slots slots, Column argument, long[] mask, @Nullable VectorBuilder running) {
-    long[] counts = running == null ? null : running.getValues();
-    for (int row = 0; row < slots.getCount(); row++) {
-      long count = slots.getWords(row)[slots.getOffset(row) + word] += Bitmaps.getBit(mask, row);
-      if (counts != null) {
-        counts[row] = count;
-      }
-    }
+  public void addRow(Slots slots, int row, long[] words, int offset, long[] values, long selector) {
+    words[offset + word] -= selector;
+  }
+
+  @Override
+  public void writeValue(
+      Slots slots, int row, long[] words, int offset, long[] results, VectorBuilder builder) {
+    results[row] = words[offset + word];
   }
 
   @Override

@@ -16,47 +16,34 @@ import org.jspecify.annotations.Nullable;
  * An exact sum: {@code low + carry * 2^64}, where {@code low} is signed. The carry changes only
  * when the low word overflows, and the sum fits an int64 exactly if the carry is 0. Any other carry
  * is an object, so that it takes no room in the slots.
+ *
+ * @param hasValue null if every row has a value, so that the sum of a partition is never null
  */
-final class IntegerSumAccumulator implements Accumulator {
-
-  /** Null if every row has a value, so that the sum of a partition is never null. */
-  private final StateLayout.@Nullable Flag hasValue;
-
-  private final StateLayout.Flag hasCarry;
-  private final int lowWord;
-  private final int carryObject;
-
+record IntegerSumAccumulator(
+    StateLayout.@Nullable Flag hasValue, StateLayout.Flag hasCarry, int lowWord, int carryObject)
+    implements WordAccumulator {
   IntegerSumAccumulator(StateLayout layout, String name, boolean isEveryRowIncluded) {
-    hasValue = isEveryRowIncluded ? null : layout.addFlag(name + HAS_VALUE_SUFFIX);
-    hasCarry = layout.addFlag(name + " has a carry");
-    lowWord = layout.addWord(name);
-    carryObject = layout.addObject(name + " carry", StateLayout.LONG_CODEC);
+    this(
+        isEveryRowIncluded ? null : layout.addFlag(name + HAS_VALUE_SUFFIX),
+        layout.addFlag(name + " has a carry"),
+        layout.addWord(name),
+        layout.addObject(name + " carry", StateLayout.LONG_CODEC));
   }
 
   @Override
-  public void addRows(Slots slots, Column argument, long[] mask, @Nullable VectorBuilder running) {
-    long[] values = argument.values();
-    int rowCount = slots.getCount();
-    if (running == null && hasValue == null && Bitmaps.countRows(mask, rowCount) == rowCount) {
-      for (int row = 0; row < rowCount; row++) {
-        addValue(slots, row, values[row]);
-      }
-      return;
+  public void addRow(Slots slots, int row, long[] words, int offset, long[] values, long selector) {
+    if (hasValue != null) {
+      words[offset + hasValue.word()] |= hasValue.mask() & selector;
     }
-    for (int row = 0; row < rowCount; row++) {
-      long selector = -Bitmaps.getBit(mask, row);
-      long[] words = slots.getWords(row);
-      int offset = slots.getOffset(row);
-      if (hasValue != null) {
-        words[offset + hasValue.word()] |= hasValue.mask() & selector;
-      }
-      long low = addValue(slots, row, values[row] & selector);
-      if (running != null) {
-        running.getValues()[row] = low;
-        if (hasCarry.isSet(words, offset) || isNull(words, offset)) {
-          writeUnusualValue(slots, row, running);
-        }
-      }
+    addValue(slots, row, words, offset, values[row] & selector);
+  }
+
+  @Override
+  public void writeValue(
+      Slots slots, int row, long[] words, int offset, long[] results, VectorBuilder builder) {
+    results[row] = words[offset + lowWord];
+    if (hasCarry.isSet(words, offset) || isNull(words, offset)) {
+      writeUnusualValue(slots, row, builder);
     }
   }
 
@@ -140,8 +127,11 @@ final class IntegerSumAccumulator implements Accumulator {
 
   /** Returns the new low word. */
   private long addValue(Slots slots, int row, long value) {
-    long[] words = slots.getWords(row);
-    int index = slots.getOffset(row) + lowWord;
+    return addValue(slots, row, slots.getWords(row), slots.getOffset(row), value);
+  }
+
+  private long addValue(Slots slots, int row, long[] words, int offset, long value) {
+    int index = offset + lowWord;
     long low = words[index];
     long sum = low + value;
     words[index] = sum;

@@ -18,6 +18,7 @@ import io.sealflow.operators.state.NamedTable;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;
 import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.engine.SlicedIo;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -36,7 +37,7 @@ final class ThresholdLogic implements OperatorLogic {
   private final SharedTable table;
   private final ConditionEvaluator when;
   private final GroupProjection projection;
-  private final @Nullable Speculation speculation;
+  private final @Nullable ThresholdSpeculation speculation;
 
   /** If so, a failure of {@code select} names the group, because the crossing record may vary. */
   private final boolean isSelectConstantInGroup;
@@ -96,6 +97,14 @@ final class ThresholdLogic implements OperatorLogic {
   @Override
   public Speculation getSpeculation() {
     return Objects.requireNonNull(speculation);
+  }
+
+  @Override
+  public SlicedIo onRestore() {
+    if (speculation != null) {
+      speculation.onRestore();
+    }
+    return SlicedIo.DONE;
   }
 
   @Override

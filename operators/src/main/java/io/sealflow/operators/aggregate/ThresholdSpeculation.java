@@ -46,6 +46,7 @@ final class ThresholdSpeculation implements Speculation {
   private final IndexList deferred = new IndexList();
   private final IndexList conflicting = new IndexList();
   private int chunkStart;
+  private boolean isRestored;
 
   /** Adds the bounds to the layout of {@code table}, which holds the other two arguments. */
   ThresholdSpeculation(
@@ -98,6 +99,10 @@ final class ThresholdSpeculation implements Speculation {
             extendBounds(table.getTable().findOrInsert(gate.getKeys(0, chunk).toBatch()), chunk));
   }
 
+  void onRestore() {
+    isRestored = true;
+  }
+
   /** Visits chunks, with {@code chunkStart} at the index of each one's first row. */
   private void visitChunks(Rows rows, Consumer<Rows> consumer) {
     chunkStart = 0;
@@ -135,8 +140,10 @@ final class ThresholdSpeculation implements Speculation {
     for (ValueEvaluator check : overflowChecks) {
       failures.addAll(check.evaluate(scope).failures());
     }
-    long[] conflicts =
-        Bitmaps.unite(mayCross.evaluate(scope).trueRows(), slots.findRowsWith(isUnbounded));
+    long[] conflicts = mayCross.evaluate(scope).trueRows();
+    if (isRestored) {
+      conflicts = Bitmaps.unite(conflicts, slots.findRowsWith(isUnbounded));
+    }
     return failures.removeFailedRows(
         Bitmaps.subtract(Bitmaps.createFull(rows.getRowCount()), conflicts));
   }

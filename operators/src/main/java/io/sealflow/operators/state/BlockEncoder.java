@@ -106,9 +106,7 @@ final class BlockEncoder {
     nextPosition = end;
     StateLayout.Flag isPresent = layout.getPresenceFlag();
     if (isPresent != null) {
-      int[] rows =
-          Bitmaps.toIndexes(
-              new Slots(store, slots, slots.length).findRowsWith(isPresent), slots.length);
+      int[] rows = Bitmaps.toIndexes(new Slots(store, slots).findRowsWith(isPresent), slots.length);
       slots = Rows.composeIndexes(slots, rows, rows.length, ArrayArena.HEAP);
     }
     pendingSlots = slots;
@@ -160,8 +158,9 @@ final class BlockEncoder {
     Batch keys = table.readKeys(windows.element(), slots);
     encoder.beginBatch(slots.length, keys.columns().size() + words.length);
     keys.columns().forEach(column -> encoder.writeColumn(column, null, 0));
+    Slots located = new Slots(store, slots);
     for (int word : words) {
-      store.gatherWord(slots, store.format.keyWordCount() + word, values);
+      located.gatherWord(word, values);
       encoder.writeColumn(Column.of(FieldType.INT64, values), null, 0);
     }
     return encoder.endBatch();

@@ -1,5 +1,7 @@
 package io.sealflow.operators.state;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Finds the slots of a chunk of keys in passes, so that the processor overlaps their cache misses.
  * A pass that can miss has no branch on what it loads, and no store whose address depends on it
@@ -9,7 +11,11 @@ package io.sealflow.operators.state;
 final class ChunkProber {
   private static final int CACHE_LINE_WORD_COUNT = 8;
 
+  private static final int MAX_LOADED_WORDS_PER_ROW = 24;
+  private static final int MAX_LOADED_WORD_COUNT = 1 << 18;
+
   private final SlotStore store;
+  private final int keyWordCount;
 
   /** The slot's last word, or the one in its second cache line. */
   private final int prefetchedWord;
@@ -17,40 +23,108 @@ final class ChunkProber {
   /** For each row, 0 if its candidate has its key. */
   private long[] differences = {};
 
+  private @Nullable KeyIndex currentLane;
+  private int laneRowCount;
+
   /** Consumes the loads that only fetch state into the cache, so that the compiler keeps them. */
   long prefetchSink;
 
   ChunkProber(SlotStore store) {
     this.store = store;
+    keyWordCount = store.format.keyWordCount();
     prefetchedWord = Math.min(store.stride - 1, CACHE_LINE_WORD_COUNT);
   }
 
   /**
-   * Sets the first {@code rowCount} of {@code slots}.
+   * Sets the first {@code rowCount} of {@code slots}, and the {@code offsets} of their headers.
    *
    * @param windows the window of each row, or one for all
    */
   void findSlots(
-      WindowTable[] windows, EncodedKeys keys, int rowCount, boolean isInserting, int[] slots) {
+      WindowTable[] windows,
+      EncodedKeys keys,
+      int rowCount,
+      boolean isInserting,
+      int[] slots,
+      int[] offsets) {
     if (differences.length < rowCount) {
       differences = new long[rowCount];
     }
-    long[] hashes = keys.hashes();
     if (windows.length > 1) {
+      long[] firstWords = keys.words()[0];
       for (int row = 0; row < rowCount; row++) {
-        slots[row] = findCandidate(windows[row].getIndex(hashes[row]), hashes[row]);
+        DenseKeyCache denseKeys = windows[row].denseKeys;
+        slots[row] =
+            denseKeys.isEnabled()
+                ? denseKeys.findCandidate(firstWords[row])
+                : findCandidate(windows[row], keys.computeHash(row));
       }
-    } else if (windows[0].indexes.length == 1 || isOneLane(hashes, rowCount)) {
-      findCandidates(windows[0].getIndex(hashes[0]), hashes, rowCount, slots);
     } else {
-      findCandidates(windows[0].indexes, hashes, rowCount, slots);
+      findCandidates(windows[0], keys, rowCount, slots);
     }
-    compareKeys(keys, rowCount, slots);
+    locateSlots(slots, rowCount, offsets);
+    compareKeys(keys, rowCount, slots, offsets);
     for (int row = findMismatch(0, rowCount);
         row < rowCount;
         row = findMismatch(row + 1, rowCount)) {
       slots[row] = windows[windows.length > 1 ? row : 0].findSlot(keys, row, isInserting);
+      offsets[row] = store.getOffset(slots[row]) + keyWordCount;
     }
+  }
+
+  private void findCandidates(WindowTable window, EncodedKeys keys, int rowCount, int[] slots) {
+    if (keys.words().length == 1 && keys.strings().length == 0) {
+      window.denseKeys.resize(window.getLiveCount());
+    }
+    boolean isDense = window.denseKeys.isEnabled();
+    KeyIndex index = window.getIndex(keys.computeHash(0));
+    if (window.indexes.length > 1
+        && rowCount > 2
+        && index.equals(window.getIndex(keys.computeHash(rowCount - 1)))
+        && index.equals(window.getIndex(keys.computeHash(rowCount / 2)))) {
+      loadLane(index, rowCount, !isDense);
+    }
+    if (isDense) {
+      window.denseKeys.findCandidates(keys.words()[0], rowCount, slots);
+      return;
+    }
+    keys.computeHashes(rowCount);
+    if (window.indexes.length == 1 || isOneLane(keys.hashes(), rowCount)) {
+      findCandidates(index, keys.hashes(), rowCount, slots);
+    } else {
+      findCandidates(window.indexes, keys.hashes(), rowCount, slots);
+    }
+  }
+
+  /**
+   * At the start of a lane, loads its index and its slots sequentially, if that is cheaper than the
+   * misses of its rows. It expects as many rows as the lane before had.
+   */
+  private void loadLane(KeyIndex index, int rowCount, boolean isIndexUsed) {
+    if (index.equals(currentLane)) {
+      laneRowCount += rowCount;
+      return;
+    }
+    long maxWordCount =
+        Math.min(
+            MAX_LOADED_WORD_COUNT,
+            (long) MAX_LOADED_WORDS_PER_ROW * Math.max(laneRowCount, rowCount));
+    currentLane = index;
+    laneRowCount = rowCount;
+    if (isIndexUsed && index.buckets.length <= maxWordCount) {
+      loadWords(index.buckets);
+    }
+    if (((long) index.pages.size() << store.pageShift) * store.stride <= maxWordCount) {
+      index.pages.forEach(page -> prefetchSink = store.loadPage(page, CACHE_LINE_WORD_COUNT));
+    }
+  }
+
+  private void loadWords(long[] words) {
+    long sum = 0;
+    for (int offset = 0; offset < words.length; offset += CACHE_LINE_WORD_COUNT) {
+      sum += words[offset];
+    }
+    prefetchSink = sum;
   }
 
   private static boolean isOneLane(long[] hashes, int rowCount) {
@@ -62,49 +136,66 @@ final class ChunkProber {
     return Lanes.getLane(difference) == 0;
   }
 
-  private static int findCandidate(KeyIndex index, long hash) {
-    int bucket = KeyIndex.getHomeBucket(hash, index.tags.length);
-    long matches = KeyIndex.matchTag(index.tags[bucket], KeyIndex.getTag(hash));
-    return index.slots[KeyIndex.getEntry(bucket, matches)]
-        & (int) ((matches | -matches) >> (Long.SIZE - 1));
+  private static int findCandidate(WindowTable window, long hash) {
+    KeyIndex index = window.getIndex(hash);
+    int bucket = KeyIndex.getHomeBucket(hash, index.bucketCount);
+    return KeyIndex.getSlot(
+        index.buckets, bucket, KeyIndex.matchTag(index.buckets[bucket], KeyIndex.getTag(hash)));
   }
 
   private void findCandidates(KeyIndex index, long[] hashes, int rowCount, int[] slots) {
-    long[] tags = index.tags;
-    int[] entries = index.slots;
+    long[] buckets = index.buckets;
+    long bucketCount = index.bucketCount;
     long[] matches = differences;
     for (int row = 0; row < rowCount; row++) {
-      slots[row] = KeyIndex.getHomeBucket(hashes[row], tags.length);
+      slots[row] = KeyIndex.getHomeBucket(hashes[row], bucketCount);
     }
-    int sum = 0;
     for (int row = 0; row < rowCount; row++) {
-      matches[row] = tags[slots[row]];
-      sum += entries[slots[row] * KeyIndex.BUCKET_SIZE + KeyIndex.BUCKET_SIZE / 2 - 1];
+      matches[row] = buckets[slots[row]];
     }
-    prefetchSink = sum;
     for (int row = 0; row < rowCount; row++) {
       matches[row] = KeyIndex.matchTag(matches[row], KeyIndex.getTag(hashes[row]));
     }
     for (int row = 0; row < rowCount; row++) {
-      long bits = matches[row];
-      slots[row] =
-          entries[KeyIndex.getEntry(slots[row], bits)] & (int) ((bits | -bits) >> (Long.SIZE - 1));
+      slots[row] = KeyIndex.getSlot(buckets, slots[row], matches[row]);
     }
   }
 
-  private static void findCandidates(KeyIndex[] indexes, long[] hashes, int rowCount, int[] slots) {
+  private void findCandidates(KeyIndex[] indexes, long[] hashes, int rowCount, int[] slots) {
+    long[] tags = differences;
     for (int row = 0; row < rowCount; row++) {
-      slots[row] = findCandidate(indexes[Lanes.getLane(hashes[row])], hashes[row]);
+      slots[row] =
+          KeyIndex.getHomeBucket(hashes[row], indexes[Lanes.getLane(hashes[row])].bucketCount);
+    }
+    for (int row = 0; row < rowCount; row++) {
+      tags[row] = indexes[Lanes.getLane(hashes[row])].buckets[slots[row]];
+    }
+    for (int row = 0; row < rowCount; row++) {
+      long matches = KeyIndex.matchTag(tags[row], KeyIndex.getTag(hashes[row]));
+      slots[row] =
+          KeyIndex.getSlot(indexes[Lanes.getLane(hashes[row])].buckets, slots[row], matches);
     }
   }
 
-  private void compareKeys(EncodedKeys keys, int rowCount, int[] slots) {
-    compareFirstWords(keys.words()[0], rowCount, slots);
+  private void locateSlots(int[] slots, int rowCount, int[] offsets) {
+    int[] pageStarts = store.pageStarts;
+    int pageShift = store.pageShift;
+    int slotMask = store.slotMask;
+    int stride = store.stride;
+    int header = keyWordCount;
+    for (int row = 0; row < rowCount; row++) {
+      offsets[row] =
+          pageStarts[slots[row] >>> pageShift] + (slots[row] & slotMask) * stride + header;
+    }
+  }
+
+  private void compareKeys(EncodedKeys keys, int rowCount, int[] slots, int[] offsets) {
+    compareFirstWords(keys.words()[0], rowCount, slots, offsets);
     for (int word = 1; word < keys.words().length; word++) {
       long[] words = keys.words()[word];
       for (int row = 0; row < rowCount; row++) {
         differences[row] |=
-            store.getPage(slots[row])[store.getOffset(slots[row]) + word] ^ words[row];
+            store.getPage(slots[row])[offsets[row] - keyWordCount + word] ^ words[row];
       }
     }
     if (keys.strings().length > 0) {
@@ -131,22 +222,23 @@ final class ChunkProber {
     prefetchSink = sum;
   }
 
-  private void compareFirstWords(long[] words, int rowCount, int[] slots) {
+  /** The fewer instructions the loop that misses has, the more of its misses overlap. */
+  private void compareFirstWords(long[] words, int rowCount, int[] slots, int[] offsets) {
     long[][] pages = store.pages;
     long[] result = differences;
     int pageShift = store.pageShift;
-    int slotMask = store.slotMask;
-    int stride = store.stride;
-    int secondWord = prefetchedWord;
+    int firstWord = -keyWordCount;
+    int secondWord = prefetchedWord - keyWordCount;
     long sum = 0;
     for (int row = 0; row < rowCount; row++) {
-      int slot = slots[row];
-      long[] page = pages[slot >>> pageShift];
-      int offset = (slot & slotMask) * stride;
-      result[row] = (page[offset] ^ words[row]) | ((slot - 1) >>> (Integer.SIZE - 1));
-      sum += page[offset + secondWord];
+      long[] page = pages[slots[row] >>> pageShift];
+      result[row] = page[offsets[row] + firstWord];
+      sum += page[offsets[row] + secondWord];
     }
     prefetchSink = sum;
+    for (int row = 0; row < rowCount; row++) {
+      result[row] = (result[row] ^ words[row]) | ((slots[row] - 1) >>> (Integer.SIZE - 1));
+    }
   }
 
   private int findMismatch(int from, int to) {

@@ -71,6 +71,12 @@ record EncodedKeys(long[][] words, Column[] strings, long[] hashes) {
 
   void computeHashes(int rowCount) {
     long[] firstWords = words[0];
+    if (words.length == 1) {
+      for (int row = 0; row < rowCount; row++) {
+        hashes[row] = scrambleHash(mixHash(0, firstWords[row]));
+      }
+      return;
+    }
     for (int row = 0; row < rowCount; row++) {
       hashes[row] = mixHash(0, firstWords[row]);
     }
@@ -83,6 +89,15 @@ record EncodedKeys(long[][] words, Column[] strings, long[] hashes) {
     for (int row = 0; row < rowCount; row++) {
       hashes[row] = scrambleHash(hashes[row]);
     }
+  }
+
+  /** Returns what {@link #computeHashes} computes for {@code row}. */
+  long computeHash(int row) {
+    long hash = 0;
+    for (long[] column : words) {
+      hash = mixHash(hash, column[row]);
+    }
+    return scrambleHash(hash);
   }
 
   /** Returns whether two rows have the same words. */

@@ -1,12 +1,16 @@
 package io.sealflow.operators.state;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
 /**
- * Maps the keys of one lane to their slots. A bucket has eight entries, and one word with a byte of
- * each entry's hash, so that a lookup finds its candidate without a branch. A full bucket overflows
- * into the next one.
+ * Maps the keys of one lane to their slots. A bucket has one word with a byte of the hash of each
+ * of its eight entries, so that a lookup finds its candidate without a branch, and then four words
+ * with their slots. A full bucket overflows into the next one.
  */
 final class KeyIndex {
-  static final int BUCKET_SIZE = Long.BYTES;
+  static final int BUCKET_WORD_COUNT = 5;
   private static final int MAX_ENTRIES_PER_BUCKET = 6;
   private static final long EMPTY_TAG = 0;
   private static final long REMOVED_TAG = 1;
@@ -14,8 +18,11 @@ final class KeyIndex {
   private static final long HIGH_BITS = 0x8080808080808080L;
   private static final int TAG_SHIFT = 18;
 
-  long[] tags = new long[1];
-  int[] slots = new int[BUCKET_SIZE];
+  long[] buckets = new long[BUCKET_WORD_COUNT];
+  int bucketCount = 1;
+
+  /** The pages from which this lane has taken slots. */
+  final List<Integer> pages = new ArrayList<>();
 
   /** The slot after the last one that this lane took from its newest page. */
   int nextSlot = SlotStore.NO_SLOT;
@@ -28,9 +35,13 @@ final class KeyIndex {
 
   private int liveCount;
 
-  /** Returns the first bucket of {@code hash}, from the bits that follow those of the lane. */
-  static int getHomeBucket(long hash, int bucketCount) {
-    return (int) ((((hash << Lanes.BIT_COUNT) >>> Integer.SIZE) * bucketCount) >>> Integer.SIZE);
+  /**
+   * Returns the offset of the first bucket of {@code hash}, from the bits that follow those of the
+   * lane.
+   */
+  static int getHomeBucket(long hash, long bucketCount) {
+    return (int) ((((hash << Lanes.BIT_COUNT) >>> Integer.SIZE) * bucketCount) >>> Integer.SIZE)
+        * BUCKET_WORD_COUNT;
   }
 
   static long getTag(long hash) {
@@ -46,26 +57,32 @@ final class KeyIndex {
   }
 
   /**
-   * Returns the index in {@link #slots} of the lowest of {@code matches}, or of any entry if there
-   * is none.
+   * Returns the slot of the lowest of {@code matches}, or {@link SlotStore#NO_SLOT} if there is
+   * none.
    */
-  static int getEntry(int bucket, long matches) {
-    return bucket * BUCKET_SIZE + ((Long.numberOfTrailingZeros(matches) >>> 3) & (BUCKET_SIZE - 1));
+  static int getSlot(long[] buckets, int bucket, long matches) {
+    int entry = getEntry(matches);
+    return (int)
+        ((buckets[bucket + 1 + entry / 2] >>> (entry * Integer.SIZE))
+            & ((matches | -matches) >> (Long.SIZE - 1)));
+  }
+
+  private static int getEntry(long matches) {
+    return (Long.numberOfTrailingZeros(matches) >>> 3) & (Long.BYTES - 1);
   }
 
   /** Returns the slot of the key at {@code row}, or {@link SlotStore#NO_SLOT}. */
-  int findSlot(SlotStore store, EncodedKeys keys, int row) {
-    long hash = keys.hashes()[row];
-    for (int bucket = getHomeBucket(hash, tags.length); ; bucket = getNextBucket(bucket)) {
-      for (long matches = matchTag(tags[bucket], getTag(hash));
+  int findSlot(SlotStore store, EncodedKeys keys, int row, long hash) {
+    for (int bucket = getHomeBucket(hash, bucketCount); ; bucket = getNextBucket(bucket)) {
+      for (long matches = matchTag(buckets[bucket], getTag(hash));
           matches != 0;
           matches &= matches - 1) {
-        int slot = slots[getEntry(bucket, matches)];
+        int slot = getSlot(buckets, bucket, matches);
         if (slot != SlotStore.NO_SLOT && store.hasKey(slot, keys, row)) {
           return slot;
         }
       }
-      if (matchTag(tags[bucket], EMPTY_TAG) != 0) {
+      if (matchTag(buckets[bucket], EMPTY_TAG) != 0) {
         return SlotStore.NO_SLOT;
       }
     }
@@ -73,22 +90,22 @@ final class KeyIndex {
 
   /** Adds {@code slot}, whose key has {@code hash} and is absent. */
   void addSlot(SlotStore store, long hash, int slot) {
-    if (usedCount == MAX_ENTRIES_PER_BUCKET * tags.length) {
+    if (usedCount == MAX_ENTRIES_PER_BUCKET * bucketCount) {
       rebuild(store);
     }
     addEntry(hash, slot);
   }
 
   void removeSlot(long hash, int slot) {
-    for (int bucket = getHomeBucket(hash, tags.length); ; bucket = getNextBucket(bucket)) {
-      for (long matches = matchTag(tags[bucket], getTag(hash));
+    for (int bucket = getHomeBucket(hash, bucketCount); ; bucket = getNextBucket(bucket)) {
+      for (long matches = matchTag(buckets[bucket], getTag(hash));
           matches != 0;
           matches &= matches - 1) {
-        int entry = getEntry(bucket, matches);
-        if (slots[entry] == slot) {
+        if (getSlot(buckets, bucket, matches) == slot) {
           // No key has overflowed from a bucket that has an empty entry.
-          boolean isEmptied = matchTag(tags[bucket], EMPTY_TAG) != 0;
-          setEntry(entry, isEmptied ? EMPTY_TAG : REMOVED_TAG, SlotStore.NO_SLOT);
+          boolean isEmptied = matchTag(buckets[bucket], EMPTY_TAG) != 0;
+          setEntry(
+              bucket, getEntry(matches), isEmptied ? EMPTY_TAG : REMOVED_TAG, SlotStore.NO_SLOT);
           usedCount -= isEmptied ? 1 : 0;
           liveCount--;
           return;
@@ -98,47 +115,44 @@ final class KeyIndex {
   }
 
   private void addEntry(long hash, int slot) {
-    for (int bucket = getHomeBucket(hash, tags.length); ; bucket = getNextBucket(bucket)) {
-      long unused = matchTag(tags[bucket] & ~LOW_BITS, EMPTY_TAG);
+    for (int bucket = getHomeBucket(hash, bucketCount); ; bucket = getNextBucket(bucket)) {
+      long unused = matchTag(buckets[bucket] & ~LOW_BITS, EMPTY_TAG);
       if (unused != 0) {
-        int entry = getEntry(bucket, unused);
-        usedCount += 1 - (int) ((tags[bucket] >>> (entry * Byte.SIZE)) & REMOVED_TAG);
+        int entry = getEntry(unused);
+        usedCount += 1 - (int) ((buckets[bucket] >>> (entry * Byte.SIZE)) & REMOVED_TAG);
         liveCount++;
-        setEntry(entry, getTag(hash), slot);
+        setEntry(bucket, entry, getTag(hash), slot);
         return;
       }
     }
   }
 
-  /** A shift of a long takes its distance modulo 64, which selects the entry's byte. */
-  private void setEntry(int entry, long tag, int slot) {
-    int bucket = entry / BUCKET_SIZE;
-    int shift = entry * Byte.SIZE;
-    tags[bucket] = (tags[bucket] & ~(0xFFL << shift)) | (tag << shift);
-    slots[entry] = slot;
+  /** A shift of a long takes its distance modulo 64, which selects the half of the slot's word. */
+  private void setEntry(int bucket, int entry, long tag, long slot) {
+    int tagShift = entry * Byte.SIZE;
+    int slotShift = entry * Integer.SIZE;
+    int word = bucket + 1 + entry / 2;
+    buckets[bucket] = (buckets[bucket] & ~(0xFFL << tagShift)) | (tag << tagShift);
+    buckets[word] = (buckets[word] & ~(0xFFFFFFFFL << slotShift)) | (slot << slotShift);
   }
 
   private int getNextBucket(int bucket) {
-    return bucket + 1 == tags.length ? 0 : bucket + 1;
+    return bucket + BUCKET_WORD_COUNT == buckets.length ? 0 : bucket + BUCKET_WORD_COUNT;
   }
 
-  /**
-   * Makes room for as many keys again. The keys are read in a loop of their own, which overlaps
-   * their cache misses.
-   */
+  /** Makes room for as many keys again. */
   private void rebuild(SlotStore store) {
     int[] liveSlots = new int[liveCount + 1];
     int count = 0;
-    for (int slot : slots) {
-      liveSlots[count] = slot;
-      count += -slot >>> (Integer.SIZE - 1);
+    for (int bucket = 0; bucket < buckets.length; bucket += BUCKET_WORD_COUNT) {
+      for (int entry = 0; entry < Long.BYTES; entry++) {
+        liveSlots[count] = (int) (buckets[bucket + 1 + entry / 2] >>> (entry * Integer.SIZE));
+        count += -liveSlots[count] >>> (Integer.SIZE - 1);
+      }
     }
-    long[] hashes = new long[count];
-    for (int index = 0; index < count; index++) {
-      hashes[index] = store.computeHash(liveSlots[index]);
-    }
-    tags = new long[2 * count / MAX_ENTRIES_PER_BUCKET + 1];
-    slots = new int[BUCKET_SIZE * tags.length];
+    long[] hashes = store.computeHashes(Arrays.copyOf(liveSlots, count));
+    bucketCount = 2 * count / MAX_ENTRIES_PER_BUCKET + 1;
+    buckets = new long[BUCKET_WORD_COUNT * bucketCount];
     usedCount = 0;
     liveCount = 0;
     for (int index = 0; index < count; index++) {

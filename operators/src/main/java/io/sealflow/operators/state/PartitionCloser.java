@@ -87,7 +87,7 @@ public final class PartitionCloser {
       Arrays.setAll(chunk, index -> slots[chunk[index]]);
       slices.add(
           () -> {
-            Slots finished = new Slots(table.getStore(), chunk, chunk.length);
+            Slots finished = new Slots(table.getStore(), chunk);
             target.finishPartitions(finished, table.readKeys(window, chunk));
             for (int row = 0; row < chunk.length; row++) {
               finished.getWords(row)[finished.getOffset(row)] |= StateLayout.FINISHED;

@@ -33,6 +33,7 @@ public final class PartitionTable {
   private final ChunkProber prober;
   private final WindowTable absentWindow;
   private int[] slots = {};
+  private int[] offsets = {};
   private long[] hashes = {};
 
   /**
@@ -118,7 +119,7 @@ public final class PartitionTable {
         from += Slots.CHUNK_ROW_COUNT) {
       int[] chunk = window.getLiveSlots(from, Math.min(end, from + Slots.CHUNK_ROW_COUNT), 0);
       if (chunk.length > 0) {
-        visitor.accept(new Slots(store, chunk, chunk.length), () -> readKeys(window, chunk));
+        visitor.accept(new Slots(store, chunk), () -> readKeys(window, chunk));
       }
     }
     if (toFraction == 1) {
@@ -188,6 +189,7 @@ public final class PartitionTable {
     int rowCount = keys.rowCount();
     if (hashes.length < rowCount) {
       slots = new int[rowCount];
+      offsets = new int[rowCount];
       hashes = new long[rowCount];
     }
     WindowTable[] rowWindows = resolveWindows(keys.project(windowColumns), isInserting);
@@ -197,7 +199,7 @@ public final class PartitionTable {
     } else {
       probeRows(rowWindows, keyValues, isInserting);
     }
-    return new Slots(store, slots, rowCount);
+    return new Slots(store, slots, offsets, rowCount);
   }
 
   private static boolean hasSmallDictionary(Batch keys) {
@@ -226,13 +228,14 @@ public final class PartitionTable {
     }
     for (int row = 0; row < keys.rowCount(); row++) {
       slots[row] = entrySlots[(int) entries[row]];
+      offsets[row] = store.getOffset(slots[row]) + store.format.keyWordCount();
     }
   }
 
   private void probeRows(WindowTable[] rowWindows, Batch keys, boolean isInserting) {
     EncodedKeys encoded = EncodedKeys.encode(store.format.keyFields(), keys, hashes);
-    encoded.computeHashes(keys.rowCount());
-    prober.findSlots(rowWindows, encoded, keys.rowCount(), isInserting, slots);
+
+    prober.findSlots(rowWindows, encoded, keys.rowCount(), isInserting, slots, offsets);
   }
 
   /** Returns the window of each row, or only one if all rows are in it. */

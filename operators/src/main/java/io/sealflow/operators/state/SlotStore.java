@@ -11,11 +11,13 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The slots of all windows of a table, in small pages. A slot's number stays the same while it is
- * live, and pages are filled densely (journal/operator-state.md).
+ * live, and pages are filled densely. Pages are parts of large arrays, because every access also
+ * reads its array's length (journal/operator-state.md).
  */
 final class SlotStore {
   /** A slot that is always zero, and that stands for an absent key. */
@@ -25,13 +27,22 @@ final class SlotStore {
   private static final int MAX_PAGE_SLOT_COUNT = 1 << 9;
   private static final int INDEX_BYTES_PER_SLOT = 10;
   private static final int ESTIMATED_OBJECT_BYTES = 64;
+  private static final int MAX_ARRAY_WORD_COUNT = 1 << 18;
   private static final long[] NO_PAGE = {};
+
+  /** The words of a full page. */
+  private record Extent(long[] array, int start) {}
 
   final SlotFormat format;
   final int stride;
   final int pageShift;
   final int slotMask;
+
+  /** For each page, the array that holds it, and its first word there. */
   long[][] pages;
+
+  int[] pageStarts = new int[1];
+  private int[] pageSlotCounts = {1};
 
   /** A page of objects is allocated when its first object is stored. */
   private @Nullable Object[] @Nullable [] objectPages = new Object[1][];
@@ -40,8 +51,11 @@ final class SlotStore {
   private final int objectStride;
   private final Deque<Integer> freePageNumbers = new ArrayDeque<>();
 
-  /** Full pages of removed windows. Reusing them leaves no garbage in the old generation. */
-  private final Deque<long[]> sparePages = new ArrayDeque<>();
+  /**
+   * Unused parts of the newest array, and full pages of removed windows. Reusing them leaves no
+   * garbage in the old generation.
+   */
+  private final Deque<Extent> sparePages = new ArrayDeque<>();
 
   private int pageCount = 1;
   private long slotCount;
@@ -62,9 +76,9 @@ final class SlotStore {
     return pages[slot >>> pageShift];
   }
 
-  /** Returns the index of the first word of {@code slot} in its page. */
+  /** Returns the index of the first word of {@code slot} in {@link #getPage}. */
   int getOffset(int slot) {
-    return (slot & slotMask) * stride;
+    return pageStarts[slot >>> pageShift] + (slot & slotMask) * stride;
   }
 
   WindowTable getOwner(int slot) {
@@ -77,14 +91,44 @@ final class SlotStore {
   int addPage(WindowTable owner, boolean isFull) {
     int page = freePageNumbers.isEmpty() ? addPageNumber() : freePageNumbers.pop();
     owners[page] = owner;
-    if (isFull && !sparePages.isEmpty()) {
-      pages[page] = sparePages.pop();
-      Arrays.fill(pages[page], 0);
-    } else {
-      pages[page] = isFull ? new long[stride << pageShift] : NO_PAGE;
+    if (isFull) {
+      if (sparePages.isEmpty()) {
+        addArray();
+      }
+      Extent extent = sparePages.pop();
+      Arrays.fill(extent.array, extent.start, extent.start + (stride << pageShift), 0);
+      setPage(page, extent.array, extent.start, slotMask + 1);
     }
-    slotCount += pages[page].length / stride;
     return page;
+  }
+
+  /** Adds a quarter to the table's memory. */
+  private void addArray() {
+    int pageWordCount = stride << pageShift;
+    int count =
+        Math.clamp(
+            (slotCount >> pageShift) / 4, 1, Math.max(1, MAX_ARRAY_WORD_COUNT / pageWordCount));
+    long[] array = new long[count * pageWordCount];
+    IntStream.range(0, count)
+        .forEach(index -> sparePages.addLast(new Extent(array, index * pageWordCount)));
+  }
+
+  private void setPage(int page, long[] array, int start, int pageSlotCount) {
+    slotCount += pageSlotCount - pageSlotCounts[page];
+    pages[page] = array;
+    pageStarts[page] = start;
+    pageSlotCounts[page] = pageSlotCount;
+  }
+
+  /** Returns a sum of words of {@code page}, which loads all of it into the cache. */
+  long loadPage(int page, int cacheLineWordCount) {
+    long[] array = pages[page];
+    long sum = 0;
+    int end = pageStarts[page] + pageSlotCounts[page] * stride;
+    for (int offset = pageStarts[page]; offset < end; offset += cacheLineWordCount) {
+      sum += array[offset];
+    }
+    return sum;
   }
 
   private int addPageNumber() {
@@ -96,17 +140,19 @@ final class SlotStore {
       pages = Arrays.copyOf(pages, 2 * pageCount);
       objectPages = Arrays.copyOf(objectPages, 2 * pageCount);
       owners = Arrays.copyOf(owners, 2 * pageCount);
+      pageStarts = Arrays.copyOf(pageStarts, 2 * pageCount);
+      pageSlotCounts = Arrays.copyOf(pageSlotCounts, 2 * pageCount);
     }
+    pages[pageCount] = NO_PAGE;
     return pageCount++;
   }
 
   /** Grows the page of {@code slot} if it ends just before that slot. */
   void reserveSlot(int slot) {
     int page = slot >>> pageShift;
-    if (getOffset(slot) == pages[page].length) {
+    if ((slot & slotMask) == pageSlotCounts[page]) {
       int newCount = Math.min(slotMask + 1, Math.max(2, 2 * (slot & slotMask)));
-      slotCount += newCount - (slot & slotMask);
-      pages[page] = Arrays.copyOf(pages[page], newCount * stride);
+      setPage(page, Arrays.copyOf(pages[page], newCount * stride), 0, newCount);
       @Nullable Object[] objects = objectPages[page];
       objectPages[page] = objects == null ? null : Arrays.copyOf(objects, newCount * objectStride);
       objectCount += objects == null ? 0 : (long) newCount * objectStride - objects.length;
@@ -114,12 +160,12 @@ final class SlotStore {
   }
 
   void freePage(int page) {
-    slotCount -= pages[page].length / stride;
+
     objectCount -= objectPages[page] == null ? 0 : objectPages[page].length;
-    if (pages[page].length == stride << pageShift) {
-      sparePages.push(pages[page]);
+    if (pageSlotCounts[page] > slotMask) {
+      sparePages.push(new Extent(pages[page], pageStarts[page]));
     }
-    pages[page] = NO_PAGE;
+    setPage(page, NO_PAGE, 0, 0);
     objectPages[page] = null;
     owners[page] = null;
     freePageNumbers.push(page);
@@ -151,7 +197,7 @@ final class SlotStore {
       if (value == null) {
         return;
       }
-      objects = new Object[pages[page].length / stride * objectStride];
+      objects = new Object[pageSlotCounts[page] * objectStride];
       objectPages[page] = objects;
       objectCount += objects.length;
     }
@@ -182,6 +228,17 @@ final class SlotStore {
       hash = EncodedKeys.mixHash(hash, page[offset + word]);
     }
     return EncodedKeys.scrambleHash(hash);
+  }
+
+  /** As {@link #computeHash}, in loops that overlap the cache misses. */
+  long[] computeHashes(int[] slots) {
+    Slots located = new Slots(this, slots);
+    long[][] words = new long[format.keyWordCount()][slots.length];
+    for (int word = 0; word < words.length; word++) {
+      located.gatherWord(word - words.length, words[word]);
+    }
+    new EncodedKeys(words, new Column[0], words[0]).computeHashes(slots.length);
+    return words[0];
   }
 
   boolean hasKey(int slot, EncodedKeys keys, int row) {
@@ -228,8 +285,10 @@ final class SlotStore {
     long[] words = pages[page];
     int count = oldCount;
     int slot = (page << pageShift) + from;
-    int end = Math.min(words.length, to * stride);
-    for (int offset = from * stride + format.keyWordCount(); offset < end; offset += stride) {
+    int end = pageStarts[page] + Math.min(pageSlotCounts[page], to) * stride;
+    for (int offset = pageStarts[page] + from * stride + format.keyWordCount();
+        offset < end;
+        offset += stride) {
       slots[count] = slot++;
       long excluded = words[offset] & excludedFlags;
       count +=
@@ -238,15 +297,18 @@ final class SlotStore {
     return count;
   }
 
-  /** Copies the word {@code word} of each of {@code slots} to {@code values}. */
-  void gatherWord(int[] slots, int word, long[] values) {
+  /** Returns the index of the header of each of {@code slots}. */
+  int[] getHeaderOffsets(int[] slots) {
+    int[] offsets = new int[slots.length];
     for (int row = 0; row < slots.length; row++) {
-      values[row] = getPage(slots[row])[getOffset(slots[row]) + word];
+      offsets[row] = getOffset(slots[row]) + format.keyWordCount();
     }
+    return offsets;
   }
 
   /** Returns the key columns of {@code slots}, without the window's. */
   Batch readKeys(int[] slots) {
+    Slots located = new Slots(this, slots);
     List<Column> columns = new ArrayList<>();
     int word = 0;
     int object = format.firstKeyObject();
@@ -254,7 +316,7 @@ final class SlotStore {
       VectorBuilder column = new VectorBuilder(field.type(), slots.length);
       boolean isString = field.type() == FieldType.STRING;
       if (!isString) {
-        gatherWord(slots, word, column.getValues());
+        located.gatherWord(word - format.keyWordCount(), column.getValues());
       }
       for (int row = 0; (isString || field.optional()) && row < slots.length; row++) {
         if (field.optional() && getPage(slots[row])[getOffset(slots[row]) + word + 1] != 0) {

@@ -12,26 +12,26 @@ public final class Slots {
   public static final int CHUNK_ROW_COUNT = 1024;
 
   final int[] slots;
+  private final int[] offsets;
   private final SlotStore store;
   private final long[][] pages;
   private final int count;
   private final int pageShift;
-  private final int slotMask;
-  private final int stride;
-  private final int keyWordCount;
 
   /** Consumes the loads that only fetch state into the cache, so that the compiler keeps them. */
   long prefetchSink;
 
-  Slots(SlotStore store, int[] slots, int count) {
+  Slots(SlotStore store, int[] slots) {
+    this(store, slots, store.getHeaderOffsets(slots), slots.length);
+  }
+
+  Slots(SlotStore store, int[] slots, int[] offsets, int count) {
+    this.offsets = offsets;
     this.store = store;
     this.slots = slots;
     this.count = count;
     pages = store.pages;
     pageShift = store.pageShift;
-    slotMask = store.slotMask;
-    stride = store.stride;
-    keyWordCount = store.format.keyWordCount();
   }
 
   public int getCount() {
@@ -51,7 +51,7 @@ public final class Slots {
   }
 
   public int getOffset(int row) {
-    return (slots[row] & slotMask) * stride + keyWordCount;
+    return offsets[row];
   }
 
   public @Nullable Object getObject(int row, int index) {
@@ -111,7 +111,18 @@ public final class Slots {
    * Returns the slots of the first {@code rowCount} of {@code rows}, in an array of {@code arena}.
    */
   public Slots select(int[] rows, int rowCount, ArrayArena arena) {
-    return new Slots(store, Rows.composeIndexes(slots, rows, rowCount, arena), rowCount);
+    return new Slots(
+        store,
+        Rows.composeIndexes(slots, rows, rowCount, arena),
+        Rows.composeIndexes(offsets, rows, rowCount, arena),
+        rowCount);
+  }
+
+  /** Copies the state word {@code word} of each row to {@code values}. */
+  void gatherWord(int word, long[] values) {
+    for (int row = 0; row < count; row++) {
+      values[row] = getWords(row)[getOffset(row) + word];
+    }
   }
 
   /** Loads the state word {@code word} of each row into the cache. */

@@ -17,6 +17,9 @@ final class WindowTable {
   /** The length is 1 or {@link Lanes#COUNT}. */
   KeyIndex[] indexes = {new KeyIndex()};
 
+  /** Used only if a key is one word. */
+  DenseKeyCache denseKeys = new DenseKeyCache();
+
   /** Whether every partition has the flag FINISHED. */
   boolean isFinished;
 
@@ -48,13 +51,15 @@ final class WindowTable {
    * to be inserted.
    */
   int findSlot(EncodedKeys keys, int row, boolean isInserting) {
-    long hash = keys.hashes()[row];
-    int slot = getIndex(hash).findSlot(store, keys, row);
+    long hash = keys.computeHash(row);
+    int slot = getIndex(hash).findSlot(store, keys, row, hash);
     if (slot == SlotStore.NO_SLOT && isInserting) {
       slot = addSlot(hash);
       store.setKey(slot, keys, row);
+      denseKeys.includeKey(keys.words()[0][row]);
       isFinished = false;
     }
+    denseKeys.setSlot(keys.words()[0][row], slot);
     return slot;
   }
 
@@ -66,6 +71,7 @@ final class WindowTable {
       long hash = store.computeHash(slot);
       KeyIndex index = getIndex(hash);
       index.removeSlot(hash, slot);
+      denseKeys.setSlot(page[offset], SlotStore.NO_SLOT);
       store.clearSlot(slot);
       page[offset] = index.freeSlot;
       index.freeSlot = slot;
@@ -81,9 +87,11 @@ final class WindowTable {
     int[] oldSlots = getLiveSlots(0);
     int[] oldPages = Arrays.copyOf(pages, pageCount);
     indexes = new KeyIndex[] {new KeyIndex()};
+    denseKeys = new DenseKeyCache();
     pageCount = 0;
     liveCount = 0;
     for (int oldSlot : oldSlots) {
+      denseKeys.includeKey(store.getPage(oldSlot)[store.getOffset(oldSlot)]);
       store.copySlot(oldSlot, addSlot(store.computeHash(oldSlot)));
     }
     Arrays.stream(oldPages).forEach(store::freePage);
@@ -135,7 +143,8 @@ final class WindowTable {
           divideIntoLanes();
           index = getIndex(hash);
         }
-        index.nextSlot = addPage() << store.pageShift;
+        index.pages.add(addPage());
+        index.nextSlot = index.pages.getLast() << store.pageShift;
       }
       slot = index.nextSlot++;
       store.reserveSlot(slot);

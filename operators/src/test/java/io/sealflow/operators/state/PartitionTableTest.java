@@ -40,7 +40,9 @@ class PartitionTableTest {
     "500, 1, 1, true",
     "500, 1, 2, true",
     "500, 33461, 2, false",
-    "500, 195025, 1, true"
+    "500, 195025, 1, true",
+    "40, 3, 1, true",
+    "40, 4611686018427387904, 1, true"
   })
   void tableEqualsMap(int wordCount, long keyStride, int windowCount, boolean hasWindows)
       throws IOException {

@@ -37,7 +37,7 @@ import java.util.stream.IntStream;
 /**
  * Measures the thread CPU time per event of one replica of the feeds and engines that read {@code
  * card_events}, at 2,000,000 events per simulated second. Arguments: the workload, the seconds (the
- * first quarter is warm-up), and planner options as {@code name=value}. {@code
+ * first half is warm-up), and planner options as {@code name=value}. {@code
  * -Dsealflow.sealIntervalMillis=10000} gives {@code main} one mark per hour.
  */
 public final class EngineBenchmark {
@@ -45,6 +45,9 @@ public final class EngineBenchmark {
 
   /** The ingest nodes that divide the producers among them, which makes batches smaller. */
   private static final int SERVER_COUNT = Integer.getInteger("sealflow.serverCount", 1);
+
+  /** Divides the rate and the keys, so that one shard has the load of one of this many. */
+  private static final int LOAD_DIVISOR = Integer.getInteger("sealflow.loadDivisor", 1);
 
   static final LogGroup CARD_EVENTS = new LogGroup(LogGroup.Kind.SOURCE, 0);
 
@@ -54,6 +57,7 @@ public final class EngineBenchmark {
   private final Map<Integer, List<StageEngine>> engines = new TreeMap<>();
   private final Map<String, Long> nanosByActivity = new TreeMap<>();
   private final ArrayArena arena = new ArrayArena();
+  private long sealedMillis = SealMap.OPEN;
   private long eventCount;
   private long shuffledBytes;
   private long outputRowCount;
@@ -70,7 +74,9 @@ public final class EngineBenchmark {
     long millis = 1000 * Long.parseLong(arguments[1]);
     Workload workload = createWorkload(arguments[0], millis);
     EngineBenchmark benchmark = new EngineBenchmark(workload, parseOptions(arguments, 2));
-    benchmark.run(workload.getSource(Workload.CARD_EVENTS), millis * 1_000_000);
+    SourceLoad load = workload.getSource(Workload.CARD_EVENTS);
+    benchmark.warmUp(load, millis * 500_000);
+    benchmark.run(load, millis * 500_000, millis * 1_000_000);
     benchmark.printResults();
   }
 
@@ -90,10 +96,10 @@ public final class EngineBenchmark {
         new WorkloadSettings(
             kind,
             1,
-            2_000_000,
+            2_000_000 / LOAD_DIVISOR,
             120,
-            300_000,
-            20_000_000,
+            300_000 / LOAD_DIVISOR,
+            20_000_000 / LOAD_DIVISOR,
             0,
             isPivara ? 1 : 360,
             start,
@@ -102,15 +108,17 @@ public final class EngineBenchmark {
             millis));
   }
 
-  private void run(SourceLoad load, long endNanos) {
-    long sealedMillis = SealMap.OPEN;
-    for (long nanos = TICK_NANOS; nanos <= endNanos; nanos += TICK_NANOS) {
-      if (nanos <= endNanos / 4) {
-        nanosByActivity.clear();
-        eventCount = 0;
-        shuffledBytes = 0;
-        warmUpCollectionMillis = getCollectionMillis();
-      }
+  /** A method of its own, so that a profile can exclude it. */
+  private void warmUp(SourceLoad load, long endNanos) {
+    run(load, 0, endNanos);
+    nanosByActivity.clear();
+    eventCount = 0;
+    shuffledBytes = 0;
+    warmUpCollectionMillis = getCollectionMillis();
+  }
+
+  private void run(SourceLoad load, long startNanos, long endNanos) {
+    for (long nanos = startNanos + TICK_NANOS; nanos <= endNanos; nanos += TICK_NANOS) {
       List<byte[]> entries = generateEntries(load, nanos);
       for (int server = 0; server < SERVER_COUNT; server++) {
         int size = entries.size();

@@ -1,0 +1,58 @@
+package io.sealflow.operators.state;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The slots of integer keys that lie close together, as consecutive identifiers do, in an array
+ * that the key's low bits index. A lookup needs no hash and has no collision. An entry is only a
+ * candidate; the {@link KeyIndex} has all keys.
+ */
+final class DenseKeyCache {
+  private static final int MAX_LENGTH = 1 << 21;
+  private static final int MAX_LENGTH_PER_KEY = 64;
+
+  /** Null while the keys are sparse. The length is a power of two. */
+  private int @Nullable [] slots;
+
+  private long minKey = Long.MAX_VALUE;
+  private long maxKey = Long.MIN_VALUE;
+
+  boolean isEnabled() {
+    return slots != null;
+  }
+
+  void includeKey(long key) {
+    minKey = Math.min(minKey, key);
+    maxKey = Math.max(maxKey, key);
+  }
+
+  /** Adapts the array to the range of all included keys, of which {@code keyCount} are live. */
+  void resize(int keyCount) {
+    long span = maxKey - minKey;
+    if (keyCount == 0 || Long.compareUnsigned(span, MAX_LENGTH) >= 0) {
+      slots = null;
+    } else if (slots == null || span >= slots.length) {
+      int length = Math.max(1, 2 * Integer.highestOneBit((int) span));
+      slots = length <= (long) MAX_LENGTH_PER_KEY * keyCount ? new int[length] : null;
+    }
+  }
+
+  void setSlot(long key, int slot) {
+    if (slots != null) {
+      slots[(int) key & (slots.length - 1)] = slot;
+    }
+  }
+
+  int findCandidate(long key) {
+    int[] entries = Objects.requireNonNull(slots);
+    return entries[(int) key & (entries.length - 1)];
+  }
+
+  void findCandidates(long[] keys, int count, int[] candidates) {
+    int[] entries = Objects.requireNonNull(slots);
+    for (int row = 0; row < count; row++) {
+      candidates[row] = entries[(int) keys[row] & (entries.length - 1)];
+    }
+  }
+}
