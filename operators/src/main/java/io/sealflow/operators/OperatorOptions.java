@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     timers and state expiry; null otherwise
  * @param timerRules what applies to the timers of a custom component
  * @param isSpeculative whether all rows pass through {@link Speculation} first
- * @param sharedTable null unless the operator is one of the two that share this table
+ * @param sharedTable null unless the operator shares this table with others
  */
 public record OperatorOptions(
     List<String> windowFields,

@@ -4,20 +4,26 @@ import io.sealflow.operators.row.Rows;
 import io.sealflow.operators.state.PartitionTable;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One state table for a speculative threshold and a combinable aggregate with the same rows and the
- * same partitions, so that a row costs one probe instead of two.
+ * One state table for components with the same partitions, so that a row costs one cache miss
+ * instead of several. Snapshots keep their state apart.
  *
- * <p>The threshold's operator is created first. The aggregate's then creates the table, and closes
- * it. The aggregate gets its rows from {@link Speculation#offerRows} alone, so the offered rows
- * need its columns too.
+ * <p>A speculative threshold shares it with a combinable aggregate of the same rows. The
+ * threshold's operator is created first. The aggregate's then creates the table, and closes it. The
+ * aggregate gets its rows from {@link Speculation#offerRows} alone, so the offered rows need its
+ * columns too.
+ *
+ * <p>Custom components whose partitions never close {@link #join} it one after another.
  */
 public final class SharedTable {
   private final StateLayout layout = new StateLayout();
+  private final List<StateLayout.Flag> presenceFlags = new ArrayList<>();
   private @Nullable PartitionTable table;
   private BiConsumer<Slots, Rows> fold = (_, _) -> {};
 
@@ -29,6 +35,21 @@ public final class SharedTable {
   public void attachOwner(PartitionTable ownedTable, BiConsumer<Slots, Rows> ownerFold) {
     table = ownedTable;
     fold = ownerFold;
+  }
+
+  public boolean hasTable() {
+    return table != null;
+  }
+
+  /**
+   * Adds a custom component, whose layout is complete, to the empty table. Returns a live list of
+   * the presence flags of all.
+   */
+  public List<StateLayout.Flag> join(PartitionTable emptyTable, StateLayout componentLayout) {
+    table = emptyTable;
+    emptyTable.applyLayout(componentLayout);
+    presenceFlags.add(Objects.requireNonNull(componentLayout.getPresenceFlag()));
+    return presenceFlags;
   }
 
   public PartitionTable getTable() {

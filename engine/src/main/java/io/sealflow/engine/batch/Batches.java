@@ -36,7 +36,7 @@ public final class Batches {
   }
 
   public static long getMemoryBytes(String string) {
-    return STRING_OVERHEAD_BYTES + string.length();
+    return (long) STRING_OVERHEAD_BYTES + string.length();
   }
 
   /** Returns the indexes {@code from} to {@code to - 1}. */

@@ -13,12 +13,14 @@ import io.sealflow.operators.Speculation;
 import io.sealflow.operators.expression.RadixSorter;
 import io.sealflow.operators.expression.RowOrder;
 import io.sealflow.operators.row.Rows;
+import io.sealflow.operators.state.Slots;
 import io.sealflow.plan.Task;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.seal.SealMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -32,6 +34,9 @@ final class BufferedInput {
 
   /** A member's port, and its complete order. */
   private record Reader(InputPort port, RowOrder order) {}
+
+  /** Readers take turns after this many rows, so that they find shared slots in the cache. */
+  private static final int PART_ROW_COUNT = 3 * Slots.CHUNK_ROW_COUNT;
 
   private final List<Member> members;
   private final Member first;
@@ -186,11 +191,17 @@ final class BufferedInput {
   }
 
   private void deliver(SortedRows.Slice slice) {
-    for (Reader reader : readers) {
-      if (readers.size() > 1 && slice.hasTies()) {
-        new RadixSorter().sort(slice.batch(), slice.rows(), reader.order());
+    boolean hasOwnOrders = readers.size() > 1 && slice.hasTies();
+    int[] rows = slice.rows();
+    int partRowCount = hasOwnOrders ? rows.length : PART_ROW_COUNT;
+    for (int from = 0; from < rows.length; from += partRowCount) {
+      int[] part = Arrays.copyOfRange(rows, from, Math.min(rows.length, from + partRowCount));
+      for (Reader reader : readers) {
+        if (hasOwnOrders) {
+          new RadixSorter().sort(slice.batch(), part, reader.order());
+        }
+        reader.port().deliver(slice.batch(), part);
       }
-      reader.port().deliver(slice.batch(), slice.rows());
     }
   }
 

@@ -2,9 +2,11 @@ package io.sealflow.engine.shard;
 
 import io.sealflow.engine.buffer.RowBuffer;
 import io.sealflow.engine.snapshot.OlderSnapshots;
+import io.sealflow.model.Component;
 import io.sealflow.operators.OperatorFactory;
 import io.sealflow.operators.SharedTable;
 import io.sealflow.plan.Plan;
+import io.sealflow.plan.Shuffle;
 import io.sealflow.plan.Speculations;
 import io.sealflow.plan.StagePlan;
 import io.sealflow.plan.Task;
@@ -111,6 +113,10 @@ public final class ShardEngine implements StageEngine {
               create.accept(index, new TaskRunner.Sharing(true, table, ownerFields));
               create.accept(owner, new TaskRunner.Sharing(false, table, List.of()));
             });
+    for (List<Integer> group : findSlotGroups(stagePlan)) {
+      SharedTable table = new SharedTable();
+      group.forEach(index -> create.accept(index, new TaskRunner.Sharing(false, table, List.of())));
+    }
     for (int index = 0; index < tasks.size(); index++) {
       if (!created.containsKey(index)) {
         boolean isSpeculative = speculations.tasks().contains(index);
@@ -118,6 +124,33 @@ public final class ShardEngine implements StageEngine {
       }
     }
     return List.copyOf(created.values());
+  }
+
+  /**
+   * Returns the custom components that share their slots: those with one sort and one key, whose
+   * partitions never close.
+   */
+  private static List<List<Integer>> findSlotGroups(StagePlan plan) {
+    Map<Object, List<Integer>> groups = new LinkedHashMap<>();
+    for (Shuffle shuffle : plan.shuffles()) {
+      for (Shuffle.Port port : shuffle.getPorts()) {
+        Task task = plan.tasks().get(port.task());
+        Task.Input input = task.inputs().get(port.input());
+        if (task.component() instanceof Component.Custom
+            && task.canShareSort()
+            && input.handling() == Task.Handling.SORT
+            && task.finishTerms().isEmpty()
+            && task.freeTerms().isEmpty()) {
+          Object key =
+              List.of(
+                  shuffle,
+                  task.getSortIdentity(input),
+                  task.component().signature().getEffectiveGate());
+          groups.computeIfAbsent(key, _ -> new ArrayList<>()).add(port.task());
+        }
+      }
+    }
+    return groups.values().stream().filter(group -> group.size() > 1).toList();
   }
 
   private void addPhases() {

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The operator of one task in one shard: routes its output and closes its partitions. */
 final class TaskRunner {
-  /** The part of a task in {@link Speculations}. */
+  /** Whether a task speculates, and the table that it shares. */
   record Sharing(boolean isSpeculative, @Nullable SharedTable table, List<String> ownerFields) {}
 
   private final Task task;

@@ -43,7 +43,7 @@ final class ComponentBinding implements Configuration {
   static final int KEY_INPUT = -1;
 
   final Component instance;
-  final StateLayout layout = new StateLayout();
+  final StateLayout layout;
   final List<Input> inputs = new ArrayList<>();
   final List<OutputWriter> outputs = new ArrayList<>();
 
@@ -53,6 +53,9 @@ final class ComponentBinding implements Configuration {
   /** The type of each declared slot, in the order of declaration. */
   final List<String> slotNames = new ArrayList<>();
 
+  /** The indexes of the component's other objects. */
+  final List<Integer> declaredObjects = new ArrayList<>();
+
   final Invocation invocation;
 
   private final Custom definition;
@@ -60,11 +63,13 @@ final class ComponentBinding implements Configuration {
   private final List<BitSet> readColumns = new ArrayList<>();
   private final Map<String, Integer> unnamedSlotCounts = new HashMap<>();
   private long timeToLiveMillis;
-  private int declaredObjectCount;
+
   private boolean hasTimers;
   private boolean isConfigured;
 
-  private ComponentBinding(Custom definition, Component instance, TimerRules timerRules) {
+  private ComponentBinding(
+      Custom definition, Component instance, TimerRules timerRules, StateLayout layout) {
+    this.layout = layout;
     this.definition = definition;
     this.instance = instance;
     Signature signature = definition.signature();
@@ -85,21 +90,17 @@ final class ComponentBinding implements Configuration {
     }
   }
 
-  static ComponentBinding configure(Custom definition, Component instance, TimerRules timerRules) {
-    ComponentBinding binding = new ComponentBinding(definition, instance, timerRules);
+  static ComponentBinding configure(
+      Custom definition, Component instance, TimerRules timerRules, StateLayout layout) {
+    ComponentBinding binding = new ComponentBinding(definition, instance, timerRules, layout);
     instance.configure(binding);
     binding.isConfigured = true;
-    binding.declaredObjectCount = binding.layout.getObjectCount();
+
     return binding;
   }
 
   List<BitSet> getReadColumns() {
     return readColumns;
-  }
-
-  /** Returns the number of the component's objects, which precede those of the runtime. */
-  int getDeclaredObjectCount() {
-    return declaredObjectCount;
   }
 
   /** Returns 0 if state never expires. */
@@ -175,7 +176,7 @@ final class ComponentBinding implements Configuration {
     return new LongArraySlot(
         length <= StateView.MAX_INLINE_ARRAY_LENGTH
             ? layout.addWords(field, length)
-            : layout.addObject(field, new LongArrayCodec(length)),
+            : addPlainObject(field, new LongArrayCodec(length)),
         length);
   }
 
@@ -192,7 +193,7 @@ final class ComponentBinding implements Configuration {
   private <T> ObjectSlot<T> addObject(@Nullable String name, Codec<T> codec) {
     if (!codec.equals(Codec.STRING)) {
       return new ObjectSlot<>(
-          layout.addObject(nameField("declareObject", name, "object"), codec), codec);
+          addPlainObject(nameField("declareObject", name, "object"), codec), codec);
     }
     StateLayout.PooledString string =
         layout.addPooledString(nameField("declareObject", name, "string"));
@@ -315,5 +316,10 @@ final class ComponentBinding implements Configuration {
       input.readFully(bytes);
       return LongStream.generate(new WireReader(bytes)::readSigned).limit(length).toArray();
     }
+  }
+
+  private int addPlainObject(String field, Codec<?> codec) {
+    declaredObjects.add(layout.addObject(field, codec));
+    return declaredObjects.getLast();
   }
 }

@@ -3,13 +3,14 @@ package io.sealflow.operators.custom;
 import io.sealflow.api.Component;
 import io.sealflow.api.MergeableComponent;
 import io.sealflow.model.Component.Custom;
-import io.sealflow.model.TimerRules;
 import io.sealflow.operators.InvalidComponentException;
 import io.sealflow.operators.OperatorFactory;
 import io.sealflow.operators.OperatorOptions;
 import io.sealflow.operators.OperatorOutput;
+import io.sealflow.operators.SharedTable;
 import io.sealflow.operators.guard.CallbackMonitor;
 import io.sealflow.operators.keyed.OperatorContext;
+import io.sealflow.operators.state.StateLayout;
 import io.sealflow.protocol.engine.CallbackPolicy;
 import io.sealflow.protocol.engine.PoisonRecordException;
 import java.lang.reflect.InvocationTargetException;
@@ -37,7 +38,7 @@ public final class CustomFactory implements OperatorFactory {
   private CustomFactory(Custom definition, Class<? extends Component> componentClass) {
     this.definition = definition;
     this.componentClass = componentClass;
-    readColumns = configureInstance(TimerRules.DEFAULT).getReadColumns();
+    readColumns = configureInstance(OperatorOptions.DEFAULT).getReadColumns();
     policy = CallbackPolicy.UNLIMITED;
   }
 
@@ -90,7 +91,7 @@ public final class CustomFactory implements OperatorFactory {
 
   /** Configures an instance, and returns its declarations. */
   public DeclaredState describeState() {
-    ComponentBinding binding = configureInstance(TimerRules.DEFAULT);
+    ComponentBinding binding = configureInstance(OperatorOptions.DEFAULT);
     return new DeclaredState(
         binding.slotNames, binding.hasTimers(), binding.getTimeToLiveMillis() > 0);
   }
@@ -114,11 +115,12 @@ public final class CustomFactory implements OperatorFactory {
       OperatorOptions options, OperatorOutput output, Consumer<Throwable> failureListener) {
     OperatorContext context = new OperatorContext(definition.signature(), options, output);
     CustomLogic logic =
-        new CustomLogic(configureInstance(options.timerRules()), context, policy, failureListener);
+        new CustomLogic(configureInstance(options), context, policy, failureListener);
     return new CustomOperator(context, readColumns, logic);
   }
 
-  private ComponentBinding configureInstance(TimerRules timerRules) {
+  private ComponentBinding configureInstance(OperatorOptions options) {
+    SharedTable table = options.sharedTable();
     String className = componentClass.getName();
     Component instance;
     try {
@@ -132,7 +134,11 @@ public final class CustomFactory implements OperatorFactory {
           exception);
     }
     try {
-      return ComponentBinding.configure(definition, instance, timerRules);
+      return ComponentBinding.configure(
+          definition,
+          instance,
+          options.timerRules(),
+          table == null ? new StateLayout() : table.getLayout().createSharingLayout());
     } catch (RuntimeException | LinkageError | AssertionError exception) {
       throw new InvalidComponentException(className + ".configure threw " + exception, exception);
     }

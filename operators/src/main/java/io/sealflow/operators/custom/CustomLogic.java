@@ -4,11 +4,13 @@ import io.sealflow.api.Component;
 import io.sealflow.api.MergeableComponent;
 import io.sealflow.model.ComponentPath;
 import io.sealflow.model.Signature;
+import io.sealflow.operators.SharedTable;
 import io.sealflow.operators.expression.Failures;
 import io.sealflow.operators.keyed.OperatorContext;
 import io.sealflow.operators.keyed.OperatorLogic;
 import io.sealflow.operators.row.ErrorCode;
 import io.sealflow.operators.row.Rows;
+import io.sealflow.operators.state.NamedTable;
 import io.sealflow.operators.state.PartitionTable;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;
@@ -38,6 +40,10 @@ final class CustomLogic implements OperatorLogic {
   private final TimeState time;
   private final StateView state;
   private final PartitionTable table;
+  private final boolean isBorrower;
+
+  /** The flag {@code hasState} of each component in the table. */
+  private final List<StateLayout.Flag> presenceFlags;
 
   CustomLogic(
       ComponentBinding binding,
@@ -57,7 +63,15 @@ final class CustomLogic implements OperatorLogic {
     time = new TimeState(binding, context.getOptions().timerRules().maxChainLength());
     state = new StateView(binding, hasState, time);
     boolean hasFinalPath = signature.paths().stream().anyMatch(ComponentPath::isFinal);
-    table = context.createTable(binding.layout, hasFinalPath ? this::closePartitions : null);
+    binding.layout.setPresenceFlag(hasState);
+    SharedTable sharedTable = context.getOptions().sharedTable();
+    table =
+        sharedTable == null || !sharedTable.hasTable()
+            ? context.createTable(binding.layout, hasFinalPath ? this::closePartitions : null)
+            : sharedTable.getTable();
+    isBorrower = sharedTable != null && sharedTable.hasTable();
+    presenceFlags =
+        sharedTable == null ? List.of(hasState) : sharedTable.join(table, binding.layout);
   }
 
   @Override
@@ -184,25 +198,30 @@ final class CustomLogic implements OperatorLogic {
     int input = invocation.input;
     String timeField = context.getSignature().orderBy().getFirst().field();
     Column times = rows.getColumn(context.getInputSchema(input).requireIndex(timeField));
+    boolean hasTimers = binding.hasTimers();
+    boolean isWritable = isWriter[input];
+    invocation.callback = Invocation.Callback.RECORD;
     for (int row = 0; row < slots.getCount(); row++) {
       long timeMillis = times.isNull(row) ? Long.MIN_VALUE : times.values()[row];
       invocation.row = row;
       state.bindRow(row, true);
-      while (time.getTimer(state) < timeMillis) {
+      while (hasTimers && time.getTimer(state) < timeMillis) {
         fireTimer();
+        invocation.callback = Invocation.Callback.RECORD;
       }
       clearIfExpired(timeMillis);
-      state.setWritable(isWriter[input]);
-      invocation.callback = Invocation.Callback.RECORD;
+      state.setWritable(isWritable);
       invocation.timeMillis = timeMillis;
       ErrorCode code = invokeCallback();
       if (code != null) {
         context.reportFailures(input, rows.slice(row, row + 1), createSingleFailure(code));
-      } else if (isWriter[input]) {
+      } else if (isWritable) {
         time.recordAccess(state, timeMillis);
         time.setChainLength(state, 0);
       }
-      time.enqueueTimer(state, invocation.key.getRows(), row);
+      if (hasTimers) {
+        time.enqueueTimer(state, invocation.key.getRows(), row);
+      }
     }
   }
 
@@ -292,17 +311,35 @@ final class CustomLogic implements OperatorLogic {
 
   private void removeEmptyPartitions(Slots slots) {
     for (int row = 0; row < slots.getCount(); row++) {
-      if (slots.isPresent(row) && !hasState.isSet(slots.getWords(row), slots.getOffset(row))) {
+      if (!hasState.isSet(slots.getWords(row), slots.getOffset(row))
+          && slots.isPresent(row)
+          && !isUsedByAny(slots, row)) {
         slots.removePartition(row);
       }
     }
+  }
+
+  private boolean isUsedByAny(Slots slots, int row) {
+    for (StateLayout.Flag flag : presenceFlags) {
+      if (flag.isSet(slots.getWords(row), slots.getOffset(row))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public List<NamedTable> getBorrowedTables() {
+    return isBorrower
+        ? List.of(new NamedTable(OperatorContext.MAIN_TABLE, table, binding.layout))
+        : List.of();
   }
 
   private void removeExpiredPartitions(Slots slots, long timeMillis) {
     state.bindSlots(slots);
     for (int row = 0; row < slots.getCount(); row++) {
       state.bindRow(row, true);
-      if (time.isExpired(state, timeMillis)) {
+      if (clearIfExpired(timeMillis) && !isUsedByAny(slots, row)) {
         slots.removePartition(row);
       }
     }

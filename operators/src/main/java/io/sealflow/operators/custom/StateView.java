@@ -8,6 +8,7 @@ import io.sealflow.api.State;
 import io.sealflow.api.Values;
 import io.sealflow.operators.row.ErrorCode;
 import io.sealflow.operators.state.Slots;
+import io.sealflow.operators.state.StateField;
 import io.sealflow.operators.state.StateLayout;
 import io.sealflow.operators.state.StringPool;
 import java.util.ArrayList;
@@ -30,11 +31,14 @@ final class StateView implements State {
   private final Invocation invocation;
   private final TimeState time;
   private final StateLayout.Flag hasState;
-  private final int wordCount;
-  private final int objectCount;
-  private final int declaredObjectCount;
+  private final StateLayout layout;
+  private final List<StateField> clearedFields;
+
+  /** The objects of the component that are not pooled strings. */
+  private final int[] declaredObjects;
+
   private final StateLayout.@Nullable BitField[] stringCodes;
-  private final long[] emptyWords;
+
   private Slots slots;
   private int row;
   private long[] words;
@@ -49,6 +53,7 @@ final class StateView implements State {
   private long[] undoLog = new long[8 * UNDO_ENTRY_SIZE];
 
   private int undoLogSize;
+  private boolean hasPreviousObjects;
   private final List<@Nullable Object> previousObjects = new ArrayList<>();
 
   @SuppressWarnings("NullAway.Init") // bindSlots precedes every callback.
@@ -57,13 +62,14 @@ final class StateView implements State {
     strings = binding.layout.getStringPool();
     this.time = time;
     this.hasState = hasState;
-    wordCount = binding.layout.getWordCount();
-    objectCount = binding.layout.getObjectCount();
-    declaredObjectCount = binding.getDeclaredObjectCount();
-    stringCodes = new StateLayout.BitField[objectCount];
+    layout = binding.layout;
+    clearedFields =
+        layout.getFields().stream()
+            .filter(field -> !field.equals(StateLayout.FINISHED_FIELD))
+            .toList();
+    declaredObjects = binding.declaredObjects.stream().mapToInt(Integer::intValue).toArray();
+    stringCodes = new StateLayout.BitField[layout.getObjectCount()];
     Arrays.setAll(stringCodes, binding.stringCodes::get);
-    emptyWords = new long[wordCount];
-    words = emptyWords;
   }
 
   /** Selects the chunk to which {@link #bindRow} refers. */
@@ -75,22 +81,19 @@ final class StateView implements State {
   void prefetchState() {
     for (long lines = usedLines; lines != 0; lines &= lines - 1) {
       int end = (Long.numberOfTrailingZeros(lines) + 1) * CACHE_LINE_WORD_COUNT;
-      slots.prefetchWord(Math.min(end, wordCount) - 1);
+      slots.prefetchWord(Math.min(end, layout.getWordCount()) - 1);
     }
     usedLines = 0;
-    for (int index = 0; index < declaredObjectCount; index++) {
-      if (stringCodes[index] == null) {
-        slots.prefetchObject(index);
-      }
+    for (int index : declaredObjects) {
+      slots.prefetchObject(index);
     }
   }
 
   /** Selects the partition of {@code newRow}. An absent partition reads as empty. */
   void bindRow(int newRow, boolean newIsWritable) {
-    boolean isPresent = slots.isPresent(newRow);
     row = newRow;
-    words = isPresent ? slots.getWords(newRow) : emptyWords;
-    offset = isPresent ? slots.getOffset(newRow) : 0;
+    words = slots.getWords(newRow);
+    offset = slots.getOffset(newRow);
     isWritable = newIsWritable;
   }
 
@@ -247,17 +250,18 @@ final class StateView implements State {
 
   @Override
   public void clear() {
-    for (int word = 1; word < wordCount; word++) {
-      setWord(word, 0);
-    }
-    for (int index = 0; index < objectCount; index++) {
-      replaceObject(index, null);
-      StateLayout.BitField field = stringCodes[index];
-      if (field != null) {
-        setWord(field.word(), field.withValue(getWord(field.word()), StringPool.NO_CODE));
+    for (StateField field : clearedFields) {
+      switch (field.kind()) {
+        case WORDS -> {
+          for (int word = field.index(); word < field.index() + field.size(); word++) {
+            setWord(word, 0);
+          }
+        }
+        case BITS, STRING_CODE ->
+            setWord(field.index(), field.getBits().withValue(getWord(field.index()), 0));
+        case OBJECT -> replaceObject(field.index(), null);
       }
     }
-    setWord(hasState.word(), getWord(hasState.word()) & ~hasState.mask());
     isCleared = true;
   }
 
@@ -268,12 +272,13 @@ final class StateView implements State {
 
   private void replaceObject(int index, @Nullable Object value) {
     logChange(OBJECT_CHANGE, index, 0);
+    hasPreviousObjects = true;
     previousObjects.add(getStoredObject(index));
     slots.setObject(row, index, value);
   }
 
   @Nullable Object getStoredObject(int index) {
-    return slots.isPresent(row) ? slots.getObject(row, index) : null;
+    return slots.getObject(row, index);
   }
 
   private void logChange(int kind, int index, long previousValue) {
@@ -300,7 +305,8 @@ final class StateView implements State {
   private void resetUndoLog() {
     undoLogSize = 0;
     isCleared = false;
-    if (!previousObjects.isEmpty()) {
+    if (hasPreviousObjects) {
+      hasPreviousObjects = false;
       previousObjects.clear();
     }
   }

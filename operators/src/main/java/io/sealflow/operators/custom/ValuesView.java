@@ -13,6 +13,10 @@ class ValuesView implements Values {
   private final Invocation invocation;
   private Rows rows = Rows.of(Batch.of(0));
   private @Nullable Column[] columns = {};
+
+  /** The values of the columns that have been read and have no nulls. */
+  private long[] @Nullable [] plainValues = {};
+
   private int input;
 
   ValuesView(Invocation invocation) {
@@ -23,6 +27,7 @@ class ValuesView implements Values {
     input = newInput;
     rows = newRows;
     columns = new Column[newRows.getColumnCount()];
+    plainValues = new long[columns.length][];
   }
 
   Rows getRows() {
@@ -34,6 +39,7 @@ class ValuesView implements Values {
     if (column == null) {
       column = rows.getColumn(index);
       columns[index] = column;
+      plainValues[index] = column.nulls() == null ? column.values() : null;
     }
     return column;
   }
@@ -70,6 +76,12 @@ class ValuesView implements Values {
   }
 
   private long getRawValue(InputField field, FieldType expectedType) {
+    long[] values =
+        field.input() == input && field.type() == expectedType ? plainValues[field.column()] : null;
+    return values != null ? values[invocation.row] : checkAndGetValue(field, expectedType);
+  }
+
+  private long checkAndGetValue(InputField field, FieldType expectedType) {
     if (field.type() != expectedType || isNull(field)) {
       throw createReadException(field, expectedType);
     }

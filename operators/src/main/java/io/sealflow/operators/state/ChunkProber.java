@@ -25,6 +25,7 @@ final class ChunkProber {
 
   private @Nullable KeyIndex currentLane;
   private int laneRowCount;
+  private boolean areSlotsLoaded;
 
   /** Consumes the loads that only fetch state into the cache, so that the compiler keeps them. */
   long prefetchSink;
@@ -50,6 +51,7 @@ final class ChunkProber {
     if (differences.length < rowCount) {
       differences = new long[rowCount];
     }
+    boolean isCompared = false;
     if (windows.length > 1) {
       long[] firstWords = keys.words()[0];
       for (int row = 0; row < rowCount; row++) {
@@ -60,11 +62,13 @@ final class ChunkProber {
                 : findCandidate(windows[row], keys.computeHash(row));
       }
     } else {
-      findCandidates(windows[0], keys, rowCount, slots);
+      isCompared = findCandidates(windows[0], keys, rowCount, slots);
     }
     locateSlots(slots, rowCount, offsets);
-    compareKeys(keys, rowCount, slots, offsets);
-    for (int row = findMismatch(0, rowCount);
+    if (!isCompared) {
+      compareKeys(keys, rowCount, slots, offsets);
+    }
+    for (int row = hasMismatch(rowCount) ? findMismatch(0, rowCount) : rowCount;
         row < rowCount;
         row = findMismatch(row + 1, rowCount)) {
       slots[row] = windows[windows.length > 1 ? row : 0].findSlot(keys, row, isInserting);
@@ -72,21 +76,28 @@ final class ChunkProber {
     }
   }
 
-  private void findCandidates(WindowTable window, EncodedKeys keys, int rowCount, int[] slots) {
+  /** Returns true if it has also set {@link #differences}, and the slots are in the cache. */
+  private boolean findCandidates(WindowTable window, EncodedKeys keys, int rowCount, int[] slots) {
     if (keys.words().length == 1 && keys.strings().length == 0) {
       window.denseKeys.resize(window.getLiveCount());
     }
     boolean isDense = window.denseKeys.isEnabled();
     KeyIndex index = window.getIndex(keys.computeHash(0));
-    if (window.indexes.length > 1
-        && rowCount > 2
-        && index.equals(window.getIndex(keys.computeHash(rowCount - 1)))
-        && index.equals(window.getIndex(keys.computeHash(rowCount / 2)))) {
+    boolean isLane =
+        window.indexes.length > 1
+            && rowCount > 2
+            && index.equals(window.getIndex(keys.computeHash(rowCount - 1)))
+            && index.equals(window.getIndex(keys.computeHash(rowCount / 2)));
+    if (isLane) {
       loadLane(index, rowCount, !isDense);
     }
     if (isDense) {
       window.denseKeys.findCandidates(keys.words()[0], rowCount, slots);
-      return;
+      boolean isCached = window.indexes.length == 1 || (isLane && areSlotsLoaded);
+      if (isCached) {
+        window.denseKeys.findMismatches(keys.words()[0], rowCount, slots, differences);
+      }
+      return isCached;
     }
     keys.computeHashes(rowCount);
     if (window.indexes.length == 1 || isOneLane(keys.hashes(), rowCount)) {
@@ -94,6 +105,7 @@ final class ChunkProber {
     } else {
       findCandidates(window.indexes, keys.hashes(), rowCount, slots);
     }
+    return false;
   }
 
   /**
@@ -114,7 +126,8 @@ final class ChunkProber {
     if (isIndexUsed && index.buckets.length <= maxWordCount) {
       loadWords(index.buckets);
     }
-    if (((long) index.pages.size() << store.pageShift) * store.stride <= maxWordCount) {
+    areSlotsLoaded = ((long) index.pages.size() << store.pageShift) * store.stride <= maxWordCount;
+    if (areSlotsLoaded) {
       index.pages.forEach(page -> prefetchSink = store.loadPage(page, CACHE_LINE_WORD_COUNT));
     }
   }
@@ -239,6 +252,15 @@ final class ChunkProber {
     for (int row = 0; row < rowCount; row++) {
       result[row] = (result[row] ^ words[row]) | ((slots[row] - 1) >>> (Integer.SIZE - 1));
     }
+  }
+
+  private boolean hasMismatch(int rowCount) {
+    long[] values = differences;
+    long any = 0;
+    for (int row = 0; row < rowCount; row++) {
+      any |= values[row];
+    }
+    return any != 0;
   }
 
   private int findMismatch(int from, int to) {

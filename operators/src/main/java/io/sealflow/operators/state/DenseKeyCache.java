@@ -55,4 +55,17 @@ final class DenseKeyCache {
       candidates[row] = entries[(int) keys[row] & (entries.length - 1)];
     }
   }
+
+  /**
+   * Sets {@code differences} to 0 for the rows whose candidate is right, without reading its slot.
+   * After {@link #resize}, no two keys of the range have the same entry.
+   */
+  void findMismatches(long[] keys, int count, int[] candidates, long[] differences) {
+    long first = minKey;
+    long outsideBits = -(long) Objects.requireNonNull(slots).length;
+    for (int row = 0; row < count; row++) {
+      differences[row] =
+          ((keys[row] - first) & outsideBits) | ((candidates[row] - 1) >>> (Integer.SIZE - 1));
+    }
+  }
 }

@@ -29,9 +29,9 @@ public final class PartitionTable {
   private final int[] windowColumns;
   private final int[] keyColumns;
   private final List<Field> windowFields;
-  private final SlotStore store;
-  private final ChunkProber prober;
-  private final WindowTable absentWindow;
+  private SlotStore store;
+  private ChunkProber prober;
+  private WindowTable absentWindow;
   private int[] slots = {};
   private int[] offsets = {};
   private long[] hashes = {};
@@ -50,6 +50,14 @@ public final class PartitionTable {
             .filter(index -> Arrays.stream(windowColumns).noneMatch(column -> column == index))
             .toArray();
     windowFields = Arrays.stream(windowColumns).mapToObj(fields::get).toList();
+    applyLayout(layout);
+  }
+
+  /**
+   * Makes room in the slots for all fields of {@code layout} and of those that it shares them with.
+   * The table must be empty.
+   */
+  public void applyLayout(StateLayout layout) {
     store =
         new SlotStore(
             SlotFormat.of(Arrays.stream(keyColumns).mapToObj(fields::get).toList(), layout));

@@ -32,7 +32,7 @@ public record StateField(
     return new StateField(name, kind, index, shift, size, newLabels);
   }
 
-  StateLayout.BitField getBits() {
+  public StateLayout.BitField getBits() {
     return new StateLayout.BitField(index, shift, ((1L << size) - 1) << shift);
   }
 

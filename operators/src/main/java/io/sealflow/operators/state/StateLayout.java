@@ -134,6 +134,11 @@ public final class StateLayout {
     return presenceFlag;
   }
 
+  /** Declares that this component has a partition only in the slots that have {@code flag}. */
+  public void setPresenceFlag(Flag flag) {
+    presenceFlag = flag;
+  }
+
   /** Returns a new field of {@code bitCount} bits, from 1 to 63. */
   public BitField addBitField(String name, int bitCount) {
     return addBits(name, StateField.Kind.BITS, bitCount);

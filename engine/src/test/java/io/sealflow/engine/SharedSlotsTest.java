@@ -1,0 +1,104 @@
+package io.sealflow.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealflow.api.Codec;
+import io.sealflow.api.Component;
+import io.sealflow.api.Configuration;
+import io.sealflow.api.InputField;
+import io.sealflow.api.LongSlot;
+import io.sealflow.api.ObjectSlot;
+import io.sealflow.api.Output;
+import io.sealflow.api.Row;
+import io.sealflow.api.State;
+import io.sealflow.protocol.seal.SealMap;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** Two custom components with one sort and one key share their slots, but not their state. */
+class SharedSlotsTest {
+  private static final String COMPONENT =
+      """
+        %s:
+          type: custom
+          class: io.sealflow.engine.SharedSlotsTest$Counter
+          parameters: {expiry: %d, clears_at: %d}
+          inputs: {events: events}
+          outputs: {counts: {key: int64, time: timestamp, count: int64, previous: string}}
+          order_by: [time, value]
+          release: prefix
+          paths: [{from: events, to: counts, label: OW, gate: [key], preserves: [key, time]}]
+      """;
+  private static final String SHORT = COMPONENT.formatted("short", 700, 1000);
+  private static final String LONG = COMPONENT.formatted("long", 3000, 3);
+
+  /** Emits a count and the previous value, and clears its state at some count. */
+  public static final class Counter implements Component {
+    private InputField value;
+    private LongSlot count;
+    private ObjectSlot<String> previous;
+    private Output counts;
+    private long clearedCount;
+
+    @Override
+    public void configure(Configuration configuration) {
+      value = configuration.getInput("events").getField("value");
+      count = configuration.declareLong("count");
+      previous = configuration.declareObject("previous", Codec.STRING);
+      counts = configuration.getOutput("counts");
+      clearedCount = configuration.getLongParameter("clears_at", 0);
+      configuration.setStateExpiry(Duration.ofMillis(configuration.getLongParameter("expiry", 0)));
+    }
+
+    @Override
+    public void onRecord(Row row, State state) {
+      state.setLong(count, state.getLong(count) + 1);
+      counts
+          .setLong(counts.getField("count"), state.getLong(count))
+          .setString(counts.getField("previous"), String.valueOf(state.getObject(previous)))
+          .emit();
+      state.setObject(previous, "v" + row.getLong(value));
+      if (state.getLong(count) == clearedCount) {
+        state.clear();
+      }
+    }
+  }
+
+  private static PipelineFixture runPipeline(String components, String sinks, String... names)
+      throws IOException {
+    String text = "components:\n" + components + "sinks: [" + sinks + "]\n";
+    PipelineFixture fixture = new PipelineFixture(text);
+    Random random = new Random(1);
+    for (long second = 0; second < 20; second++) {
+      for (int event = 0; event < 300; event++) {
+        fixture.append(
+            "events",
+            1000 * second + random.nextInt(1500),
+            random.nextInt(400),
+            random.nextInt(5000));
+      }
+      fixture.pipeline.seal("events", SealMap.ofAllKeys(1000 * second + 1000));
+      if (second % 7 == 6) {
+        fixture.replace(text, 1 + (int) second % 4, names);
+      }
+    }
+    fixture.pipeline.finish();
+    assertThat(fixture.pipeline.findDivergentOutputs()).isEmpty();
+    assertThat(fixture.pipeline.getPartitionCount()).isZero();
+    return fixture;
+  }
+
+  @Test
+  void eachComponentEmitsWhatItEmitsAlone() throws IOException {
+    PipelineFixture both = runPipeline(SHORT + LONG, "short.counts, long.counts", "short", "long");
+
+    assertThat(both.getStage("short").components()).containsExactlyInAnyOrder("short", "long");
+    assertThat(both.drainAndRead("short.counts"))
+        .hasSize(6000)
+        .isEqualTo(runPipeline(SHORT, "short.counts", "short").drainAndRead("short.counts"));
+    assertThat(both.drainAndRead("long.counts"))
+        .isEqualTo(runPipeline(LONG, "long.counts", "long").drainAndRead("long.counts"));
+  }
+}
