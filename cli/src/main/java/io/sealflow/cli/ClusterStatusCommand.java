@@ -4,8 +4,10 @@ import io.sealflow.client.SealflowClient;
 import io.sealflow.client.health.ClusterHealth;
 import io.sealflow.client.health.HealthCheck;
 import io.sealflow.protocol.control.ClusterStatus;
+import io.sealflow.protocol.control.ReplacementMessages.ReplacementStatus;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.metadata.Deployment;
+import io.sealflow.protocol.metadata.Replacement;
 import io.sealflow.transport.ClusterFile;
 import java.io.PrintWriter;
 import java.util.Comparator;
@@ -77,6 +79,9 @@ final class ClusterStatusCommand implements Callable<Integer> {
             ? "No pipeline is deployed."
             : "Pipeline %s, last seal step %d."
                 .formatted(deployment.topology().name(), status.lastStep()));
+    if (deployment != null) {
+      output.println(describeVersion(status, deployment));
+    }
     for (ClusterHealth.SourceProgress source : health.sources()) {
       Long lagMillis = source.sealLagMillis();
       output.printf(
@@ -100,5 +105,19 @@ final class ClusterStatusCommand implements Callable<Integer> {
 
   private static String formatConstant(Enum<?> constant) {
     return constant.name().toLowerCase(Locale.ROOT);
+  }
+
+  private static String describeVersion(ClusterStatus status, Deployment deployment) {
+    ReplacementStatus replacement = status.replacement();
+    String active =
+        "It runs version %d (fingerprint %.12s)."
+            .formatted(status.pipelineVersion(), deployment.fingerprint());
+    if (replacement == null || replacement.phase() == Replacement.Phase.ACTIVATED) {
+      return active;
+    }
+    return active
+        + (replacement.phase() == Replacement.Phase.CANCELLED
+            ? " The last replacement was cancelled: " + replacement.cancelReason() + "."
+            : " A replacement is in the phase " + replacement.phase() + ".");
   }
 }

@@ -16,17 +16,42 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
 
 /** The command {@code sealflow deploy}. */
-@Command(name = "deploy", description = "Deploys a pipeline on a running cluster.")
+@Command(
+    name = "deploy",
+    description = "Deploys a pipeline on a running cluster, or replaces the deployed one.")
 @SuppressWarnings("NullAway.Init")
 final class DeployCommand implements Callable<Integer> {
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(1);
 
   @Spec private CommandSpec spec;
   @Mixin private PipelineOptions pipelineOptions;
+  @Mixin private ReplaceOptions replaceOptions;
   @Mixin private ClusterOptions clusterOptions;
 
   @Override
   public Integer call() throws IOException {
+    if (!replaceOptions.isReplacing() || !replacePipeline()) {
+      deployPipeline();
+    }
+    return ExitStatus.SUCCESS;
+  }
+
+  /** Returns false if the cluster has no pipeline to replace. */
+  private boolean replacePipeline() throws IOException {
+    try (SealflowClient client = clusterOptions.connect()) {
+      if (client.getAdminClient().getStatus().join().deployment() == null
+          && !replaceOptions.isDryRun()) {
+        return false;
+      }
+      PipelineReplacer replacer =
+          new PipelineReplacer(client, replaceOptions, spec.commandLine().getOut());
+      Bundle bundle = pipelineOptions.loadBundle(replacer.getActiveShardCount());
+      replacer.replacePipeline(bundle);
+      return true;
+    }
+  }
+
+  private void deployPipeline() throws IOException {
     int workerCount =
         ClusterFile.read(clusterOptions.getClusterPath()).getNodeIds(NodeRole.WORKER).size();
     Bundle bundle = pipelineOptions.loadBundle(Math.max(1, workerCount / 3));
@@ -43,6 +68,5 @@ final class DeployCommand implements Callable<Integer> {
             topology.name(),
             Counts.formatCount(topology.stages().size(), "stage"),
             String.join(", ", topology.sinks().stream().map(Sink::name).toList()));
-    return ExitStatus.SUCCESS;
   }
 }

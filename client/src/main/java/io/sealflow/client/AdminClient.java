@@ -27,10 +27,12 @@ import io.sealflow.protocol.control.SubscriptionRequests.DeleteSubscription;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Network;
 import io.sealflow.protocol.id.LogPosition;
+import io.sealflow.protocol.id.Replication;
 import io.sealflow.protocol.metadata.BundleChunk;
 import io.sealflow.protocol.metadata.BundleEncoding;
 import io.sealflow.protocol.metadata.Deployment;
 import io.sealflow.protocol.metadata.Revocations;
+import io.sealflow.protocol.metadata.ShardPlacement;
 import io.sealflow.protocol.seal.SealKey;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.Bundle;
@@ -143,6 +145,33 @@ public final class AdminClient {
         ControllerClient.NO_TIMEOUT,
         "the input was not processed",
         new BacklogCheck(loop, sink, stallTimeout)::examineRound);
+  }
+
+  /**
+   * Waits until two replicas of every shard hold a checkpoint, as they do once they have restored
+   * the state of a replaced version. Fails with CONFLICT if alarms have stopped a shard.
+   */
+  public CompletableFuture<ClusterStatus> waitUntilRestored(Duration timeout) {
+    return pollNodes(
+        timeout, "the shards had not restored their state", AdminClient::checkRestoration);
+  }
+
+  private static PollResult<ClusterStatus> checkRestoration(
+      ClusterStatus cluster, Map<Integer, AdminRequests.NodeStatus> nodes) {
+    Topology topology = cluster.requireDeployment().topology();
+    List<ShardPlacement> pending =
+        cluster.placements().stream()
+            .filter(
+                placement ->
+                    DrainCheck.getRunningReplicas(topology, placement, nodes).stream()
+                            .filter(replica -> replica.checkpoint() != null)
+                            .count()
+                        < Replication.QUORUM)
+            .toList();
+    return pending.isEmpty()
+        ? PollResult.ofValue(cluster)
+        : PollResult.ofPending(
+            DrainCheck.describeShard(topology, pending.get(0)) + " has no checkpoint");
   }
 
   /**

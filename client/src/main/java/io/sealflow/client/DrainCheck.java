@@ -118,7 +118,7 @@ final class DrainCheck {
     return describeShard(topology, placement) + " has unprocessed input or uncommitted output";
   }
 
-  private static String describeShard(Topology topology, ShardPlacement placement) {
+  static String describeShard(Topology topology, ShardPlacement placement) {
     return "shard %d of stage '%s'"
         .formatted(placement.shard(), topology.stages().get(placement.stage()).name());
   }

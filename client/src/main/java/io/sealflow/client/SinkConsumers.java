@@ -2,11 +2,13 @@ package io.sealflow.client;
 
 import io.sealflow.logclient.control.ControllerClient;
 import io.sealflow.logclient.feed.Feeds;
+import io.sealflow.protocol.control.AdminRequests;
 import io.sealflow.protocol.control.SubscriptionRequests;
 import io.sealflow.protocol.control.SubscriptionRequests.GetSubscription;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.Deployment;
 import io.sealflow.protocol.metadata.HistoryPosition;
 import io.sealflow.protocol.metadata.PipelineVersion;
 import java.time.Duration;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Opens the consumers of one connection. {@link #open} may be called from any thread. */
 public final class SinkConsumers {
   private static final Duration POLL_DELAY = Duration.ofMillis(10);
+  private static final Duration SINK_QUERY_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration HISTORY_CHECK_PERIOD = Duration.ofSeconds(1);
 
   private final EventLoop loop;
@@ -54,6 +57,7 @@ public final class SinkConsumers {
     CompletableFuture<SinkConsumer> consumer =
         start
             .thenCompose(done -> waitUntil(options, this::describeMissingDeployment))
+            .thenCompose(done -> waitForSink(options))
             .thenCompose(done -> openSubscription(options))
             .thenCompose(committer -> openSink(options, committer));
     // The chain is complete before this, so all of it runs on the event loop.
@@ -72,6 +76,35 @@ public final class SinkConsumers {
       return null;
     }
     return metadata.getVersion() == 0 ? "the cluster did not answer" : "no pipeline was deployed";
+  }
+
+  /**
+   * Waits for the local metadata if only the leader knows the sink, as just after a replacement.
+   */
+  private CompletableFuture<Void> waitForSink(ConsumerOptions options) {
+    if (hasSink(metadata.getDeployment(), options)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    CompletableFuture<Boolean> isDeployed = new CompletableFuture<>();
+    controllers.call(
+        new AdminRequests.GetClusterStatus(),
+        SINK_QUERY_TIMEOUT,
+        status -> isDeployed.complete(hasSink(status.deployment(), options)),
+        failure -> isDeployed.complete(false));
+    return isDeployed.thenCompose(
+        deployed ->
+            waitUntil(
+                options,
+                () ->
+                    !deployed || hasSink(metadata.getDeployment(), options)
+                        ? null
+                        : "the sink's pipeline version did not become known"));
+  }
+
+  private static boolean hasSink(@Nullable Deployment deployment, ConsumerOptions options) {
+    return deployment != null
+        && deployment.topology().sinks().stream()
+            .anyMatch(sink -> sink.name().equals(options.sink()));
   }
 
   private SinkLogs resolveSink(ConsumerOptions options) {

@@ -152,7 +152,7 @@ public final class NodeAssembly {
     new BarrierReporter(
         context,
         getMetadata(),
-        agent.getControllerClient(),
+        agent::getLeaderId,
         new BarrierReporter.Sources(
             pipeline,
             () -> worker == null ? List.of() : worker.getBarrierStatuses(),

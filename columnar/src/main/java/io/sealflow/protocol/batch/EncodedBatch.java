@@ -72,6 +72,7 @@ public final class EncodedBatch {
         writeNullColumn(resultSchema.getField(index).type(), rowCount, writer);
       }
     }
+    writer.writeRaw(bytes, bytes.length - BitPacking.PADDING_BYTES, BitPacking.PADDING_BYTES);
     return writer.toByteArray();
   }
 
@@ -80,7 +81,8 @@ public final class EncodedBatch {
     WireReader reader = new WireReader(encoded);
     var unusedRowCount = reader.readUnsigned();
     var unusedColumnCount = reader.readUnsigned();
-    writer.writeRaw(encoded, reader.getPosition(), reader.getRemaining());
+    writer.writeRaw(
+        encoded, reader.getPosition(), reader.getRemaining() - BitPacking.PADDING_BYTES);
   }
 
   public int getRowCount() {

@@ -87,6 +87,11 @@ public final class NodeAgent {
     return follower.getMetadata();
   }
 
+  /** Returns the leader that the path of the metadata leads to, or a negative number. */
+  public int getLeaderId() {
+    return follower.getLeaderStatus().leaderId();
+  }
+
   public ControllerClient getControllerClient() {
     return controllers;
   }

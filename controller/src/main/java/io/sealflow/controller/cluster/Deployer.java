@@ -66,7 +66,7 @@ public final class Deployer {
           Code.CONFLICT,
           ("the cluster holds data of the pipeline '%s' (fingerprint %.12s), and the given"
                   + " pipeline file, tables, jars or options differ (fingerprint %.12s); nothing"
-                  + " was changed. Deploy it to a cluster with empty data directories")
+                  + " was changed. Use 'sealflow deploy --replace' to change the pipeline")
               .formatted(deployed.topology().name(), deployed.fingerprint(), fingerprint));
     }
     return deployed != null;

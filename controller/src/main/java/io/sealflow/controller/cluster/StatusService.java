@@ -9,6 +9,7 @@ import io.sealflow.controller.shard.ShardReports;
 import io.sealflow.protocol.control.AdminRequests.GetClusterStatus;
 import io.sealflow.protocol.control.ClusterStatus;
 import io.sealflow.protocol.control.HealthRequests.Problem;
+import io.sealflow.protocol.control.ReplacementMessages.ReplacementStatus;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.log.WrittenLog;
@@ -107,6 +108,8 @@ public final class StatusService {
             .map(NodeSpec::name)
             .toList(),
         metadata.getDeployment(),
+        metadata.getDeployment() == null ? 0 : metadata.getVersions().getActive().number(),
+        ReplacementStatus.of(metadata.getReplacement()),
         metadata.getActivePlacements(),
         progress.getSourceStatuses(),
         metadata.getLastStep(),

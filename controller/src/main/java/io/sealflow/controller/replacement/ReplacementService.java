@@ -60,19 +60,23 @@ public final class ReplacementService {
                 store, call, transaction -> startReplacement(request, transaction)));
     context.setCallHandler(
         GetVersionStatus.class,
-        (_, call) -> CallTransactions.commitAndReply(store, call, _ -> createStatus()));
+        (_, call) -> {
+          // A deposed leader may report a running replacement, but no outcome that is outdated.
+          Replacement replacement = metadata.getReplacement();
+          if (replacement != null && !replacement.phase().isFinished()) {
+            call.reply(createStatus());
+          } else {
+            CallTransactions.commitAndReply(store, call, _ -> createStatus());
+          }
+        });
   }
 
   private VersionStatus createStatus() {
     Deployment deployment = TopologyLookup.requireDeployment(metadata);
-    Replacement replacement = metadata.getReplacement();
     return new VersionStatus(
         deployment,
         metadata.getVersions().versions(),
-        replacement == null
-            ? null
-            : new ReplacementStatus(
-                replacement.id(), replacement.phase(), replacement.cancelReason()),
+        ReplacementStatus.of(metadata.getReplacement()),
         activator.getLastEventTimes());
   }
 

@@ -1,5 +1,7 @@
 package io.sealflow.controller.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.seal.SealProgress;
 import io.sealflow.controller.store.Transaction;
@@ -64,10 +66,11 @@ public final class Truncator {
   private void advanceOffsets() {
     Topology topology = metadata.getTopology();
     List<ShardPlacement> placements = metadata.getActivePlacements();
-    // The next pipeline version starts at a barrier, which truncation must not pass.
+    Replacement replacement = metadata.getReplacement();
+    // Truncation must not pass the barrier that is being chosen.
     if (topology == null
         || isCommitting
-        || metadata.isSwitching()
+        || (replacement != null && replacement.phase() == Replacement.Phase.PAUSING)
         || (placements.isEmpty() && !metadata.getVersions().getActive().stages().isEmpty())) {
       return;
     }
@@ -180,12 +183,22 @@ public final class Truncator {
           group.kind() == LogGroup.Kind.SOURCE
               ? progress.getCommittedOffset(log)
               : committedEnds.getOrDefault(log, 0L);
-      offsets[index] = Math.max(previous.getOffset(index), limits.getOrDefault(log, committedEnd));
+      offsets[index] =
+          Math.max(
+              previous.getOffset(index),
+              Math.min(limits.getOrDefault(log, committedEnd), getBarrierLimit(log)));
       hasAdvanced |= offsets[index] > previous.getOffset(index);
     }
     if (hasAdvanced) {
       transaction.put(new Truncation(group, offsets));
     }
+  }
+
+  /** Returns the offset from which the version that is being activated will read {@code log}. */
+  private long getBarrierLimit(LogId log) {
+    return log.group().kind() == LogGroup.Kind.SOURCE && metadata.isSwitching()
+        ? requireNonNull(metadata.getReplacement()).barrier().getOffset(log)
+        : Long.MAX_VALUE;
   }
 
   private void trimSegments() {

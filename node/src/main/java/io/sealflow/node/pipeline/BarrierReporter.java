@@ -1,6 +1,5 @@
 package io.sealflow.node.pipeline;
 
-import io.sealflow.logclient.control.ControllerClient;
 import io.sealflow.protocol.control.BarrierStatus;
 import io.sealflow.protocol.control.ReplacementMessages.BarrierReport;
 import io.sealflow.protocol.control.ReplacementMessages.PausedCuts;
@@ -13,6 +12,7 @@ import io.sealflow.protocol.wire.RecordCodec;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,21 +37,19 @@ public final class BarrierReporter {
 
   private final NodeContext context;
   private final ClusterMetadata metadata;
-  private final ControllerClient controllers;
+  private final IntSupplier leaderId;
   private final Sources sources;
   private EventLoop.@Nullable Timer timer;
   private byte[] lastContent = {};
   private long sequence;
   private int unchangedPollCount;
 
+  /** {@code leaderId} returns a negative number while no leader is known. */
   public BarrierReporter(
-      NodeContext context,
-      ClusterMetadata metadata,
-      ControllerClient controllers,
-      Sources sources) {
+      NodeContext context, ClusterMetadata metadata, IntSupplier leaderId, Sources sources) {
     this.context = context;
     this.metadata = metadata;
-    this.controllers = controllers;
+    this.leaderId = leaderId;
     this.sources = sources;
     metadata.addListener(
         change -> {
@@ -74,12 +72,15 @@ public final class BarrierReporter {
       }
       return;
     }
+    if (leaderId.getAsInt() < 0) {
+      return;
+    }
     BarrierReport report = createReport(replacement);
     byte[] content = CODEC.encode(report);
     if (!Arrays.equals(content, lastContent) || ++unchangedPollCount >= POLLS_PER_REPETITION) {
       lastContent = content;
       unchangedPollCount = 0;
-      context.network().getPeer(controllers.getLeaderId()).send(report.withSequence(++sequence));
+      context.network().getPeer(leaderId.getAsInt()).send(report.withSequence(++sequence));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.sealflow.protocol.control;
 
+import io.sealflow.protocol.control.ReplacementMessages.ReplacementStatus;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.metadata.Deployment;
 import io.sealflow.protocol.metadata.NodeRecord;
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * The leader's view of the cluster.
  *
  * @param missingNodes the names of declared nodes that have never registered
+ * @param pipelineVersion the number of the active version; 0 before deployment
+ * @param replacement the latest one, finished or not
  * @param placements those of the active pipeline version
  * @param sources by source index; empty before deployment
  */
@@ -20,6 +23,8 @@ public record ClusterStatus(
     List<Node> nodes,
     List<String> missingNodes,
     @Nullable Deployment deployment,
+    int pipelineVersion,
+    @Nullable ReplacementStatus replacement,
     List<ShardPlacement> placements,
     List<SourceStatus> sources,
     long lastStep,

@@ -74,7 +74,14 @@ public final class ReplacementMessages implements MessageCatalog {
   }
 
   /** The progress of a {@link Replacement}. */
-  public record ReplacementStatus(long id, Replacement.Phase phase, String cancelReason) {}
+  public record ReplacementStatus(long id, Replacement.Phase phase, String cancelReason) {
+    public static @Nullable ReplacementStatus of(@Nullable Replacement replacement) {
+      return replacement == null
+          ? null
+          : new ReplacementStatus(
+              replacement.id(), replacement.phase(), replacement.cancelReason());
+    }
+  }
 
   /**
    * A node's part in the running replacement, sent to the leader whenever it changes.

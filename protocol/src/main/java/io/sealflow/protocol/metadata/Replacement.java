@@ -39,7 +39,7 @@ public record Replacement(
   public enum Phase {
     /** Nodes compile the new bundle while the active version runs. */
     COMPILING,
-    /** Steps, cuts and truncation pause, and shards report the source offsets where they pause. */
+    /** Steps and cuts pause, and shards report the source offsets where they pause. */
     PAUSING,
     /** Shards read the sources exactly to the barrier, and other stages' outputs to their ends. */
     DRAINING,

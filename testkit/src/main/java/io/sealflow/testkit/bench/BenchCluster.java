@@ -3,6 +3,7 @@ package io.sealflow.testkit.bench;
 import io.sealflow.client.AdminClient;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.engine.PipelineCompiler;
+import io.sealflow.model.load.PipelineFiles;
 import io.sealflow.node.LocalCluster;
 import io.sealflow.planner.Bundles;
 import io.sealflow.planner.plan.PlannerOptions;
@@ -45,11 +46,19 @@ public record BenchCluster(
 
   /** Deploys the workload's pipeline and waits until its shards are placed. */
   public Topology deployWorkload(Workload workload, Map<String, String> plannerOptions) {
+    return deployBundle(createBundle(workload, workload.getFiles(), plannerOptions));
+  }
+
+  static Bundle createBundle(
+      Workload workload, PipelineFiles files, Map<String, String> plannerOptions) {
     Map<String, String> options = new TreeMap<>(plannerOptions);
     if (workload.getSettings().kind() == WorkloadKind.PIVARA) {
       options.put(PlannerOptions.RECORD_ORDER, "true");
     }
-    Bundle bundle = Bundles.create(workload.getFiles(), List.of(), options);
+    return Bundles.create(files, List.of(), options);
+  }
+
+  Topology deployBundle(Bundle bundle) {
     Topology topology = new PipelineCompiler().compile(bundle).getTopology();
     try (SealflowClient client = connect()) {
       AdminClient admin = client.getAdminClient();

@@ -5,6 +5,7 @@ import io.sealflow.client.SinkBatch;
 import io.sealflow.planner.plan.PlannerOptions;
 import io.sealflow.protocol.batch.BatchCodec;
 import io.sealflow.protocol.id.LogPosition;
+import io.sealflow.protocol.topology.Sink;
 import io.sealflow.protocol.topology.Topology;
 import io.sealflow.testkit.history.HistoryChecker;
 import io.sealflow.testkit.history.HistoryFile;
@@ -24,6 +25,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +44,7 @@ public final class Benchmark {
   private final Map<String, String> plannerOptions;
   private final ClientSettings clientSettings;
   private final FaultPlan faultPlan;
+  private final @Nullable PivaraChange change;
 
   public Benchmark(
       Workload workload,
@@ -52,6 +55,7 @@ public final class Benchmark {
     this.plannerOptions = plannerOptions;
     this.clientSettings = clientSettings;
     this.faultPlan = faultPlan;
+    change = faultPlan.replacesPipeline() ? new PivaraChange(workload) : null;
   }
 
   /**
@@ -60,7 +64,12 @@ public final class Benchmark {
    */
   public PartialReport recordRun(BenchCluster cluster, Path historyFile)
       throws IOException, InterruptedException, ExecutionException {
-    Topology topology = cluster.deployWorkload(workload, plannerOptions);
+    Topology topology =
+        cluster.deployBundle(
+            BenchCluster.createBundle(
+                workload,
+                change == null ? workload.getFiles() : change.getFiles(false),
+                plannerOptions));
     try (HistoryFile history = new HistoryFile(historyFile);
         SealflowClient client = cluster.connect();
         LoadGenerator load = new LoadGenerator(clientSettings.batchInterval())) {
@@ -123,22 +132,30 @@ public final class Benchmark {
     // A run with faults reads the sinks twice, so it lets nothing be truncated.
     String subscription = faultPlan.hasFaults() ? null : SUBSCRIPTION;
     try (SinkReaders readers =
-        new SinkReaders(client, topology, subscription, createDeliveryRecorder(context))) {
+            new SinkReaders(client, topology, subscription, routeDeliveries(context));
+        ReplacementDriver replacements =
+            change == null
+                ? null
+                : new ReplacementDriver(client, context, change, plannerOptions)) {
       load.startSending(context);
       Future<ServerUsage> usage =
           executor.submit(new UsageMonitor(cluster, context)::measureServers);
       Future<Double> clientCores = executor.submit(() -> UsageMonitor.measureOwnCores(context));
       List<PartialReport.InjectedFault> faults =
-          faultPlan.hasFaults()
-              ? new FaultInjector(faultPlan, cluster, client.getAdminClient(), load, context)
-                  .injectFaults()
-              : List.of();
+          disturbRun(
+              faultPlan.hasFaults()
+                  ? new FaultInjector(faultPlan, cluster, client.getAdminClient(), load, context)
+                  : null,
+              replacements);
       List<HistoryRecord.Session> sessions = load.waitUntilSent();
       sessions.forEach(context.history());
       ServerUsage serverUsage = usage.get();
       LOGGER.info("The load has ended; waiting until the pipeline has processed its backlog");
       List<LogPosition> ends = waitUntilDrained(cluster, client, context);
       readers.readUntil(ends);
+      if (replacements != null) {
+        replacements.checkOutputs(ends);
+      }
       if (faultPlan.hasFaults()) {
         rereadSinks(client, topology, ends, context);
       }
@@ -157,6 +174,27 @@ public final class Benchmark {
     } finally {
       executor.shutdownNow();
     }
+  }
+
+  private static List<PartialReport.InjectedFault> disturbRun(
+      @Nullable FaultInjector faults, @Nullable ReplacementDriver replacements)
+      throws InterruptedException {
+    if (replacements != null) {
+      return replacements.runSwitches(faults);
+    }
+    return faults == null ? List.of() : faults.injectFaults();
+  }
+
+  /** The history holds only the sinks of the workload's own pipeline. */
+  private BiConsumer<String, SinkBatch> routeDeliveries(RunContext context) {
+    BiConsumer<String, SinkBatch> recorder = createDeliveryRecorder(context);
+    return (sink, batch) -> {
+      if (change != null && change.hasSink(sink)) {
+        change.addBatch(sink, batch);
+      } else {
+        recorder.accept(sink, batch);
+      }
+    };
   }
 
   /** Returns an action that times each delivered batch and adds it to the history. */
@@ -201,7 +239,7 @@ public final class Benchmark {
     }
   }
 
-  private static void rereadSinks(
+  private void rereadSinks(
       SealflowClient client, Topology topology, List<LogPosition> ends, RunContext context)
       throws InterruptedException, ExecutionException {
     BiConsumer<String, SinkBatch> action =
@@ -211,7 +249,12 @@ public final class Benchmark {
                 .accept(
                     new HistoryRecord.Reread(
                         sink, batch.getEntry(), BatchCodec.encode(batch.getRows())));
-    try (SinkReaders readers = new SinkReaders(client, topology, null, action)) {
+    List<String> sinks =
+        topology.sinks().stream()
+            .map(Sink::name)
+            .filter(sink -> change == null || !change.hasSink(sink))
+            .toList();
+    try (SinkReaders readers = new SinkReaders(client, sinks, null, action)) {
       readers.readUntil(ends);
     }
   }

@@ -89,6 +89,12 @@ final class FaultInjector {
     return injectedFaults;
   }
 
+  /** Injects one fault of the plan's first kind now, and returns it once its target is back. */
+  List<PartialReport.InjectedFault> injectOneFault() throws InterruptedException {
+    injectFault(plan.kinds().getFirst());
+    return injectedFaults;
+  }
+
   private void waitUntilCaughtUp(long nanos) throws InterruptedException {
     while (!context.recorder().hasCaughtUp(nanos)
         && context.clock().getNanos() < context.getSettings().getEndNanos()) {

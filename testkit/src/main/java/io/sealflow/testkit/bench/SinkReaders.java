@@ -5,6 +5,7 @@ import io.sealflow.client.SealflowClient;
 import io.sealflow.client.SinkBatch;
 import io.sealflow.client.SinkConsumer;
 import io.sealflow.protocol.id.LogPosition;
+import io.sealflow.protocol.topology.Sink;
 import io.sealflow.protocol.topology.Topology;
 import io.sealflow.transport.ClusterException;
 import java.time.Duration;
@@ -33,6 +34,15 @@ final class SinkReaders implements AutoCloseable {
   private final List<Future<?>> readers = new ArrayList<>();
   private volatile @Nullable List<LogPosition> ends;
 
+  /** Reads every sink of {@code topology}. */
+  SinkReaders(
+      SealflowClient client,
+      Topology topology,
+      @Nullable String subscription,
+      BiConsumer<String, SinkBatch> action) {
+    this(client, topology.sinks().stream().map(Sink::name).toList(), subscription, action);
+  }
+
   /**
    * Opens the consumers and starts to read.
    *
@@ -41,18 +51,15 @@ final class SinkReaders implements AutoCloseable {
    */
   SinkReaders(
       SealflowClient client,
-      Topology topology,
+      List<String> sinks,
       @Nullable String subscription,
       BiConsumer<String, SinkBatch> action) {
     Map<String, CompletableFuture<SinkConsumer>> consumers = new LinkedHashMap<>();
-    topology
-        .sinks()
-        .forEach(
-            sink ->
-                consumers.put(
-                    sink.name(),
-                    client.openConsumer(
-                        ConsumerOptions.of(sink.name()).withSubscription(subscription))));
+    sinks.forEach(
+        sink ->
+            consumers.put(
+                sink,
+                client.openConsumer(ConsumerOptions.of(sink).withSubscription(subscription))));
     consumers.values().forEach(CompletableFuture::join);
     consumers.forEach(
         (sink, consumer) ->

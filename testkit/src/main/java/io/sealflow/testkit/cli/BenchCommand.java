@@ -14,6 +14,7 @@ import io.sealflow.testkit.bench.FaultPlan;
 import io.sealflow.testkit.bench.NodeCounts;
 import io.sealflow.testkit.bench.PartialReport;
 import io.sealflow.testkit.workload.Workload;
+import io.sealflow.testkit.workload.WorkloadKind;
 import io.sealflow.transport.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -83,6 +84,12 @@ final class BenchCommand implements Callable<Integer> {
   private boolean sparesLeader;
 
   @Option(
+      names = "--replace",
+      description =
+          "Replace pivara under load: a new threshold and component, twice the shards, and back. A --fault hits the last switch.")
+  private boolean replacesPipeline;
+
+  @Option(
       names = "--history",
       paramLabel = "FILE",
       description = "Keep the history, for 'sealflow check'.")
@@ -126,6 +133,11 @@ final class BenchCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     Workload workload = loadOptions.createWorkload();
     FaultPlan faultPlan = createFaultPlan();
+    if (replacesPipeline
+        && (workload.getSettings().kind() != WorkloadKind.PIVARA || faultPlan.kinds().size() > 1)) {
+      throw new CommandException(
+          ExitStatus.USAGE, "--replace needs --workload pivara, and takes one --fault at most");
+    }
     BenchCluster given = clusterOptions.isSpecified() ? openCluster(clusterOptions) : null;
     NodeCounts defaults = NodeCounts.of(workload.getSettings());
     NodeCounts local =
@@ -182,6 +194,7 @@ final class BenchCommand implements Callable<Integer> {
         kinds,
         BenchLoadOptions.convertSeconds(outageSeconds),
         BenchLoadOptions.convertSeconds(recoverySeconds),
-        sparesLeader);
+        sparesLeader,
+        replacesPipeline);
   }
 }

@@ -50,6 +50,9 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--trace", description = "Log the faults and the nodes in virtual time.")
   private boolean isTracing;
 
+  @Option(names = "--replace", description = "Replace the pipeline throughout the faults.")
+  private boolean replaces;
+
   private PrimitiveIterator.OfLong seeds = LongStream.empty().iterator();
   private long passCount;
   private long failureCount;
@@ -100,7 +103,7 @@ final class SimulateCommand implements Callable<Integer> {
   private void runSeeds() {
     SeedRunner runner = new SeedRunner(isTracing);
     for (OptionalLong seed = takeSeed(); seed.isPresent(); seed = takeSeed()) {
-      recordResult(runner.runSeed(seed.getAsLong()));
+      recordResult(runner.runSeed(seed.getAsLong(), replaces));
     }
   }
 

@@ -2,7 +2,9 @@ package io.sealflow.testkit.simulation;
 
 import io.sealflow.controller.agent.NodeMessages;
 import io.sealflow.protocol.control.ShardStatus;
+import io.sealflow.protocol.id.GroupPosition;
 import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.metadata.Barrier;
 import io.sealflow.protocol.metadata.MetadataChange;
 import io.sealflow.protocol.metadata.PipelineVersion;
 import io.sealflow.protocol.metadata.Truncation;
@@ -29,6 +31,9 @@ final class TruncationMonitor {
 
   private int firstActiveStage;
 
+  /** The active version needs no input before this, and has no checkpoint of it. */
+  private Barrier start = Barrier.ORIGIN;
+
   void observeMessage(Message message) {
     if (message instanceof NodeMessages.ReportBatch batch) {
       for (NodeMessages.NodeReport report : batch.reports()) {
@@ -45,12 +50,18 @@ final class TruncationMonitor {
 
   void observeMetadata(MetadataChange change) {
     for (PipelineVersion version : change.getUpdated(PipelineVersion.class)) {
-      firstActiveStage = Math.max(firstActiveStage, version.stages().start());
+      if (version.stages().start() > firstActiveStage) {
+        firstActiveStage = version.stages().start();
+        start = version.start();
+      }
     }
     reports.keySet().removeIf(shard -> shard.stage() < firstActiveStage);
     for (Truncation truncation : change.getUpdated(Truncation.class)) {
       if (truncation.group().kind() == LogGroup.Kind.SOURCE
-          && Arrays.stream(truncation.offsets()).anyMatch(offset -> offset > 0)) {
+          && !start
+              .getPosition(truncation.group())
+              .hasReached(
+                  new GroupPosition(truncation.group(), truncation.offsets(), new long[0]))) {
         reports.forEach((shard, history) -> checkShard(shard, history, truncation));
       }
     }

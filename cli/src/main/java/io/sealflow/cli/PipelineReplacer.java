@@ -1,0 +1,65 @@
+package io.sealflow.cli;
+
+import io.sealflow.client.ReplacementClient;
+import io.sealflow.client.SealflowClient;
+import io.sealflow.node.pipeline.CheckedChange;
+import io.sealflow.planner.plan.PlannerOptions;
+import io.sealflow.protocol.control.ReplacementMessages.VersionStatus;
+import io.sealflow.protocol.metadata.PipelineVersion;
+import io.sealflow.protocol.topology.Bundle;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+
+/** Carries out {@code deploy --replace} on a cluster that has a pipeline. */
+final class PipelineReplacer {
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(10);
+
+  private final SealflowClient client;
+  private final ReplacementClient replacements;
+  private final ReplaceOptions options;
+  private final PrintWriter output;
+  private final VersionStatus status;
+  private final Bundle activeBundle;
+
+  PipelineReplacer(SealflowClient client, ReplaceOptions options, PrintWriter output) {
+    this.client = client;
+    this.options = options;
+    this.output = output;
+    replacements = new ReplacementClient(client);
+    status = replacements.getStatus().join();
+    activeBundle = client.getAdminClient().downloadBundle(status.deployment()).join();
+  }
+
+  int getActiveShardCount() {
+    return PlannerOptions.parse(activeBundle.options()).shardCount();
+  }
+
+  /** Prints the changes and, unless this is a dry run, switches to {@code bundle}. */
+  void replacePipeline(Bundle bundle) {
+    CheckedChange checked =
+        CheckedChange.check(status, activeBundle, bundle, options.getOverrides());
+    output.print(checked.description());
+    output.flush();
+    if (!checked.refusals().isEmpty()) {
+      throw new CommandException(
+          ExitStatus.INVALID_INPUT,
+          "the replacement is refused, and nothing was changed\n"
+              + String.join("\n", checked.refusals()));
+    }
+    if (options.isDryRun()) {
+      output.println("This was a dry run; nothing was changed.");
+      return;
+    }
+    long startNanos = System.nanoTime();
+    PipelineVersion version = replacements.replace(checked.change(), options.getTimeout()).join();
+    output.printf(
+        "Version %d of %s is active after seal step %d.%n",
+        version.number(), checked.change().topology().name(), version.start().step());
+    output.flush();
+    client.getAdminClient().waitUntilRestored(START_TIMEOUT).join();
+    output.printf(
+        "Its shards have restored their state, %d ms after the upload began.%n",
+        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+  }
+}

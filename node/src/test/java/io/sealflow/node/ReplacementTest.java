@@ -1,0 +1,326 @@
+package io.sealflow.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sealflow.api.FieldType;
+import io.sealflow.client.AdminClient;
+import io.sealflow.client.ConsumerOptions;
+import io.sealflow.client.Cursor;
+import io.sealflow.client.Producer;
+import io.sealflow.client.ProducerOptions;
+import io.sealflow.client.ReplacementClient;
+import io.sealflow.client.SealflowClient;
+import io.sealflow.client.SinkBatch;
+import io.sealflow.client.SinkConsumer;
+import io.sealflow.engine.PipelineCompiler;
+import io.sealflow.node.pipeline.CheckedChange;
+import io.sealflow.planner.Bundles;
+import io.sealflow.planner.plan.PlannerOptions;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.control.ReplacementMessages.BarrierReport;
+import io.sealflow.protocol.control.ReplacementMessages.VersionStatus;
+import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.id.LogPosition;
+import io.sealflow.protocol.metadata.PipelineVersion;
+import io.sealflow.protocol.topology.Bundle;
+import io.sealflow.simulator.SimulatedNode;
+import io.sealflow.simulator.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Directed cases of a replacement; {@code ReplacementSimulationTest} adds random faults. */
+class ReplacementTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(90);
+  private static final long MINUTE = 60_000;
+  private static final String PIPELINE =
+      """
+      pipeline: changing
+      sources:
+        events:
+          fields: {event_time: timestamp, key: int64, amount: int64}
+          derived:
+            second: window(event_time, '1s')
+            minute: window(event_time, '1m')
+          seal: [second]
+          producers: 1
+          session_timeout: never
+      components:
+        totals: {type: aggregate, input: events, by: [key, minute], compute: {amount: sum(amount)}}
+        holds:
+          type: threshold
+          input: events
+          by: [key, minute]
+          order_by: [event_time]
+          when: sum(amount) >= 100
+          select: {amount: sum(amount)}
+      sinks: [totals, holds]
+      """;
+  private static final String ADDED =
+      PIPELINE.replace(
+          "sinks: [",
+          "  added: {type: aggregate, input: events, by: [minute], compute: {amount: sum(amount)}}\nsinks: [added, ");
+
+  private final Simulation simulation = new Simulation(1);
+  private final AssembledCluster cluster =
+      new AssembledCluster(simulation, ClusterLayout.DEFAULT.createNodes());
+  private final SealflowClient client = connect();
+  private final AdminClient admin = client.getAdminClient();
+  private final ReplacementClient replacements = new ReplacementClient(client);
+  private final Producer producer = deployPipeline();
+
+  @Test
+  void openWindowsContinueUnderAnotherThresholdAndShardCount() {
+    for (long key = 0; key < 8; key++) {
+      send(0, key, 30);
+    }
+    replace(PIPELINE.replace(">= 100", ">= 50"), 3);
+    send(1000, 0, 10);
+    send(1000, 1, 25);
+    replace(PIPELINE.replace(">= 100", ">= 50"), 2);
+    waitFor(producer.seal(MINUTE));
+
+    assertThat(readAmounts(ConsumerOptions.of("totals")))
+        .containsExactlyInAnyOrder(40L, 55L, 30L, 30L, 30L, 30L, 30L, 30L);
+    assertThat(readAmounts(ConsumerOptions.of("holds"))).containsExactly(55L);
+  }
+
+  @Test
+  void addedComponentSkipsEveryWindowWithAnEarlierEventAlsoAfterRestarts() {
+    send(0, 0, 1);
+    send(MINUTE + 5000, 0, 2);
+    send(1000, 0, 4);
+    simulation.runFor(Duration.ofSeconds(20));
+    simulation.getNodes().forEach(SimulatedNode::losePower);
+    simulation.getNodes().forEach(SimulatedNode::restart);
+    waitFor(admin.waitUntilDrained(TIMEOUT));
+    assertThat(check(ADDED, 1).description()).contains("minute = 1970-01-01T00:02:00Z");
+
+    replace(ADDED, 1);
+    send(MINUTE, 0, 8);
+    replace(ADDED, 2);
+    send(MINUTE, 0, 16);
+    send(2 * MINUTE, 0, 32);
+    waitFor(producer.sealAll());
+
+    assertThat(readAmounts(ConsumerOptions.of("added"))).containsExactly(32L);
+    assertThat(readAmounts(ConsumerOptions.of("totals"))).containsExactly(5L, 26L, 32L);
+  }
+
+  @Test
+  void cursorsAndSubscriptionsFinishEarlierVersionsFirstAndThenFreeThem() {
+    ConsumerOptions subscribed = ConsumerOptions.of("totals").withSubscription("reader");
+    sendMinute(0);
+    Cursor cursor;
+    try (SinkConsumer consumer = waitFor(client.openConsumer(subscribed))) {
+      assertThat(readRecords(consumer)).hasSize(1);
+      cursor = Cursor.parse(consumer.getCursor().toString());
+      waitFor(consumer.commit(cursor));
+    }
+    for (int minute = 1; minute <= 3; minute++) {
+      sendMinute(minute);
+      replace(PIPELINE, 5 - minute);
+    }
+    sendMinute(4);
+    simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(readAmounts(ConsumerOptions.of("totals").withCursor(cursor)))
+        .containsExactly(1L, 2L, 3L, 4L);
+    try (SinkConsumer consumer = waitFor(client.openConsumer(subscribed))) {
+      assertThat(readRecords(consumer)).hasSize(4);
+      waitFor(consumer.commit(consumer.getCursor()));
+      assertThatThrownBy(() -> waitFor(consumer.commit(cursor))).hasMessageContaining("move back");
+    }
+    simulation.runUntil(
+        () ->
+            client
+                .getMetadata()
+                .getShardPlacements()
+                .equals(client.getMetadata().getActivePlacements()),
+        TIMEOUT);
+    sendMinute(5);
+    assertThat(readAmounts(ConsumerOptions.of("totals"))).containsExactly(5L);
+    assertThatThrownBy(() -> readAmounts(ConsumerOptions.of("totals").withCursor(cursor)))
+        .hasMessageContaining("CURSOR_EXPIRED");
+  }
+
+  @Test
+  void unreadOutputOfAnEarlierVersionSurvivesTheLossOfEachWorkersDisk() {
+    sendMinute(1);
+    replace(PIPELINE.replace("sinks: [totals, ", "sinks: ["), 2);
+    for (SimulatedNode node : simulation.getNodes()) {
+      if (node.getSpec().roles().contains(NodeRole.WORKER)) {
+        simulation.runFor(Duration.ofSeconds(15));
+        node.getDisk().wipe();
+        node.restart();
+      }
+    }
+
+    assertThat(readAmounts(ConsumerOptions.of("totals"))).containsExactly(1L);
+  }
+
+  @Test
+  void sourceGainsAnOptionalFieldWhileItsProducerContinues() {
+    send(0, 0, 1);
+    replace(
+        PIPELINE
+            .replace("key: int64,", "note: {type: string, optional: true}, key: int64,")
+            .replace("sinks: [", "sinks: [events, "),
+        2);
+    send(0, 0, 2);
+    Producer successor = waitFor(connect().openProducer(ProducerOptions.of("events", "0")));
+    assertThat(successor.getSchema().getNames())
+        .containsExactly("event_time", "key", "amount", "note");
+    waitFor(successor.send(1, List.of(0L, 0L, 2L)));
+    waitFor(successor.send(List.of(0L, 0L, 4L, "text")));
+    waitFor(successor.send(List.of(0L, 0L, 8L)));
+    waitFor(successor.seal(MINUTE));
+
+    assertThat(readAmounts(ConsumerOptions.of("totals"))).containsExactly(15L);
+    assertThat(readRecords(waitFor(client.openConsumer(ConsumerOptions.of("events")))))
+        .extracting(record -> record.get("amount") + " " + record.get("note"))
+        .containsExactlyInAnyOrder("2 null", "4 text", "8 null");
+  }
+
+  @Test
+  void sourceIsAddedBeforeTheExistingOne() {
+    send(0, 0, 1);
+    replace(
+        PIPELINE
+            .replace("sources:\n", "sources:\n  refunds: {fields: {amount: int64}, producers: 1}\n")
+            .replace("sinks: [", "sinks: [refunds, "),
+        1);
+    send(0, 0, 2);
+    waitFor(waitFor(client.openProducer(ProducerOptions.of("refunds", "0"))).send(List.of(7L)));
+    waitFor(producer.seal(MINUTE));
+
+    assertThat(readAmounts(ConsumerOptions.of("totals"))).containsExactly(3L);
+    assertThat(readAmounts(ConsumerOptions.of("refunds"))).containsExactly(7L);
+    assertThatThrownBy(() -> replace(PIPELINE, 1)).hasMessageContaining("has an open session");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "amount: int64}|amount: int64, code: int64}|is not optional",
+        "amount: int64}|amount: {type: int64, min: 0}}|narrower min or max",
+        "seal: [second]|seal: [key, second]|its seal changes"
+      })
+  void sourceChangeThatSavedEventsCouldViolateIsRefused(
+      String before, String after, String reason) {
+    CheckedChange checked = check(PIPELINE.replace(before, after), 1);
+
+    assertThat(checked.refusals()).anyMatch(refusal -> refusal.contains(reason));
+    assertThatThrownBy(() -> waitFor(replacements.replace(checked.change(), TIMEOUT)))
+        .hasMessageContaining(reason);
+  }
+
+  @Test
+  void switchIsCancelledAtItsTimeoutWhileIngestContinues() {
+    send(0, 0, 1);
+    waitFor(admin.waitUntilDrained(TIMEOUT));
+    simulation
+        .getNetwork()
+        .setFilter(
+            (_, _, message) ->
+                !(message instanceof BarrierReport report && !report.shards().isEmpty()));
+    CompletableFuture<PipelineVersion> attempt =
+        replacements.replace(check(PIPELINE, 2).change(), Duration.ofSeconds(5));
+    simulation.runFor(Duration.ofSeconds(2));
+    send(0, 0, 2);
+    waitFor(producer.seal(MINUTE));
+    assertThat(attempt).isNotDone();
+    assertThatThrownBy(() -> replace(PIPELINE, 3)).hasMessageContaining("still running");
+
+    assertThatThrownBy(() -> waitFor(attempt))
+        .hasMessageContainingAll("cancelled", "did not pause", "5000 ms");
+    assertThat(readAmounts(ConsumerOptions.of("totals"))).containsExactly(3L);
+    assertThat(waitFor(replacements.getStatus()).versions()).hasSize(1);
+  }
+
+  @Test
+  void changeThatWasCheckedAgainstAnEarlierVersionIsRefused() {
+    CheckedChange outdated = check(ADDED, 1);
+    replace(PIPELINE, 2);
+
+    assertThatThrownBy(() -> waitFor(replacements.replace(outdated.change(), TIMEOUT)))
+        .hasMessageContaining("checked against version 1");
+  }
+
+  private Producer deployPipeline() {
+    Bundle bundle = Bundles.create(PIPELINE, Map.of());
+    waitFor(admin.deploy(bundle, new PipelineCompiler().compile(bundle).getTopology()));
+    return waitFor(connect().openProducer(ProducerOptions.of("events", "0").withTimeout(TIMEOUT)));
+  }
+
+  private CheckedChange check(String text, int shardCount) {
+    VersionStatus status = waitFor(replacements.getStatus());
+    return CheckedChange.check(
+        status,
+        waitFor(admin.downloadBundle(status.deployment())),
+        Bundles.create(text, Map.of(PlannerOptions.SHARDS, String.valueOf(shardCount))),
+        CheckedChange.Overrides.NONE);
+  }
+
+  private void replace(String text, int shardCount) {
+    CheckedChange checked = check(text, shardCount);
+    assertThat(checked.refusals()).isEmpty();
+    waitFor(replacements.replace(checked.change(), TIMEOUT));
+    waitFor(admin.waitUntilRestored(TIMEOUT));
+  }
+
+  private void send(long eventTime, long key, long amount) {
+    waitFor(
+        producer.sendBatch(
+            Batch.of(
+                1,
+                Column.of(FieldType.TIMESTAMP, new long[] {eventTime}),
+                Column.of(FieldType.INT64, new long[] {key}),
+                Column.of(FieldType.INT64, new long[] {amount}))));
+  }
+
+  /** Sends one event whose amount is {@code minute}, and waits for its total. */
+  private void sendMinute(long minute) {
+    send(minute * MINUTE, minute, minute);
+    waitFor(producer.seal((minute + 1) * MINUTE));
+    waitFor(admin.waitUntilDrained(TIMEOUT));
+  }
+
+  private List<Object> readAmounts(ConsumerOptions options) {
+    try (SinkConsumer consumer = waitFor(client.openConsumer(options))) {
+      return readRecords(consumer).stream().map(record -> record.get("amount")).toList();
+    }
+  }
+
+  private List<Map<String, @Nullable Object>> readRecords(SinkConsumer consumer) {
+    List<LogPosition> ends = waitFor(admin.waitUntilDrained(TIMEOUT));
+    List<Map<String, @Nullable Object>> records = new ArrayList<>();
+    simulation.runUntil(
+        () -> {
+          SinkBatch batch = HourlyTotalsJob.pollBatch(consumer);
+          for (int row = 0; batch != null && row < batch.getRowCount(); row++) {
+            records.add(batch.getRecord(row));
+          }
+          return consumer.hasReached(ends);
+        },
+        TIMEOUT);
+    return records;
+  }
+
+  private SealflowClient connect() {
+    return cluster.connect(simulation.addClient());
+  }
+
+  private <T> T waitFor(CompletableFuture<T> future) {
+    return simulation.runUntilDone(future, TIMEOUT);
+  }
+}
