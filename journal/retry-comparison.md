@@ -20,3 +20,13 @@ would be a false conflict. A crash can commit events and lose their digests; the
 
 The comparison also closed a hole in the Kafka import. Leader epochs detect a truncation below the committed offset, but
 not one between that offset and the last saved record, whose replacements were dropped as retries.
+
+## Cost
+
+In a one-thread loop over batches of 167 events with ten fields and 120 producers, on a busy machine, the digests took 20 to 39 ns an
+event in the client, about as much as encoding the batch (27 to 41 ns). Hashing was half of it, and collecting the points the other half.
+One multiplication for each value instead of two changed nothing (29 to 31 ns against 29 to 37), and was dropped. Servers hash nothing.
+
+The first version kept 2,048 exact points and ranges of a 32nd, about 12 KB for a producer. The metadata holds that state for every closed or
+rolled log and sends it to every node, so both were halved. For the same reason a session that never flushes logs only its first 16 points,
+and not all of them every few seconds.

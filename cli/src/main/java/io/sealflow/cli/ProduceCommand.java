@@ -196,7 +196,7 @@ final class ProduceCommand implements Callable<Integer> {
     InputSender sender = new InputSender(rejections, spec.commandLine().getErr());
     RepeatableSender repeatable = new RepeatableSender(producer, input, getMaxLatenessMillis());
     RecordSender.BatchSender target =
-        input.fingerprint() == null ? producer::sendBatch : repeatable;
+        input.fingerprint() == null ? producer::sendParsedBatch : repeatable;
     long sequence = input.firstSequence();
     if (files.isEmpty()) {
       sender.sendInput("standard input", System.in, producer, target, sequence);

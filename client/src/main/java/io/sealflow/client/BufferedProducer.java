@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The callers' side of a {@link ProducerSession}. */
@@ -67,18 +68,21 @@ final class BufferedProducer implements Producer {
 
   @Override
   public CompletableFuture<SendResult> sendBatch(Batch batch) {
-    return buffer.addBatch(
-        RequestBuffer.NEXT_SEQUENCE, null, EventShapes.appendNulls(getSchema(), batch));
+    return sendConsecutively(RequestBuffer.NEXT_SEQUENCE, batch);
   }
 
   @Override
   public CompletableFuture<SendResult> sendBatch(long firstSequence, Batch batch) {
-    return buffer.addBatch(
-        checkSequence(firstSequence), null, EventShapes.appendNulls(getSchema(), batch));
+    return sendConsecutively(checkSequence(firstSequence), batch);
   }
 
   @Override
   public CompletableFuture<SendResult> sendBatch(long[] sequences, Batch batch) {
+    return sendIfMillis(batch, () -> sendParsedBatch(sequences, batch));
+  }
+
+  @Override
+  public CompletableFuture<SendResult> sendParsedBatch(long[] sequences, Batch batch) {
     if (sequences.length < batch.rowCount()) {
       throw new IllegalArgumentException(
           sequences.length + " sequence numbers for " + batch.rowCount() + " rows");
@@ -143,6 +147,21 @@ final class BufferedProducer implements Producer {
     } else if (!buffer.isClosed()) {
       loop.execute(end);
     }
+  }
+
+  private CompletableFuture<SendResult> sendConsecutively(long firstSequence, Batch batch) {
+    return sendIfMillis(
+        batch,
+        () -> buffer.addBatch(firstSequence, null, EventShapes.appendNulls(getSchema(), batch)));
+  }
+
+  private CompletableFuture<SendResult> sendIfMillis(
+      Batch batch, Supplier<CompletableFuture<SendResult>> send) {
+    String violation = EventShapes.findOtherUnit(source, batch);
+    return violation == null
+        ? send.get()
+        : CompletableFuture.failedFuture(
+            new ProducerException(ProducerException.Code.INVALID_EVENT, violation));
   }
 
   private SealSpec checkSeal(long beforeMillis) {

@@ -9,7 +9,7 @@ final class DigestRecorder {
   private static final int INITIAL_CAPACITY = 16;
 
   /** Ranges are merged from this capacity on. */
-  private static final int MERGE_CAPACITY = 2 * EventDigests.MAX_EXACT_COUNT;
+  private static final int MERGE_CAPACITY = 4 * EventDigests.MAX_EXACT_COUNT;
 
   private long[] sequences = new long[INITIAL_CAPACITY];
   private long[] sums = new long[INITIAL_CAPACITY];
@@ -39,15 +39,18 @@ final class DigestRecorder {
     addPoint(sequence);
   }
 
-  boolean isEmpty() {
-    return count == 0;
+  int size() {
+    return count;
   }
 
-  /** Returns the points since the last call. */
-  EventDigests takePoints() {
+  /** Removes and returns the first {@code maxCount} points. */
+  EventDigests takePoints(int maxCount) {
+    int takenCount = Math.min(count, maxCount);
     EventDigests points =
-        new EventDigests(Arrays.copyOf(sequences, count), Arrays.copyOf(sums, count));
-    count = 0;
+        new EventDigests(Arrays.copyOf(sequences, takenCount), Arrays.copyOf(sums, takenCount));
+    count -= takenCount;
+    System.arraycopy(sequences, takenCount, sequences, 0, count);
+    System.arraycopy(sums, takenCount, sums, 0, count);
     return EventDigests.EMPTY.append(points);
   }
 

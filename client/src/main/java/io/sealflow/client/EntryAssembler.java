@@ -8,6 +8,7 @@ import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.batch.BatchCodec;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.log.EventDigests;
 import io.sealflow.protocol.log.EventRules;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.log.ProducerState;
@@ -96,9 +97,13 @@ final class EntryAssembler {
 
   /** Appends the digests of the events so far, so that later sessions can compare retries. */
   void addDigests() {
-    finishEntry();
-    if (!digests.isEmpty()) {
-      appendEntry(new LogEntry.Digests(digests.takePoints()));
+    appendDigests(Integer.MAX_VALUE);
+  }
+
+  /** Appends those of the producer's first events, in case that it crashes without a flush. */
+  void addLeadingDigests() {
+    if (state.digests().size() == 0 && digests.size() >= EventDigests.LEADING_COUNT) {
+      appendDigests(EventDigests.LEADING_COUNT);
     }
   }
 
@@ -126,6 +131,13 @@ final class EntryAssembler {
     long[] array = new long[sequences.size()];
     Arrays.setAll(array, sequences::get);
     return array;
+  }
+
+  private void appendDigests(int maxCount) {
+    finishEntry();
+    if (digests.size() > 0) {
+      appendEntry(new LogEntry.Digests(digests.takePoints(maxCount)));
+    }
   }
 
   private void appendEntry(LogEntry entry) {

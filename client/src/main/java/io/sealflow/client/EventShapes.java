@@ -7,6 +7,7 @@ import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchSizes;
 import io.sealflow.protocol.batch.CanonicalValues;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.batch.TimestampFormat;
 import io.sealflow.protocol.log.EventRules;
 import io.sealflow.protocol.topology.Source;
 import java.time.Instant;
@@ -84,6 +85,37 @@ final class EventShapes {
       }
     }
     return converted;
+  }
+
+  /** Describes a timestamp column whose values all look like another unit, or returns null. */
+  static @Nullable String findOtherUnit(Source source, Batch batch) {
+    for (int index = 0; index < Math.min(source.schema().size(), batch.columns().size()); index++) {
+      Column column = batch.getColumn(index);
+      TimestampFormat.Unit unit =
+          column.type() == FieldType.TIMESTAMP
+                  && source.getTimestampFormat(index).unit() != TimestampFormat.Unit.MS
+              ? findCommonUnit(column, batch.rowCount())
+              : null;
+      if (unit != null) {
+        return "the column of field '%s' looks like epoch %s, but a batch holds milliseconds; convert it, or declare 'unit: ms'"
+            .formatted(source.schema().getField(index).name(), unit.getDescription());
+      }
+    }
+    return null;
+  }
+
+  private static TimestampFormat.@Nullable Unit findCommonUnit(Column column, int rowCount) {
+    boolean[] nulls = column.nulls();
+    TimestampFormat.Unit unit = null;
+    for (int row = 0; row < Math.min(rowCount, column.values().length); row++) {
+      if (nulls == null || row >= nulls.length || !nulls[row]) {
+        unit = TimestampFormat.findOtherUnit(column.values()[row]);
+        if (unit == null) {
+          return null;
+        }
+      }
+    }
+    return unit;
   }
 
   /** Returns {@code batch} with one representation of each float64 value. */

@@ -62,6 +62,12 @@ public interface Producer extends AutoCloseable {
   /** Sends rows with one strictly ascending sequence number each. */
   CompletableFuture<SendResult> sendBatch(long[] sequences, Batch batch);
 
+  /**
+   * As {@link #sendBatch(long[], Batch)}, for timestamps that have been parsed and are known to be
+   * milliseconds. The other methods refuse a column whose values all look like another unit.
+   */
+  CompletableFuture<SendResult> sendParsedBatch(long[] sequences, Batch batch);
+
   /** Promises that no later event has a time below {@code beforeMillis}, rounded down. */
   CompletableFuture<Void> seal(long beforeMillis);
 

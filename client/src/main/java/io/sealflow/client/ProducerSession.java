@@ -140,6 +140,9 @@ final class ProducerSession {
     if (waitingRequests.peek() instanceof SealRequest) {
       appendRequests();
     }
+    if (!ended) {
+      assembler.addLeadingDigests();
+    }
     SealSpec seal = source.seal();
     if (seal == null || !seal.isTimed()) {
       return;

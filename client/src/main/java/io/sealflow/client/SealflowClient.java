@@ -110,6 +110,9 @@ public final class SealflowClient implements AutoCloseable {
       network.connectToAny(nodeIds, CONNECT_TIMEOUT).join();
     } catch (CompletionException exception) {
       client.close();
+      if (client.refusal.isDone()) {
+        throw new ClusterException(client.refusal.join(), exception);
+      }
       throw (ClusterException) Objects.requireNonNull(exception.getCause());
     }
     return client;

@@ -42,7 +42,7 @@ public final class RecordSender implements Consumer<ParsedRows> {
   private long duplicateCount;
 
   public RecordSender(Producer producer, long firstSequence, RejectionListener listener) {
-    this(producer, producer::sendBatch, firstSequence, listener);
+    this(producer, producer::sendParsedBatch, firstSequence, listener);
   }
 
   /** Sends through {@code sender}, which passes the rows on to {@code producer}. */

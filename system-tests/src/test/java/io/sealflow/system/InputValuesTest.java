@@ -8,6 +8,7 @@ import io.sealflow.client.Producer;
 import io.sealflow.node.ClusterLayout;
 import io.sealflow.node.LocalCluster;
 import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.system.GatewayClient.Reply;
@@ -100,6 +101,10 @@ class InputValuesTest {
     try (Producer producer = pipeline.openProducers("times", 1).getFirst()) {
       producer.send(Arrays.asList(TIME_SECONDS, null)).join();
       assertThatThrownBy(() -> producer.send(List.of(TIME_SECONDS, TIME_SECONDS)).join())
+          .hasMessageContaining("epoch seconds");
+      Batch seconds =
+          new BatchBuilder(producer.getSchema()).addRow(Arrays.asList(TIME_SECONDS, null)).build();
+      assertThatThrownBy(() -> producer.sendBatch(seconds).join())
           .hasMessageContaining("epoch seconds");
     }
 

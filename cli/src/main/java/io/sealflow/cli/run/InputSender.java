@@ -56,7 +56,7 @@ public final class InputSender {
         name,
         new FileInputStream(file.toFile()),
         source,
-        producer.thenApply(opened -> createSender(name, opened, opened::sendBatch, 0)),
+        producer.thenApply(opened -> createSender(name, opened, opened::sendParsedBatch, 0)),
         readAheadCount);
   }
 

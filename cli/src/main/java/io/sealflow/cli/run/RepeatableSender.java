@@ -70,7 +70,7 @@ public final class RepeatableSender implements RecordSender.BatchSender {
     observeTimes(batch);
     long baseTime = maxTimeBeforeBlock;
     return producer
-        .sendBatch(sequences, batch)
+        .sendParsedBatch(sequences, batch)
         .thenApply(result -> resolveOutcomes(result, batch, baseTime));
   }
 

@@ -35,23 +35,25 @@ public record TimestampFormat(@Nullable Unit unit, @Nullable String timeZone) {
       this.countPerSecond = countPerSecond;
     }
 
-    public long getCountPerSecond() {
-      return countPerSecond;
+    public String getDescription() {
+      return description;
     }
 
-    private void refusePlausibleTime(long number) {
-      long seconds = number / countPerSecond;
-      if (seconds >= MIN_PLAUSIBLE_SECONDS && seconds <= MAX_PLAUSIBLE_SECONDS) {
-        throw new IllegalArgumentException(
-            "%d looks like epoch %s (%s), and is %s as milliseconds; declare the field with 'unit: %s' or 'unit: ms'"
-                .formatted(
-                    number,
-                    description,
-                    Instant.ofEpochSecond(seconds),
-                    Instant.ofEpochMilli(number),
-                    name().toLowerCase(Locale.ROOT)));
-      }
+    private boolean isPlausible(long number) {
+      return number >= MIN_PLAUSIBLE_SECONDS * countPerSecond
+          && number <= MAX_PLAUSIBLE_SECONDS * countPerSecond;
     }
+  }
+
+  /** Returns the unit other than milliseconds in which {@code number} is a likely time, or null. */
+  public static @Nullable Unit findOtherUnit(long number) {
+    if (Unit.S.isPlausible(number)) {
+      return Unit.S;
+    }
+    if (Unit.US.isPlausible(number)) {
+      return Unit.US;
+    }
+    return Unit.NS.isPlausible(number) ? Unit.NS : null;
   }
 
   /**
@@ -61,9 +63,17 @@ public record TimestampFormat(@Nullable Unit unit, @Nullable String timeZone) {
    */
   public long convertToMillis(long number) {
     if (unit == null) {
-      Unit.S.refusePlausibleTime(number);
-      Unit.US.refusePlausibleTime(number);
-      Unit.NS.refusePlausibleTime(number);
+      Unit other = findOtherUnit(number);
+      if (other != null) {
+        throw new IllegalArgumentException(
+            "%d looks like epoch %s (%s), and is %s as milliseconds; declare the field with 'unit: %s' or 'unit: ms'"
+                .formatted(
+                    number,
+                    other.description,
+                    Instant.ofEpochSecond(number / other.countPerSecond),
+                    Instant.ofEpochMilli(number),
+                    other.name().toLowerCase(Locale.ROOT)));
+      }
       return number;
     }
     if (unit != Unit.S) {

@@ -7,6 +7,7 @@ import io.sealflow.client.ProducerException.Code;
 import io.sealflow.client.SendResult;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
+import io.sealflow.simulator.SimulatedClient;
 import io.sealflow.simulator.SimulatedNode;
 import java.util.List;
 import java.util.Random;
@@ -53,7 +54,7 @@ class RetryComparisonTest {
       assertThat(findConflicts(successor, start, end, id -> false)).isEmpty();
       assertThat(findConflicts(successor, 0, count, id -> id == start))
           .contains((long) start)
-          .hasSizeLessThan(count / 32);
+          .hasSizeLessThan(count / 16);
     }
     assertThat(findConflicts(successor, 0, 3, id -> true)).hasSize(3);
     assertThat(findConflicts(successor, 20_000, 25_000, id -> true)).hasSize(5_000);
@@ -70,6 +71,18 @@ class RetryComparisonTest {
 
     assertThat(findConflicts(successor, 0, 30, id -> false)).isEmpty();
     assertThat(findConflicts(successor, 0, 30, id -> id == 25)).containsExactly(25L);
+  }
+
+  @Test
+  void refusesASuccessorThatNumbersFromTheStartAfterACrashWithoutAFlush() {
+    SimulatedClient process = cluster.simulation.addClient();
+    cluster.await(cluster.openProducer(process).sendBatch(0, createBatch(0, 500, id -> false)));
+    cluster.runFor(300);
+    process.crash();
+    Producer successor = cluster.openProducer();
+
+    assertThat(findConflicts(successor, 0, 500, id -> false)).isEmpty();
+    assertThat(findConflicts(successor, 0, 500, id -> true)).hasSize(500);
   }
 
   private List<Long> findConflicts(Producer producer, int start, int end, IntPredicate isChanged) {

@@ -17,13 +17,14 @@ import java.util.Arrays;
 public record EventDigests(long[] sequences, long[] sums) {
   public static final EventDigests EMPTY = new EventDigests(new long[0], new long[0]);
 
-  /** Up to this many points are all kept. */
-  public static final int MAX_EXACT_COUNT = 2048;
+  /** Up to this many points are all kept. The metadata holds them for each closed log. */
+  public static final int MAX_EXACT_COUNT = 1024;
 
   /** A merged range is at least this many times shorter than its distance from the nearer end. */
-  private static final int DISTANCE_PER_LENGTH = 32;
+  private static final int DISTANCE_PER_LENGTH = 16;
 
-  private static final int RETIRED_COUNT = 16;
+  /** The first points, which a producer that numbers from the start again hits. */
+  public static final int LEADING_COUNT = 16;
 
   public EventDigests {
     if (sequences.length != sums.length) {
@@ -67,9 +68,9 @@ public record EventDigests(long[] sequences, long[] sums) {
         Arrays.copyOf(allSequences, keptCount), Arrays.copyOf(allSums, keptCount));
   }
 
-  /** Returns only the first few ranges, which a producer that numbers from the start again hits. */
+  /** Returns only the leading points. */
   EventDigests truncate() {
-    int count = Math.min(size(), RETIRED_COUNT);
+    int count = Math.min(size(), LEADING_COUNT);
     return new EventDigests(Arrays.copyOf(sequences, count), Arrays.copyOf(sums, count));
   }
 
