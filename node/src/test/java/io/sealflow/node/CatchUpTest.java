@@ -167,6 +167,25 @@ class CatchUpTest {
     assertCurrent();
   }
 
+  @Test
+  void workerThatIsTooSlowForGoodStaysSecondsBehind() {
+    startJob(Job.ALL_MODES);
+    SimulatedNode slowWorker = getNodes(NodeRole.WORKER).getFirst();
+    slowWorker.setCpuSpeed(0.2);
+
+    double maxLag = 0;
+    for (int second = 0; second < 40; second++) {
+      runLoad(CAPACITY / 2, 1);
+      maxLag = Math.max(maxLag, slowWorker.getMetric("sealflow_shard_lag_steps"));
+      assertThat(sentCount - getDeliveredCount()).isLessThan(3L * CAPACITY / 2);
+    }
+
+    // The sum of three stages, with one step a second.
+    assertThat(maxLag).isLessThan(45);
+    assertThat(slowWorker.getMetric("sealflow_shard_checkpoint_downloads_total")).isPositive();
+    assertEvaluationCountBelow(2);
+  }
+
   private void startJob(Job job) {
     CompiledPipeline.Compiler compiler = new PipelineCompiler();
     SealflowClient client =

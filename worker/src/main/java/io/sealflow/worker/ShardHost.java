@@ -156,6 +156,12 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     }
     if (hold != null) {
       advanceHold(hold, running);
+    } else if (transfer.isReplaySuspended() && !context.metadata().isSwitching()) {
+      if (!replica.hasInputLimit()) {
+        replica.setInputLimit(replica.getFrontier());
+      }
+    } else if (replica.hasInputLimit()) {
+      releaseInput(running);
     }
     onReady();
   }
@@ -168,9 +174,14 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
       }
     } else if (current.hasCheckpoint() || current.hasTimedOut()) {
       hold = null;
-      running.replica().setInputLimit(null);
-      running.barrier().onReplacementChange();
+      releaseInput(running);
     }
+  }
+
+  /** The barrier's limits share the feeds' limit with the one that is lifted. */
+  private static void releaseInput(Running running) {
+    running.replica().setInputLimit(null);
+    running.barrier().onReplacementChange();
   }
 
   @Override
@@ -367,6 +378,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     }
     state = new Loading();
     hold = null;
+    transfer.resetLag();
   }
 
   private void runGuarded(Runnable action) {

@@ -186,6 +186,15 @@ final class ShardReplica implements BarrierParticipant.Target {
     return outputs.stream().allMatch(OutputLog::isComplete);
   }
 
+  /** Returns whether a server of an unordered input has had a backlog for a while. */
+  boolean isLagging() {
+    return driver.isLagging();
+  }
+
+  boolean hasInputLimit() {
+    return inputLimit != null;
+  }
+
   boolean isRecomputing() {
     return outputs.stream().anyMatch(OutputLog::isRecomputing);
   }

@@ -156,6 +156,7 @@ final class ShardReport {
     values.put("restoring", state instanceof Running || state instanceof Stopped ? 0 : 1);
     values.put("background", task.isBackground() ? 1 : 0);
     values.put("state_memory_full", isOutOfStateMemory ? 1 : 0);
+    values.put("suspended", replica != null && replica.hasInputLimit() ? 1 : 0);
     values.put("mismatch", replica != null && replica.hasUnresolvedMismatch() ? 1 : 0);
     values.put("checkpoint_downloads_total", downloadCount);
     values.put("checkpoint_pause_seconds", (double) getCheckpointNanos() / 1e9);

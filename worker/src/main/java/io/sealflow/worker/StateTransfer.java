@@ -13,7 +13,10 @@ import io.sealflow.worker.progress.ProgressMessages.ReplicaProgress;
 import io.sealflow.worker.progress.ReplicaLag;
 import io.sealflow.worker.shard.ShardContext;
 import io.sealflow.worker.shard.ShardScheduler;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +27,9 @@ import org.slf4j.LoggerFactory;
  */
 final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(StateTransfer.class);
+
+  /** A replica is current if it has applied the steps that were committed about 3 s ago. */
+  private static final int CURRENT_TICKS = 19;
 
   /** The host of the replica. */
   interface Owner {
@@ -42,6 +48,7 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
   private final Owner owner;
   private final CheckpointServer server;
   private final ReplicaLag lag = new ReplicaLag();
+  private final Queue<Long> recentLastSteps = new ArrayDeque<>();
 
   StateTransfer(
       ShardContext context,
@@ -68,6 +75,10 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
 
   void onTick(boolean isDiskShort) {
     server.onTick(isDiskShort);
+    recentLastSteps.add(context.metadata().getLastStep());
+    if (recentLastSteps.size() > CURRENT_TICKS) {
+      recentLastSteps.remove();
+    }
     lag.removeStalePeers(context.getPeerNodes(), getNowNanos());
     CheckpointDownload download = owner.getState().download();
     if (download != null) {
@@ -81,7 +92,7 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
 
   /** Returns whether both peers run and have a checkpoint beyond this replica's position. */
   boolean isOvertaken() {
-    return lag.findNodesWithLaterCheckpoint(getPosition()).size() >= 2;
+    return lag.isOvertaken(getPosition());
   }
 
   /** Returns null unless the replica runs and can vote. */
@@ -96,6 +107,8 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
         manifest == null
             ? null
             : new CheckpointOffer(InputPosition.of(manifest.frontier()), manifest.getSizeBytes()),
+        isCurrent(running.replica()),
+        running.download() == null ? lag.findAwaitedNode() : null,
         running.download() != null);
   }
 
@@ -108,10 +121,12 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
           ? startDownload("a peer may reach the corrected jar first")
           : download;
     }
+    if (!running.replica().isOutputComplete()) {
+      return download;
+    }
+    boolean isCopyDue = lag.update(getPosition(), getNowNanos());
     if (download == null) {
-      return running.replica().isOutputComplete() && lag.isCopyFaster(getPosition(), getNowNanos())
-          ? startDownload("that is faster than replaying its backlog")
-          : null;
+      return isCopyDue ? startDownload("that is faster than replaying its backlog") : null;
     }
     if (download.hasSource() || !getSourceNodes().isEmpty()) {
       return download;
@@ -122,9 +137,18 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
 
   CheckpointDownload startDownload(String reason) {
     LOGGER.info("{} restores from a peer: {}", context.getDescription(), reason);
-    lag.resetMeasurement();
     report.recordDownload();
     return new CheckpointDownload(context.node(), context.id(), store, this);
+  }
+
+  /** Returns whether the replica is to wait for a peer's checkpoint instead of replaying. */
+  boolean isReplaySuspended() {
+    return lag.isSuspended();
+  }
+
+  /** Discards what was measured of the replica's last run. */
+  void resetLag() {
+    lag.reset();
   }
 
   /** Stops serving the files of earlier checkpoints. */
@@ -139,6 +163,10 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
 
   void onProgress(int nodeId, ReplicaProgress progress) {
     lag.onProgress(nodeId, progress, getNowNanos());
+    if (Objects.equals(progress.awaitedNode(), context.node().node().id())
+        && owner.getState() instanceof Running running) {
+      running.checkpointer().requestCheckpoint();
+    }
     if (!progress.isDownloading()) {
       server.endLease(nodeId);
     }
@@ -152,7 +180,7 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
   @Override
   public List<Integer> getSourceNodes() {
     return owner.getState() instanceof Running && !owner.awaitsSwitch()
-        ? lag.findNodesWithLaterCheckpoint(getPosition())
+        ? lag.findSourceNodes(getPosition())
         : context.getPeerNodes();
   }
 
@@ -182,6 +210,13 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
     if (owner.getState() instanceof ShardState.Downloading) {
       deleteOwnCheckpoint();
     }
+  }
+
+  private boolean isCurrent(ShardReplica replica) {
+    return !replica.isLagging()
+        && (!context.readsSteps()
+            || replica.getFrontier().step()
+                >= Objects.requireNonNullElse(recentLastSteps.peek(), Long.MAX_VALUE));
   }
 
   private InputPosition getPosition() {

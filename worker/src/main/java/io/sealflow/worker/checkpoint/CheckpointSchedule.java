@@ -14,6 +14,9 @@ final class CheckpointSchedule {
   /** However urgent they are, a node spends at most 1/10 of its time on checkpoints. */
   private static final int MIN_COST_FACTOR = 10;
 
+  /** A replica spends at most 1/30 of its time on checkpoints that a peer requests. */
+  private static final int REQUEST_COST_FACTOR = 30;
+
   private static final int MAX_INTERVAL_FACTOR = 6;
   private static final int URGENT_INTERVAL_DIVISOR = 5;
   private static final long URGENT_INPUT_BYTES = 256 << 20;
@@ -59,5 +62,11 @@ final class CheckpointSchedule {
                 intervalNanos * MAX_INTERVAL_FACTOR);
     long elapsedNanos = loop.getMonotonicNanos() - lastNanos;
     return (double) elapsedNanos >= jitter * Math.max(targetNanos, nodeCostNanos * MIN_COST_FACTOR);
+  }
+
+  /** Returns whether a peer's request may cause a checkpoint now. */
+  boolean allowsRequest() {
+    return loop.getMonotonicNanos() - lastNanos
+        >= Math.max(intervalNanos / URGENT_INTERVAL_DIVISOR, costNanos * REQUEST_COST_FACTOR);
   }
 }

@@ -73,6 +73,7 @@ public final class Checkpointer {
   private int idleTickCount;
   private int ticksSinceCleanup;
   private boolean isDue;
+  private boolean isRequested;
   private boolean hasInstalledCheckpoint;
   private boolean hasReportedFullDisk;
 
@@ -118,9 +119,11 @@ public final class Checkpointer {
     }
     isDue =
         pendingNames.isEmpty()
-            && schedule.isDue(
-                nodeCostNanos, receivedBytes, isDiskShort || idleTickCount >= IDLE_TICKS)
+            && (schedule.isDue(
+                    nodeCostNanos, receivedBytes, isDiskShort || idleTickCount >= IDLE_TICKS)
+                || (isRequested && schedule.allowsRequest()))
             && hasChanged();
+    isRequested = false;
   }
 
   /**
@@ -151,6 +154,11 @@ public final class Checkpointer {
     }
     writeSlice(snapshot);
     return true;
+  }
+
+  /** Takes the next checkpoint early, if that costs little, because a peer waits to copy it. */
+  public void requestCheckpoint() {
+    isRequested = true;
   }
 
   /** Starts or installs a checkpoint of the present state without waiting for the schedule. */

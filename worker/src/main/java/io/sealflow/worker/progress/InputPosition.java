@@ -9,7 +9,7 @@ import java.util.Arrays;
  *
  * @param entryCount the processed entries of all input logs, cuts included
  */
-public record InputPosition(long step, long entryCount) {
+public record InputPosition(long step, long entryCount) implements Comparable<InputPosition> {
   public static InputPosition of(Frontier frontier) {
     long entryCount = frontier.cutOffset();
     for (GroupPosition feed : frontier.feeds()) {
@@ -19,7 +19,14 @@ public record InputPosition(long step, long entryCount) {
   }
 
   public boolean isAheadOf(InputPosition other) {
-    return step > other.step || (step == other.step && entryCount > other.entryCount);
+    return compareTo(other) > 0;
+  }
+
+  @Override
+  public int compareTo(InputPosition other) {
+    return step == other.step
+        ? Long.compare(entryCount, other.entryCount)
+        : Long.compare(step, other.step);
   }
 
   /** Returns the number of steps and entries between {@code other} and this later position. */

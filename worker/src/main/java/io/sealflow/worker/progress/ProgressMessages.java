@@ -12,11 +12,18 @@ public final class ProgressMessages implements MessageCatalog {
   /** A committed checkpoint that a peer can copy. */
   public record CheckpointOffer(InputPosition position, long sizeBytes) {}
 
-  /** The progress of a replica that runs and can vote. */
+  /**
+   * The progress of a replica that runs and can vote.
+   *
+   * @param isCurrent whether it is within seconds of the end of its input
+   * @param awaitedNode the peer whose next checkpoint it wants to copy, or null
+   */
   public record ReplicaProgress(
       ShardId shard,
       InputPosition position,
       @Nullable CheckpointOffer checkpoint,
+      boolean isCurrent,
+      @Nullable Integer awaitedNode,
       boolean isDownloading) {}
 
   /** The sender's replicas of the shards that the receiver also runs. */

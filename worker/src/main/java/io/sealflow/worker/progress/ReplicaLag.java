@@ -3,22 +3,33 @@ package io.sealflow.worker.progress;
 import io.sealflow.worker.progress.ProgressMessages.CheckpointOffer;
 import io.sealflow.worker.progress.ProgressMessages.ReplicaProgress;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compares one replica with its peers. It decides whether a quorum needs the replica, and whether
- * copying a peer's checkpoint is faster than replaying the input up to it.
+ * Compares one replica with its peers, and decides how it catches up.
+ *
+ * <p>Replay costs the servers of the input a scan of their own. So a replica that no quorum needs,
+ * and that gains too slowly on its peers, suspends its replay and copies their next checkpoint,
+ * which leaves it only seconds behind. It copies only from a peer that is current.
  */
 public final class ReplicaLag {
   /** A peer that has sent no progress for this long is taken to be down. */
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(1);
 
-  /** The time over which the replay rate is measured. */
+  /** The time over which rates are measured, and for which a new checkpoint counts as fresh. */
   private static final Duration SAMPLE_DURATION = Duration.ofMillis(1500);
+
+  /** A suspended replica then measures again, in case it is faster than the slower peer. */
+  private static final Duration MAX_SUSPENSION = Duration.ofSeconds(20);
+
+  /** A peer that does not advance for this long may be waiting for this replica's checkpoint. */
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(3);
 
   /** The part of a copy that does not depend on its size: round trips, syncs and subscriptions. */
   private static final double COPY_SETUP_SECONDS = 2;
@@ -26,20 +37,62 @@ public final class ReplicaLag {
   /** The rate of downloading, verifying and restoring together; see journal/state-transfer.md. */
   private static final double COPY_BYTES_PER_SECOND = 50e6;
 
-  /** The last report of a peer, and its position in the report before that. */
-  private record PeerProgress(ReplicaProgress last, InputPosition previous, long receivedNanos) {}
+  /**
+   * Waiting for a checkpoint and replaying what follows it take about as long again as its copy.
+   */
+  private static final double FRESH_COPY_FACTOR = 2;
 
-  private record Sample(InputPosition position, long nanos) {}
+  /**
+   * The last report of a peer.
+   *
+   * @param previous its position in the report before that
+   * @param advanceNanos when its position last changed
+   * @param checkpointNanos when its checkpoint last changed; null if it has not been seen to
+   */
+  private record PeerProgress(
+      int nodeId,
+      ReplicaProgress last,
+      InputPosition previous,
+      long receivedNanos,
+      long advanceNanos,
+      @Nullable Long checkpointNanos) {
+    boolean hasCheckpointAfter(InputPosition position) {
+      return last.checkpoint() != null && last.checkpoint().position().isAheadOf(position);
+    }
+
+    CheckpointOffer getCheckpoint() {
+      return Objects.requireNonNull(last.checkpoint());
+    }
+  }
+
+  /** The positions of this replica and of the slower peer, if there are two ahead of it. */
+  private record Sample(InputPosition position, @Nullable InputPosition quorum, long nanos) {}
 
   private final Map<Integer, PeerProgress> peers = new TreeMap<>();
-
-  /** The start of the current measurement; null unless a peer's checkpoint is ahead. */
   private @Nullable Sample sample;
+  private boolean isSuspended;
+  private long suspensionNanos;
 
   public void onProgress(int nodeId, ReplicaProgress progress, long nowNanos) {
     PeerProgress known = peers.get(nodeId);
-    InputPosition previous = known == null ? progress.position() : known.last.position();
-    peers.put(nodeId, new PeerProgress(progress, previous, nowNanos));
+    if (known == null) {
+      peers.put(
+          nodeId,
+          new PeerProgress(nodeId, progress, progress.position(), nowNanos, nowNanos, null));
+      return;
+    }
+    ReplicaProgress last = known.last;
+    peers.put(
+        nodeId,
+        new PeerProgress(
+            nodeId,
+            progress,
+            last.position(),
+            nowNanos,
+            last.position().equals(progress.position()) ? known.advanceNanos : nowNanos,
+            Objects.equals(last.checkpoint(), progress.checkpoint())
+                ? known.checkpointNanos
+                : Long.valueOf(nowNanos)));
   }
 
   /** Forgets the peers that are silent or not among {@code peerNodes}. */
@@ -56,50 +109,113 @@ public final class ReplicaLag {
     return peers.values().stream().filter(peer -> peer.previous.isAheadOf(position)).count() < 2;
   }
 
-  /** Returns the peers whose checkpoints are ahead of {@code position}, the most advanced first. */
-  public List<Integer> findNodesWithLaterCheckpoint(InputPosition position) {
-    return peers.keySet().stream()
-        .filter(nodeId -> hasLaterCheckpoint(nodeId, position))
-        .sorted((first, second) -> compareCheckpoints(second, first))
+  /** Returns whether two peers have a checkpoint beyond {@code position}. */
+  public boolean isOvertaken(InputPosition position) {
+    return peers.values().stream().filter(peer -> peer.hasCheckpointAfter(position)).count() >= 2;
+  }
+
+  /** Returns the current peers with a checkpoint beyond {@code position}, the latest first. */
+  public List<Integer> findSourceNodes(InputPosition position) {
+    return findSources(position).stream().map(PeerProgress::nodeId).toList();
+  }
+
+  /** Returns whether the replica is to take no input. */
+  public boolean isSuspended() {
+    return isSuspended;
+  }
+
+  /** Returns the peer that a suspended replica asks for a checkpoint, or null. */
+  public @Nullable Integer findAwaitedNode() {
+    return peers.values().stream()
+        .filter(peer -> isSuspended && peer.last.isCurrent())
+        .map(PeerProgress::nodeId)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Suspends or resumes the replay, and returns whether to copy a checkpoint now. */
+  public boolean update(InputPosition position, long nowNanos) {
+    if (isSuspended) {
+      if (isNeededForQuorum(position)
+          || nowNanos - suspensionNanos > MAX_SUSPENSION.toNanos()
+          || hasPeer(peer -> nowNanos - peer.advanceNanos > STALL_TIMEOUT.toNanos())) {
+        reset();
+      }
+      return isSuspended && hasFreshSource(position, nowNanos);
+    }
+    Sample start = sample;
+    if (start != null && nowNanos - start.nanos < SAMPLE_DURATION.toNanos()) {
+      return false;
+    }
+    Sample end = new Sample(position, findQuorumPosition(position), nowNanos);
+    sample = end.quorum == null && findSources(position).isEmpty() ? null : end;
+    if (start == null) {
+      return false;
+    }
+    double seconds = (double) (nowNanos - start.nanos) / 1e9;
+    double replayRate = (double) position.getDistanceFrom(start.position) / seconds;
+    if (start.quorum == null || end.quorum == null || end.quorum.equals(start.quorum)) {
+      return isCopyFaster(position, replayRate);
+    }
+    double quorumRate = (double) end.quorum.getDistanceFrom(start.quorum) / seconds;
+    double freshCopySeconds = FRESH_COPY_FACTOR * estimateCopySeconds();
+    // Replay wins if it closes the gap in that time, and a copy would leave as large a gap.
+    isSuspended =
+        (double) end.quorum.getDistanceFrom(position)
+            > freshCopySeconds * Math.max(quorumRate, replayRate - quorumRate);
+    suspensionNanos = nowNanos;
+    return false;
+  }
+
+  /** Resumes the replay, and discards the measurement. */
+  public void reset() {
+    sample = null;
+    isSuspended = false;
+  }
+
+  private boolean isCopyFaster(InputPosition position, double replayRate) {
+    List<PeerProgress> sources = findSources(position);
+    return !sources.isEmpty()
+        && replayRate * estimateCopySeconds()
+            < (double) sources.getFirst().getCheckpoint().position().getDistanceFrom(position);
+  }
+
+  private double estimateCopySeconds() {
+    long sizeBytes =
+        peers.values().stream()
+            .mapToLong(
+                peer -> peer.last.checkpoint() == null ? 0 : peer.getCheckpoint().sizeBytes())
+            .max()
+            .orElse(0);
+    return COPY_SETUP_SECONDS + (double) sizeBytes / COPY_BYTES_PER_SECOND;
+  }
+
+  private @Nullable InputPosition findQuorumPosition(InputPosition position) {
+    return isNeededForQuorum(position)
+        ? null
+        : peers.values().stream()
+            .map(peer -> peer.last.position())
+            .min(Comparator.naturalOrder())
+            .orElseThrow();
+  }
+
+  private List<PeerProgress> findSources(InputPosition position) {
+    return peers.values().stream()
+        .filter(peer -> peer.last.isCurrent() && peer.hasCheckpointAfter(position))
+        .sorted(
+            Comparator.comparing((PeerProgress peer) -> peer.getCheckpoint().position()).reversed())
         .toList();
   }
 
-  /** Measures the replay rate; returns true if a measurement ends in favor of a copy. */
-  public boolean isCopyFaster(InputPosition position, long nowNanos) {
-    List<Integer> nodes = findNodesWithLaterCheckpoint(position);
-    Sample start = sample;
-    if (nodes.isEmpty() || start == null) {
-      sample = nodes.isEmpty() ? null : new Sample(position, nowNanos);
-      return false;
-    }
-    if (nowNanos - start.nanos < SAMPLE_DURATION.toNanos()) {
-      return false;
-    }
-    sample = new Sample(position, nowNanos);
-    CheckpointOffer offer = getCheckpoint(nodes.getFirst());
-    double replayRate =
-        (double) position.getDistanceFrom(start.position) * 1e9 / (double) (nowNanos - start.nanos);
-    double copySeconds = COPY_SETUP_SECONDS + (double) offer.sizeBytes() / COPY_BYTES_PER_SECOND;
-    return replayRate * copySeconds < (double) offer.position().getDistanceFrom(position);
+  private boolean hasFreshSource(InputPosition position, long nowNanos) {
+    return findSources(position).stream()
+        .anyMatch(
+            peer ->
+                peer.checkpointNanos != null
+                    && nowNanos - peer.checkpointNanos < SAMPLE_DURATION.toNanos());
   }
 
-  /** Discards the current measurement, which does not apply to a new run of the replica. */
-  public void resetMeasurement() {
-    sample = null;
-  }
-
-  private boolean hasLaterCheckpoint(int nodeId, InputPosition position) {
-    CheckpointOffer offer = Objects.requireNonNull(peers.get(nodeId)).last.checkpoint();
-    return offer != null && offer.position().isAheadOf(position);
-  }
-
-  private int compareCheckpoints(int firstNode, int secondNode) {
-    InputPosition first = getCheckpoint(firstNode).position();
-    InputPosition second = getCheckpoint(secondNode).position();
-    return Boolean.compare(first.isAheadOf(second), second.isAheadOf(first));
-  }
-
-  private CheckpointOffer getCheckpoint(int nodeId) {
-    return Objects.requireNonNull(Objects.requireNonNull(peers.get(nodeId)).last.checkpoint());
+  private boolean hasPeer(Predicate<PeerProgress> condition) {
+    return peers.values().stream().anyMatch(condition);
   }
 }
