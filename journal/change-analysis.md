@@ -39,3 +39,9 @@ hour too, even if its own windows are seconds.
 
 `RandomChangeTest` edits random pipelines, accepts every risk, and compares with the new pipeline run from the start. Seed 365 of the first 1,000 found a
 **wrong guess**: that a fold holds no rows. It collects them in lanes, so an aggregate that read one more field could not be restored.
+More seeds found four more:
+
+- A wait that becomes shorter, because an upstream component keeps a key or output is now held. Rows that waited at the barrier were then already closed.
+- An inner join that goes from `none` to `order`. Its replicas had stored the same rows in different orders, and diverged.
+- Another `order_by` of a `top`, which folds, and so did not count as sorted.
+- A sliding aggregate of a source with an untimed seal. Its windows close, but the barrier knows no event time of that source.

@@ -3,6 +3,7 @@ package io.sealflow.planner.change;
 import io.sealflow.analyzer.ComponentAnalysis;
 import io.sealflow.analyzer.SealTerms;
 import io.sealflow.model.SealTerm;
+import io.sealflow.model.Source;
 import io.sealflow.plan.Plan;
 import io.sealflow.plan.StoredPlans;
 import io.sealflow.plan.StreamGraph;
@@ -208,6 +209,9 @@ public final class ChangeAnalyzer {
   /** Returns the finest field of the gate that every awaited term closes, or null. */
   private @Nullable String findWindowField(String name) {
     ComponentAnalysis component = after.analysis().getComponent(name);
+    if (!component.partitionTerms().stream().allMatch(this::hasEventTime)) {
+      return null;
+    }
     return SealTerms.getCommonTimeFields(component.partitionTerms()).stream()
         .filter(
             field ->
@@ -215,6 +219,12 @@ public final class ChangeAnalyzer {
                     .allMatch(input -> input.schema().indexOf(field) >= 0))
         .findFirst()
         .orElse(null);
+  }
+
+  /** A sliding window can end with an untimed seal, but the barrier has no time of that source. */
+  private boolean hasEventTime(SealTerm term) {
+    Source.Seal seal = after.analysis().pipeline().getSource(term.source()).seal();
+    return seal != null && seal.time() != null;
   }
 
   /** A restored component goes on ignoring the windows that it missed at an earlier barrier. */

@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -55,13 +56,18 @@ record PlannedVersion(Bundle bundle, Analysis analysis, Plan plan, Definitions d
         .orElseThrow();
   }
 
+  /** Returns the stage of a component that has state. */
+  Stage getStage(String name) {
+    return findStage(name).orElseThrow();
+  }
+
   /** Returns the shard count of the component's stage, or 0 if it runs in feeds. */
   int getShardCount(String name) {
-    return plan.topology().stages().stream()
-        .filter(stage -> stage.components().contains(name))
-        .mapToInt(Stage::shardCount)
-        .findFirst()
-        .orElse(0);
+    return findStage(name).map(Stage::shardCount).orElse(0);
+  }
+
+  private Optional<Stage> findStage(String name) {
+    return plan.topology().stages().stream().filter(stage -> stage.components().contains(name)).findFirst();
   }
 
   /**

@@ -96,6 +96,9 @@ final class StateComparison {
           "the sources that close its windows change from %s to %s"
               .formatted(previousSources, getAwaitedSources(next)));
     }
+    compareWaits(previous.finishTerms(), next.finishTerms());
+    compareWaits(previous.holdTerms(), next.holdTerms());
+    compareModes(next.component());
     compareHeldOutput(previous, next);
     compareAggregates(previous.component(), next.component());
     if (previous.component() instanceof Component.Custom) {
@@ -103,16 +106,49 @@ final class StateComparison {
     }
   }
 
-  /** Rows that were applied on arrival leave nothing behind that depends on the placement. */
   private void compareHandling(Task previous, Task.Input input, Task next, Task.Input nextInput) {
-    if (input.handling() == Handling.IMMEDIATE) {
-      return;
-    }
-    if (input.handling() != nextInput.handling()
-        || !Objects.equals(previous.timeField(), next.timeField())) {
+    boolean waits = input.handling() != Handling.IMMEDIATE;
+    if (waits
+        && (input.handling() != nextInput.handling()
+            || !Objects.equals(previous.timeField(), next.timeField()))) {
       conflicts.add("its placement changes, and it has rows or output that wait for a seal");
-    } else if (input.handling().isBuffered() && !previous.orderBy().equals(next.orderBy())) {
+    } else if ((input.handling().isBuffered() || next.component() instanceof Component.Top)
+        && !previous.orderBy().equals(next.orderBy())) {
       conflicts.add("its order changes from " + previous.orderBy() + " to " + next.orderBy());
+    } else if (waits) {
+      compareWaits(input.waitTerms(), nextInput.waitTerms());
+    }
+    compareWaits(input.progressTerms(), nextInput.progressTerms());
+  }
+
+  /** What still waits at the barrier must not be closed already, or its output would come late. */
+  private void compareWaits(List<SealTerm> previous, List<SealTerm> next) {
+    if (!previous.stream().allMatch(term -> next.stream().anyMatch(other -> closesNoEarlier(other, term)))) {
+      conflicts.add("its wait becomes shorter, and it has rows or output that wait for a seal");
+    }
+  }
+
+  private static boolean closesNoEarlier(SealTerm term, SealTerm other) {
+    return term.source().equals(other.source())
+        && term.isTimed() == other.isTimed()
+        && (term.keyCopies().isEmpty() || term.getKeyFields().equals(other.getKeyFields()))
+        && describeClosings(other).containsAll(describeClosings(term));
+  }
+
+  private static List<Object> describeClosings(SealTerm term) {
+    return term.timeFields().stream()
+        .map(field -> Definitions.describeSyntax(List.of(field.name(), field.closing())))
+        .toList();
+  }
+
+  /** Replicas that took rows in different orders may store them in different orders. */
+  private void compareModes(Component component) {
+    boolean hasOnlyAggregates =
+        component instanceof Component.Threshold || component instanceof Component.Distinct;
+    if (!hasOnlyAggregates
+        && before.getStage(name).mode().hasWrittenOutputs()
+        && !after.getStage(name).mode().hasWrittenOutputs()) {
+      conflicts.add("its placement changes to one that needs the same order on all replicas");
     }
   }
 

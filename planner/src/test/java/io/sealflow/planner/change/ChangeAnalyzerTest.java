@@ -95,6 +95,7 @@ class ChangeAnalyzerTest {
           max(value) >= 900 | count(*) >= 900 | peaks | COMPLETE_WINDOWS | new aggregate
           key % 10 | key % 20 | buckets | COMPLETE_WINDOWS | 'bucket' is computed differently
           [bucket, hour] | [bucket, minute] | buckets | COMPLETE_WINDOWS | key changes
+          total desc | total | ranks | COMPLETE_WINDOWS | order changes
           limit: 3 | limit: 4 | ranks | COMPLETE_WINDOWS | a setting changes
           order_by: [value] | order_by: [value desc] | firsts | COMPLETE_WINDOWS | order changes
           order_by: [value] | force_order: true | firsts | COMPLETE_WINDOWS | placement changes
@@ -149,6 +150,28 @@ class ChangeAnalyzerTest {
 
     assertThat(analyze(text, Set.of(), Set.of()).getRefusals().getFirst())
         .contains("holds: its state is lost", "lack the field 'minute'");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "type: join, inputs: {left: events, right: others}, on: [key] | on: [key] | on: [key], force_order: true | same order",
+        "type: aggregate, input: part, by: [key, hour], compute: {n: count(*)} | key: key + 0 | key: key | wait becomes shorter"
+      })
+  void stateMustFitTheNewCoordination(String component, String from, String to, String reason) {
+    String text =
+        PIPELINE.replace(
+            "# more",
+            "part: {type: map, input: events, select: {key: key + 0, hour: hour}}\n  own: {" + component + "}");
+    ChangeReport report =
+        ChangeAnalyzer.analyze(
+            new ChangeAnalyzer.Running(Bundles.create(text, Map.of()), Map.of()),
+            Bundles.create(text.replace(from, to), Map.of()),
+            Set.of(),
+            Set.of());
+
+    assertThat(report.getRefusals()).singleElement().asString().contains("own: its state is lost", reason);
   }
 
   @Test
