@@ -67,7 +67,9 @@ record PlannedVersion(Bundle bundle, Analysis analysis, Plan plan, Definitions d
   }
 
   private Optional<Stage> findStage(String name) {
-    return plan.topology().stages().stream().filter(stage -> stage.components().contains(name)).findFirst();
+    return plan.topology().stages().stream()
+        .filter(stage -> stage.components().contains(name))
+        .findFirst();
   }
 
   /**

@@ -122,17 +122,19 @@ final class StateComparison {
   }
 
   /** What still waits at the barrier must not be closed already, or its output would come late. */
-  private void compareWaits(List<SealTerm> previous, List<SealTerm> next) {
-    if (!previous.stream().allMatch(term -> next.stream().anyMatch(other -> closesNoEarlier(other, term)))) {
+  private void compareWaits(List<SealTerm> previousTerms, List<SealTerm> nextTerms) {
+    if (!previousTerms.stream()
+        .allMatch(
+            previous -> nextTerms.stream().anyMatch(next -> closesNoEarlier(next, previous)))) {
       conflicts.add("its wait becomes shorter, and it has rows or output that wait for a seal");
     }
   }
 
-  private static boolean closesNoEarlier(SealTerm term, SealTerm other) {
-    return term.source().equals(other.source())
-        && term.isTimed() == other.isTimed()
-        && (term.keyCopies().isEmpty() || term.getKeyFields().equals(other.getKeyFields()))
-        && describeClosings(other).containsAll(describeClosings(term));
+  private static boolean closesNoEarlier(SealTerm next, SealTerm previous) {
+    return next.source().equals(previous.source())
+        && next.isTimed() == previous.isTimed()
+        && (next.keyCopies().isEmpty() || next.getKeyFields().equals(previous.getKeyFields()))
+        && describeClosings(previous).containsAll(describeClosings(next));
   }
 
   private static List<Object> describeClosings(SealTerm term) {

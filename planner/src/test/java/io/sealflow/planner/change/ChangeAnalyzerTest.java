@@ -163,7 +163,9 @@ class ChangeAnalyzerTest {
     String text =
         PIPELINE.replace(
             "# more",
-            "part: {type: map, input: events, select: {key: key + 0, hour: hour}}\n  own: {" + component + "}");
+            "part: {type: map, input: events, select: {key: key + 0, hour: hour}}\n  own: {"
+                + component
+                + "}");
     ChangeReport report =
         ChangeAnalyzer.analyze(
             new ChangeAnalyzer.Running(Bundles.create(text, Map.of()), Map.of()),
@@ -171,7 +173,10 @@ class ChangeAnalyzerTest {
             Set.of(),
             Set.of());
 
-    assertThat(report.getRefusals()).singleElement().asString().contains("own: its state is lost", reason);
+    assertThat(report.getRefusals())
+        .singleElement()
+        .asString()
+        .contains("own: its state is lost", reason);
   }
 
   @Test

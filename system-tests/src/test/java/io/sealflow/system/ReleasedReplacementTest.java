@@ -1,0 +1,54 @@
+package io.sealflow.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealflow.client.AdminClient;
+import io.sealflow.client.SealflowClient;
+import io.sealflow.node.LocalCluster;
+import io.sealflow.protocol.topology.Bundle;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Completes an upgrade: a crashed cluster of release c5113af gets today's plan, on other shards.
+ */
+final class ReleasedReplacementTest {
+  private static final Path DATA_DIRECTORY = Path.of("released-data");
+
+  @TempDir private Path directory;
+
+  @Test
+  void replacementKeepsAllStateAndCursors() throws Exception {
+    ReleasedCluster released =
+        ReleasedCluster.extract(DATA_DIRECTORY.resolve("c5113af/crashed.zip"), directory);
+    try (LocalCluster cluster = LocalCluster.start(released.clusterFile());
+        SealflowClient client = cluster.connect()) {
+      AdminClient admin = client.getAdminClient();
+      Bundle bundle = admin.downloadBundle(admin.getStatus().join().requireDeployment()).join();
+      // The changelog's upgrade step for a join in arrival order.
+      String text =
+          bundle.pipelineText().replace("kind: latest,", "kind: latest, force_order: true,");
+      Files.copy(DATA_DIRECTORY.resolve("rates.csv"), directory.resolve("rates.csv"));
+
+      CommandResult result =
+          CommandResult.execute(
+              "deploy",
+              Files.writeString(directory.resolve("pipeline.yaml"), text),
+              "--replace",
+              "--jar",
+              Files.write(directory.resolve("components.jar"), bundle.jars().getFirst()),
+              "--shards",
+              2,
+              "--stage-shards",
+              "holds=5",
+              "--cluster",
+              released.clusterFile());
+
+      assertThat(result.status()).as(result.toString()).isZero();
+      ReleasedClients.finishAndCheck(client, released.fixture());
+      cluster.checkRunning();
+    }
+  }
+}
