@@ -64,6 +64,9 @@ never joined again, and `cluster status` showed it as live. It still took itself
 The models check safety alone, and the tests had either a cut or a new generation. A controller now follows any later group that has formed, and
 stops counting as a voter after 2 s without a leader.
 
+In the same run, the leader kept its term over a round trip of 800 ms, but outputs fell 20 s behind in 40 s. A step closed at most 500 ms of marks, and took
+800 ms to commit. A step now spans at least two commit times.
+
 ## Timeouts
 
 With a round trip of 800 ms, no vote arrived within the 300 to 500 ms that Ratis waits. Ratis fixes its timeouts when a server starts.

@@ -33,6 +33,7 @@ public final class InMemoryConsensusGroup {
   private IntPredicate isInMajority = _ -> true;
   private @Nullable Member leader;
   private long term;
+  private Duration addedCommitDelay = Duration.ZERO;
 
   public InMemoryConsensusGroup(int memberCount) {
     this.memberCount = memberCount;
@@ -61,6 +62,11 @@ public final class InMemoryConsensusGroup {
    */
   public void setConnectivity(IntPredicate isConnected) {
     isInMajority = isConnected;
+  }
+
+  /** Adds {@code delay} to every commit, as a slow network between the members does. */
+  public void setCommitDelay(Duration delay) {
+    addedCommitDelay = delay;
   }
 
   /** Ends the current term. The leader learns of it only at its next poll. */
@@ -101,7 +107,7 @@ public final class InMemoryConsensusGroup {
     public void propose(byte[] command) {
       proposals.add(command);
       long delayMicros = 1L + loop.getRandom().nextInt(MAX_COMMIT_DELAY_MICROS);
-      loop.schedule(Duration.ofNanos(1000 * delayMicros), this::commitProposal);
+      loop.schedule(addedCommitDelay.plusNanos(1000 * delayMicros), this::commitProposal);
     }
 
     @Override

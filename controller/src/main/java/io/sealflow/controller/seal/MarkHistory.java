@@ -13,7 +13,7 @@ import java.util.TreeMap;
  * offset behind its mark. They let a backlog be closed in steps of the usual size.
  */
 final class MarkHistory {
-  /** One step closes at most the marks that were reported within this time. */
+  /** One step closes the marks that were reported within this time, if commits are fast. */
   private static final long STEP_NANOS = Duration.ofMillis(500).toNanos();
 
   /**
@@ -44,14 +44,17 @@ final class MarkHistory {
 
   /**
    * Returns the time up to which the step after {@code closedTime} may close, or {@link
-   * SealMap#CLOSED} if the later marks fit into one step.
+   * SealMap#CLOSED} if the later marks fit into one step. A step spans at least twice {@code
+   * commitNanos}, the duration of the last commit, or the steps of a slow network would never catch
+   * up.
    */
-  long findStepEnd(long closedTime) {
+  long findStepEnd(long closedTime, long commitNanos) {
     long endTime = closedTime;
     Mark first = null;
     for (Map.Entry<Long, Mark> next : marksByTime.tailMap(closedTime, false).entrySet()) {
       first = first == null ? next.getValue() : first;
-      if (next.getValue().reportNanos - first.reportNanos >= STEP_NANOS) {
+      if (next.getValue().reportNanos - first.reportNanos
+          >= Math.max(STEP_NANOS, 2 * commitNanos)) {
         return endTime;
       }
       endTime = next.getKey();

@@ -162,7 +162,7 @@ final class SourceProgress {
    * One step for a whole backlog would delay the windows that have waited longest, and make workers
    * hold the state of all of them.
    */
-  SealMap getNextRegion(SealMap closable, SourceClosure closure, int shardCount) {
+  SealMap getNextRegion(SealMap closable, SourceClosure closure, int shardCount, long commitNanos) {
     SealSpec seal = source.seal();
     long closedTime = closure.region().getMinTime();
     long endTime = closable.getMinTime();
@@ -173,7 +173,7 @@ final class SourceProgress {
     for (ProducerEntry member : members) {
       member.history.estimateEarlierMarks(
           closedTime, closure.getOffset(member.record.index()), seal.granularityMillis());
-      endTime = Math.min(endTime, member.history.findStepEnd(closedTime));
+      endTime = Math.min(endTime, member.history.findStepEnd(closedTime, commitNanos));
     }
     NavigableMap<Long, Long> rowCountsByTime = new TreeMap<>();
     for (ProducerEntry member : members) {

@@ -41,6 +41,7 @@ public final class StepCommitter {
   private boolean isDeferred;
   private boolean hasBacklog;
   private long lastStepNanos;
+  private long commitNanos;
   private boolean hasUnexaminedChange = true;
 
   public StepCommitter(
@@ -103,7 +104,10 @@ public final class StepCommitter {
       SealMap closable = source.getClosableRegion(wallClockMillis);
       SealMap region =
           source.getNextRegion(
-              closable, context.getMetadata().getClosure(source.getIndex()), getMaxShardCount());
+              closable,
+              context.getMetadata().getClosure(source.getIndex()),
+              getMaxShardCount(),
+              commitNanos);
       hasBacklog |= !region.equals(closable);
       hasUnexaminedChange |= hasBacklog;
       SealStep.SourceAdvance advance = source.createAdvance(region, context.getMetadata());
@@ -153,6 +157,7 @@ public final class StepCommitter {
 
   private void handleOutcome(boolean isApplied) {
     isCommitting = false;
+    commitNanos = context.getLoop().getMonotonicNanos() - lastStepNanos;
     if (hasBacklog && isApplied) {
       proposeStep();
     }

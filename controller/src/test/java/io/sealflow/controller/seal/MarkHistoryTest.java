@@ -29,7 +29,7 @@ class MarkHistoryTest {
     history.addMark(new MarkPosition(600_000, 60_200, 0), 0);
     history.estimateEarlierMarks(0, 60_000, 1_000);
 
-    assertThat(history.findStepEnd(0)).isEqualTo(SealMap.CLOSED);
+    assertThat(history.findStepEnd(0, 0)).isEqualTo(SealMap.CLOSED);
   }
 
   @Test
@@ -45,7 +45,9 @@ class MarkHistoryTest {
 
   private List<Long> listStepEnds(long endTime) {
     List<Long> stepEnds = new ArrayList<>();
-    for (long time = history.findStepEnd(0); time < endTime; time = history.findStepEnd(time)) {
+    for (long time = history.findStepEnd(0, 0);
+        time < endTime;
+        time = history.findStepEnd(time, 0)) {
       stepEnds.add(time);
     }
     return stepEnds;
