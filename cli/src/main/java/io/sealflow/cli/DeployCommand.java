@@ -46,6 +46,7 @@ final class DeployCommand implements Callable<Integer> {
       PipelineReplacer replacer =
           new PipelineReplacer(client, replaceOptions, spec.commandLine().getOut());
       Bundle bundle = pipelineOptions.loadBundle(replacer.getActiveShardCount());
+      MemoryCheck.checkBundle(client, bundle);
       replacer.replacePipeline(bundle);
       return true;
     }

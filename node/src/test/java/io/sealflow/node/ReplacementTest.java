@@ -24,6 +24,7 @@ import io.sealflow.protocol.control.ReplacementMessages.VersionStatus;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.metadata.PipelineVersion;
+import io.sealflow.protocol.metadata.ShardPlacement;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.Simulation;
@@ -32,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,7 +73,7 @@ class ReplacementTest {
 
   private final Simulation simulation = new Simulation(1);
   private final AssembledCluster cluster =
-      new AssembledCluster(simulation, ClusterLayout.DEFAULT.createNodes());
+      new AssembledCluster(simulation, new ClusterLayout(3, 3, 6).createNodes());
   private final SealflowClient client = connect();
   private final AdminClient admin = client.getAdminClient();
   private final ReplacementClient replacements = new ReplacementClient(client);
@@ -91,6 +93,24 @@ class ReplacementTest {
     assertThat(readAmounts(ConsumerOptions.of("totals")))
         .containsExactlyInAnyOrder(40L, 55L, 30L, 30L, 30L, 30L, 30L, 30L);
     assertThat(readAmounts(ConsumerOptions.of("holds"))).containsExactly(55L);
+  }
+
+  @Test
+  void resizedStageSpreadsEvenlyAndKeepsTheNodesThatHoldItsKeys() {
+    List<Integer> firstNodes =
+        waitFor(admin.waitUntilReady(TIMEOUT)).placements().getFirst().nodes();
+    replace(PIPELINE, 4);
+
+    List<ShardPlacement> placements = waitFor(admin.getStatus()).placements();
+    assertThat(placements).hasSize(4);
+    assertThat(placements.getFirst().nodes()).isEqualTo(firstNodes);
+    assertThat(
+            placements.stream()
+                .flatMap(placement -> placement.nodes().stream())
+                .collect(Collectors.groupingBy(nodeId -> nodeId, Collectors.counting()))
+                .values())
+        .hasSize(6)
+        .containsOnly(2L);
   }
 
   @Test

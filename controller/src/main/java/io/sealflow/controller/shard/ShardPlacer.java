@@ -1,7 +1,5 @@
 package io.sealflow.controller.shard;
 
-import static io.sealflow.protocol.id.Replication.REPLICA_COUNT;
-
 import io.sealflow.controller.agent.Throttle;
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.leader.NodeOutages;
@@ -15,17 +13,10 @@ import io.sealflow.protocol.metadata.PipelineVersions;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.Replacement;
 import io.sealflow.protocol.metadata.ShardPlacement;
-import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.stream.Collectors;
 
 /**
  * Places shards on workers, and moves replicas off dead and draining ones. A replica moves only
@@ -117,54 +108,11 @@ public final class ShardPlacer {
         || declaredWorkers.stream().allMatch(node -> metadata.isLive(node.id()));
   }
 
-  /**
-   * Places the shards of {@code version}. A stage with the name and the shard count of a running
-   * one stays on its nodes, which hold its state.
-   */
+  /** Places all shards of {@code version}, or none if the cluster has too few workers. */
   public void placeVersion(Topology topology, PipelineVersion version, Transaction transaction) {
-    List<ShardPlacement> inherited = inheritPlacements(topology, version);
-    inherited.forEach(transaction::put);
-    WorkerLoads loads = new WorkerLoads(context, reports, inherited);
-    List<NodeRecord> candidates = loads.getEligibleWorkers();
-    if (candidates.size() < REPLICA_COUNT) {
-      candidates =
-          metadata.getNodes().stream().filter(node -> node.hasRole(NodeRole.WORKER)).toList();
-    }
-    if (candidates.size() < REPLICA_COUNT) {
-      return;
-    }
-    Set<Integer> placedStages =
-        inherited.stream().map(ShardPlacement::stage).collect(Collectors.toSet());
-    for (int stage = version.stages().start(); stage < version.stages().end(); stage++) {
-      int shardCount = placedStages.contains(stage) ? 0 : topology.stages().get(stage).shardCount();
-      for (int shard = 0; shard < shardCount; shard++) {
-        List<Integer> nodes = new ArrayList<>();
-        while (nodes.size() < REPLICA_COUNT) {
-          nodes.add(Objects.requireNonNull(loads.selectWorker(stage, nodes, candidates)).id());
-          loads.addReplicas(stage, nodes.getLast(), 1);
-        }
-        // The first replica is preferred for some duties, so it rotates over the zones.
-        Collections.rotate(nodes, shard);
-        transaction.put(new ShardPlacement(stage, shard, List.copyOf(nodes)));
-      }
-    }
-  }
-
-  private List<ShardPlacement> inheritPlacements(Topology topology, PipelineVersion version) {
-    Map<String, Integer> idsByName = new HashMap<>();
-    for (int stage = version.stages().start(); stage < version.stages().end(); stage++) {
-      idsByName.put(topology.stages().get(stage).name(), stage);
-    }
-    List<ShardPlacement> inherited = new ArrayList<>();
-    for (ShardPlacement running : metadata.getActivePlacements()) {
-      Stage stage = topology.stages().get(running.stage());
-      Integer successor = idsByName.get(stage.name());
-      if (successor != null
-          && topology.stages().get(successor).shardCount() == stage.shardCount()) {
-        inherited.add(new ShardPlacement(successor, running.shard(), running.nodes()));
-      }
-    }
-    return inherited;
+    new VersionPlacer(metadata, new WorkerLoads(context, reports, List.of()), topology)
+        .placeShards(version)
+        .forEach(transaction::put);
   }
 
   private void replaceReplica(

@@ -68,6 +68,14 @@ final class WorkerLoads {
     busyShares.merge(nodeId, share, Double::sum);
   }
 
+  void clearBusyShares() {
+    busyShares.clear();
+  }
+
+  int getStageCount(int stage, int nodeId) {
+    return stageCounts.getOrDefault(new StageOnNode(stage, nodeId), 0);
+  }
+
   double getBusyShare(int nodeId) {
     return busyShares.getOrDefault(nodeId, 0.0);
   }
@@ -115,8 +123,7 @@ final class WorkerLoads {
         .min(
             Comparator.comparing((NodeSpec node) -> usedZones.contains(node.zone()))
                 .thenComparing(node -> getBusyShare(node.id()) > NodeLoads.HIGH_LOAD)
-                .thenComparingInt(
-                    node -> stageCounts.getOrDefault(new StageOnNode(stage, node.id()), 0))
+                .thenComparingInt(node -> getStageCount(stage, node.id()))
                 .thenComparingInt(node -> getTotalCount(node.id())))
         .orElse(null);
   }
