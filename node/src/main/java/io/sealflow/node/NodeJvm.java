@@ -18,7 +18,7 @@ public final class NodeJvm {
   private static final long MAX_YOUNG_BYTES = 128L << 20;
 
   /** Large enough that the rows which wait for a seal step die before they are promoted. */
-  private static final long MAX_WORKER_YOUNG_BYTES = 512L << 20;
+  private static final long MAX_WORKER_YOUNG_BYTES = 256L << 20;
 
   private static final double DEFAULT_MEMORY_FRACTION = 0.6;
 

@@ -61,6 +61,7 @@ final class BlockEncoder {
             .filter(field -> field.kind() == StateField.Kind.OBJECT)
             .toList();
     windows = new ArrayDeque<>(table.getWindows());
+    windows.forEach(WindowTable::sortPagesByLane);
   }
 
   NamedTable.Description describe() {
@@ -161,8 +162,23 @@ final class BlockEncoder {
     Slots located = new Slots(store, slots);
     for (int word : words) {
       located.gatherWord(word, values);
+      long ownBits = getOwnBits(word);
+      for (int row = 0; ownBits != -1 && row < slots.length; row++) {
+        values[row] &= ownBits;
+      }
       encoder.writeColumn(Column.of(FieldType.INT64, values), null, 0);
     }
     return encoder.endBatch();
+  }
+
+  /** In a shared table, a word of flags also holds those of other components. */
+  private long getOwnBits(int word) {
+    long bits = 0;
+    for (StateField field : layout.getFields()) {
+      if (word >= field.index() && word < field.index() + field.getWordCount()) {
+        bits |= field.kind() == StateField.Kind.WORDS ? -1 : field.getBits().mask();
+      }
+    }
+    return bits;
   }
 }

@@ -171,4 +171,17 @@ final class WindowTable {
       getIndex(hash).addSlot(store, hash, slot);
     }
   }
+
+  /**
+   * Reorders the positions so that the pages of each lane are adjacent. A restore in that order
+   * finds its index in the cache.
+   */
+  void sortPagesByLane() {
+    int position = indexes.length == 1 ? pageCount : MAX_UNDIVIDED_PAGE_COUNT;
+    for (int lane = 0; position < pageCount; lane++) {
+      for (int page : indexes[lane].pages) {
+        pages[position++] = page;
+      }
+    }
+  }
 }
