@@ -50,7 +50,7 @@ final class IntervalJoinLogic implements OperatorLogic {
   @Override
   public void processChunk(int input, Rows rows) {
     if (kind == JoinKind.INNER || input == LEFT) {
-      // Each row probes two slots.
+      // Each row probes up to two slots.
       for (int from = 0; from < rows.getRowCount(); from += Slots.CHUNK_ROW_COUNT / 2) {
         new Probe(
                 input,
@@ -90,6 +90,7 @@ final class IntervalJoinLogic implements OperatorLogic {
     private final JoinOutput output;
     private final Column times;
     private final Slots slots;
+private final int[] starts;
     private final long[] inlineTimes;
 
     Probe(int input, Rows rows) {
@@ -98,9 +99,9 @@ final class IntervalJoinLogic implements OperatorLogic {
       other = sides.get(1 - input);
       output = outputs.get(input);
       times = rows.getColumn(getTimeColumn(input));
-      slots =
-          other.findSlots(
-              context.getGate().getKeys(input, rows), times.values(), getLeastDistance(input));
+      IntervalSide.Candidates candidates = other.findCandidates(context.getGate().getKeys(input, rows), times.values(), getLeastDistance(input));
+slots = candidates.slots();
+starts = candidates.starts();
       inlineTimes = other.readInlineTimes(slots);
     }
 
@@ -111,7 +112,7 @@ final class IntervalJoinLogic implements OperatorLogic {
       }
       for (int row = 0; row < rows.getRowCount(); row++) {
         if (!addMatches(row) && kind == JoinKind.LEFT) {
-          output.addMatch(rows, slots, row, 2 * row, JoinSide.MISSING);
+          output.addMatch(rows, slots, row, starts[row], JoinSide.MISSING);
         }
       }
       output.flush(rows, slots);
@@ -120,7 +121,7 @@ final class IntervalJoinLogic implements OperatorLogic {
     /** Returns whether {@code row} has a match. An anti-join only looks for the first. */
     private boolean addMatches(int row) {
       boolean isMatched = false;
-      for (int slot = 2 * row; slot < 2 * row + 2 && !times.isNull(row); slot++) {
+      for (int slot = starts[row]; slot < starts[row + 1] && !times.isNull(row); slot++) {
         if (slots.isPresent(slot)) {
           isMatched |= addIfMatching(row, slot, JoinSide.INLINE, inlineTimes[slot]);
           RowList list = other.getRows().findList(slots, slot);

@@ -19,8 +19,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /**
- * The stored rows of one input of an interval join. They are listed by key and by a bucket of time
- * that is as long as the interval, so a probe reads two slots, however many rows wait for a seal.
+ * The stored rows of one input of an interval join. They are listed by key and by a bucket of time, so a probe reads one or two slots with few rows outside its interval, however many rows wait for a seal.
  */
 final class IntervalSide {
   /**
@@ -32,7 +31,14 @@ final class IntervalSide {
   /** If rows stop, a round of the sweep takes at most the interval, or this much event time. */
   private static final long MIN_ROUND_MILLIS = 10_000;
 
-  private final long bucketMillis;
+  /** Only one probe in this many crosses into a second bucket. The longest interval still fits an int64 that many times. */
+private static final int INTERVALS_PER_BUCKET = 5;
+
+/** The slots of each probed key are those from its value of {@code starts} to before the next. */
+record Candidates(Slots slots, int[] starts) {}
+
+private final long intervalMillis;
+private final long bucketMillis;
 
   /** The input's columns that the output needs, and its time if that is none of them. */
   private final int[] storedColumns;
@@ -48,7 +54,8 @@ final class IntervalSide {
   private long unsweptRowCount;
 
   IntervalSide(OperatorContext context, int input, JoinInterval interval, int[] outputColumns) {
-    bucketMillis = interval.toMillis() - interval.fromMillis() + 1;
+    intervalMillis = interval.toMillis() - interval.fromMillis();
+bucketMillis = INTERVALS_PER_BUCKET * intervalMillis + 1;
     int timeColumn = context.getInputSchema(input).requireIndex(interval.getTimeField(input));
     storedColumns =
         IntStream.concat(Arrays.stream(outputColumns), IntStream.of(timeColumn))
@@ -91,21 +98,29 @@ final class IntervalSide {
   }
 
   /**
-   * Returns two consecutive slots for each key. They have the stored rows from its value of {@code
+   * Returns one or two slots for each key. They have the stored rows from its value of {@code
    * times} plus {@code offsetMillis} to one interval later, among others.
    */
-  Slots findSlots(Rows keys, long[] times, long offsetMillis) {
-    int count = 2 * keys.getRowCount();
-    int[] keyRows = keys.getArena().allocateInts(count);
-    long[] buckets = keys.getArena().allocateLongs(count);
-    for (int index = 0; index < count; index += 2) {
-      keyRows[index] = index / 2;
-      keyRows[index + 1] = index / 2;
-      buckets[index] = Math.floorDiv(addSaturated(times[index / 2], offsetMillis), bucketMillis);
-      buckets[index + 1] = buckets[index] + 1;
+  Candidates findCandidates(Rows keys, long[] times, long offsetMillis) {
+  int keyCount = keys.getRowCount();
+  int[] starts = keys.getArena().allocateInts(keyCount + 1);
+  int[] keyRows = keys.getArena().allocateInts(2 * keyCount);
+  long[] buckets = keys.getArena().allocateLongs(2 * keyCount);
+  int count = 0;
+  for (int row = 0; row < keyCount; row++) {
+    long firstTime = addSaturated(times[row], offsetMillis);
+    long bucket = Math.floorDiv(firstTime, bucketMillis);
+    starts[row] = count;
+    keyRows[count] = row;
+    buckets[count++] = bucket;
+    if (firstTime - bucket * bucketMillis >= bucketMillis - intervalMillis) {
+      keyRows[count] = row;
+      buckets[count++] = bucket + 1;
     }
-    return table.find(appendBuckets(keys.select(keyRows, count), buckets));
   }
+  starts[keyCount] = count;
+  return new Candidates(table.find(appendBuckets(keys.select(keyRows, count), buckets)), starts);
+}
 
   /** Returns the time of the row in each slot that has one. */
   long[] readInlineTimes(Slots slots) {
@@ -126,7 +141,7 @@ final class IntervalSide {
             (double) SWEPT_ROWS_PER_ROW
                 * (double) unsweptRowCount
                 / (double) Math.max(1, Math.max(rowCount, table.getPartitionCount())),
-            elapsedMillis / (double) Math.max(bucketMillis, MIN_ROUND_MILLIS));
+            elapsedMillis / (double) Math.max(intervalMillis, MIN_ROUND_MILLIS));
     unsweptRowCount = 0;
     return sweep.advance(share, slots -> removeRowsBelow(slots, minTime));
   }

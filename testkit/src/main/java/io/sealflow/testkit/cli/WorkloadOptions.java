@@ -10,6 +10,7 @@ import io.sealflow.testkit.workload.WorkloadKind;
 import io.sealflow.testkit.workload.WorkloadSettings;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
@@ -17,6 +18,7 @@ import picocli.CommandLine.Option;
 /** The options, as a picocli mixin, that determine a workload's events. */
 final class WorkloadOptions {
   private static final long MAIN_TIME_SCALE = 360;
+  private static final long VELOCITY_TIME_SCALE = 60;
   private static final long MIN_DEFAULT_SEAL_INTERVAL_MILLIS = 100;
 
   @Option(
@@ -58,7 +60,7 @@ final class WorkloadOptions {
   @Option(
       names = "--time-scale",
       paramLabel = "N",
-      description = "Event time per clock time. Default: 360 for main, else 1.")
+      description = "Event time per clock time. Default: 360 for main, 60 for velocity, else 1.")
   private @Nullable Long timeScale;
 
   @Option(
@@ -82,7 +84,13 @@ final class WorkloadOptions {
   }
 
   long getTimeScale() {
-    return timeScale != null ? timeScale : kind == WorkloadKind.MAIN ? MAIN_TIME_SCALE : 1;
+    return Objects.requireNonNullElse(
+        timeScale,
+        switch (kind) {
+          case MAIN -> MAIN_TIME_SCALE;
+          case VELOCITY -> VELOCITY_TIME_SCALE;
+          case PIVARA, SEQUENCE -> 1L;
+        });
   }
 
   Workload createWorkload(Duration warmUp, Duration duration) {

@@ -22,6 +22,7 @@ public interface OutputVerifier {
       case MAIN -> new MainVerifier(workload, keys);
       case PIVARA -> new PivaraVerifier(workload);
       case SEQUENCE -> new SequenceVerifier(workload);
+      case VELOCITY -> new VelocityVerifier(workload);
     };
   }
 

@@ -28,7 +28,8 @@ public record SealedSink(String timeField, long windowMillis, List<String> sourc
       case "fast_holds" -> new SealedSink("event_time", SECOND_MILLIS, CARDS);
       case "data_quality", "merchant_baseline.anomalies", "review_queue" ->
           new SealedSink("minute", MINUTE_MILLIS, CARDS);
-      case "currency_positions" -> new SealedSink("last_minute", MINUTE_MILLIS, CARDS);
+      case "currency_positions", "busy_cards" ->
+          new SealedSink("last_minute", MINUTE_MILLIS, CARDS);
       case "hourly_totals",
           "fraud_holds",
           "amount_profile.profiles",

@@ -6,7 +6,8 @@ import java.util.Locale;
 public enum WorkloadKind {
   MAIN("merchant-risk"),
   PIVARA("pivara"),
-  SEQUENCE("sequence");
+  SEQUENCE("sequence"),
+  VELOCITY("card-velocity");
 
   private final String exampleName;
 

@@ -101,7 +101,11 @@ public final class EngineBenchmark {
             300_000 / LOAD_DIVISOR,
             20_000_000 / LOAD_DIVISOR,
             0,
-            isPivara ? 1 : 360,
+            switch (kind) {
+              case PIVARA -> 1;
+              case VELOCITY -> 60;
+              case MAIN, SEQUENCE -> 360;
+            },
             start,
             Integer.getInteger("sealflow.sealIntervalMillis", isPivara ? 1000 : 100),
             0,

@@ -121,4 +121,23 @@ class OutputVerifierTest {
         .asString()
         .contains("wrong merchant_id");
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"busy_cards", "retries"})
+  void velocityVerifierAgreesWithTheInterpreterAndFindsAWrongValue(String sink) {
+    Workload workload = TestWorkloads.createSmall(WorkloadKind.VELOCITY, 1);
+    SavedEvents saved = SavedEvents.ofCompleteRun(workload);
+    saved.getCounts(Workload.CARD_EVENTS)[1] /= 2;
+    OracleResult result = TestWorkloads.createOracle(workload, saved).evaluatePipeline();
+    Map<String, List<Tuple>> sinks =
+        Map.of("busy_cards", result.getRows("busy_cards"), "retries", result.getRows("retries"));
+    assertThat(verifySinks(workload, Slice.ALL, saved, sinks)).isEmpty();
+
+    sinks.get(sink).set(0, TestWorkloads.replaceValue(sinks.get(sink).getFirst(), 2, -1L));
+
+    assertThat(verifySinks(workload, Slice.ALL, saved, sinks))
+        .singleElement()
+        .asString()
+        .startsWith(sink);
+  }
 }

@@ -1,0 +1,205 @@
+package io.sealflow.testkit.verify;
+
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.testkit.workload.CardEvent;
+import io.sealflow.testkit.workload.CardEventGenerator;
+import io.sealflow.testkit.workload.EventClock;
+import io.sealflow.testkit.workload.Slice;
+import io.sealflow.testkit.workload.Workload;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Recomputes every record of the workload {@code velocity}, in parallel by card. There are tens of
+ * millions, so it compares their count and the sum of their hashes.
+ */
+final class VelocityVerifier implements OutputVerifier {
+  private static final String BUSY_CARDS = "busy_cards";
+  private static final String RETRIES = "retries";
+  private static final long MINUTE_MILLIS = 60_000;
+  private static final long RULE_MILLIS = 10 * MINUTE_MILLIS;
+  private static final int MIN_EVENT_COUNT = 7;
+  private static final int ID_BITS = 32;
+
+  private final Workload workload;
+  private final Map<String, Digest> actual = new TreeMap<>();
+
+  /** Identifies a multiset of rows of numbers. */
+  private static final class Digest {
+    long rowCount;
+    long hashSum;
+
+    void addRow(long... values) {
+      long hash = 0;
+      for (long value : values) {
+        hash = (hash ^ value) * 0x9E3779B97F4A7C15L;
+        hash ^= hash >>> 29;
+      }
+      rowCount++;
+      hashSum += hash;
+    }
+
+    void addAll(Digest other) {
+      rowCount += other.rowCount;
+      hashSum += other.hashSum;
+    }
+
+    @Override
+    public String toString() {
+      return "%d records with the hash %016x".formatted(rowCount, hashSum);
+    }
+  }
+
+  VelocityVerifier(Workload workload) {
+    this.workload = workload;
+  }
+
+  @Override
+  public void addRows(String sink, Batch rows) {
+    Digest digest = actual.computeIfAbsent(sink, _ -> new Digest());
+    long[] values = new long[rows.columns().size()];
+    for (int row = 0; row < rows.rowCount(); row++) {
+      for (int column = 0; column < values.length; column++) {
+        values[column] = rows.getColumn(column).values()[row];
+      }
+      digest.addRow(values);
+    }
+  }
+
+  @Override
+  public List<String> findViolations(SavedEvents saved) {
+    Map<String, Digest> expected = Map.of(BUSY_CARDS, new Digest(), RETRIES, new Digest());
+    for (Partition partition :
+        SortedScan.splitForProcessors(Slice.ALL).parallelStream()
+            .map(cards -> new Partition(saved, cards).computeRecords())
+            .toList()) {
+      Objects.requireNonNull(expected.get(BUSY_CARDS)).addAll(partition.busyCards);
+      Objects.requireNonNull(expected.get(RETRIES)).addAll(partition.retries);
+    }
+    List<String> violations = new ArrayList<>();
+    for (String sink :
+        new TreeSet<>(
+            Stream.concat(expected.keySet().stream(), actual.keySet().stream()).toList())) {
+      String expectedText = expected.getOrDefault(sink, new Digest()).toString();
+      String actualText = actual.getOrDefault(sink, new Digest()).toString();
+      if (!actualText.equals(expectedText)) {
+        violations.add(sink + ": " + actualText + " instead of " + expectedText);
+      }
+    }
+    return violations;
+  }
+
+  /** The cards of one thread. */
+  private final class Partition {
+    final Digest busyCards = new Digest();
+    final Digest retries = new Digest();
+    private final CardEventGenerator generator = workload.getCardEvents();
+    private final EventClock clock = workload.getSettings().createClock();
+    private final long[] savedCounts;
+    private final Slice cards;
+    private final List<CardEvent> events = new ArrayList<>();
+
+    Partition(SavedEvents saved, Slice cards) {
+      this.savedCounts = saved.getCounts(Workload.CARD_EVENTS);
+      this.cards = cards;
+    }
+
+    /**
+     * Takes the windows that start, and the declines that occur, in one period of a rule's length
+     * after another.
+     */
+    Partition computeRecords() {
+      long endId = Arrays.stream(savedCounts).max().orElse(0) * savedCounts.length;
+      for (long start =
+              Math.floorDiv(clock.startMillis(), MINUTE_MILLIS) * MINUTE_MILLIS - RULE_MILLIS;
+          findFirstId(start) < endId;
+          start += RULE_MILLIS) {
+        long firstId = findFirstId(start);
+        long[] keys =
+            sortByCard(
+                firstId,
+                Math.min(
+                    endId,
+                    findFirstId(start + 2 * RULE_MILLIS + generator.getDisorderMillis() + 1)));
+        for (int from = 0, to = 0; from < keys.length; from = to) {
+          events.clear();
+          for (; to < keys.length && keys[to] >>> ID_BITS == keys[from] >>> ID_BITS; to++) {
+            events.add(
+                generator.generateEvent(
+                    firstId + Integer.toUnsignedLong((int) keys[to]), new CardEvent()));
+          }
+          addBusyWindows(start);
+          addRetries(start);
+        }
+      }
+      return this;
+    }
+
+    /**
+     * Returns for each saved event its card, and in the low bits its distance from {@code firstId}.
+     */
+    private long[] sortByCard(long firstId, long limitId) {
+      LongStream.Builder keys = LongStream.builder();
+      CardEvent scratch = new CardEvent();
+      for (long id = firstId; id < limitId; id++) {
+        int card = generator.getCardId(id, scratch);
+        if (cards.contains(card)
+            && id / savedCounts.length < savedCounts[(int) (id % savedCounts.length)]) {
+          keys.add(((long) card << ID_BITS) | (id - firstId));
+        }
+      }
+      return keys.build().sorted().toArray();
+    }
+
+    private void addBusyWindows(long periodStart) {
+      for (long start = periodStart;
+          events.size() >= MIN_EVENT_COUNT && start < periodStart + RULE_MILLIS;
+          start += MINUTE_MILLIS) {
+        long count = 0;
+        long cents = 0;
+        for (CardEvent event : events) {
+          if (event.eventTime >= start && event.eventTime < start + RULE_MILLIS) {
+            count++;
+            cents += event.amountCents;
+          }
+        }
+        if (count >= MIN_EVENT_COUNT) {
+          busyCards.addRow(
+              events.getFirst().cardId, start + RULE_MILLIS - MINUTE_MILLIS, count, cents);
+        }
+      }
+    }
+
+    private void addRetries(long periodStart) {
+      for (CardEvent decline : events) {
+        if (decline.status != CardEvent.DECLINED
+            || decline.eventTime < periodStart
+            || decline.eventTime >= periodStart + RULE_MILLIS) {
+          continue;
+        }
+        for (CardEvent approval : events) {
+          long distance = approval.eventTime - decline.eventTime;
+          if (approval.status == CardEvent.APPROVED && distance >= 0 && distance <= RULE_MILLIS) {
+            retries.addRow(
+                decline.cardId,
+                decline.eventTime,
+                decline.eventId,
+                approval.eventTime,
+                approval.eventId);
+          }
+        }
+      }
+    }
+
+    private long findFirstId(long eventMillis) {
+      return generator.getSchedule().countSlots(clock.getNanos(eventMillis));
+    }
+  }
+}
