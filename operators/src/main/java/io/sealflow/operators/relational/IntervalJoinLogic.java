@@ -90,7 +90,7 @@ final class IntervalJoinLogic implements OperatorLogic {
     private final JoinOutput output;
     private final Column times;
     private final Slots slots;
-private final int[] starts;
+    private final int[] starts;
     private final long[] inlineTimes;
 
     Probe(int input, Rows rows) {
@@ -99,9 +99,11 @@ private final int[] starts;
       other = sides.get(1 - input);
       output = outputs.get(input);
       times = rows.getColumn(getTimeColumn(input));
-      IntervalSide.Candidates candidates = other.findCandidates(context.getGate().getKeys(input, rows), times.values(), getLeastDistance(input));
-slots = candidates.slots();
-starts = candidates.starts();
+      IntervalSide.Candidates candidates =
+          other.findCandidates(
+              context.getGate().getKeys(input, rows), times.values(), getLeastDistance(input));
+      slots = candidates.slots();
+      starts = candidates.starts();
       inlineTimes = other.readInlineTimes(slots);
     }
 

@@ -19,7 +19,9 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /**
- * The stored rows of one input of an interval join. They are listed by key and by a bucket of time, so a probe reads one or two slots with few rows outside its interval, however many rows wait for a seal.
+ * The stored rows of one input of an interval join. They are listed by key and by a bucket of time,
+ * so a probe reads one or two slots with few rows outside its interval, however many rows wait for
+ * a seal.
  */
 final class IntervalSide {
   /**
@@ -31,14 +33,17 @@ final class IntervalSide {
   /** If rows stop, a round of the sweep takes at most the interval, or this much event time. */
   private static final long MIN_ROUND_MILLIS = 10_000;
 
-  /** Only one probe in this many crosses into a second bucket. The longest interval still fits an int64 that many times. */
-private static final int INTERVALS_PER_BUCKET = 5;
+  /**
+   * Only one probe in this many crosses into a second bucket. The longest interval still fits an
+   * int64 that many times.
+   */
+  private static final int INTERVALS_PER_BUCKET = 5;
 
-/** The slots of each probed key are those from its value of {@code starts} to before the next. */
-record Candidates(Slots slots, int[] starts) {}
+  /** The slots of each probed key are those from its value of {@code starts} to before the next. */
+  record Candidates(Slots slots, int[] starts) {}
 
-private final long intervalMillis;
-private final long bucketMillis;
+  private final long intervalMillis;
+  private final long bucketMillis;
 
   /** The input's columns that the output needs, and its time if that is none of them. */
   private final int[] storedColumns;
@@ -55,7 +60,7 @@ private final long bucketMillis;
 
   IntervalSide(OperatorContext context, int input, JoinInterval interval, int[] outputColumns) {
     intervalMillis = interval.toMillis() - interval.fromMillis();
-bucketMillis = INTERVALS_PER_BUCKET * intervalMillis + 1;
+    bucketMillis = INTERVALS_PER_BUCKET * intervalMillis + 1;
     int timeColumn = context.getInputSchema(input).requireIndex(interval.getTimeField(input));
     storedColumns =
         IntStream.concat(Arrays.stream(outputColumns), IntStream.of(timeColumn))
@@ -102,25 +107,25 @@ bucketMillis = INTERVALS_PER_BUCKET * intervalMillis + 1;
    * times} plus {@code offsetMillis} to one interval later, among others.
    */
   Candidates findCandidates(Rows keys, long[] times, long offsetMillis) {
-  int keyCount = keys.getRowCount();
-  int[] starts = keys.getArena().allocateInts(keyCount + 1);
-  int[] keyRows = keys.getArena().allocateInts(2 * keyCount);
-  long[] buckets = keys.getArena().allocateLongs(2 * keyCount);
-  int count = 0;
-  for (int row = 0; row < keyCount; row++) {
-    long firstTime = addSaturated(times[row], offsetMillis);
-    long bucket = Math.floorDiv(firstTime, bucketMillis);
-    starts[row] = count;
-    keyRows[count] = row;
-    buckets[count++] = bucket;
-    if (firstTime - bucket * bucketMillis >= bucketMillis - intervalMillis) {
+    int keyCount = keys.getRowCount();
+    int[] starts = keys.getArena().allocateInts(keyCount + 1);
+    int[] keyRows = keys.getArena().allocateInts(2 * keyCount);
+    long[] buckets = keys.getArena().allocateLongs(2 * keyCount);
+    int count = 0;
+    for (int row = 0; row < keyCount; row++) {
+      long firstTime = addSaturated(times[row], offsetMillis);
+      long bucket = Math.floorDiv(firstTime, bucketMillis);
+      starts[row] = count;
       keyRows[count] = row;
-      buckets[count++] = bucket + 1;
+      buckets[count++] = bucket;
+      if (firstTime - bucket * bucketMillis >= bucketMillis - intervalMillis) {
+        keyRows[count] = row;
+        buckets[count++] = bucket + 1;
+      }
     }
+    starts[keyCount] = count;
+    return new Candidates(table.find(appendBuckets(keys.select(keyRows, count), buckets)), starts);
   }
-  starts[keyCount] = count;
-  return new Candidates(table.find(appendBuckets(keys.select(keyRows, count), buckets)), starts);
-}
 
   /** Returns the time of the row in each slot that has one. */
   long[] readInlineTimes(Slots slots) {

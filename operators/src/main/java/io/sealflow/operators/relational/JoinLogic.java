@@ -123,10 +123,10 @@ public final class JoinLogic implements OperatorLogic {
     }
   }
 
-  /** Only the end of an inner join's input is reported. */
+  /** Only an inner join stores a side that the end of the other makes useless. */
   @Override
   public BooleanSupplier advanceInput(int input, long previousMillis, long timeMillis) {
-    hasEnded[input] = timeMillis == Long.MAX_VALUE;
+    hasEnded[input] = kind == JoinKind.INNER && timeMillis == Long.MAX_VALUE;
     if (!hasEnded[input] || previousMillis == timeMillis) {
       return () -> true;
     }
