@@ -1,5 +1,6 @@
 package io.sealflow.testkit.oracle;
 
+import io.sealflow.analyzer.ComponentAnalysis;
 import io.sealflow.analyzer.Analysis;
 import io.sealflow.analyzer.Coordination;
 import io.sealflow.model.Component;
@@ -98,11 +99,17 @@ public final class Oracle {
       run.releaseSealedInputs();
       processArrivals(runs);
     }
-    orderedRuns.forEach(run -> run.checkOrder(getRecordedOrder(run)));
+    orderedRuns.forEach(run -> run.checkOrder(getRecordedOrder(run), reusesKnownOrder(run.getPlacement())));
     return result;
   }
 
-  private boolean isGiven(Component component) {
+  /** An interval join does not define the order of one record's matches. */
+private boolean reusesKnownOrder(ComponentAnalysis placement) {
+  String upstream = placement.reusedOrder();
+  return upstream != null && analysis.getComponent(upstream).component().interval() == null;
+}
+
+private boolean isGiven(Component component) {
     return component.getOutputs().stream()
         .map(Signature.Output::stream)
         .anyMatch(givenStreams::contains);

@@ -1,5 +1,6 @@
 package io.sealflow.testkit.oracle;
 
+import java.util.Comparator;
 import io.sealflow.api.Schema;
 import io.sealflow.model.Component;
 import io.sealflow.model.SlidingWindow;
@@ -55,8 +56,8 @@ final class SlidingProcessor implements Processor {
 
   @Override
   public void closePartitions() {
-    groups.forEach(
-        (window, group) -> emitter.runGuarded(window.key(), () -> emitWindow(window, group)));
+    // A later component may reuse this order.
+groups.entrySet().stream().sorted(Map.Entry.comparingByKey(Comparator.comparing(Window::start))).forEach(entry -> emitter.runGuarded(entry.getKey().key(), () -> emitWindow(entry.getKey(), entry.getValue())));
   }
 
   @Override
