@@ -17,7 +17,11 @@ import java.util.function.Consumer;
 /** Writes and reads a history: a header, then records that each have a length and a checksum. */
 public final class HistoryFile implements Closeable {
   private static final int MAGIC = 0x53464849;
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
+
+  /** Version 2 differs only in having no workload {@code VELOCITY}. */
+  private static final int MIN_VERSION = 2;
+
   private static final RecordCodec<Envelope> CODEC = RecordCodec.of(Envelope.class);
 
   /** The encoded unit. */
@@ -40,9 +44,10 @@ public final class HistoryFile implements Closeable {
         throw new IOException(path + " is not a Sealflow history");
       }
       int version = input.readInt();
-      if (version != VERSION) {
+      if (version < MIN_VERSION || version > VERSION) {
         throw new IOException(
-            path + " has format version " + version + ", but this build reads " + VERSION);
+            "%s has format version %d, but this build reads %d to %d"
+                .formatted(path, version, MIN_VERSION, VERSION));
       }
       HistoryRecord record;
       do {

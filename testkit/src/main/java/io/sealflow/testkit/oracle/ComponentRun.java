@@ -66,10 +66,13 @@ final class ComponentRun implements Processor.Emitter {
     processor.closePartitions();
   }
 
-  /** Checks, after all streams are complete, that {@code order} is an order of the input.
- *
- * @param isInputOrderKnown whether the oracle has computed the input in the order that the component reuses
- */ void checkOrder(List<InputRecord> order, boolean isInputOrderKnown) {
+  /**
+   * Checks, after all streams are complete, that {@code order} is an order of the input.
+   *
+   * @param isInputOrderKnown whether the oracle has computed the input in the order that the
+   *     component reuses
+   */
+  void checkOrder(List<InputRecord> order, boolean isInputOrderKnown) {
     List<InputRecord> input = takeRecords(signature.inputs());
     Optional<String> difference =
         RowComparison.findDifference("order of " + signature.name(), input, order);

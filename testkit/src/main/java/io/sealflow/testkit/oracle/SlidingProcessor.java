@@ -1,12 +1,12 @@
 package io.sealflow.testkit.oracle;
 
-import java.util.Comparator;
 import io.sealflow.api.Schema;
 import io.sealflow.model.Component;
 import io.sealflow.model.SlidingWindow;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expressions;
 import java.math.BigInteger;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,7 +57,12 @@ final class SlidingProcessor implements Processor {
   @Override
   public void closePartitions() {
     // A later component may reuse this order.
-groups.entrySet().stream().sorted(Map.Entry.comparingByKey(Comparator.comparing(Window::start))).forEach(entry -> emitter.runGuarded(entry.getKey().key(), () -> emitWindow(entry.getKey(), entry.getValue())));
+    groups.entrySet().stream()
+        .sorted(Map.Entry.comparingByKey(Comparator.comparing(Window::start)))
+        .forEach(
+            entry ->
+                emitter.runGuarded(
+                    entry.getKey().key(), () -> emitWindow(entry.getKey(), entry.getValue())));
   }
 
   @Override

@@ -17,6 +17,7 @@ import io.sealflow.testkit.workload.TestWorkloads;
 import io.sealflow.testkit.workload.Workload;
 import io.sealflow.testkit.workload.WorkloadKind;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -57,6 +58,16 @@ class HistoryCheckerTest {
     Verdict verdict = HistoryChecker.checkFile(writeHistory());
     assertThat(verdict.violations()).isEmpty();
     assertThat(verdict.savedEvents()).isEqualTo(22_000);
+  }
+
+  @Test
+  void acceptsAHistoryOfFormatVersion2() throws IOException {
+    Path file = writeHistory();
+    byte[] bytes = Files.readAllBytes(file);
+    ByteBuffer.wrap(bytes).putInt(Integer.BYTES, 2);
+    Files.write(file, bytes);
+
+    assertThat(HistoryChecker.checkFile(file).verified()).isTrue();
   }
 
   @Test
