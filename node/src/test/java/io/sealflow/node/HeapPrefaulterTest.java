@@ -17,7 +17,7 @@ class HeapPrefaulterTest {
     assertThat(takeBlockMebibytes(31)).isEmpty();
     assertThat(takeBlockMebibytes(41)).hasSize(21).startsWith(40L).endsWith(80L);
     assertThat(takeBlockMebibytes(42)).containsExactly(82L);
-    assertThat(takeBlockMebibytes(400)).hasSize(128).startsWith(400L);
+    assertThat(takeBlockMebibytes(400)).hasSize(64).startsWith(400L);
     assertThat(takeBlockMebibytes(100)).isEmpty();
     assertThat(takeBlockMebibytes(900)).endsWith(998L);
   }
