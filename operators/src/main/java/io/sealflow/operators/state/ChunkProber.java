@@ -17,7 +17,10 @@ final class ChunkProber {
   private final SlotStore store;
   private final int keyWordCount;
 
-  /** The slot's last word, or one in its second cache line. Of a wide slot, a row uses only a few lines besides the header. */
+  /**
+   * The slot's last word, or one in its second cache line. Of a wide slot, a row uses only a few
+   * lines besides the header.
+   */
   private final int prefetchedWord;
 
   /** For each row, 0 if its candidate has its key. */
@@ -33,7 +36,10 @@ final class ChunkProber {
   ChunkProber(SlotStore store) {
     this.store = store;
     keyWordCount = store.format.keyWordCount();
-    prefetchedWord = store.stride > 2 * CACHE_LINE_WORD_COUNT ? keyWordCount : Math.min(store.stride - 1, CACHE_LINE_WORD_COUNT);
+    prefetchedWord =
+        store.stride > 2 * CACHE_LINE_WORD_COUNT
+            ? keyWordCount
+            : Math.min(store.stride - 1, CACHE_LINE_WORD_COUNT);
   }
 
   /**
