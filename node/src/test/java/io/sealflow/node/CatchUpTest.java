@@ -121,7 +121,8 @@ class CatchUpTest {
     assertThat(getDeliveredCount() - startCount).isGreaterThan(10L * CAPACITY * 8 / 10);
     runLoad(CAPACITY / 2, 14);
     assertCurrent();
-    assertEvaluationCountBelow(1.3);
+    // Streams that have been current do not wait for each other in the first seconds of the burst.
+    assertEvaluationCountBelow(1.5);
   }
 
   @Test

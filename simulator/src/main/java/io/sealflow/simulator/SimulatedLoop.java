@@ -2,8 +2,10 @@ package io.sealflow.simulator;
 
 import io.sealflow.protocol.env.EventLoop;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
@@ -29,15 +31,22 @@ final class SimulatedLoop implements EventLoop {
 
     @Override
     public void run() {
+      if (isBusy() || !waitingTasks.isEmpty()) {
+        if (waitingTasks.isEmpty()) {
+          simulation.scheduleAt(busyUntilNanos, SimulatedLoop.this::runWaitingTasks);
+        }
+        waitingTasks.add(this);
+      } else {
+        runNow();
+      }
+    }
+
+    void runNow() {
       if (isCancelled || isStopped) {
         return;
       }
       if (isPaused) {
         deferredTasks.add(this);
-        return;
-      }
-      if (busyUntilNanos > simulation.getElapsedNanos()) {
-        simulation.scheduleAt(busyUntilNanos, this);
         return;
       }
       runTask(task);
@@ -57,6 +66,10 @@ final class SimulatedLoop implements EventLoop {
   private final SplittableRandom random;
   private final long monotonicOriginNanos;
   private final List<Runnable> deferredTasks = new ArrayList<>();
+
+  /** The tasks that became due while the loop was busy, in that order. */
+  private final Queue<ScheduledTask> waitingTasks = new ArrayDeque<>();
+
   private long busyUntilNanos;
   private long busyNanos;
   private boolean isPaused;
@@ -134,6 +147,19 @@ final class SimulatedLoop implements EventLoop {
   /** Returns the simulation's time, plus the CPU time that the running task has consumed. */
   long getElapsedNanos() {
     return Math.max(simulation.getElapsedNanos(), busyUntilNanos);
+  }
+
+  private boolean isBusy() {
+    return busyUntilNanos > simulation.getElapsedNanos();
+  }
+
+  private void runWaitingTasks() {
+    while (!isBusy() && !waitingTasks.isEmpty()) {
+      waitingTasks.remove().runNow();
+    }
+    if (!waitingTasks.isEmpty()) {
+      simulation.scheduleAt(busyUntilNanos, this::runWaitingTasks);
+    }
   }
 
   void setPaused(boolean isPaused) {

@@ -34,6 +34,13 @@ public final class FeedClient implements Feeds {
   /** Well below the timeout after which a server drops the streams of a silent reader. */
   private static final long MAX_ROUND_MILLIS = 3_000;
 
+  /**
+   * A process that is busier lets servers hold its backlog back for slower ones. Readers whose
+   * speeds differ by less than this factor thus share one evaluation.
+   */
+  private static final double MIN_BUSY_SHARE = 0.6;
+
+  private static final long LOAD_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
   private static final int SUBSCRIPTION_WINDOW_BYTES = 4 << 20;
 
   private final EventLoop loop;
@@ -46,6 +53,9 @@ public final class FeedClient implements Feeds {
   private int ticksSinceRound;
   private int serverCount;
   private long roundCount;
+  private long loadStartNanos;
+  private long loadStartBusyNanos;
+  private double busyShare;
   private boolean isFlushScheduled;
 
   /** Creates the client of a node. */
@@ -59,6 +69,8 @@ public final class FeedClient implements Feeds {
     this.loop = loop;
     this.network = network;
     this.locator = locator;
+    loadStartNanos = loop.getMonotonicNanos();
+    loadStartBusyNanos = loop.getBusyNanos();
     // A server may still hold streams of this node's previous process.
     nextId = loop.getRandom().nextLong(1L << 48);
     network.setHandler(Data.class, (peer, data) -> getSession(peer.getNodeId()).onData(data));
@@ -115,6 +127,10 @@ public final class FeedClient implements Feeds {
     return loop;
   }
 
+  boolean isBusy() {
+    return busyShare >= MIN_BUSY_SHARE;
+  }
+
   int getServerCount() {
     return serverCount;
   }
@@ -152,7 +168,18 @@ public final class FeedClient implements Feeds {
     }
   }
 
+  private void measureLoad() {
+    long elapsedNanos = loop.getMonotonicNanos() - loadStartNanos;
+    if (elapsedNanos >= LOAD_INTERVAL_NANOS) {
+      long busyNanos = loop.getBusyNanos() - loadStartBusyNanos;
+      busyShare = (busyShare + (double) busyNanos / (double) elapsedNanos) / 2;
+      loadStartNanos += elapsedNanos;
+      loadStartBusyNanos += busyNanos;
+    }
+  }
+
   private void onTick() {
+    measureLoad();
     serverCount = 0;
     long minRoundMillis = 0;
     for (FeedSession session : sessions.values()) {

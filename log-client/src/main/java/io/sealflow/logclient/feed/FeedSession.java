@@ -104,7 +104,7 @@ final class FeedSession {
       return;
     }
     List<Demand> demands = streams.values().stream().map(ReaderStream::createDemand).toList();
-    server.send(new Poll(pendingOpens, demands, client.getServerCount()));
+    server.send(new Poll(pendingOpens, demands, client.getServerCount(), client.isBusy()));
     pendingOpens = new ArrayList<>();
     isPollDue = false;
     isAnswerAwaited = true;

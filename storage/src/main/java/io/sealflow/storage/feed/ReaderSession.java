@@ -38,6 +38,7 @@ final class ReaderSession {
   private long queuedBytes;
   private long nextFlushTick;
   private int serverCount;
+  private boolean isBusy;
   private int announcedPeriodMillis;
 
   ReaderSession(Peer reader) {
@@ -60,6 +61,10 @@ final class ReaderSession {
     return queuedBytes;
   }
 
+  boolean isBusy() {
+    return isBusy;
+  }
+
   boolean isWritable() {
     return reader.isWritable();
   }
@@ -68,6 +73,7 @@ final class ReaderSession {
   boolean onPoll(Poll poll, @Nullable CompiledPipeline pipeline, long nowNanos) {
     int previousCount = streams.size();
     serverCount = poll.serverCount();
+    isBusy = poll.isBusy();
     lastPollNanos = nowNanos;
     unansweredPoll = poll;
     for (OpenStream open : poll.opens()) {

@@ -123,8 +123,8 @@ final class StreamGroup {
 
   /**
    * Plans a read for the streams with at most {@code maxLag}. If they may wait, they do so for
-   * every advancing stream while their own reader has other chunks to work on, which costs it
-   * nothing, and otherwise only for the streams that are catching up.
+   * every advancing stream while their own reader is busy or has other chunks to work on, and
+   * otherwise only for the streams that are catching up.
    */
   private @Nullable SharedRead planScan(
       List<StreamCursor> readyCursors, double maxLag, boolean mayWait) {
@@ -144,7 +144,11 @@ final class StreamGroup {
     return new SharedScan(
             this,
             readyCursors,
-            select(served, cursor -> !busyReaders.contains(cursor.getStream().getSession())),
+            select(
+                served,
+                cursor ->
+                    !cursor.getStream().getSession().isBusy()
+                        && !busyReaders.contains(cursor.getStream().getSession())),
             select(advancing, cursor -> cursor.getProgress().isCatchingUp()))
         .planRead();
   }

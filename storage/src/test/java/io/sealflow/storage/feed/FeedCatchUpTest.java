@@ -2,15 +2,18 @@ package io.sealflow.storage.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealflow.logclient.feed.FeedClient;
 import io.sealflow.logclient.feed.FeedReader;
 import io.sealflow.logclient.feed.Feeds;
 import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.feed.FeedView;
 import io.sealflow.protocol.wire.Principal;
+import io.sealflow.simulator.SimulatedClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +29,7 @@ class FeedCatchUpTest extends FeedFixture {
   private final class PacedReader {
     private final FeedReader reader;
     private final double speed;
+    private @Nullable SimulatedClient process;
     private long offset;
     private double allowedOffset;
 
@@ -33,18 +37,22 @@ class FeedCatchUpTest extends FeedFixture {
       this(addReader(), startOffset, speed);
     }
 
-    PacedReader(Feeds process, long startOffset, double speed) {
+    PacedReader(Feeds feeds, long startOffset, double speed) {
       this.speed = speed;
       offset = startOffset;
       allowedOffset = startOffset;
       FeedView view = new FeedView.Rows(0, readers.size());
-      reader = process.openReader(SINK_LOGS, 0, view, new long[] {offset}, 0, () -> {});
+      reader = feeds.openReader(SINK_LOGS, 0, view, new long[] {offset}, 0, () -> {});
       readers.add(this);
     }
 
     void readChunks() {
       allowedOffset = Math.min(allowedOffset, offset) + speed * ENTRIES_PER_SECOND / 100;
       for (FeedChunk chunk; offset < allowedOffset && (chunk = reader.pollChunk()) != null; ) {
+        if (process != null) {
+          process.consumeCpu(
+              (long) ((double) chunk.getEntryCount() * 1e9 / speed / ENTRIES_PER_SECOND));
+        }
         offset = chunk.ranges().getLast().toOffset();
       }
     }
@@ -92,6 +100,21 @@ class FeedCatchUpTest extends FeedFixture {
 
     assertThat(readers.getFirst().offset)
         .isGreaterThan(BACKLOG_SECONDS * ENTRIES_PER_SECOND * 3 / 2);
+    assertThat(evaluatedRowCount).isLessThan(readers.getLast().offset * ROW_COUNT * 13 / 10);
+  }
+
+  @Test
+  void busyProcessesOfSimilarSpeedShareOneEvaluationAlthoughNoneCatchesUp() {
+    for (int index = 0; index < 4; index++) {
+      SimulatedClient process = simulation.addClient(new Principal(Principal.Role.NODE, "reader"));
+      Feeds feeds = new FeedClient(process.getLoop(), process.getNetwork(), new FixedLocator());
+      new PacedReader(feeds, 0, 1 + index * 0.1).process = process;
+    }
+
+    runLoad(2 * BACKLOG_SECONDS);
+
+    assertThat(readers.getFirst().offset)
+        .isGreaterThan(BACKLOG_SECONDS * ENTRIES_PER_SECOND * 18 / 10);
     assertThat(evaluatedRowCount).isLessThan(readers.getLast().offset * ROW_COUNT * 13 / 10);
   }
 

@@ -37,7 +37,8 @@ final class Recorder {
       long micros = Math.max(0, nanos - scheduledNanos) / NANOS_PER_MICRO;
       requireNonNull(histograms.get(latency)).recordValueWithCount(micros, count);
       latestScheduledNanos.merge(latency, scheduledNanos, Math::max);
-      if (latency == Latency.SEAL_TO_DELIVERY) {
+      // The final seal closes all windows at once, which is no stall.
+      if (latency == Latency.SEAL_TO_DELIVERY && scheduledNanos < settings.getEndNanos()) {
         outputStallMicros.merge(TimeUnit.NANOSECONDS.toSeconds(nanos), micros, Math::max);
       } else if (latency == Latency.CROSSING_TO_HOLD) {
         holdStallMicros.merge(TimeUnit.NANOSECONDS.toSeconds(nanos), micros, Math::max);
