@@ -1,0 +1,75 @@
+# Journal
+
+Each entry records one design decision: the problem, the options that were tried, their numbers, and what failed. Entries describe
+the code of their time; the [manual](../README.md) describes the present.
+
+## Analysis and planning
+
+- [How a seal term records upstream delays](seal-terms.md)
+- [A monotone threshold whose bound fails](failing-bounds.md)
+- [Start-up time of `analyze`](analyzer-start-up.md)
+
+## Input and interfaces
+
+- [Values that were misread without a message](input-values.md)
+- [Telling a retry from another event under the same number](retry-comparison.md)
+- [The HTTP gateway and the status page](gateway.md)
+- [Speed of the global order and of file input](interface-speed.md)
+- [Bounds in bytes for large records](large-records.md)
+- [Safe defaults](safe-defaults.md)
+- [One model of health, and credentials that can be withdrawn](health-and-credentials.md)
+
+## Logs and transport
+
+- [Written logs: protocol decisions](written-logs.md)
+- [The cost of saving an event](ingest-path.md)
+- [Making an append cheap](append-speed.md)
+- [Acknowledgement stalls when an ingest node is killed](acknowledgement-stalls.md)
+- [Restarts while another node is gone](absent-replicas.md)
+- [Messages and their authentication](transport.md)
+
+## Controllers and seals
+
+- [The control plane at 1,000 nodes](control-plane-scale.md)
+- [CPU use of the controllers](controller-cpu.md)
+- [Restarting controllers](controller-restarts.md)
+- [Short sessions that overlap](short-sessions.md)
+- [A million sealed keys](single-key-seals.md)
+- [Placement and truncation during a recovery](placement.md)
+- [The format of cuts, and buffering for them](cuts.md)
+
+## Feeds and recovery
+
+- [Feeds: one evaluation for all readers, and what broke it](feeds.md)
+- [The cost of a feed](feed-speed.md)
+- [Catching up after an outage](catching-up.md)
+- [Power loss, long rebuilds and full disks](recovery-limits.md)
+- [Checkpoints in slices](sliced-checkpoints.md)
+- [Writing the output of ARRIVAL stages once](arrival-outputs.md)
+- [Sharing a worker's thread among shards](shard-scheduling.md)
+
+## The engine
+
+- [Operator state and its speed](operator-state.md)
+- [Canonical sort](canonical-sort.md)
+- [Combining before the shuffle](combining.md)
+- [Lanes](lanes.md)
+- [Thresholds without a sort](speculative-thresholds.md)
+- [The close of an hour on one core](window-close.md)
+- [Resident memory over a long run](flat-memory.md)
+
+## Measurements
+
+- [First complete version](first-complete-version.md)
+- [Where the main job's CPU time goes](main-job-speed.md)
+- [Runs on one machine](one-machine-runs.md)
+- [Pivara's latency on one-core machines](one-core-latency.md)
+- [Start-up cost of a node](node-start-up.md)
+- [Generating and verifying the benchmark load](benchmark-generator.md)
+
+## Testing
+
+- [The whole-cluster simulation](cluster-simulation.md)
+- [The power of the worker's fault tests](worker-fault-tests.md)
+- [The independent audit](audit.md)
+- [What the code assumes about its libraries and the file system](library-assumptions.md)
