@@ -8,6 +8,8 @@ the code of their time; the [manual](../README.md) describes the present.
 - [How a seal term records upstream delays](seal-terms.md)
 - [A monotone threshold whose bound fails](failing-bounds.md)
 - [Start-up time of `analyze`](analyzer-start-up.md)
+- [The stored plan](stored-plan.md)
+- [What a replacement may keep](change-analysis.md)
 
 ## Input and interfaces
 
