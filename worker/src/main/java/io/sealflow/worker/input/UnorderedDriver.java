@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * While a step is pending, a shard in mode SEAL takes from a source only what that step needs.
  */
 public final class UnorderedDriver implements InputDriver {
+  /** No step frees memory before a barrier, so this much of the input before it is always taken. */
+  private static final long BARRIER_ADMISSION_BYTES = 64 << 20;
+
   private static final ThreadLocal<ArrayArena> DECODING_ARENA =
       ThreadLocal.withInitial(ArrayArena::new);
 
@@ -40,6 +43,9 @@ public final class UnorderedDriver implements InputDriver {
   private int nextInputIndex;
   private boolean isFollowing;
   private boolean isOutOfStateMemory;
+
+  /** The received bytes up to which input is taken although open windows have filled the memory. */
+  private long admittedBytesEnd;
 
   public UnorderedDriver(
       ShardContext context,
@@ -102,6 +108,7 @@ public final class UnorderedDriver implements InputDriver {
 
   @Override
   public void setLimit(@Nullable List<GroupOffsets> ends) {
+    admittedBytesEnd = ends == null ? 0 : getReceivedBytes() + BARRIER_ADMISSION_BYTES;
     for (Input input : inputs) {
       input.chunks.setLimit(GroupOffsets.findOffsets(ends, input.getTracker().getGroup()));
     }
@@ -201,7 +208,9 @@ public final class UnorderedDriver implements InputDriver {
   private @Nullable FeedChunk pollChunk(Input input) {
     SealStep step = steps.getNextStep();
     isOutOfStateMemory =
-        context.readsSteps() && memoryBudget.isWindowStateExhausted(engine.getWindowStateBytes());
+        context.readsSteps()
+            && memoryBudget.isWindowStateExhausted(engine.getWindowStateBytes())
+            && getReceivedBytes() >= admittedBytesEnd;
     if (!(isSealed || isOutOfStateMemory) || (step != null && !input.isAwaited)) {
       return input.chunks.pollChunk();
     }
