@@ -61,7 +61,7 @@ public final class FeedMessages implements MessageCatalog {
    *
    * @param entryCount the log entries that the chunks have covered, or {@link #UNKNOWN_STREAM}
    * @param isLagging whether the stream has not reached the end of its logs for a second
-   * @param isQueued whether entries that the demand allows have been waiting for the server
+   * @param isQueued whether the server has all requested entries, and some wait for their turn
    */
   public record StreamStatus(
       long streamId, long entryCount, long chunkCount, boolean isLagging, boolean isQueued) {}

@@ -24,6 +24,7 @@ final class StreamCursor {
   private final long[] limits;
 
   private @Nullable Demand appliedDemand;
+  private boolean lacksRequestedEntries;
   private long backlog;
   private long allowedEntryCount;
   private long committedEntryCount = ABSENT;
@@ -102,6 +103,7 @@ final class StreamCursor {
   void beginPeriod(long[] committedOffsets, long periodMillis) {
     boolean hadBacklog = backlog > 0;
     boolean wasBlocked = hadBacklog && !isReady();
+    stream.getProgress().setQueued(hadBacklog && !wasBlocked && !lacksRequestedEntries);
     long previousCount = committedEntryCount;
     committedEntryCount = 0;
     backlog = 0;
@@ -130,6 +132,7 @@ final class StreamCursor {
     endOffsets[slot] = isMissing ? offset : endOffsets[slot];
     limits[slot] = Math.clamp(limits[slot], offset, endOffsets[slot]);
     allowedEntryCount += limits[slot] - offset;
+    appliedDemand = isMissing ? null : appliedDemand;
   }
 
   private boolean hasBacklogBelow(long[] rangeEnd) {
@@ -141,6 +144,23 @@ final class StreamCursor {
     return false;
   }
 
+  /**
+   * Stops at a range that this node cannot complete. Its reader would have to buffer all later ones
+   * while it looks for the missing entries.
+   */
+  private long[] findLastRangeEnd(Demand demand) {
+    lacksRequestedEntries = false;
+    for (long[] rangeEnd : demand.rangeEnds()) {
+      for (int index = 0; index < slots.length; index++) {
+        if (rangeEnd[index] > endOffsets[slots[index]]) {
+          lacksRequestedEntries = true;
+          return rangeEnd;
+        }
+      }
+    }
+    return demand.rangeEnds().isEmpty() ? new long[slots.length] : demand.rangeEnds().getLast();
+  }
+
   @SuppressWarnings("ReferenceEquality")
   private void applyDemand() {
     Demand demand = stream.getDemand();
@@ -149,9 +169,10 @@ final class StreamCursor {
     }
     appliedDemand = demand;
     allowedEntryCount = 0;
+    long[] lastRangeEnd = findLastRangeEnd(demand);
     for (int index = 0; index < slots.length; index++) {
       int slot = slots[index];
-      long requested = demand.rangeEnds().isEmpty() ? 0 : demand.rangeEnds().getLast()[index];
+      long requested = lastRangeEnd[index];
       limits[slot] =
           demand.readsAhead()
               ? endOffsets[slot]

@@ -55,7 +55,11 @@ final class StreamProgress {
     return isLagging() && exemptionMillis == 0;
   }
 
-  /** Returns whether the last period left entries that the reader could have taken. */
+  void setQueued(boolean queued) {
+    isQueued = queued;
+  }
+
+  /** Returns whether the reader has only had to wait for this server's scheduler. */
   boolean isQueued() {
     return isQueued;
   }
@@ -91,7 +95,6 @@ final class StreamProgress {
               0,
               MAX_EXEMPTION_MILLIS);
     }
-    isQueued = hasBacklog && !isBlocked;
     elapsedMillis += periodMillis;
     blockedMillis += isBlocked ? periodMillis : 0;
     newEntryCount += entryCount;

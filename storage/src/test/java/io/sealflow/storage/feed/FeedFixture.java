@@ -63,6 +63,9 @@ abstract class FeedFixture {
 
   long chunkCount;
 
+  /** A log that node 0 knows to be committed, and does not hold. */
+  int missingLogIndex = -1;
+
   Feeds startCluster(long seed, Principal.Role readerRole) {
     simulation = new Simulation(seed);
     Arrays.fill(committedOffsets, 0);
@@ -153,7 +156,7 @@ abstract class FeedFixture {
 
     @Override
     public LogEntry readCommitted(LogId log, long offset) {
-      if (offset >= committedOffsets[nodeId]) {
+      if (offset >= committedOffsets[nodeId] || (nodeId == 0 && log.index() == missingLogIndex)) {
         return null;
       }
       long[] values = LongStream.range(offset * ROW_COUNT, (offset + 1) * ROW_COUNT).toArray();

@@ -157,6 +157,28 @@ class FeedTest extends FeedFixture {
     simulation.runUntil(() -> reader.getPendingRangeCount() == 0, Duration.ofMillis(10));
   }
 
+  @Test
+  void aServerThatLacksALogSendsNoLaterRangeAndIsLeft() {
+    FeedReader reader = openReader(startCluster(1, Principal.Role.NODE));
+    reader.setReadAhead(false);
+    missingLogIndex = 3;
+    Arrays.fill(committedOffsets, 1_000);
+    long[] firstEnd = {10, 10, 10, 10, 10};
+    for (long end = 10; end <= 100; end += 10) {
+      reader.requestRange(new long[] {end, end, end, end, end});
+    }
+    long[] endOffsets = new long[LOG_COUNT];
+
+    simulation.runUntil(
+        () -> {
+          takeChunks(() -> reader.pollChunkBelow(firstEnd), endOffsets);
+          return endOffsets[missingLogIndex] >= 10;
+        },
+        Duration.ofSeconds(2));
+
+    assertThat(endOffsets[0]).isEqualTo(10);
+  }
+
   private static FeedReader openReader(Feeds feeds) {
     return feeds.openReader(
         SINK_LOGS, Feeds.ALL_LOGS, new FeedView.Rows(0, 0), new long[0], 0, () -> {});
