@@ -78,7 +78,7 @@ final class StateFileWriter {
         throw new DiskFullException();
       }
       try (DiskFile file = directory.openFile(name)) {
-        file.write(sizeBytes, ByteBuffer.wrap(bytes, offset, length));
+        CheckpointWrites.writeBytes(file, sizeBytes, ByteBuffer.wrap(bytes, offset, length));
       }
       checksum.update(bytes, offset, length);
       sizeBytes += length;

@@ -1,0 +1,55 @@
+# Replacing a running pipeline
+
+## Problem
+
+Any change to a pipeline needed an empty cluster. A seal step is no point at which to switch: folds and `arrival` stages
+have applied different later rows on each replica.
+
+## Decisions
+
+| Question | Options | Choice and reason |
+|---|---|---|
+| Ids | A topology for each version, with the version in every log id; or lists that only grow | Lists that only grow. No stored log id or record changed, so the data of c5113af needs no conversion |
+| Versions on a node | Run both during the switch; or one at a time | One. An ended version only stores logs, which needs none of its code |
+| What makes the switch safe | The pause, with a replica reporting only once it has reproduced all committed output; or a check at the end | The check. A standby confirms a record's value and not its count, so a writer that has missed the pause can commit a duplicate beyond the barrier with a paused standby's vote. The controllers close the written logs and compare their ends in the activating transaction. A replica beyond the barrier then needs no treatment |
+| The drain | Stage by stage, with a metadata change for each; or one fixed point | The fixed point: every log is read exactly to the end that its writer reports. It takes one change, and covers cycles |
+| When to checkpoint | As soon as a shard is idle; or after all ends are fixed | After. A shard with a late upstream entry would otherwise write its state twice |
+| The latest event before the barrier | The wall clock; the old state's open windows; a hidden aggregate; a scan of the logs; the producer state of each log | The producer state. The wall clock is wrong for replayed and for future-dated events, the old state lacks filtered rows, an aggregate costs a stage, and truncated entries cannot be scanned. A time column is decoded only if its header's bound exceeds the known time, rounded up to the seal's granularity |
+| An added source field | Convert stored entries; or convert on reading | On reading. Columns are self-contained, so a batch is rearranged and extended by copying bytes |
+
+## What the simulator found
+
+Of the first 600 seeds with replacements, none gave a wrong record. The failures were stalls, and one false alarm:
+
+- Nodes sent their reports to the leader that their call client presumed, which a timed-out call had changed and no later
+  call corrected. They now use the leader of their metadata path.
+- I had frozen truncation for the whole switch. With a full journal an ordered shard then had no credit, and never reached
+  the barrier. Truncation now stops only while the barrier is being chosen, and is capped by it afterwards.
+- The truncation monitor demanded checkpoints of new shards for input before their barrier.
+- A later rule left input in the logs while open windows fill the memory, until the next step. A switch commits no step, so
+  16 of 129 seeds timed out. A shard now takes 64 MiB more before a barrier.
+
+The benchmark found that a consumer of a new sink could get `UNKNOWN_SINK` just after the activation, from a lagging copy of
+the metadata. It now asks the leader.
+
+## Speed
+
+Pivara at 2M events/s on an idle 32-core machine, with 3 ingest nodes and 9 workers; three runs of the first working version.
+
+| Switch | Pause | Drain | Checkpoint | Longest acknowledgement stall | Latest output |
+|---|---|---|---|---|---|
+| New threshold and component | 0.04 s | 0.3 s | 1.0 to 1.6 s | 204 to 300 ms | 2.8 to 3.4 s |
+| 3 to 6 shards | 0.03 s | 0.1 to 1.7 s | 0.7 to 1.4 s | 200 to 274 ms | 5.6 to 7.1 s |
+| 6 to 3 shards, 22 s later; two runs lose a node | 0.04 to 0.4 s | 5.7 to 10.3 s | 0.7 to 0.8 s | 86 to 188 ms | 10.4 to 16.0 s |
+
+- **Acknowledgements** stalled during the checkpoints. All nine workers synced a whole state file at once, on the disk of the
+  journals. In isolation, nine writers of 100 MB delayed another file's sync by 188, 247 and 218 ms; with a sync after every
+  2 MiB, by 8, 76 and 10 ms, and they finished 0.1 to 0.3 s sooner. Checkpoints and their downloads now sync in that way.
+- **Placement** judged workers by the load of the shards that were about to end, and ignored where their state was. A new shard
+  now stays on the nodes that hold its keys. I did not measure this change by itself.
+- **Restoring** takes about five times as long as writing: every key is inserted into a growing index, and young collections of
+  100 to 200 ms copy the new pages. On a resize each new shard also decodes all of its predecessor's keys. This is the largest
+  remaining part. Untried: sizing the indexes in advance, and handing an unchanged stage's tables over in memory, which would
+  also take the checkpoint off the critical path.
+- The third drain was long because the cluster had not yet worked off the backlog of the second switch. With three ingest nodes
+  near a full core each, it catches up only slowly.

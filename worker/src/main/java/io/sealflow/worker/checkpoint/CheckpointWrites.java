@@ -1,0 +1,23 @@
+package io.sealflow.worker.checkpoint;
+
+import io.sealflow.protocol.env.DiskFile;
+import java.nio.ByteBuffer;
+
+/**
+ * Writes checkpoint files and syncs them piece by piece. One sync of a whole file would delay those
+ * of the journals on the same disk (journal/replacement.md).
+ */
+final class CheckpointWrites {
+  private static final long SYNC_INTERVAL_BYTES = 2 << 20;
+
+  private CheckpointWrites() {}
+
+  /** Writes {@code bytes} at {@code position}. The file still needs a sync at its end. */
+  static void writeBytes(DiskFile file, long position, ByteBuffer bytes) {
+    long end = position + bytes.remaining();
+    file.write(position, bytes);
+    if (end / SYNC_INTERVAL_BYTES > position / SYNC_INTERVAL_BYTES) {
+      file.sync(() -> {});
+    }
+  }
+}
