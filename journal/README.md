@@ -15,6 +15,7 @@ the code of their time; the [manual](../README.md) describes the present.
 
 - [Values that were misread without a message](input-values.md)
 - [Telling a retry from another event under the same number](retry-comparison.md)
+- [Cursors after a restore](cursor-history.md)
 - [The HTTP gateway and the status page](gateway.md)
 - [Speed of the global order and of file input](interface-speed.md)
 - [Bounds in bytes for large records](large-records.md)
@@ -47,12 +48,15 @@ the code of their time; the [manual](../README.md) describes the present.
 - [Catching up after an outage](catching-up.md)
 - [Power loss, long rebuilds and full disks](recovery-limits.md)
 - [Checkpoints in slices](sliced-checkpoints.md)
+- [Copying state instead of replaying](state-transfer.md)
+- [Poison records](poison-records.md)
 - [Writing the output of ARRIVAL stages once](arrival-outputs.md)
 - [Sharing a worker's thread among shards](shard-scheduling.md)
 
 ## The engine
 
 - [Operator state and its speed](operator-state.md)
+- [Snapshot sections](snapshot-sections.md)
 - [Canonical sort](canonical-sort.md)
 - [Combining before the shuffle](combining.md)
 - [Lanes](lanes.md)
