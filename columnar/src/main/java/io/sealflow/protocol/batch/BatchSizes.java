@@ -30,9 +30,7 @@ public final class BatchSizes {
     long characterCount = 0;
     for (Column column : batch.columns()) {
       if (column.type() == FieldType.STRING) {
-        for (int row = from; row < to; row++) {
-          characterCount += getLength(column, row);
-        }
+        characterCount += countCharacters(column, from, to);
       }
     }
     return characterCount;
@@ -102,6 +100,22 @@ public final class BatchSizes {
 
   private static long getFixedRowBytes(Batch batch) {
     return (long) Long.BYTES * batch.columns().size();
+  }
+
+  private static long countCharacters(Column column, int from, int to) {
+    long count = 0;
+    if (column.nulls() != null || column.dictionary().length > (to - from) / 2) {
+      for (int row = from; row < to; row++) {
+        count += getLength(column, row);
+      }
+      return count;
+    }
+    int[] lengths = Arrays.stream(column.dictionary()).mapToInt(String::length).toArray();
+    long[] indexes = column.values();
+    for (int row = from; row < to; row++) {
+      count += lengths[(int) indexes[row]];
+    }
+    return count;
   }
 
   private static int getLength(Column column, int row) {

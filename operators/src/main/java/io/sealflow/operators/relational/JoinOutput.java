@@ -84,7 +84,7 @@ final class JoinOutput {
       unmatched[unmatchedCount] = row;
       unmatchedCount += isMatched.test(row) ? 0 : 1;
     }
-    Rows output = rows.select(unmatched, unmatchedCount);
+    Rows output = rows.filter(unmatched, unmatchedCount);
     context.emitRows(0, output.toBatch(), context.getGate().getKeys(LEFT, output));
   }
 

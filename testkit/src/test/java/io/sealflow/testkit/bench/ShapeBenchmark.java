@@ -57,8 +57,12 @@ public final class ShapeBenchmark {
   private void run(int secondCount) {
     for (int second = 0; second < secondCount; second++) {
       for (Source source : compiled.getTopology().sources()) {
-        events.generateSecond(source, second).forEach(batch -> pipeline.append(source.name(), batch));
-        pipeline.seal(source.name(), second + 1 < secondCount ? SealMap.ofAllKeys(second * 1000L) : SealMap.FULL);
+        events
+            .generateSecond(source, second)
+            .forEach(batch -> pipeline.append(source.name(), batch));
+        pipeline.seal(
+            source.name(),
+            second + 1 < secondCount ? SealMap.ofAllKeys(second * 1000L) : SealMap.FULL);
       }
       long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
       pipeline.drain();

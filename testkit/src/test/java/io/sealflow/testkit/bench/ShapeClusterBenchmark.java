@@ -43,7 +43,9 @@ public final class ShapeClusterBenchmark {
       client.getAdminClient().deploy(bundle, topology).join();
       client.getAdminClient().waitUntilReady(TIMEOUT).join();
       List<Producer> producers =
-          topology.sources().stream().map(source -> client.openProducer(ProducerOptions.of(source.name(), "0")).join()).toList();
+          topology.sources().stream()
+              .map(source -> client.openProducer(ProducerOptions.of(source.name(), "0")).join())
+              .toList();
       ShapeEvents events = new ShapeEvents(Long.parseLong(arguments[2]));
       long periodNanos = 1_000_000_000L / Integer.parseInt(arguments[1]);
       sendSeconds(producers, events, 0, WARM_UP_SECONDS, periodNanos);
@@ -51,19 +53,24 @@ public final class ShapeClusterBenchmark {
       long startNanos = getCpuNanos(cluster);
       sendSeconds(producers, events, WARM_UP_SECONDS, MEASURED_SECONDS, periodNanos);
       client.getAdminClient().waitUntilDrained(TIMEOUT).join();
-      double nanos = (double) (getCpuNanos(cluster) - startNanos) / (events.getEventCount() - startCount);
+      double nanos =
+          (double) (getCpuNanos(cluster) - startNanos) / (events.getEventCount() - startCount);
       producers.forEach(producer -> producer.sealAll().join());
       client.getAdminClient().waitUntilDrained(TIMEOUT).join();
-      System.out.printf("%.0f ns per event; checksum %016x%n", nanos, computeChecksum(client, topology));
+      System.out.printf(
+          "%.0f ns per event; checksum %016x%n", nanos, computeChecksum(client, topology));
     }
   }
 
-  private static void sendSeconds(List<Producer> producers, ShapeEvents events, int first, int count, long periodNanos) {
+  private static void sendSeconds(
+      List<Producer> producers, ShapeEvents events, int first, int count, long periodNanos) {
     long startNanos = System.nanoTime();
     List<CompletableFuture<?>> outcomes = new ArrayList<>();
     for (int second = first; second < first + count; second++) {
       for (Producer producer : producers) {
-        events.generateSecond(producer.getSource(), second).forEach(batch -> outcomes.add(producer.sendBatch(batch)));
+        events
+            .generateSecond(producer.getSource(), second)
+            .forEach(batch -> outcomes.add(producer.sendBatch(batch)));
         outcomes.add(producer.seal(second * 1000L));
       }
       LockSupport.parkNanos(startNanos + (second - first + 1) * periodNanos - System.nanoTime());
@@ -72,10 +79,13 @@ public final class ShapeClusterBenchmark {
   }
 
   private static long getCpuNanos(LocalCluster cluster) {
-    return cluster.getNodes().stream().mapToLong(node -> cluster.getCpuTime(node.id()).toNanos()).sum();
+    return cluster.getNodes().stream()
+        .mapToLong(node -> cluster.getCpuTime(node.id()).toNanos())
+        .sum();
   }
 
-  private static long computeChecksum(SealflowClient client, Topology topology) throws InterruptedException {
+  private static long computeChecksum(SealflowClient client, Topology topology)
+      throws InterruptedException {
     long checksum = 0;
     for (Sink sink : topology.sinks()) {
       try (SinkConsumer consumer = client.openConsumer(ConsumerOptions.of(sink.name())).join()) {

@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 
-/** Events for the pipelines in {@code src/test/resources/shapes}. A field's name selects its values. */
+/**
+ * Events for the pipelines in {@code src/test/resources/shapes}. A field's name selects its values.
+ */
 final class ShapeEvents {
   private static final int EVENTS_PER_SECOND = 40_960;
   private static final int BATCH_ROW_COUNT = 4096;
