@@ -203,7 +203,8 @@ class PlannedExecutionTest {
     return new Run(compiled, new LocalPipeline(compiled, node.getContext().disk(), settings));
   }
 
-  private static CompiledPipeline compile(String text, int shardCount, String coordination, LocalPipeline.Settings settings) {
+  private static CompiledPipeline compile(
+      String text, int shardCount, String coordination, LocalPipeline.Settings settings) {
     Map<String, String> options =
         Map.of(
             "shards",
