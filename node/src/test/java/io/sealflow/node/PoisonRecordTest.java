@@ -1,5 +1,9 @@
 package io.sealflow.node;
 
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.Arguments;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
@@ -58,6 +62,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class PoisonRecordTest {
   private static final long HOUR = 3_600_000;
   private static final long POISON_ID = 13;
+  private static final int LOAD_EVENT_COUNT = 300;
   private static final int CORRECTED_RELEASE = 3;
   private static final String PIPELINE =
       """
@@ -67,13 +72,13 @@ class PoisonRecordTest {
           fields: {time: timestamp, id: int64}
           derived: {hour: "window(time, '1h')"}
           seal: [hour]
-          producers: 1
+          producers: %d
           session_timeout: never
       components:
         subject:
           type: custom
           class: example.Subject
-          parameters: {counts: %s}
+          parameters: {placement: %s}
           inputs: {events: events}
           outputs: {out: {id: int64, number: int64, release: int64}}
           %s
@@ -81,13 +86,14 @@ class PoisonRecordTest {
       sinks: [subject.out, totals]
       """;
 
-  /** The number of further callbacks on {@link #POISON_ID} that fail; one for each replica. */
+  /** The number of further callbacks on a poison record that fail; one for each replica. */
   private static final AtomicInteger REMAINING_FAILURES = new AtomicInteger();
 
   /** The ways in which a shard takes its input. */
   enum Placement {
     NONE("paths: [{from: events, to: out, label: CR}]"),
     SEAL("order_by: [id]\n    paths: [{from: events, to: out, label: OW, gate: [hour]}]"),
+    FOLD("paths: [{from: events, to: out, label: OW, gate: [hour], final: true, commutative: true}]"),
     ORDER("paths: [{from: events, to: out, label: OW, gate: []}]");
 
     final String yaml;
@@ -97,12 +103,13 @@ class PoisonRecordTest {
     }
   }
 
-  /** Emits each id, and numbers the records if the parameter {@code counts} is set. */
+  /** Emits each id with its number in the partition, or under FOLD only the last number. */
   public abstract static class Counter implements Component {
     private final int release;
     private InputField id;
     private LongSlot count;
     private Output out;
+    private Placement placement;
 
     /** Releases from {@link #CORRECTED_RELEASE} on do not fail. */
     protected Counter(int release) {
@@ -112,16 +119,14 @@ class PoisonRecordTest {
     @Override
     public void configure(Configuration configuration) {
       id = configuration.getInput("events").getField("id");
-      count =
-          configuration.getParameters().get("counts").equals(true)
-              ? configuration.declareLong()
-              : null;
+      placement = Placement.valueOf((String) configuration.getParameters().get("placement"));
+      count = placement == Placement.NONE ? null : configuration.declareLong();
       out = configuration.getOutput("out");
     }
 
     @Override
     public void onRecord(Row row, State state) {
-      if (row.getLong(id) == POISON_ID
+      if (isPoison(row.getLong(id))
           && release < CORRECTED_RELEASE
           && REMAINING_FAILURES.getAndDecrement() > 0) {
         throw new OutOfMemoryError("Requested array size exceeds VM limit");
@@ -129,21 +134,32 @@ class PoisonRecordTest {
       if (count != null) {
         state.setLong(count, state.getLong(count) + 1);
       }
+      if (placement != Placement.FOLD) {
+        emitRow(row.getLong(id), state);
+      }
+    }
+
+    @Override
+    public void onClose(State state) {
+      emitRow(0, state);
+    }
+
+    private void emitRow(long rowId, State state) {
       out.setLong(out.getField("release"), release);
-      out.setLong(out.getField("id"), row.getLong(id));
+      out.setLong(out.getField("id"), rowId);
       out.setLong(out.getField("number"), count == null ? 0 : state.getLong(count)).emit();
     }
   }
 
-  private final Simulation simulation = new Simulation(1);
+  private Simulation simulation;
   private final List<NodeSpec> nodes = ClusterLayout.DEFAULT.createNodes();
-  private final SealflowClient client =
-      new AssembledCluster(simulation, nodes).connect(simulation.addClient());
-  private final AdminClient admin = client.getAdminClient();
+  private SealflowClient client;
+  private AdminClient admin;
+  private int producerCount = 1;
   private Producer producer;
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = {"NONE", "SEAL", "ORDER"})
   void shardStopsAcrossRestartsUntilTheRecordIsSkipped(Placement placement) {
     startPipeline(placement, 100);
     getWorkers().forEach(SimulatedNode::restart);
@@ -161,7 +177,7 @@ class PoisonRecordTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = {"NONE", "SEAL", "ORDER"})
   void replicaThatHasProcessedASkippedRecordDiscardsItsResult(Placement placement) {
     startPipeline(placement, 2);
     assertThat(getAlarms()).hasSize(2);
@@ -171,7 +187,7 @@ class PoisonRecordTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = {"NONE", "SEAL", "ORDER"})
   void replicaThatFailsAloneCopiesAPeerAndSkipsNothing(Placement placement) {
     startPipeline(placement, 1);
     sendHour(2);
@@ -179,7 +195,7 @@ class PoisonRecordTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = {"NONE", "SEAL", "ORDER"})
   void correctedJarProcessesTheRecordAndKeepsTheState(Placement placement) {
     startPipeline(placement, 100);
     assertThatThrownBy(() -> replacePipeline(placement, 2)).hasMessageContaining("\"id\":13");
@@ -208,8 +224,8 @@ class PoisonRecordTest {
     await(replacements.replace(checked.change(), ReplacementClient.DEFAULT_TIMEOUT));
   }
 
-  private static Bundle createBundle(Placement placement, int release) {
-    String text = PIPELINE.formatted(placement != Placement.NONE, placement.yaml);
+  private Bundle createBundle(Placement placement, int release) {
+    String text = PIPELINE.formatted(producerCount, placement, placement.yaml);
     return Bundles.create(
         new PipelineFiles("pipeline.yaml", text, Map.of()), List.of(createJar(release)), Map.of());
   }
@@ -240,13 +256,74 @@ class PoisonRecordTest {
     return jar.toByteArray();
   }
 
+  static Stream<Arguments> getLoadCases() {
+    return IntStream.range(0, Integer.getInteger("sealflow.poisonSeedCount", 8))
+        .mapToObj(seed -> Arguments.of(Placement.values()[seed / 2 % 4], seed % 2 == 0, seed));
+  }
+
+  @ParameterizedTest
+  @MethodSource("getLoadCases")
+  void twoRecordsAreResolvedUnderLoadAndRestarts(Placement placement, boolean isSkipped, int seed) {
+    producerCount = 3;
+    deployPipeline(placement, Integer.MAX_VALUE, seed);
+    List<Producer> producers =
+        IntStream.range(0, producerCount)
+            .mapToObj(index -> await(client.openProducer(ProducerOptions.of("events", "" + index))))
+            .toList();
+    for (long id = 0; id < LOAD_EVENT_COUNT; id++) {
+      long round = id / 30;
+      Producer sender = producers.get((int) (id % producerCount));
+      var _ = sender.sendBatch(new BatchBuilder(sender.getSchema()).addRow(List.of(round * HOUR, id + 100)).build());
+      if (id % 30 == 29) {
+        producers.forEach(each -> { var _ = each.seal((round + 1) * HOUR); });
+      }
+      simulation.runFor(Duration.ofMillis(simulation.getRandom().nextInt(2) * 40L));
+      if (simulation.getRandom().nextInt(100) == 0) {
+        getWorkers().get(simulation.getRandom().nextInt(3)).restart();
+      }
+    }
+    simulation.runFor(Duration.ofSeconds(15));
+    if (isSkipped) {
+      for (int count = 0; count < 2; count++) {
+        skipRecord();
+        simulation.runFor(Duration.ofSeconds(10));
+      }
+    } else {
+      replacePipeline(placement, CORRECTED_RELEASE);
+    }
+    getWorkers().get(simulation.getRandom().nextInt(3)).restart();
+    await(admin.waitUntilDrained(Duration.ofMinutes(1)));
+    await(admin.waitUntilReplicated(Duration.ofMinutes(1)));
+
+    assertThat(getAlarms()).isEmpty();
+    assertThat(readColumn("errors", "code")).hasSize(isSkipped ? 2 : 0);
+    List<Long> expectedIds =
+        LongStream.range(100, 100 + LOAD_EVENT_COUNT).filter(id -> !isSkipped || !isPoison(id)).boxed().toList();
+    if (placement == Placement.FOLD) {
+      assertThat(readColumn("subject.out", "number").stream().mapToLong(number -> (Long) number).sum()).isEqualTo(expectedIds.size());
+    } else {
+      assertThat(readColumn("subject.out", "id")).containsExactlyInAnyOrderElementsOf(expectedIds);
+    }
+  }
+
+  private static boolean isPoison(long id) {
+    return id == POISON_ID || id == 250 || id == 251;
+  }
+
   private void startPipeline(Placement placement, int failureCount) {
-    REMAINING_FAILURES.set(failureCount);
-    Bundle bundle = createBundle(placement, 1);
-    await(admin.deploy(bundle, new PipelineCompiler().compile(bundle).getTopology()));
+    deployPipeline(placement, failureCount, 1);
     producer = await(client.openProducer(ProducerOptions.of("events", "0")));
     sendHour(0);
     sendHour(1);
+  }
+
+  private void deployPipeline(Placement placement, int failureCount, long seed) {
+    simulation = new Simulation(seed);
+    client = new AssembledCluster(simulation, nodes).connect(simulation.addClient());
+    admin = client.getAdminClient();
+    REMAINING_FAILURES.set(failureCount);
+    Bundle bundle = createBundle(placement, 1);
+    await(admin.deploy(bundle, new PipelineCompiler().compile(bundle).getTopology()));
   }
 
   private void sendHour(int hour) {
