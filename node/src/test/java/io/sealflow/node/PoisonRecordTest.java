@@ -1,9 +1,5 @@
 package io.sealflow.node;
 
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.Arguments;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
@@ -52,11 +48,15 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A record on which a callback exceeds its limits stops one shard, until an operator acts. */
 class PoisonRecordTest {
@@ -93,7 +93,8 @@ class PoisonRecordTest {
   enum Placement {
     NONE("paths: [{from: events, to: out, label: CR}]"),
     SEAL("order_by: [id]\n    paths: [{from: events, to: out, label: OW, gate: [hour]}]"),
-    FOLD("paths: [{from: events, to: out, label: OW, gate: [hour], final: true, commutative: true}]"),
+    FOLD(
+        "paths: [{from: events, to: out, label: OW, gate: [hour], final: true, commutative: true}]"),
     ORDER("paths: [{from: events, to: out, label: OW, gate: []}]");
 
     final String yaml;
@@ -273,9 +274,14 @@ class PoisonRecordTest {
     for (long id = 0; id < LOAD_EVENT_COUNT; id++) {
       long round = id / 30;
       Producer sender = producers.get((int) (id % producerCount));
-      var _ = sender.sendBatch(new BatchBuilder(sender.getSchema()).addRow(List.of(round * HOUR, id + 100)).build());
+      var _ =
+          sender.sendBatch(
+              new BatchBuilder(sender.getSchema()).addRow(List.of(round * HOUR, id + 100)).build());
       if (id % 30 == 29) {
-        producers.forEach(each -> { var _ = each.seal((round + 1) * HOUR); });
+        producers.forEach(
+            each -> {
+              var _ = each.seal((round + 1) * HOUR);
+            });
       }
       simulation.runFor(Duration.ofMillis(simulation.getRandom().nextInt(2) * 40L));
       if (simulation.getRandom().nextInt(100) == 0) {
@@ -298,9 +304,14 @@ class PoisonRecordTest {
     assertThat(getAlarms()).isEmpty();
     assertThat(readColumn("errors", "code")).hasSize(isSkipped ? 2 : 0);
     List<Long> expectedIds =
-        LongStream.range(100, 100 + LOAD_EVENT_COUNT).filter(id -> !isSkipped || !isPoison(id)).boxed().toList();
+        LongStream.range(100, 100 + LOAD_EVENT_COUNT)
+            .filter(id -> !isSkipped || !isPoison(id))
+            .boxed()
+            .toList();
     if (placement == Placement.FOLD) {
-      assertThat(readColumn("subject.out", "number").stream().mapToLong(number -> (Long) number).sum()).isEqualTo(expectedIds.size());
+      assertThat(
+              readColumn("subject.out", "number").stream().mapToLong(number -> (Long) number).sum())
+          .isEqualTo(expectedIds.size());
     } else {
       assertThat(readColumn("subject.out", "id")).containsExactlyInAnyOrderElementsOf(expectedIds);
     }

@@ -3,7 +3,6 @@ package io.sealflow.worker;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.CorruptFileException;
 import io.sealflow.protocol.engine.PoisonRecordException;
-import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.worker.ShardState.Downloading;
 import io.sealflow.worker.ShardState.Inheriting;
@@ -24,7 +23,6 @@ import io.sealflow.worker.shard.OutputPosition;
 import io.sealflow.worker.shard.ShardContext;
 import io.sealflow.worker.shard.ShardId;
 import io.sealflow.worker.shard.ShardScheduler;
-import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.List;
@@ -50,7 +48,6 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   private final PoisonRecords poisonRecords;
   private ShardState state = new Loading();
   private ShardProgram program;
-  private @Nullable InputHold hold;
 
   /** Whether the uncommitted local output may include that of a poison record. */
   private boolean hasVoidOutput;
@@ -96,14 +93,14 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   /** The previous version's checkpoints are about to be deleted, so peers have their own. */
   void onHandoverEnd() {
     if (state instanceof Inheriting
-        || (state instanceof Restoring restoring && restoring.isInheriting())) {
+        || (state instanceof Restoring restoring && restoring.restoration().isInheriting())) {
       start();
     }
   }
 
   /** Returns null unless the replica runs and is free to read. */
   @Nullable BarrierParticipant getBarrier() {
-    return state instanceof Running running && hold == null ? running.barrier() : null;
+    return state instanceof Running running ? running.limit().getBarrier() : null;
   }
 
   CheckpointStore getStore() {
@@ -152,36 +149,12 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     running.checkpointer().onTick(nodeCheckpointNanos, isDiskShort);
     CheckpointDownload download = transfer.updateDownload(running);
     if (download != running.download()) {
-      state = new Running(replica, running.checkpointer(), running.barrier(), download);
+      state = new Running(replica, running.checkpointer(), running.limit(), download);
     }
-    if (hold != null) {
-      advanceHold(hold, running);
-    } else if (transfer.isReplaySuspended() && !context.metadata().isSwitching()) {
-      if (!replica.hasInputLimit()) {
-        replica.setInputLimit(replica.getFrontier());
-      }
-    } else if (replica.hasInputLimit()) {
-      releaseInput(running);
+    if (running.limit().onTick(transfer.isReplaySuspended())) {
+      start();
     }
     onReady();
-  }
-
-  private void advanceHold(InputHold current, Running running) {
-    current.onTick();
-    if (awaitsSwitch()) {
-      if (current.hasCheckpoint()) {
-        start();
-      }
-    } else if (current.hasCheckpoint() || current.hasTimedOut()) {
-      hold = null;
-      releaseInput(running);
-    }
-  }
-
-  /** The barrier's limits share the feeds' limit with the one that is lifted. */
-  private static void releaseInput(Running running) {
-    running.replica().setInputLimit(null);
-    running.barrier().onReplacementChange();
   }
 
   @Override
@@ -223,7 +196,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   private boolean runTurn() {
     return switch (state) {
       case Inheriting inheriting -> inheritState(inheriting.predecessors());
-      case Restoring restoring -> restoreSlice(restoring.slices());
+      case Restoring restoring -> restoreSlice(restoring.restoration());
       case Running running -> processInput(running);
       case Loading _, Downloading _, Stopped _ -> false;
     };
@@ -257,11 +230,8 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
           manifest.withFingerprint(program.fingerprint()), () -> runGuarded(this::startReplica));
     } else {
       store.deleteUnusedFiles(List.of());
-      SlicedIo slices =
-          store.readStateFile(
-              manifest.getStateFile(),
-              input -> createRestoredReplica(frontier, positions).readState(input));
-      state = new Restoring(slices, false, null);
+      state =
+          new Restoring(new Restoration(store, manifest, () -> createReplica(frontier, positions)));
     }
     onReady();
   }
@@ -269,7 +239,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   private void startWithoutCheckpoint() {
     store.deleteCheckpoint();
     if (context.getVersion().number() == 1) {
-      startRunning(createReplica(context.getInitialFrontier(), getInitialPositions()));
+      startRunning(createInitialReplica());
     } else if (context.metadata().getHandover() != null) {
       state = new Inheriting(new Predecessors(context, pipeline, finalCheckpoints));
     } else {
@@ -281,13 +251,12 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     if (!predecessors.requestCheckpoints()) {
       return false;
     }
-    SlicedIo slices =
-        predecessors.readCheckpoints(
-            handover ->
-                createRestoredReplica(context.getInitialFrontier(), getInitialPositions())
-                    .inheritState(handover));
-    state = new Restoring(slices, true, null);
+    state = new Restoring(new Restoration(predecessors, this::createInitialReplica));
     return true;
+  }
+
+  private ShardReplica createInitialReplica() {
+    return createReplica(context.getInitialFrontier(), getInitialPositions());
   }
 
   private List<OutputPosition> getInitialPositions() {
@@ -318,20 +287,9 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     }
   }
 
-  private ShardReplica createRestoredReplica(Frontier frontier, List<OutputPosition> positions) {
-    ShardReplica replica = createReplica(frontier, positions);
-    Restoring restoring = (Restoring) state;
-    state = new Restoring(restoring.slices(), restoring.isInheriting(), replica);
-    return replica;
-  }
-
-  private boolean restoreSlice(SlicedIo slices) {
-    try {
-      if (slices.proceed() && state instanceof Restoring restored) {
-        startRunning(Objects.requireNonNull(restored.replica()));
-      }
-    } catch (IOException e) {
-      throw new IllegalStateException("the checkpoint's state file is invalid", e);
+  private boolean restoreSlice(Restoration restoration) {
+    if (restoration.restoreSlice() && state instanceof Restoring) {
+      startRunning(Objects.requireNonNull(restoration.getReplica()));
     }
     report.recordRebuildWork();
     return true;
@@ -346,12 +304,10 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
             replica,
             program.fingerprint(),
             resources.settings().checkpointInterval());
-    state =
-        new Running(
-            replica, checkpointer, new BarrierParticipant(context, replica, checkpointer), null);
-    Frontier boundary = poisonRecords.getBoundary();
-    boundary = program.switchPoint() == null ? boundary : program.switchPoint();
-    hold = boundary == null ? null : new InputHold(replica, checkpointer, boundary);
+    InputLimit limit =
+        new InputLimit(
+            context, replica, checkpointer, program.switchPoint(), poisonRecords.getBoundary());
+    state = new Running(replica, checkpointer, limit, null);
   }
 
   /**
@@ -377,7 +333,6 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
       replica.close();
     }
     state = new Loading();
-    hold = null;
     transfer.resetLag();
   }
 

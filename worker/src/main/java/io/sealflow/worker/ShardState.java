@@ -1,10 +1,8 @@
 package io.sealflow.worker;
 
 import io.sealflow.protocol.control.ShardStatus.PoisonStop;
-import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.worker.checkpoint.CheckpointDownload;
 import io.sealflow.worker.checkpoint.Checkpointer;
-import io.sealflow.worker.handover.BarrierParticipant;
 import io.sealflow.worker.handover.Predecessors;
 import org.jspecify.annotations.Nullable;
 
@@ -47,15 +45,19 @@ sealed interface ShardState {
   /** A new shard waits for the final checkpoints of the previous pipeline version. */
   record Inheriting(Predecessors predecessors) implements ShardState {}
 
-  /** Checkpoints are being read. The replica is created once the state files are verified. */
-  record Restoring(SlicedIo slices, boolean isInheriting, @Nullable ShardReplica replica)
-      implements ShardState {}
+  /** Checkpoints are being read. */
+  record Restoring(Restoration restoration) implements ShardState {
+    @Override
+    public @Nullable ShardReplica replica() {
+      return restoration.getReplica();
+    }
+  }
 
   /** The replica processes input. If it is far behind, it also downloads a peer's checkpoint. */
   record Running(
       ShardReplica replica,
       Checkpointer checkpointer,
-      BarrierParticipant barrier,
+      InputLimit limit,
       @Nullable CheckpointDownload download)
       implements ShardState {}
 

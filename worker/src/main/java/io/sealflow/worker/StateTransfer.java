@@ -196,7 +196,7 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
         && (!(owner.getState() instanceof Running running)
             || owner.awaitsSwitch()
             || (InputPosition.of(offered.frontier()).isAheadOf(getPosition())
-                && running.barrier().allowsCopy(offered.frontier())
+                && running.limit().allowsCopy(offered.frontier())
                 && (own == null || offered.hasReached(own))));
   }
 

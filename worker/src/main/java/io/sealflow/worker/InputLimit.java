@@ -1,0 +1,96 @@
+package io.sealflow.worker;
+
+import io.sealflow.worker.checkpoint.Checkpointer;
+import io.sealflow.worker.handover.BarrierParticipant;
+import io.sealflow.worker.progress.InputPosition;
+import io.sealflow.worker.shard.Frontier;
+import io.sealflow.worker.shard.ShardContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides how far a running replica may read. In order of precedence, it stops at a boundary until
+ * it has a checkpoint there, where it is while its replay is suspended, or at a barrier.
+ */
+final class InputLimit {
+  /** About 5 s. Peers that stop at an earlier boundary never let the output commit. */
+  private static final int TIMEOUT_TICKS = 32;
+
+  private final ShardContext context;
+  private final ShardReplica replica;
+  private final Checkpointer checkpointer;
+  private final BarrierParticipant barrier;
+  private final boolean isSwitchPoint;
+  private boolean awaitsCheckpoint;
+  private @Nullable InputPosition lastPosition;
+  private int idleTickCount;
+
+  /**
+   * Applies the first limit.
+   *
+   * @param switchPoint where a corrected jar takes over, which ends the run; or null
+   * @param poisonBoundary the last boundary before a known poison record, or null. A checkpoint
+   *     there lets later runs replay little.
+   */
+  InputLimit(
+      ShardContext context,
+      ShardReplica replica,
+      Checkpointer checkpointer,
+      @Nullable Frontier switchPoint,
+      @Nullable Frontier poisonBoundary) {
+    this.context = context;
+    this.replica = replica;
+    this.checkpointer = checkpointer;
+    barrier = new BarrierParticipant(context, replica, checkpointer);
+    isSwitchPoint = switchPoint != null;
+    awaitsCheckpoint = isSwitchPoint || poisonBoundary != null;
+    if (awaitsCheckpoint) {
+      replica.setInputLimit(isSwitchPoint ? switchPoint : poisonBoundary);
+    }
+  }
+
+  /** Returns null while the replica has another limit. */
+  @Nullable BarrierParticipant getBarrier() {
+    return replica.hasInputLimit() ? null : barrier;
+  }
+
+  /** Returns whether the replica may continue from a peer's checkpoint at {@code frontier}. */
+  boolean allowsCopy(Frontier frontier) {
+    return barrier.allowsCopy(frontier);
+  }
+
+  /** Returns true once the replica has its checkpoint at the switch point. */
+  boolean onTick(boolean isSuspended) {
+    if (awaitsCheckpoint) {
+      return advanceCheckpoint();
+    }
+    if (!isSuspended || context.metadata().isSwitching()) {
+      liftLimit();
+    } else if (!replica.hasInputLimit()) {
+      replica.setInputLimit(replica.getFrontier());
+    }
+    return false;
+  }
+
+  private boolean advanceCheckpoint() {
+    InputPosition position = InputPosition.of(replica.getFrontier());
+    idleTickCount = position.equals(lastPosition) ? idleTickCount + 1 : 0;
+    lastPosition = position;
+    if (replica.isAtInputLimit()) {
+      checkpointer.expediteCheckpoint();
+    }
+    boolean hasCheckpoint = replica.isAtInputLimit() && checkpointer.isCheckpointCurrent();
+    if (!isSwitchPoint && (hasCheckpoint || idleTickCount > TIMEOUT_TICKS)) {
+      awaitsCheckpoint = false;
+      liftLimit();
+    }
+    return isSwitchPoint && hasCheckpoint;
+  }
+
+  /** The barrier may have changed meanwhile, and its limits replace the lifted one. */
+  private void liftLimit() {
+    if (replica.hasInputLimit()) {
+      replica.setInputLimit(null);
+      barrier.onReplacementChange();
+    }
+  }
+}
