@@ -1,8 +1,11 @@
 package io.sealflow.cli;
 
+import io.sealflow.client.AdminClient;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.metadata.BundleEncoding;
+import io.sealflow.protocol.metadata.Deployment;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.protocol.topology.Sink;
 import io.sealflow.protocol.topology.Topology;
@@ -59,7 +62,9 @@ final class DeployCommand implements Callable<Integer> {
     Topology topology = new PipelineCompiler().compile(bundle).getTopology();
     try (SealflowClient client = clusterOptions.connect()) {
       MemoryCheck.checkBundle(client, bundle);
-      client.getAdminClient().deploy(bundle, topology).join();
+      if (!hasDeployedInputs(client.getAdminClient(), bundle)) {
+        client.getAdminClient().deploy(bundle, topology).join();
+      }
       client.getAdminClient().waitUntilReady(READY_TIMEOUT).join();
     }
     spec.commandLine()
@@ -69,5 +74,21 @@ final class DeployCommand implements Callable<Integer> {
             topology.name(),
             Counts.formatCount(topology.stages().size(), "stage"),
             String.join(", ", topology.sinks().stream().map(Sink::name).toList()));
+  }
+
+  /**
+   * Ignores the plan, which differs after an upgrade or a replacement although the files do not.
+   */
+  private static boolean hasDeployedInputs(AdminClient admin, Bundle bundle) {
+    Deployment deployment = admin.getStatus().join().deployment();
+    return deployment != null
+        && computeInputFingerprint(admin.downloadBundle(deployment).join())
+            .equals(computeInputFingerprint(bundle));
+  }
+
+  private static String computeInputFingerprint(Bundle bundle) {
+    Bundle inputs =
+        new Bundle(bundle.pipelineText(), bundle.tables(), bundle.jars(), bundle.options());
+    return BundleEncoding.createChunks(inputs).getFirst().fingerprint();
   }
 }

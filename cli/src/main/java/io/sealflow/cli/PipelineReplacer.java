@@ -5,6 +5,7 @@ import io.sealflow.client.SealflowClient;
 import io.sealflow.node.pipeline.CheckedChange;
 import io.sealflow.planner.plan.PlannerOptions;
 import io.sealflow.protocol.control.ReplacementMessages.VersionStatus;
+import io.sealflow.protocol.metadata.BundleEncoding;
 import io.sealflow.protocol.metadata.PipelineVersion;
 import io.sealflow.protocol.topology.Bundle;
 import java.io.PrintWriter;
@@ -51,6 +52,13 @@ final class PipelineReplacer {
       output.println("This was a dry run; nothing was changed.");
       return;
     }
+    if (options.getOverrides().reset().isEmpty()
+        && (isActive(bundle) || isActive(checked.change().bundle()))) {
+      output.printf(
+          "Version %d is this pipeline already; nothing was changed.%n",
+          checked.change().activeVersion());
+      return;
+    }
     long startNanos = System.nanoTime();
     PipelineVersion version = replacements.replace(checked.change(), options.getTimeout()).join();
     output.printf(
@@ -61,5 +69,12 @@ final class PipelineReplacer {
     output.printf(
         "Its shards have restored their state, %d ms after the upload began.%n",
         TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+  }
+
+  private boolean isActive(Bundle bundle) {
+    return BundleEncoding.createChunks(bundle)
+        .getFirst()
+        .fingerprint()
+        .equals(status.deployment().fingerprint());
   }
 }

@@ -19,13 +19,18 @@ import io.sealflow.planner.Bundles;
 import io.sealflow.planner.plan.PlannerOptions;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.control.ClusterStatus;
+import io.sealflow.protocol.control.MetadataMessages;
 import io.sealflow.protocol.control.ReplacementMessages.BarrierReport;
 import io.sealflow.protocol.control.ReplacementMessages.VersionStatus;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.metadata.PipelineVersion;
 import io.sealflow.protocol.metadata.ShardPlacement;
+import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.Bundle;
+import io.sealflow.protocol.topology.Stage;
+import io.sealflow.simulator.SimulatedClient;
 import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.Simulation;
 import java.time.Duration;
@@ -33,11 +38,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Directed cases of a replacement; {@code ReplacementSimulationTest} adds random faults. */
 class ReplacementTest {
@@ -225,6 +232,78 @@ class ReplacementTest {
     assertThat(readAmounts(ConsumerOptions.of("totals"))).containsExactly(3L);
     assertThat(readAmounts(ConsumerOptions.of("refunds"))).containsExactly(7L);
     assertThatThrownBy(() -> replace(PIPELINE, 1)).hasMessageContaining("has an open session");
+  }
+
+  @Test
+  void removedSourceAdmitsNoProducerAndRaisesNoAlarm() {
+    replace(
+        PIPELINE
+            .replace(
+                "sources:\n",
+                "sources:\n  refunds: {fields: {time: timestamp}, seal: [time], producers: 2, session_timeout: never}\n")
+            .replace("sinks: [", "sinks: [refunds, "),
+        1);
+    SimulatedClient process = simulation.addClient();
+    waitFor(
+        waitFor(cluster.connect(process).openProducer(ProducerOptions.of("refunds", "0")))
+            .send(List.of(7L)));
+    process.crash();
+    waitFor(admin.removeProducer("refunds", "0"));
+    replace(PIPELINE, 1);
+    simulation.runFor(Duration.ofSeconds(40));
+
+    assertThatThrownBy(() -> waitFor(client.openProducer(ProducerOptions.of("refunds", "1"))))
+        .hasMessageContaining("has been removed");
+    assertThat(simulation.getNodes()).allMatch(node -> node.getMetric("sealflow_stalls") == 0);
+    assertThat(waitFor(admin.explainSeal("refunds", null, SealMap.CLOSED)).producers()).hasSize(2);
+  }
+
+  /**
+   * A standby confirms only a record's value, so a writer could add equal ones beyond the barrier.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void replicaThatMissesThePauseDuplicatesNoRecord(int replicaIndex) {
+    String text =
+        PIPELINE.replace(
+            "sinks: [",
+            "  ones: {type: map, input: events, select: {amount: amount}}\nsinks: [ones, ");
+    replace(text, 1);
+    ClusterStatus status = waitFor(admin.getStatus());
+    List<Stage> stages = status.requireDeployment().topology().stages();
+    int nodeId =
+        status.placements().stream()
+            .filter(placement -> stages.get(placement.stage()).mode().hasWrittenOutputs())
+            .findFirst()
+            .orElseThrow()
+            .nodes()
+            .get(replicaIndex);
+    SinkConsumer consumer = waitFor(client.openConsumer(ConsumerOptions.of("ones")));
+    AtomicBoolean hasCompiled = new AtomicBoolean();
+    simulation
+        .getNetwork()
+        .setFilter(
+            (sender, receiver, message) -> {
+              hasCompiled.compareAndSet(
+                  false,
+                  sender == nodeId
+                      && message instanceof BarrierReport report
+                      && report.isCompiled());
+              return !(hasCompiled.get()
+                  && receiver == nodeId
+                  && message instanceof MetadataMessages.MetadataUpdate);
+            });
+
+    CompletableFuture<PipelineVersion> attempt =
+        replacements.replace(check(text, 2).change(), Duration.ofSeconds(3));
+    for (int count = 0; count < 300; count++) {
+      send(0, 0, 1);
+      simulation.runFor(Duration.ofMillis(20));
+    }
+    simulation.getNetwork().setFilter((_, _, _) -> true);
+
+    assertThat(attempt).isDone();
+    assertThat(readRecords(consumer)).hasSize(300);
   }
 
   @ParameterizedTest

@@ -55,6 +55,7 @@ class ReplaceCommandTest {
         LocalCluster.start(directory.resolve("cluster"), new ClusterLayout(1, 3, 3, 1, Map.of()))) {
       Path first = Files.writeString(directory.resolve("first.yaml"), FIRST);
       assertThat(execute("deploy", first, "--replace").output()).startsWith("Deployed");
+      assertThat(execute("deploy", first, "--replace").output()).contains("nothing was changed");
       GatewayClient gateway =
           new GatewayClient(
               cluster.getNodes(NodeRole.GATEWAY).getFirst(),
@@ -83,6 +84,9 @@ class ReplaceCommandTest {
       assertThat(replaced.output())
           .as(replaced.error())
           .contains("Version 2 of payments is active");
+
+      assertThat(execute("deploy", second, "--shards", 3).status()).isZero();
+      assertThat(execute("deploy", first, "--dry-run").status()).isEqualTo(2);
 
       events += formatEvent(1, 1, 8, ", \"tip\": 1") + formatEvent(2, 1, 1, ", \"tip\": 5");
       assertThat(gateway.post(EVENTS + 0, events).parseBody().get("saved").asInt()).isEqualTo(2);

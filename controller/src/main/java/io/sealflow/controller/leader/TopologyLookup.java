@@ -23,9 +23,7 @@ public final class TopologyLookup {
 
   public static int findSource(ClusterMetadata metadata, String name) {
     List<Source> sources = requireDeployment(metadata).topology().sources();
-    List<Integer> ids = metadata.getVersions().getActive().sources();
-    return ids.get(
-        findIndex("source", ids.stream().map(id -> sources.get(id).name()).toList(), name));
+    return findIndex("source", sources.stream().map(Source::name).toList(), name);
   }
 
   public static int findSink(ClusterMetadata metadata, String name) {

@@ -89,6 +89,11 @@ public final class ProducerMembership implements ProducerAdmission {
             hasSessionTimeout,
             record -> onMember.accept(Objects.requireNonNull(record)));
     SourceProgress sourceProgress = progress.findSource(source);
+    if (!metadata.isActiveSource(sourceProgress.getIndex())) {
+      throw new ControlException(
+          ControlException.Code.NOT_FOUND,
+          "the source '" + source + "' has been removed from the pipeline");
+    }
     Name name = new Name(sourceProgress.getIndex(), producer);
     ProducerEntry entry = sourceProgress.findProducer(producer);
     if (entry == null) {

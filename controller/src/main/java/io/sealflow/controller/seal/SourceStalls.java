@@ -62,6 +62,7 @@ public final class SourceStalls {
 
   private @Nullable Stall findReasonToWait(SourceProgress source, SourceClosure closure) {
     if (source.getSource().seal() == null
+        || !context.getMetadata().isActiveSource(source.getIndex())
         || closure.region().getMinTime() == SealMap.CLOSED
         || source.getProducers().stream().allMatch(producer -> producer.committedOffset == 0)) {
       return null;

@@ -8,6 +8,8 @@ import io.sealflow.protocol.call.Done;
 import io.sealflow.protocol.control.AdminRequests.SealSource;
 import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.control.ControlException.Code;
+import io.sealflow.protocol.metadata.IdRange;
+import io.sealflow.protocol.metadata.PipelineVersions;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.seal.SealMap;
@@ -18,7 +20,6 @@ import io.sealflow.protocol.topology.Stage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * Commits a seal step for all sources whenever more is closable, at most about 10 times a second. A
@@ -126,7 +127,9 @@ public final class StepCommitter {
   }
 
   private int getMaxShardCount() {
-    return Objects.requireNonNull(context.getMetadata().getTopology()).stages().stream()
+    PipelineVersions versions = context.getMetadata().getVersions();
+    IdRange ids = versions.getActive().stages();
+    return versions.topology().stages().subList(ids.start(), ids.end()).stream()
         .mapToInt(Stage::shardCount)
         .max()
         .orElse(1);

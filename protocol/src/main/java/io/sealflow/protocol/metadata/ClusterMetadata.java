@@ -134,6 +134,13 @@ public final class ClusterMetadata {
     return cachedVersions;
   }
 
+  /**
+   * Returns whether the active version reads {@code source}, which a replacement may have removed.
+   */
+  public boolean isActiveSource(int source) {
+    return getVersions().getActive().sources().contains(source);
+  }
+
   /** Returns the latest replacement, finished or not, or null if there has been none. */
   public @Nullable Replacement getReplacement() {
     return getRecord(Replacement.KEY, Replacement.class);

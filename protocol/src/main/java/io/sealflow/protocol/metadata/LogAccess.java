@@ -18,6 +18,7 @@ public final class LogAccess {
     Topology topology = metadata.getTopology();
     return producer != null
         && topology != null
+        && metadata.isActiveSource(producer.source())
         && principal.canProduce(topology.sources().get(producer.source()).name(), producer.name());
   }
 
