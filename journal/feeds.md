@@ -69,7 +69,7 @@ however long those took. Every zone had such a machine, so no step was applied, 
 The next run sustained 20M events/s, but on 90 ingest machines, so the gain of this change by itself is not known.
 
 **Starting from a peer's checkpoint** needed no new rule. Input is truncated behind the two furthest
-checkpoints, so a replica that is more than a checkpoint interval behind already copies one.
+checkpoints, so a replica that is more than a checkpoint interval behind already copies one. That was wrong; see [state-transfer.md](state-transfer.md).
 
 ## Left
 

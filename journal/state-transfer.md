@@ -48,7 +48,8 @@ The same zone kill on real processes, one run each, on a shared 32-core machine:
 
 The second run was slower, and the machine's load does not explain all of it. `card_velocity` (171 MB) took 14 s to restore the old checkpoint that truncation
 forced on it, and 8 s for the fresh one. Writing it takes 0.55 s. In isolation a restore cost 275 ns for each partition against 23 ns to write it, 70% of that in the key index.
-The estimate of 50 MB/s was a guess, and was too high by a factor of two or three at that commit.
+The estimate of 50 MB/s was a guess, and was too high by a factor of two or three at that commit. Writing the pages lane by lane then cut the restore of that file
+from 3.2 to about 1.0 CPU seconds, which is 90 MB/s, together with the slots that its three components now share.
 
 A third replica is suspended only while it does not gain on the slower peer, and measures again after 20 s. Otherwise a slow machine that happens to be second
 would keep a faster one idle.
