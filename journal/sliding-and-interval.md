@@ -39,3 +39,22 @@ Range analysis replaced a list of recognized shapes. It gives each expression a 
 
 ## Measurements
 
+All runs are on a 32-core machine with a load of 55 to 70. A minute of event time takes a second.
+
+| `EngineBenchmark`, ns for each event | Runs | Of the first run: records | Steps |
+|---|---|---|---|
+| Sliding by merchant | 98, 91, 109 | 37 | 31 |
+| Tumbling by merchant | 40, 43, 51 | 25 | 2 |
+| Sliding by card | 572, 628, 662 | 105 | 443 |
+| Tumbling by card | 218, 206, 315 | 114 | 66 |
+
+The target was about the cost of one tumbling window, and is **missed** by 2.1x to 3.0x. A record costs about the same. Each step, however, adds one pane
+to the totals, subtracts one, and evaluates `having` for every group in the window. Evaluating it only for groups that changed or were emitted last time is untried.
+
+| `bench --workload velocity` | Verified | Result |
+|---|---|---|
+| 2M/s for 100 s, 9 workers | Yes, 230M events | Not sustained: output p99 7.3 s on 11.5 server cores |
+| 2M/s for 90 s, 15 workers of 2 GiB, now the default count | Yes, 210M events | Sustained: output p99 1.6 s, acknowledgement p99 245 ms, 9.7 server cores |
+| 100,000/s with a kill of a worker and of an ingest node, two wiped workers and two power losses | Yes, 10.5M events | |
+
+In the second run, one shard had 3.5 to 3.9 million aggregate partitions and 62,000 to 262,000 join partitions from the 30th second to the end of the load.
