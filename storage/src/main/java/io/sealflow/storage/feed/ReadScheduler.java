@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses a server's next read. Groups take turns, first for their current streams and then for the
- * lagging ones, which thus get the idle time and a guaranteed share (journal/catching-up.md).
+ * lagging ones, which thus get the idle time and a guaranteed share (journal/shared-scans.md).
  */
 final class ReadScheduler {
   /** One of this many reads is for lagging streams, if there are any. */
