@@ -30,6 +30,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,6 +103,7 @@ class CatchUpTest {
   private final Simulation simulation = new Simulation(1);
   private final List<Producer> producers = new ArrayList<>();
   private final Map<SinkConsumer, Long> deliveredCounts = new LinkedHashMap<>();
+  private ClusterLayout layout = ClusterLayout.DEFAULT;
   private long memoryBudgetBytes = 64 << 20;
   private int stuckProducerCount;
   private AdminClient admin;
@@ -123,6 +125,27 @@ class CatchUpTest {
     assertCurrent();
     // Streams that have been current do not wait for each other in the first seconds of the burst.
     assertEvaluationCountBelow(1.5);
+  }
+
+  @Test
+  void catchesUpOnABacklogWhoseLogsHaveMovedBetweenNodes() {
+    layout = new ClusterLayout(3, 9, 6);
+    startJob(Job.ALL_MODES);
+    runLoad(CAPACITY / 2, 2);
+    getNodes(NodeRole.WORKER).forEach(SimulatedNode::losePower);
+    for (SimulatedNode node : getNodes(NodeRole.INGEST)) {
+      node.losePower();
+      runLoad(CAPACITY / 2, 1);
+      node.restart();
+      runLoad(CAPACITY / 2, 1);
+    }
+    getNodes(NodeRole.WORKER).forEach(SimulatedNode::restart);
+
+    runLoad(CAPACITY / 2, 16);
+
+    assertCurrent();
+    // Readers change servers at different times, and share no evaluation meanwhile.
+    assertEvaluationCountBelow(2.5);
   }
 
   @Test
@@ -192,7 +215,7 @@ class CatchUpTest {
     SealflowClient client =
         new AssembledCluster(
                 simulation,
-                ClusterLayout.DEFAULT.createNodes(),
+                layout.createNodes(),
                 new WorkerSettings(memoryBudgetBytes, Duration.ofSeconds(2), 1 << 20, 1 << 15, 0),
                 new JournalSettings(1 << 20, 1 << 20, 1L << 30, 0, Duration.ofMillis(2)),
                 node ->
@@ -207,7 +230,11 @@ class CatchUpTest {
     Bundle bundle =
         Bundles.create(
             PIPELINE.formatted(PRODUCER_COUNT, job.components, job.getSinks()),
-            Map.of(PlannerOptions.COMBINE, "false"));
+            Map.of(
+                PlannerOptions.COMBINE,
+                "false",
+                PlannerOptions.SHARDS,
+                String.valueOf(layout.workerCount() / 3)));
     await(admin.deploy(bundle, compiler.compile(bundle).getTopology()));
     for (String sink : job.getSinks()) {
       deliveredCounts.put(await(client.openConsumer(ConsumerOptions.of(sink))), 0L);
@@ -273,10 +300,15 @@ class CatchUpTest {
   }
 
   private void assertEvaluationCountBelow(double maxCountPerEvent) {
-    for (SimulatedNode node : getNodes(NodeRole.INGEST)) {
-      assertThat(node.getMetric("sealflow_feed_evaluated_rows_total") / (double) sentCount)
-          .isLessThan(maxCountPerEvent);
-    }
+    Map<String, Double> rowCountsByZone =
+        getNodes(NodeRole.INGEST).stream()
+            .collect(
+                Collectors.groupingBy(
+                    node -> node.getSpec().zone(),
+                    Collectors.summingDouble(
+                        node -> node.getMetric("sealflow_feed_evaluated_rows_total"))));
+    assertThat(rowCountsByZone.values())
+        .allMatch(rowCount -> rowCount < maxCountPerEvent * (double) sentCount);
   }
 
   private List<SimulatedNode> getNodes(NodeRole role) {

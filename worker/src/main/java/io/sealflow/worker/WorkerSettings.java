@@ -9,7 +9,8 @@ import java.time.Duration;
  *
  * @param memoryBudgetBytes for the rows that all engines buffer before they spill
  * @param checkpointInterval the time between checkpoints of a busy shard whose state is small
- * @param orderBufferBytes for each feed of an ordered shard, twice the rows that may wait for their cut before it stops reading ahead
+ * @param orderBufferBytes for each feed of an ordered shard, twice the rows that may wait for their
+ *     cut before it stops reading ahead
  * @param maxPendingRows for each output in mode ARRIVAL, the rows that wait to be committed. They
  *     also take at most 64 bytes of memory for each row of this limit.
  * @param diskReserveBytes the free space that spill files leave, besides room for a checkpoint. The

@@ -34,13 +34,6 @@ public final class FeedClient implements Feeds {
   /** Well below the timeout after which a server drops the streams of a silent reader. */
   private static final long MAX_ROUND_MILLIS = 3_000;
 
-  /**
-   * A process that is busier lets servers hold its backlog back for slower ones. Readers whose
-   * speeds differ by less than this factor thus share one evaluation.
-   */
-  private static final double MIN_BUSY_SHARE = 0.6;
-
-  private static final long LOAD_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
   private static final int SUBSCRIPTION_WINDOW_BYTES = 4 << 20;
 
   private final EventLoop loop;
@@ -49,13 +42,11 @@ public final class FeedClient implements Feeds {
   private final Map<Integer, FeedSession> sessions = new TreeMap<>();
   private final Map<Long, RoutedReader> readers = new LinkedHashMap<>();
   private final FailoverPolicy entriesPolicy;
+  private final ProcessLoad load;
   private long nextId;
   private int ticksSinceRound;
   private int serverCount;
   private long roundCount;
-  private long loadStartNanos;
-  private long loadStartBusyNanos;
-  private double busyShare;
   private boolean isFlushScheduled;
 
   /** Creates the client of a node. */
@@ -69,8 +60,7 @@ public final class FeedClient implements Feeds {
     this.loop = loop;
     this.network = network;
     this.locator = locator;
-    loadStartNanos = loop.getMonotonicNanos();
-    loadStartBusyNanos = loop.getBusyNanos();
+    load = new ProcessLoad(loop);
     // A server may still hold streams of this node's previous process.
     nextId = loop.getRandom().nextLong(1L << 48);
     network.setHandler(Data.class, (peer, data) -> getSession(peer.getNodeId()).onData(data));
@@ -127,8 +117,8 @@ public final class FeedClient implements Feeds {
     return loop;
   }
 
-  boolean isBusy() {
-    return busyShare >= MIN_BUSY_SHARE;
+  ProcessLoad getLoad() {
+    return load;
   }
 
   int getServerCount() {
@@ -168,18 +158,8 @@ public final class FeedClient implements Feeds {
     }
   }
 
-  private void measureLoad() {
-    long elapsedNanos = loop.getMonotonicNanos() - loadStartNanos;
-    if (elapsedNanos >= LOAD_INTERVAL_NANOS) {
-      long busyNanos = loop.getBusyNanos() - loadStartBusyNanos;
-      busyShare = (busyShare + (double) busyNanos / (double) elapsedNanos) / 2;
-      loadStartNanos += elapsedNanos;
-      loadStartBusyNanos += busyNanos;
-    }
-  }
-
   private void onTick() {
-    measureLoad();
+    load.takeSample();
     serverCount = 0;
     long minRoundMillis = 0;
     for (FeedSession session : sessions.values()) {

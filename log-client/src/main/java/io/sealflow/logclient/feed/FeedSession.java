@@ -104,7 +104,13 @@ final class FeedSession {
       return;
     }
     List<Demand> demands = streams.values().stream().map(ReaderStream::createDemand).toList();
-    server.send(new Poll(pendingOpens, demands, client.getServerCount(), client.isBusy()));
+    server.send(
+        new Poll(
+            pendingOpens,
+            demands,
+            client.getServerCount(),
+            client.getLoad().isBusy(),
+            client.getLoad().isWorking()));
     pendingOpens = new ArrayList<>();
     isPollDue = false;
     isAnswerAwaited = true;

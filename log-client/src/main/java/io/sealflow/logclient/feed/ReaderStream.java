@@ -2,6 +2,7 @@ package io.sealflow.logclient.feed;
 
 import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.feed.FeedMessages;
+import io.sealflow.protocol.feed.FeedMessages.Backlog;
 import io.sealflow.protocol.feed.FeedMessages.Data;
 import io.sealflow.protocol.feed.FeedMessages.Demand;
 import io.sealflow.protocol.feed.FeedMessages.Fragment;
@@ -37,7 +38,7 @@ final class ReaderStream {
   private long unreportedBytes;
   private int unreportedRangeCount;
   private boolean isLagging;
-  private boolean isQueued;
+  private Backlog backlog = Backlog.NONE;
   private boolean isOpen = true;
 
   ReaderStream(long id, FeedSession session, RoutedReader reader, Positions start) {
@@ -61,7 +62,11 @@ final class ReaderStream {
   }
 
   boolean isQueued() {
-    return isOpen && isQueued;
+    return isOpen && backlog == Backlog.QUEUED;
+  }
+
+  boolean hasMissingEntries() {
+    return backlog == Backlog.MISSING;
   }
 
   boolean hasChunk() {
@@ -144,7 +149,7 @@ final class ReaderStream {
   /** After a loss, the reader's next round opens a replacement. */
   void onStatus(StreamStatus status) {
     isLagging = status.isLagging();
-    isQueued = status.isQueued();
+    backlog = status.backlog();
     if (status.entryCount() == FeedMessages.UNKNOWN_STREAM
         || status.entryCount() > receivedEntryCount
         || status.chunkCount() > receivedCount) {

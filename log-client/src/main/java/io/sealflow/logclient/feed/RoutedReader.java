@@ -168,9 +168,11 @@ final class RoutedReader implements FeedReader {
   }
 
   void onRound(long round) {
-    boolean isProbeRound = round % policy.roundsPerProbe() == 0;
+    // A server that says that it lacks entries is not merely slow, so no timeout has to pass.
+    boolean hasMissingEntries = openStreams.stream().anyMatch(ReaderStream::hasMissingEntries);
+    boolean isProbeRound = round % policy.roundsPerProbe() == 0 || hasMissingEntries;
     updateStreams(isProbeRound);
-    if (isProbeRound && !isClosed && (isWaiting || !hasChunk())) {
+    if (isProbeRound && !isClosed && (isWaiting || !hasChunk() || hasMissingEntries)) {
       sendProbes();
     }
   }

@@ -56,15 +56,24 @@ public final class FeedMessages implements MessageCatalog {
       List<long[]> rangeEnds,
       boolean readsAhead) {}
 
+  /** What the unsent entries of a stream wait for. */
+  public enum Backlog {
+    /** The reader's credit or ranges, or there is none. */
+    NONE,
+    /** Only their turn on the server. */
+    QUEUED,
+    /** The server lacks entries that are known to be committed. */
+    MISSING
+  }
+
   /**
    * What a server has sent on a stream.
    *
    * @param entryCount the log entries that the chunks have covered, or {@link #UNKNOWN_STREAM}
    * @param isLagging whether the stream has not reached the end of its logs for a second
-   * @param isQueued whether the server has all requested entries, and some wait for their turn
    */
   public record StreamStatus(
-      long streamId, long entryCount, long chunkCount, boolean isLagging, boolean isQueued) {}
+      long streamId, long entryCount, long chunkCount, boolean isLagging, Backlog backlog) {}
 
   /**
    * Opens streams and grants credit. The server closes every stream that is not listed.
@@ -72,9 +81,15 @@ public final class FeedMessages implements MessageCatalog {
    * @param demands one for each open stream
    * @param serverCount the servers on which the reader has streams
    * @param isBusy whether the reader's process had little idle time in the last seconds
+   * @param isWorking the same for the last 80 ms
    */
   @MessageType(id = 300, senders = Role.CONSUMER)
-  public record Poll(List<OpenStream> opens, List<Demand> demands, int serverCount, boolean isBusy)
+  public record Poll(
+      List<OpenStream> opens,
+      List<Demand> demands,
+      int serverCount,
+      boolean isBusy,
+      boolean isWorking)
       implements Message {}
 
   /**

@@ -3,6 +3,7 @@ package io.sealflow.storage.feed;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.feed.FeedMessages;
+import io.sealflow.protocol.feed.FeedMessages.Backlog;
 import io.sealflow.protocol.feed.FeedMessages.Demand;
 import io.sealflow.protocol.feed.FeedMessages.OpenStream;
 import io.sealflow.protocol.feed.FeedMessages.Poll;
@@ -39,6 +40,7 @@ final class ReaderSession {
   private long nextFlushTick;
   private int serverCount;
   private boolean isBusy;
+  private boolean isWorking;
   private int announcedPeriodMillis;
 
   ReaderSession(Peer reader) {
@@ -65,6 +67,10 @@ final class ReaderSession {
     return isBusy;
   }
 
+  boolean isWorking() {
+    return isWorking;
+  }
+
   boolean isWritable() {
     return reader.isWritable();
   }
@@ -74,6 +80,7 @@ final class ReaderSession {
     int previousCount = streams.size();
     serverCount = poll.serverCount();
     isBusy = poll.isBusy();
+    isWorking = poll.isWorking();
     lastPollNanos = nowNanos;
     unansweredPoll = poll;
     for (OpenStream open : poll.opens()) {
@@ -144,7 +151,8 @@ final class ReaderSession {
       ServedStream stream = streams.get(demand.streamId());
       statuses.add(
           stream == null
-              ? new StreamStatus(demand.streamId(), FeedMessages.UNKNOWN_STREAM, 0, false, false)
+              ? new StreamStatus(
+                  demand.streamId(), FeedMessages.UNKNOWN_STREAM, 0, false, Backlog.NONE)
               : stream.getStatus());
     }
     reader.send(new Status(statuses, periodMillis));

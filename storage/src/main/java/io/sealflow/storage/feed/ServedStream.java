@@ -2,6 +2,7 @@ package io.sealflow.storage.feed;
 
 import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.feed.FeedMessages;
+import io.sealflow.protocol.feed.FeedMessages.Backlog;
 import io.sealflow.protocol.feed.FeedMessages.Data;
 import io.sealflow.protocol.feed.FeedMessages.Demand;
 import io.sealflow.protocol.feed.FeedMessages.Fragment;
@@ -37,6 +38,7 @@ final class ServedStream {
   private final Positions positions;
   private final StreamProgress progress;
   private Demand demand;
+  private Backlog backlog = Backlog.NONE;
   private @Nullable LargeChunk largeChunk;
   private long sentCount;
   private long sentEntryCount;
@@ -77,9 +79,12 @@ final class ServedStream {
     return demand;
   }
 
+  void setBacklog(Backlog newBacklog) {
+    backlog = newBacklog;
+  }
+
   StreamStatus getStatus() {
-    return new StreamStatus(
-        id, sentEntryCount, sentCount, progress.isLagging(), progress.isQueued());
+    return new StreamStatus(id, sentEntryCount, sentCount, progress.isLagging(), backlog);
   }
 
   /** Returns whether {@code open} reads the same group in the same view, as a replacement does. */

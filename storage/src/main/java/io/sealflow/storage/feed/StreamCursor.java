@@ -1,5 +1,6 @@
 package io.sealflow.storage.feed;
 
+import io.sealflow.protocol.feed.FeedMessages.Backlog;
 import io.sealflow.protocol.feed.FeedMessages.Demand;
 import io.sealflow.protocol.feed.FeedMessages.Positions;
 import java.util.Arrays;
@@ -25,6 +26,7 @@ final class StreamCursor {
 
   private @Nullable Demand appliedDemand;
   private boolean lacksRequestedEntries;
+  private boolean hasMissingEntry;
   private long backlog;
   private long allowedEntryCount;
   private long committedEntryCount = ABSENT;
@@ -56,6 +58,15 @@ final class StreamCursor {
   /** Returns whether the stream has a backlog, and its reader has not needed more chunks yet. */
   boolean isWaitingForReader() {
     return backlog > 0 && (!isReady() || stream.hasBufferedChunks());
+  }
+
+  /**
+   * Returns whether others may wait for this stream. An idle reader that takes no chunk waits for
+   * something else, possibly for one of those streams.
+   */
+  boolean isAwaitable() {
+    return getProgress().isAdvancing()
+        && (getProgress().wasServedRecently() || (stream.getSession().isWorking() && !isReady()));
   }
 
   long getOffset(int slot) {
@@ -103,7 +114,8 @@ final class StreamCursor {
   void beginPeriod(long[] committedOffsets, long periodMillis) {
     boolean hadBacklog = backlog > 0;
     boolean wasBlocked = hadBacklog && !isReady();
-    stream.getProgress().setQueued(hadBacklog && !wasBlocked && !lacksRequestedEntries);
+    stream.setBacklog(classifyBacklog());
+    hasMissingEntry = false;
     long previousCount = committedEntryCount;
     committedEntryCount = 0;
     backlog = 0;
@@ -132,7 +144,20 @@ final class StreamCursor {
     endOffsets[slot] = isMissing ? offset : endOffsets[slot];
     limits[slot] = Math.clamp(limits[slot], offset, endOffsets[slot]);
     allowedEntryCount += limits[slot] - offset;
+    hasMissingEntry |= isMissing;
     appliedDemand = isMissing ? null : appliedDemand;
+  }
+
+  /** A reader that reads ahead often names entries before this node learns of their commit. */
+  private Backlog classifyBacklog() {
+    applyDemand();
+    if (hasMissingEntry
+        || (lacksRequestedEntries
+            && !stream.getDemand().readsAhead()
+            && committedEntryCount != ABSENT)) {
+      return Backlog.MISSING;
+    }
+    return isReady() && !lacksRequestedEntries ? Backlog.QUEUED : Backlog.NONE;
   }
 
   private boolean hasBacklogBelow(long[] rangeEnd) {

@@ -131,8 +131,7 @@ final class StreamGroup {
     List<StreamCursor> served = select(readyCursors, cursor -> cursor.getLag() <= maxLag);
     List<StreamCursor> advancing =
         mayWait
-            ? select(
-                cursors, cursor -> cursor.getLag() <= maxLag && cursor.getProgress().isAdvancing())
+            ? select(cursors, cursor -> cursor.getLag() <= maxLag && cursor.isAwaitable())
             : List.of();
     SharedRead read = new SharedScan(this, readyCursors, served, advancing).planRead();
     if (read != null) {

@@ -22,11 +22,14 @@ final class StreamProgress {
    */
   private static final int MAX_WAIT_FACTOR = 32;
 
+  /** More than the time until a reader that has taken a chunk polls again. */
+  private static final long MAX_POLL_DELAY_MILLIS = 200;
+
+  private long unservedMillis;
   private long backlogAgeMillis;
   private long exemptionMillis;
   private boolean isAdvancing = true;
   private boolean isCatchingUp = true;
-  private boolean isQueued;
   private long unclassifiedMillis;
 
   // Sums that are halved after each interval.
@@ -55,13 +58,8 @@ final class StreamProgress {
     return isLagging() && exemptionMillis == 0;
   }
 
-  void setQueued(boolean queued) {
-    isQueued = queued;
-  }
-
-  /** Returns whether the reader has only had to wait for this server's scheduler. */
-  boolean isQueued() {
-    return isQueued;
+  boolean wasServedRecently() {
+    return unservedMillis < MAX_POLL_DELAY_MILLIS;
   }
 
   /** Returns whether the reader is so fast that waiting for it is worth the saved evaluations. */
@@ -75,6 +73,7 @@ final class StreamProgress {
   }
 
   void recordSpan(long entryCount, long nanos) {
+    unservedMillis = entryCount > 0 ? 0 : unservedMillis;
     sentEntryCount += entryCount;
     evaluationNanos += nanos;
   }
@@ -95,6 +94,7 @@ final class StreamProgress {
               0,
               MAX_EXEMPTION_MILLIS);
     }
+    unservedMillis += periodMillis;
     elapsedMillis += periodMillis;
     blockedMillis += isBlocked ? periodMillis : 0;
     newEntryCount += entryCount;

@@ -80,7 +80,7 @@ class FeedCatchUpTest extends FeedFixture {
   @Test
   void readersOfDifferentSpeedsShareOneEvaluation() {
     for (int index = 0; index < shardCount; index++) {
-      new PacedReader(index * 100L, 2.5 + index * index);
+      addComputingReader(index * 100L, 2.5 + index * index);
     }
 
     runLoad(BACKLOG_SECONDS * 3 / 4);
@@ -91,9 +91,9 @@ class FeedCatchUpTest extends FeedFixture {
 
   @Test
   void aProcessThatCannotCatchUpCostsOneEvaluationForAllItsStreams() {
-    Feeds process = addReader();
-    for (int index = 0; index < shardCount; index++) {
-      new PacedReader(process, 0, 0.8 + index * 0.1);
+    Feeds feeds = addComputingReader(0, 0.8);
+    for (int index = 1; index < shardCount; index++) {
+      new PacedReader(feeds, 0, 0.8 + index * 0.1);
     }
 
     runLoad(2 * BACKLOG_SECONDS);
@@ -106,9 +106,7 @@ class FeedCatchUpTest extends FeedFixture {
   @Test
   void busyProcessesOfSimilarSpeedShareOneEvaluationAlthoughNoneCatchesUp() {
     for (int index = 0; index < 4; index++) {
-      SimulatedClient process = simulation.addClient(new Principal(Principal.Role.NODE, "reader"));
-      Feeds feeds = new FeedClient(process.getLoop(), process.getNetwork(), new FixedLocator());
-      new PacedReader(feeds, 0, 1 + index * 0.1).process = process;
+      addComputingReader(0, 1 + index * 0.1);
     }
 
     runLoad(2 * BACKLOG_SECONDS);
@@ -142,6 +140,14 @@ class FeedCatchUpTest extends FeedFixture {
       assertThat(current.getLagSeconds()).isLessThan(0.3);
     }
     assertThat(readers).allMatch(reader -> reader.getLagSeconds() < 0.2);
+  }
+
+  /** Adds a process with a reader whose speed is limited by its CPU time. */
+  private Feeds addComputingReader(long startOffset, double speed) {
+    SimulatedClient process = simulation.addClient(new Principal(Principal.Role.NODE, "reader"));
+    Feeds feeds = new FeedClient(process.getLoop(), process.getNetwork(), new FixedLocator());
+    new PacedReader(feeds, startOffset, speed).process = process;
+    return feeds;
   }
 
   private void runLoad(int seconds) {

@@ -174,7 +174,7 @@ class FeedTest extends FeedFixture {
           takeChunks(() -> reader.pollChunkBelow(firstEnd), endOffsets);
           return endOffsets[missingLogIndex] >= 10;
         },
-        Duration.ofSeconds(2));
+        Duration.ofMillis(600));
 
     assertThat(endOffsets[0]).isEqualTo(10);
   }
