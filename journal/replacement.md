@@ -11,7 +11,7 @@ have applied different later rows on each replica.
 |---|---|---|
 | Ids | A topology for each version, with the version in every log id; or lists that only grow | Lists that only grow. No stored log id or record changed, so the data of c5113af needs no conversion |
 | Versions on a node | Run both during the switch; or one at a time | One. An ended version only stores logs, which needs none of its code |
-| What makes the switch safe | The pause, with a replica reporting only once it has reproduced all committed output; or a check at the end | The check. A standby confirms a record's value and not its count, so a writer that has missed the pause can commit a duplicate beyond the barrier with a paused standby's vote. The controllers close the written logs and compare their ends in the activating transaction. A replica beyond the barrier then needs no treatment |
+| What makes the switch safe | The pause, with a replica reporting only once it has reproduced all committed output; or a check at the end | The check. A standby confirms a record's value and not its count, so a writer that has missed the pause can commit a duplicate beyond the barrier with a paused standby's vote. The controllers close the written logs and compare their ends in the activating transaction. Without that, `ReplacementTest.replicaThatMissesThePauseDuplicatesNoRecord` fails. A replica beyond the barrier needs no treatment |
 | The drain | Stage by stage, with a metadata change for each; or one fixed point | The fixed point: every log is read exactly to the end that its writer reports. It takes one change, and covers cycles |
 | When to checkpoint | As soon as a shard is idle; or after all ends are fixed | After. A shard with a late upstream entry would otherwise write its state twice |
 | The latest event before the barrier | The wall clock; the old state's open windows; a hidden aggregate; a scan of the logs; the producer state of each log | The producer state. The wall clock is wrong for replayed and for future-dated events, the old state lacks filtered rows, an aggregate costs a stage, and truncated entries cannot be scanned. A time column is decoded only if its header's bound exceeds the known time, rounded up to the seal's granularity |

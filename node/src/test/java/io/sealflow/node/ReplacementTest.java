@@ -19,6 +19,7 @@ import io.sealflow.planner.Bundles;
 import io.sealflow.planner.plan.PlannerOptions;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.control.BarrierStatus;
 import io.sealflow.protocol.control.ClusterStatus;
 import io.sealflow.protocol.control.MetadataMessages;
 import io.sealflow.protocol.control.ReplacementMessages.BarrierReport;
@@ -279,31 +280,38 @@ class ReplacementTest {
             .nodes()
             .get(replicaIndex);
     SinkConsumer consumer = waitFor(client.openConsumer(ConsumerOptions.of("ones")));
+    send(0, 0, 1);
+    waitFor(admin.waitUntilDrained(TIMEOUT));
     AtomicBoolean hasCompiled = new AtomicBoolean();
+    AtomicBoolean hasCheckpoint = new AtomicBoolean();
     simulation
         .getNetwork()
         .setFilter(
             (sender, receiver, message) -> {
-              hasCompiled.compareAndSet(
-                  false,
-                  sender == nodeId
-                      && message instanceof BarrierReport report
-                      && report.isCompiled());
+              if (message instanceof BarrierReport report) {
+                hasCompiled.compareAndSet(false, sender == nodeId && report.isCompiled());
+                boolean isCheckpointed =
+                    report.shards().stream()
+                        .anyMatch(shard -> shard.state() == BarrierStatus.State.CHECKPOINTED);
+                hasCheckpoint.compareAndSet(false, isCheckpointed);
+                return !isCheckpointed;
+              }
               return !(hasCompiled.get()
                   && receiver == nodeId
                   && message instanceof MetadataMessages.MetadataUpdate);
             });
 
     CompletableFuture<PipelineVersion> attempt =
-        replacements.replace(check(text, 2).change(), Duration.ofSeconds(3));
-    for (int count = 0; count < 300; count++) {
+        replacements.replace(check(text, 2).change(), TIMEOUT);
+    simulation.runUntil(hasCheckpoint::get, TIMEOUT);
+    for (int count = 0; count < 20; count++) {
       send(0, 0, 1);
       simulation.runFor(Duration.ofMillis(20));
     }
     simulation.getNetwork().setFilter((_, _, _) -> true);
 
-    assertThat(attempt).isDone();
-    assertThat(readRecords(consumer)).hasSize(300);
+    waitFor(attempt);
+    assertThat(readRecords(consumer)).hasSize(21);
   }
 
   @ParameterizedTest
