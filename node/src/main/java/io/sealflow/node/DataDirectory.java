@@ -17,7 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's directory, which one process locks and which records its owner and format. */
 final class DataDirectory {
-  static final int FORMAT_VERSION = 3;
+  static final int FORMAT_VERSION = 4;
+
+  /** That of release c5113af, which would misread later files and ignore revocations. */
+  private static final int RELEASED_FORMAT_VERSION = 3;
 
   private static final String IDENTITY_FILE = "identity";
   private static final String LOCK_FILE = "lock";
@@ -40,12 +43,13 @@ final class DataDirectory {
   }
 
   /**
-   * Creates or validates the directory, and locks it until this process ends. A directory of
-   * another format, cluster or node is refused unchanged.
+   * Creates or validates the directory, and locks it until this process ends. A directory of an
+   * unknown format, or of another cluster or node, is refused unchanged. One of an earlier release
+   * gets this release's version.
    */
   void claim(String clusterId, int nodeId) throws IOException {
     String identity =
-        "format=" + FORMAT_VERSION + "\ncluster=" + clusterId + "\nnode=" + nodeId + "\n";
+        formatVersionLine(FORMAT_VERSION) + "cluster=" + clusterId + "\nnode=" + nodeId + "\n";
     Path identityFile = path.resolve(IDENTITY_FILE);
     if (Files.exists(identityFile)) {
       checkIdentity(Files.readString(identityFile), identity);
@@ -65,7 +69,7 @@ final class DataDirectory {
     }
     Files.deleteIfExists(path.resolve(READY_FILE));
     channel.truncate(0).write(StandardCharsets.UTF_8.encode("" + ProcessHandle.current().pid()));
-    if (Files.notExists(identityFile)) {
+    if (!readOptionalFile(IDENTITY_FILE).equals(identity)) {
       DurableFiles.replaceFile(identityFile, identity.getBytes(StandardCharsets.UTF_8));
     }
     DurableFiles.syncPath(parent);
@@ -109,8 +113,11 @@ final class DataDirectory {
   }
 
   private void checkIdentity(String actual, String expected) throws IOException {
-    if (!actual.equals(expected)) {
-      boolean isSameFormat = actual.startsWith("format=" + FORMAT_VERSION + "\n");
+    String upgraded =
+        actual.replace(
+            formatVersionLine(RELEASED_FORMAT_VERSION), formatVersionLine(FORMAT_VERSION));
+    if (!upgraded.equals(expected)) {
+      boolean isSameFormat = upgraded.startsWith(formatVersionLine(FORMAT_VERSION));
       throw new IOException(
           "the data directory %s %s: it has [%s], but [%s] is expected"
               .formatted(
@@ -119,6 +126,10 @@ final class DataDirectory {
                   actual.strip().replace('\n', ' '),
                   expected.strip().replace('\n', ' ')));
     }
+  }
+
+  private static String formatVersionLine(int version) {
+    return "format=" + version + "\n";
   }
 
   private String readOptionalFile(String name) {

@@ -18,6 +18,7 @@ class DataDirectoryTest {
   @ParameterizedTest
   @CsvSource({
     "1, abc, 1, has an unknown format",
+    "3, def, 1, belongs to another cluster or node",
     "99, abc, 1, has an unknown format",
     DataDirectory.FORMAT_VERSION + ", def, 1, belongs to another cluster or node",
     DataDirectory.FORMAT_VERSION + ", abc, 2, belongs to another cluster or node"
@@ -31,6 +32,15 @@ class DataDirectoryTest {
         .hasMessageContaining(reason);
     assertThat(directory.toFile().list()).containsExactly("identity");
     assertThat(directory.resolve("identity")).hasContent(identity);
+  }
+
+  @Test
+  void releasedDirectoryGetsAVersionThatItsReleaseRefuses() throws IOException {
+    Files.writeString(directory.resolve("identity"), "format=3\ncluster=abc\nnode=1\n");
+
+    new DataDirectory(directory).claim("abc", 1);
+
+    assertThat(directory.resolve("identity")).hasContent("format=4\ncluster=abc\nnode=1\n");
   }
 
   @Test

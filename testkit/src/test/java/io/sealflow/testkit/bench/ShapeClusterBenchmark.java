@@ -24,11 +24,11 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * Runs a pipeline of {@link ShapeEvents} on twelve local nodes with two shards. Prints the server
- * CPU time per event of the second and third minute of event time, and a checksum of the sinks.
- * Arguments: the file, the seconds of event time per second, a seed, and the cluster's directory.
+ * CPU time per event of two minutes of event time, and a checksum of the sinks. Arguments: the
+ * file, the seconds of event time per second, a seed, the cluster's directory, and the seconds of
+ * event time before the measurement.
  */
 public final class ShapeClusterBenchmark {
-  private static final int WARM_UP_SECONDS = 75;
   private static final int MEASURED_SECONDS = 120;
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
@@ -47,11 +47,12 @@ public final class ShapeClusterBenchmark {
               .map(source -> client.openProducer(ProducerOptions.of(source.name(), "0")).join())
               .toList();
       ShapeEvents events = new ShapeEvents(Long.parseLong(arguments[2]));
+      int warmUpSeconds = Integer.parseInt(arguments[4]);
       long periodNanos = 1_000_000_000L / Integer.parseInt(arguments[1]);
-      sendSeconds(producers, events, 0, WARM_UP_SECONDS, periodNanos);
+      sendSeconds(producers, events, 0, warmUpSeconds, periodNanos);
       long startCount = events.getEventCount();
       long startNanos = getCpuNanos(cluster);
-      sendSeconds(producers, events, WARM_UP_SECONDS, MEASURED_SECONDS, periodNanos);
+      sendSeconds(producers, events, warmUpSeconds, MEASURED_SECONDS, periodNanos);
       client.getAdminClient().waitUntilDrained(TIMEOUT).join();
       double nanos =
           (double) (getCpuNanos(cluster) - startNanos) / (events.getEventCount() - startCount);
