@@ -52,4 +52,5 @@ Pivara at 2M events/s on an idle 32-core machine, with 3 ingest nodes and 9 work
   remaining part. Untried: sizing the indexes in advance, and handing an unchanged stage's tables over in memory, which would
   also take the checkpoint off the critical path.
 - The third drain was long because the cluster had not yet worked off the backlog of the second switch. With three ingest nodes
-  near a full core each, it catches up only slowly.
+  near a full core each, it catches up only slowly. On a machine overloaded by other jobs, such a drain took 29 s and the switch was
+  cancelled. The controllers now wait for the backlog before they pause, while the outputs still flow.

@@ -155,6 +155,7 @@ public final class NodeAssembly {
         agent::getLeaderId,
         new BarrierReporter.Sources(
             pipeline,
+            this::getShardStatuses,
             () -> worker == null ? List.of() : worker.getBarrierStatuses(),
             () -> sequencer == null ? List.of() : sequencer.getPausedCuts()));
   }

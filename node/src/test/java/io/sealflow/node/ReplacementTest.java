@@ -25,8 +25,10 @@ import io.sealflow.protocol.control.MetadataMessages;
 import io.sealflow.protocol.control.ReplacementMessages.BarrierReport;
 import io.sealflow.protocol.control.ReplacementMessages.VersionStatus;
 import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.feed.FeedMessages;
 import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.metadata.PipelineVersion;
+import io.sealflow.protocol.metadata.Replacement;
 import io.sealflow.protocol.metadata.ShardPlacement;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.Bundle;
@@ -352,6 +354,24 @@ class ReplacementTest {
         .hasMessageContainingAll("cancelled", "did not pause", "5000 ms");
     assertThat(readAmounts(ConsumerOptions.of("totals"))).containsExactly(3L);
     assertThat(waitFor(replacements.getStatus()).versions()).hasSize(1);
+  }
+
+  @Test
+  void pauseWaitsUntilTheShardsHaveWorkedOffTheirBacklog() {
+    sendMinute(0);
+    simulation.getNetwork().setFilter((_, _, message) -> !(message instanceof FeedMessages.Data));
+    send(MINUTE, 0, 1);
+    waitFor(producer.seal(2 * MINUTE));
+    simulation.runFor(Duration.ofSeconds(1));
+    CompletableFuture<PipelineVersion> attempt =
+        replacements.replace(check(PIPELINE, 2).change(), TIMEOUT);
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(waitFor(replacements.getStatus()).replacement().phase())
+        .isEqualTo(Replacement.Phase.COMPILING);
+
+    simulation.getNetwork().setFilter((_, _, _) -> true);
+
+    assertThat(waitFor(attempt).number()).isEqualTo(2);
   }
 
   @Test

@@ -154,10 +154,19 @@ public final class BarrierCoordinator {
         && !metadata.getVersions().getActive().stages().isEmpty()) {
       awaited = "the running shards were not placed";
     }
-    if (awaited == null) {
+    if (awaited == null && !shouldAwaitBacklog(replacement)) {
       transaction.put(replacement.withPause(context.getLoop().getWallClockMillis()));
     }
     return awaited;
+  }
+
+  /**
+   * A backlog would keep all outputs paused until it is worked off. The wait is bounded, because
+   * the new version may be its remedy.
+   */
+  private boolean shouldAwaitBacklog(Replacement replacement) {
+    return getElapsed().toMillis() < replacement.timeout().durationMillis()
+        && !metadata.getActivePlacements().stream().allMatch(reports::isCaughtUp);
   }
 
   private @Nullable String advancePause(Replacement replacement, Transaction transaction) {

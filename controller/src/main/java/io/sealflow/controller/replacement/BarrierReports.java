@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.sealflow.protocol.control.BarrierStatus;
 import io.sealflow.protocol.control.ReplacementMessages.BarrierReport;
+import io.sealflow.protocol.id.Replication;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.NodeRecord;
 import io.sealflow.protocol.metadata.Replacement;
@@ -58,6 +59,17 @@ final class BarrierReports {
         .map(nodeId -> requireNonNull(reports.get(nodeId)).shards.get(id))
         .filter(Objects::nonNull)
         .toList();
+  }
+
+  /** Returns whether a quorum of the shard's replicas reports no backlog. */
+  boolean isCaughtUp(ShardPlacement placement) {
+    return placement.nodes().stream()
+            .filter(metadata::isLive)
+            .map(this::findReport)
+            .filter(
+                report -> report != null && !report.laggingShards().contains(placement.getKey()))
+            .count()
+        >= Replication.QUORUM;
   }
 
   private boolean isCurrent(int nodeId, BarrierReport report) {

@@ -3,6 +3,7 @@ package io.sealflow.node.pipeline;
 import io.sealflow.protocol.control.BarrierStatus;
 import io.sealflow.protocol.control.ReplacementMessages.BarrierReport;
 import io.sealflow.protocol.control.ReplacementMessages.PausedCuts;
+import io.sealflow.protocol.control.ShardStatus;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.metadata.ClusterMetadata;
@@ -12,6 +13,7 @@ import io.sealflow.protocol.wire.RecordCodec;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,7 @@ public final class BarrierReporter {
    */
   public record Sources(
       @Nullable ActivePipeline pipeline,
+      Supplier<List<ShardStatus>> statuses,
       Supplier<List<BarrierStatus>> shards,
       Supplier<List<PausedCuts>> cuts) {}
 
@@ -39,6 +42,7 @@ public final class BarrierReporter {
   private final ClusterMetadata metadata;
   private final IntSupplier leaderId;
   private final Sources sources;
+  private final BacklogDetector backlogs;
   private EventLoop.@Nullable Timer timer;
   private byte[] lastContent = {};
   private long sequence;
@@ -51,9 +55,11 @@ public final class BarrierReporter {
     this.metadata = metadata;
     this.leaderId = leaderId;
     this.sources = sources;
+    backlogs = new BacklogDetector(context.loop(), metadata, sources.statuses);
     metadata.addListener(
         change -> {
           if (change.affects(RecordKey.Kind.REPLACEMENT)) {
+            backlogs.reset();
             timer =
                 timer == null
                     ? context.loop().scheduleRepeating(POLL_PERIOD, this::sendReport)
@@ -93,6 +99,7 @@ public final class BarrierReporter {
         0,
         pipeline == null || pipeline.isCompiled(replacement.deployment()),
         pipeline == null ? null : pipeline.findCompileError(replacement.deployment()),
+        isSwitching ? Set.of() : backlogs.findLaggingShards(),
         isSwitching ? sources.shards.get() : List.of(),
         isSwitching ? sources.cuts.get() : List.of());
   }

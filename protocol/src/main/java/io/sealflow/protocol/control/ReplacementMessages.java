@@ -8,6 +8,7 @@ import io.sealflow.protocol.metadata.ComponentStart;
 import io.sealflow.protocol.metadata.Deployment;
 import io.sealflow.protocol.metadata.PipelineVersion;
 import io.sealflow.protocol.metadata.PipelineVersions;
+import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.Replacement;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCatalog;
@@ -15,6 +16,7 @@ import io.sealflow.protocol.wire.MessageType;
 import io.sealflow.protocol.wire.Principal.Role;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The messages by which a pipeline version is replaced; see {@link Replacement}. */
@@ -88,6 +90,7 @@ public final class ReplacementMessages implements MessageCatalog {
    *
    * @param sequence orders the reports of one incarnation
    * @param compileError why the node cannot run the new bundle, or null
+   * @param laggingShards before the pause, the placement keys of its replicas that have a backlog
    * @param cuts the cut logs that the node writes and has paused
    */
   @MessageType(id = 293)
@@ -97,12 +100,20 @@ public final class ReplacementMessages implements MessageCatalog {
       long sequence,
       boolean isCompiled,
       @Nullable String compileError,
+      Set<RecordKey> laggingShards,
       List<BarrierStatus> shards,
       List<PausedCuts> cuts)
       implements Message {
     public BarrierReport withSequence(long newSequence) {
       return new BarrierReport(
-          replacementId, incarnation, newSequence, isCompiled, compileError, shards, cuts);
+          replacementId,
+          incarnation,
+          newSequence,
+          isCompiled,
+          compileError,
+          laggingShards,
+          shards,
+          cuts);
     }
   }
 
