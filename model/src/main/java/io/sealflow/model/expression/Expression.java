@@ -4,6 +4,8 @@ import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.model.text.StrictValueText;
 import io.sealflow.model.text.ValueText;
+import io.sealflow.model.text.ZoneRulesSource;
+import io.sealflow.protocol.batch.TimestampFormat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -230,7 +232,7 @@ public sealed interface Expression {
     public Object parseText(String text) {
       return hasStrictSyntax
           ? StrictValueText.parseValue(type, text)
-          : ValueText.parseValue(type, text);
+          : ValueText.parseValue(type, text, TimestampFormat.DEFAULT, ZoneRulesSource.NONE);
     }
 
     @Override

@@ -89,7 +89,7 @@ public final class PipelineDocument {
             text,
             errors,
             new ExpressionParser(rules, zones),
-            new TableReader(tables, rules),
+            new TableReader(tables, zones, rules),
             new ComponentCache(),
             resolver,
             rules));

@@ -18,6 +18,7 @@ import io.sealflow.model.text.InputSchema;
 import io.sealflow.model.text.StrictValueText;
 import io.sealflow.model.text.TextInput;
 import io.sealflow.model.text.ValueText;
+import io.sealflow.model.text.ZoneRulesSource;
 import io.sealflow.protocol.batch.TimestampFormat;
 import java.io.BufferedReader;
 import java.io.ByteArrayInputStream;
@@ -44,10 +45,12 @@ final class TableReader {
   private record Request(String file, InputSchema fields, List<String> keyFields) {}
 
   private final TableSource source;
+  private final ZoneRulesSource zones;
   private final RuleVersion rules;
   private final Map<Request, LookupTable> tables = new ConcurrentHashMap<>();
 
-  TableReader(TableSource source, RuleVersion rules) {
+  TableReader(TableSource source, ZoneRulesSource zones, RuleVersion rules) {
+    this.zones = zones;
     this.rules = rules;
     this.source = source;
   }
@@ -190,7 +193,7 @@ final class TableReader {
     if (rules == RuleVersion.V1) {
       return StrictValueText.parseValue(type, text);
     }
-    Object value = ValueText.parseValue(type, text, format);
+    Object value = ValueText.parseValue(type, text, format, zones);
     // Adding 0.0 turns -0.0 into 0.0.
     return value instanceof Double number ? (Object) (number + 0.0) : value;
   }

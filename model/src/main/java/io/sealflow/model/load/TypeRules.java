@@ -6,6 +6,7 @@ import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expression.ArithmeticOperator;
 import io.sealflow.model.expression.Expression.Literal;
 import io.sealflow.model.text.ValueText;
+import io.sealflow.model.text.ZoneRulesSource;
 import io.sealflow.protocol.batch.TimestampFormat;
 import java.util.List;
 import java.util.Set;
@@ -84,7 +85,9 @@ final class TypeRules {
 
   static Literal parseLiteral(FieldType type, String text, Position position) {
     try {
-      return new Literal(type, ValueText.parseValue(type, text, TimestampFormat.MILLISECONDS));
+      return new Literal(
+          type,
+          ValueText.parseValue(type, text, TimestampFormat.MILLISECONDS, ZoneRulesSource.NONE));
     } catch (IllegalArgumentException exception) {
       throw ErrorCode.INVALID_VALUE.createException(
           position, String.valueOf(exception.getMessage()));

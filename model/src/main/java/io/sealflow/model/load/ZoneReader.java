@@ -2,9 +2,11 @@ package io.sealflow.model.load;
 
 import io.sealflow.model.Position;
 import io.sealflow.model.expression.StoredZone;
+import io.sealflow.model.text.ZoneRulesSource;
 import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.time.ZoneId;
+import java.time.zone.ZoneRules;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -14,7 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * Resolves the names of time zones: to the rules that a deployment has stored, or else to the
  * JDK's.
  */
-final class ZoneReader {
+final class ZoneReader implements ZoneRulesSource {
   private final Map<String, byte[]> files;
   private final Map<String, StoredZone> zones = new ConcurrentHashMap<>();
 
@@ -24,23 +26,32 @@ final class ZoneReader {
   }
 
   StoredZone readZone(String id, Position position) {
+    try {
+      return loadZone(id);
+    } catch (DateTimeException _) {
+      throw ErrorCode.INVALID_VALUE.createException(
+          position,
+          "'"
+              + id
+              + "' is not a time zone; write an offset such as '-05:00' or a name such as 'America/New_York'");
+    }
+  }
+
+  @Override
+  public ZoneRules getRules(ZoneId zone) {
+    return loadZone(zone.getId()).getZoneRules();
+  }
+
+  private StoredZone loadZone(String id) {
     return zones.computeIfAbsent(
         id,
         _ -> {
           byte[] stored = files.get(PipelineFiles.ZONE_PREFIX + id);
-          try {
-            return new StoredZone(
-                id,
-                stored == null
-                    ? StoredZone.formatRules(ZoneId.of(id).getRules())
-                    : new String(stored, StandardCharsets.UTF_8));
-          } catch (DateTimeException _) {
-            throw ErrorCode.INVALID_VALUE.createException(
-                position,
-                "'"
-                    + id
-                    + "' is not a time zone; write an offset such as '-05:00' or a name such as 'America/New_York'");
-          }
+          return new StoredZone(
+              id,
+              stored == null
+                  ? StoredZone.formatRules(ZoneId.of(id).getRules())
+                  : new String(stored, StandardCharsets.UTF_8));
         });
   }
 

@@ -35,11 +35,11 @@ final class TimestampText {
   private TimestampText() {}
 
   /** Returns epoch milliseconds, or throws {@link IllegalArgumentException} with the reason. */
-  static long parseMillis(String text, TimestampFormat format) {
+  static long parseMillis(String text, TimestampFormat format, ZoneRulesSource zones) {
     try {
       Matcher dateTime = DATE_TIME.matcher(text);
       if (dateTime.matches()) {
-        return parseDateTime(dateTime, format);
+        return parseDateTime(dateTime, format, zones);
       }
       Matcher number = NUMBER.matcher(text);
       if (number.matches()) {
@@ -67,7 +67,7 @@ final class TimestampText {
         : millis;
   }
 
-  private static long parseDateTime(Matcher text, TimestampFormat format) {
+  private static long parseDateTime(Matcher text, TimestampFormat format, ZoneRulesSource zones) {
     String millis = Objects.requireNonNullElse(text.group("millis"), "") + "000";
     LocalDateTime local =
         LocalDateTime.of(
@@ -79,7 +79,9 @@ final class TimestampText {
             getNumber(text, "second"),
             Integer.parseInt(millis, 0, 3, 10) * 1_000_000);
     ZoneId zone = parseZone(Objects.requireNonNullElse(text.group("zone"), ""), format);
-    List<ZoneOffset> offsets = zone.getRules().getValidOffsets(local);
+    List<ZoneOffset> offsets =
+        (zone instanceof ZoneOffset ? zone.getRules() : zones.getRules(zone))
+            .getValidOffsets(local);
     if (offsets.size() != 1) {
       throw new IllegalArgumentException(
           "this local time %s in %s, where the clocks change; write it with its offset"

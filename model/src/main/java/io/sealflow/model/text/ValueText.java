@@ -29,19 +29,25 @@ public final class ValueText {
     return parseValue(type, text, TimestampFormat.DEFAULT);
   }
 
+  /** Parses text that no other process parses again, with this JDK's time zones. */
+  public static Object parseValue(FieldType type, String text, TimestampFormat format) {
+    return parseValue(type, text, format, ZoneRulesSource.LOCAL);
+  }
+
   /**
    * Parses {@code text}, which spaces may surround unless it is a string.
    *
    * @throws IllegalArgumentException if {@code text} is not a value of {@code type}
    */
-  public static Object parseValue(FieldType type, String text, TimestampFormat format) {
+  public static Object parseValue(
+      FieldType type, String text, TimestampFormat format, ZoneRulesSource zones) {
     try {
       return switch (type) {
         case STRING -> checkString(text);
         case INT64 -> parseInteger(text.strip());
         case FLOAT64 -> parseFloat(text.strip());
         case BOOL -> parseBoolean(text.strip());
-        case TIMESTAMP -> TimestampText.parseMillis(text.strip(), format);
+        case TIMESTAMP -> TimestampText.parseMillis(text.strip(), format, zones);
       };
     } catch (IllegalArgumentException exception) {
       throw new IllegalArgumentException(
