@@ -63,6 +63,7 @@ public final class NodeRegistry {
       return false;
     }
     lastReportTicks.put(report.nodeId(), tick);
+    context.getOutages().recordReport(report.nodeId());
     if (report.load() != null) {
       context.getLoads().addLoad(report.nodeId(), report.load());
     }

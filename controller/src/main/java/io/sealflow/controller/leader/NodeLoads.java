@@ -15,6 +15,11 @@ public final class NodeLoads {
   /** The longest interval over which a load can be averaged. */
   public static final Duration MAX_WINDOW = Duration.ofSeconds(60);
 
+  /**
+   * A node that has started, returned or received a replica is busy with a backlog for this long.
+   */
+  public static final Duration CATCH_UP_PERIOD = Duration.ofSeconds(90);
+
   /** Placement gives a node no work that would take its load above this. */
   public static final double HIGH_LOAD = 0.7;
 

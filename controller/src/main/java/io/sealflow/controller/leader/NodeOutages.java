@@ -4,8 +4,10 @@ import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.metadata.NodeRecord;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** For how long nodes have been down, as far as this leader has seen. */
 public final class NodeOutages {
@@ -18,6 +20,9 @@ public final class NodeOutages {
   /** The nodes of a zone return within about this time of each other. */
   private static final Duration RETURN_PERIOD = Duration.ofSeconds(10);
 
+  /** The time in which a restarted node takes the backlog of its writers. */
+  private static final Duration RESTART_PERIOD = Duration.ofSeconds(15);
+
   private final EventLoop loop;
   private final Map<Integer, Long> deadSinceNanos = new HashMap<>();
 
@@ -27,6 +32,10 @@ public final class NodeOutages {
   /** By node id, when its record last changed, or this leader first saw it. */
   private final Map<Integer, Long> changeNanos = new HashMap<>();
 
+  private final Map<Integer, Long> incarnations = new HashMap<>();
+  private final Set<Integer> restartedNodes = new HashSet<>();
+  private final Set<Integer> reportingNodes = new HashSet<>();
+
   NodeOutages(EventLoop loop) {
     this.loop = loop;
   }
@@ -34,12 +43,26 @@ public final class NodeOutages {
   void updateNodes(List<NodeRecord> nodes) {
     for (NodeRecord node : nodes) {
       changeNanos.put(node.spec().id(), loop.getMonotonicNanos());
+      Long previousIncarnation = incarnations.put(node.spec().id(), node.incarnation());
+      if (previousIncarnation != null && previousIncarnation != node.incarnation()) {
+        restartedNodes.add(node.spec().id());
+      }
       if (!node.live()) {
         deadSinceNanos.putIfAbsent(node.spec().id(), loop.getMonotonicNanos());
       } else if (deadSinceNanos.remove(node.spec().id()) != null) {
         returnNanos.put(node.spec().zone(), loop.getMonotonicNanos());
       }
     }
+  }
+
+  public void recordReport(int nodeId) {
+    reportingNodes.add(nodeId);
+  }
+
+  /** Returns whether the node has just restarted, or has not reported to this leader yet. */
+  public boolean mayBeRestarting(int nodeId) {
+    return !reportingNodes.contains(nodeId)
+        || (restartedNodes.contains(nodeId) && !isUpFor(nodeId, RESTART_PERIOD));
   }
 
   /** Returns whether the node is down, and has been for at least {@code duration}. */

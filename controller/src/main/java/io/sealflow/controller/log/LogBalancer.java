@@ -54,6 +54,8 @@ final class LogBalancer {
     List<NodeRecord> nodes =
         zoneNodes.stream()
             .filter(this::isSettled)
+            .filter(
+                node -> context.getOutages().isUpFor(node.spec().id(), NodeLoads.CATCH_UP_PERIOD))
             .sorted(Comparator.comparingDouble(this::getLoad))
             .toList();
     if (nodes.size() < 2 || getLoad(nodes.getLast()) <= NodeLoads.HIGH_LOAD) {

@@ -103,11 +103,13 @@ final class ReplicaSelector {
 
   /** Returns the replicas of the segment that would follow {@code segment}. */
   List<Replica> selectNextReplicas(Segment segment, Collection<Integer> suspectedNodes) {
-    // A writer also suspects a non-voter and a restarted node, which are no worse than others.
+    // A writer also suspects a non-voter, and a node that has restarted or is just starting. They
+    // are no worse than others, and a move would split a backlog between two servers.
     List<Integer> avoidedNodes =
         segment.replicas().stream()
             .filter(replica -> suspectedNodes.contains(replica.nodeId()) && isCurrent(replica))
             .map(Replica::nodeId)
+            .filter(nodeId -> !outages.mayBeRestarting(nodeId))
             .toList();
     return !canOpenSegment() || (avoidedNodes.isEmpty() && isIdeal(segment))
         ? segment.replicas()

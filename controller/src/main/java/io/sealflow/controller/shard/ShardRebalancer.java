@@ -30,12 +30,6 @@ final class ShardRebalancer {
   /** A move copies the replica's state, so it must lower the higher of two loads by this much. */
   private static final double MIN_GAIN = 0.05;
 
-  /**
-   * A worker that has started, returned or received a replica is busy with its backlog, which a
-   * move would add to.
-   */
-  private static final Duration CATCH_UP_PERIOD = Duration.ofSeconds(90);
-
   /** Bounds the cost of a wrong estimate. */
   private static final Duration MIN_MOVE_INTERVAL = Duration.ofMinutes(5);
 
@@ -65,7 +59,7 @@ final class ShardRebalancer {
       if (move != null) {
         moves.moveReplica(move.placement(), nodeId, move.targetId(), loads, transaction);
         unmoved.remove(move.placement());
-        long nanos = context.getLoop().getMonotonicNanos() + CATCH_UP_PERIOD.toNanos();
+        long nanos = context.getLoop().getMonotonicNanos() + NodeLoads.CATCH_UP_PERIOD.toNanos();
         settledNanos.put(nodeId, nanos);
         settledNanos.put(move.targetId(), nanos);
       }
@@ -153,7 +147,7 @@ final class ShardRebalancer {
   }
 
   private boolean hasSteadyLoad(int nodeId) {
-    return isSettled(nodeId) && context.getOutages().isUpFor(nodeId, CATCH_UP_PERIOD);
+    return isSettled(nodeId) && context.getOutages().isUpFor(nodeId, NodeLoads.CATCH_UP_PERIOD);
   }
 
   private boolean isSettled(int nodeId) {

@@ -7,6 +7,7 @@ import io.sealflow.client.ProducerOptions;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.log.WrittenLog.Segment;
 import io.sealflow.simulator.SimulatedClient;
+import io.sealflow.simulator.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -57,6 +58,24 @@ class LogPlacementTest {
   }
 
   @Test
+  void keepsEveryLogOnItsNodesAfterAPowerLoss() {
+    List<List<Integer>> nodeIds =
+        getSegments().stream().map(Segment::getNodeIds).distinct().toList();
+    cluster.runFor(20_000);
+    cluster.simulation.getNodes().forEach(SimulatedNode::losePower);
+    cluster.runFor(5000);
+    for (SimulatedNode node : List.copyOf(cluster.simulation.getNodes()).reversed()) {
+      node.restart();
+      cluster.runFor(300);
+    }
+    cluster.runUntil(
+        () ->
+            cluster.getMetadata().getWrittenLogs().stream()
+                .allMatch(log -> cluster.hasCurrentReplicas(log.id())));
+    assertThat(getSegments()).allMatch(segment -> nodeIds.contains(segment.getNodeIds()));
+  }
+
+  @Test
   void movesOutOfAZoneThatStaysDown() {
     FIRST_ZONE.forEach(nodeId -> cluster.simulation.getNode(nodeId).crash());
     cluster.runFor(290_000);
@@ -79,6 +98,7 @@ class LogPlacementTest {
 
   @Test
   void aSlowNodeHandsOverLogsUntilItsLoadIsNormalAndDoesNotGetThemBack() {
+    cluster.runFor(90_000);
     cluster.busyShare = nodeId -> countOpenSegments(nodeId) * (nodeId == 0 ? 0.26 : 0.1);
     cluster.runFor(60_000);
     assertThat(FIRST_ZONE.stream().map(this::countOpenSegments)).containsExactly(2, 5, 5);
@@ -89,6 +109,7 @@ class LogPlacementTest {
 
   @Test
   void aNodeWithASlowDiskHandsOverLogs() {
+    cluster.runFor(90_000);
     cluster
         .simulation
         .getNode(0)
