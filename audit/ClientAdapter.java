@@ -53,6 +53,7 @@ public final class ClientAdapter {
       int keyCount,
       long firstSequence,
       List<List<Object>> rows,
+      IdRange ids,
       long before,
       List<long[]> ranges,
       String sink,
@@ -60,6 +61,17 @@ public final class ClientAdapter {
       String subscription,
       boolean truncate,
       long timeoutSeconds) {}
+
+  /** Stands for rows that are a function of their id, which check_rate.py also implements. */
+  record IdRange(long first, long step, int count, long startTimeMillis, long idsPerMilli) {
+    List<Object> createRow(long index) {
+      long id = first + index * step;
+      long hash = id * 2_654_435_761L % 4_294_967_291L;
+      long rank = hash % 4096;
+      return List.of(
+          id, startTimeMillis + id / idsPerMilli, rank * rank * rank >> 26, hash % 1601 - 600);
+    }
+  }
 
   record Entry(String log, long offset, List<List<Object>> rows) {}
 
@@ -139,7 +151,11 @@ public final class ClientAdapter {
 
   private static CompletableFuture<Map<String, ?>> sendRows(Producer producer, Request request) {
     BatchBuilder batch = new BatchBuilder(producer.getSchema());
-    request.rows.forEach(batch::addRow);
+    if (request.ids == null) {
+      request.rows.forEach(batch::addRow);
+    } else {
+      LongStream.range(0, request.ids.count).mapToObj(request.ids::createRow).forEach(batch::addRow);
+    }
     return producer
         .sendBatch(request.firstSequence, batch.build())
         .thenApply(

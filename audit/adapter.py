@@ -22,6 +22,7 @@ class Adapter:
         self._lock = threading.Lock()
         self._request_ids = itertools.count()
         self._is_stopped = False
+        self.upgrade_count = 0
         self._start_process()
 
     def start_call(self, request: Json) -> Future[Json]:
@@ -39,6 +40,14 @@ class Adapter:
 
     def send_signal(self, signal_number: int) -> None:
         self._process.send_signal(signal_number)
+
+    def upgrade_process(self, command: list[str]) -> None:
+        """Kills the process. Its successors run command."""
+        with self._lock:
+            self._command = command
+            self.upgrade_count += 1
+            self._process.kill()
+            self._process.wait()
 
     def stop_process(self) -> None:
         """Kills the process and starts no successor."""

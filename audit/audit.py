@@ -16,8 +16,12 @@ from cluster import Cluster
 from faults import FaultSchedule
 from history import read_history
 from mutations import check_mutations
+from overlapping_faults import OverlappingFaultSchedule
 from product import AUDIT_DIRECTORY, Product
 from recording import Recording, RecordingOptions
+
+SCHEDULES = {"single": FaultSchedule, "overlapping": OverlappingFaultSchedule}
+SECONDS_BEFORE_UPGRADE = 25
 
 
 def record_history(options: RecordingOptions, run_scenario: Callable[[Recording], None]) -> None:
@@ -36,7 +40,7 @@ def record_history(options: RecordingOptions, run_scenario: Callable[[Recording]
 
 def create_options(arguments: argparse.Namespace, cluster_file: Path, gateway_url: str | None) -> RecordingOptions:
     return RecordingOptions(
-        Product(arguments.home),
+        Product(arguments.upgrade_from or arguments.home),
         cluster_file,
         gateway_url,
         arguments.output,
@@ -53,12 +57,28 @@ def prepare_output(arguments: argparse.Namespace) -> None:
     print(f"Seed {arguments.seed}, output in {arguments.output}", flush=True)
 
 
+def upgrade_cluster(cluster: Cluster, recording: Recording, product: Product, kind: str) -> None:
+    """Ends all nodes under load, with open windows, and starts those of product on their data."""
+    time.sleep(SECONDS_BEFORE_UPGRADE)
+    print(f"{time.strftime('%T')} upgrade after a {kind}", flush=True)
+    recording.history.append_record("fault", kind=f"upgrade after a {kind}", target="all nodes")
+    (cluster.kill_nodes if kind == "crash" else cluster.stop_nodes)(cluster.nodes)
+    recording.upgrade_clients(product)
+    cluster.set_product(product)
+    cluster.start_nodes(cluster.nodes)
+    cluster.wait_until_recovered()
+
+
 def run_local_audit(arguments: argparse.Namespace) -> bool:
     prepare_output(arguments)
-    cluster = Cluster(Product(arguments.home), arguments.output / "cluster")
+    cluster = Cluster(Product(arguments.upgrade_from or arguments.home), arguments.output / "cluster")
 
     def run_scenario(recording: Recording) -> None:
-        schedule = FaultSchedule(cluster, recording, arguments.seed, arguments.output / "snapshots")
+        if arguments.upgrade_from:
+            upgrade_cluster(cluster, recording, Product(arguments.home), arguments.upgrade_after)
+        if arguments.replace:
+            recording.start_replacements()
+        schedule = SCHEDULES[arguments.faults](cluster, recording, arguments.seed, arguments.output / "snapshots")
         for _ in range(arguments.cycles):
             schedule.inject_faults()
         recording.finish_load()
@@ -107,8 +127,12 @@ def parse_arguments() -> argparse.Namespace:
     run = commands.add_parser("run", help="start a local cluster, inject faults under load, and check")
     run.set_defaults(run_command=run_local_audit)
     run.add_argument("--cycles", type=int, default=1, help="repetitions of the fault schedule; default: 1")
+    run.add_argument("--faults", choices=SCHEDULES, default="single", help="the fault schedule; default: single")
+    run.add_argument("--replace", action="store_true", help="change the shard count repeatedly during the faults")
+    run.add_argument("--upgrade-from", type=Path, help="start on the release in this directory, then upgrade to --home")
+    run.add_argument("--upgrade-after", choices=("crash", "stop"), default="crash", help="default: crash")
     record = commands.add_parser("record", help="load an empty cluster whose faults you inject, and check")
-    record.set_defaults(run_command=record_given_cluster)
+    record.set_defaults(run_command=record_given_cluster, upgrade_from=None)
     record.add_argument("--cluster", type=Path, required=True, help="the cluster file, beside its credentials/")
     record.add_argument("--gateway", help="the URL of a gateway, for one producer and one reader")
     record.add_argument("--duration", type=float, default=120, help="seconds of load; default: 120")

@@ -37,8 +37,9 @@ class ProducerModel:
     # The intervals in which the producer was certainly in the producer set.
     memberships: list[tuple[float, float]] = field(default_factory=list)
 
-    def replay_session(self, opening: Call, calls: list[Call], successor: Call | None) -> None:
-        reopened_at, fenced_at = (successor.started_at, successor.ended_at) if successor else (inf, inf)
+    def replay_session(self, opening: Call, calls: list[Call], successor: Call | None, reopened_at: float) -> None:
+        """reopened_at is the start of the next attempt to open, which may fence the session even if it fails."""
+        fenced_at = successor.ended_at if successor else inf
         self._check_opening(opening)
         sealed_times = list(opening.result["sealed_times"])
         member_until = opening.ended_at
@@ -129,13 +130,17 @@ class ProducerModel:
 
 def replay_producers(history: History, violations: list[Violation], counts: Counter[str]) -> list[ProducerModel]:
     calls_by_session = group_by(history.calls, lambda call: call.request["handle"])
-    openings = [call for call in history.calls if call.request["operation"] == "open" and call.has_succeeded]
+    openings = [call for call in history.calls if call.request["operation"] == "open"]
     producers = []
-    for (source, name), sessions in group_by(
+    for (source, name), attempts in group_by(
         openings, lambda call: (call.request["source"], call.request["producer"])
     ).items():
+        sessions = [attempt for attempt in attempts if attempt.has_succeeded]
+        if not sessions:
+            continue
         producer = ProducerModel(source, name, sessions[0].request["removable"], violations, counts)
         for opening, successor in zip_longest(sessions, sessions[1:]):
-            producer.replay_session(opening, calls_by_session[opening.request["handle"]], successor)
+            reopened_at = next((call.started_at for call in attempts if call.started_at > opening.ended_at), inf)
+            producer.replay_session(opening, calls_by_session[opening.request["handle"]], successor, reopened_at)
         producers.append(producer)
     return producers

@@ -30,6 +30,10 @@ def check_history(history: History) -> tuple[list[Violation], Counter[str]]:
     violations = [Violation("progress", failure) for failure in history.failures]
     if not history.is_complete:
         violations.append(Violation("progress", "the recording did not end, so missing rows may only be delayed"))
+    for replacement in history.replacements:
+        counts["replacements that failed" if replacement["status"] else "replacements"] += 1
+    if history.replacements and not counts["replacements"]:
+        violations.append(Violation("progress", f"every replacement failed: {history.replacements[-1]['output']}"))
     producers = replay_producers(history, violations, counts)
     saved: dict[str, list[Event]] = {source: [] for source in SOURCES}
     for producer in producers:

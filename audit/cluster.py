@@ -125,6 +125,16 @@ class Cluster:
                 node.process.wait()
             node.process = None
 
+    def stop_nodes(self, nodes: list[Node]) -> None:
+        self.signal_nodes(nodes, signal.SIGTERM)
+        if not wait_until(lambda: all(node.get_exit_status() is not None for node in nodes), RECOVERY_TIMEOUT_SECONDS):
+            raise TimeoutError(f"nodes did not exit within {RECOVERY_TIMEOUT_SECONDS} s of SIGTERM")
+        self.kill_nodes(nodes)
+
+    def set_product(self, product: Product) -> None:
+        """Applies to nodes that start afterwards."""
+        self._product = product
+
     def restart_nodes(self, nodes: list[Node]) -> None:
         self.kill_nodes(nodes)
         self.start_nodes(nodes)

@@ -28,6 +28,7 @@ class SinkReader:
         self._subscription = "audit" if sink == SUBSCRIBED_SINK else None
         self._cursor: str | None = None
         self._handle = 0
+        self._upgrade_count = 0
         self.last_row: list[Any] | None = None
 
     def follow_sink(self, is_drained: threading.Event, seed: int) -> None:
@@ -52,6 +53,7 @@ class SinkReader:
     def _open_consumer(self, cursor: str | None) -> None:
         while True:
             self._handle = next(_handles)
+            self._upgrade_count = self._adapter.upgrade_count
             result = self._call("subscribe", sink=self._sink, cursor=cursor, subscription=self._subscription)
             if "error" not in result:
                 return
@@ -62,6 +64,9 @@ class SinkReader:
     def _poll_entries(self, truncate: bool) -> bool:
         """Returns whether the consumer has caught up."""
         result = self._call("poll", truncate=truncate)
+        if "error" in result and self._upgrade_count != self._adapter.upgrade_count:
+            self._open_consumer(self._cursor)
+            return False
         if "error" in result:
             raise RuntimeError(f"polling the sink {self._sink} failed: {result}")
         if result["entries"] or result["caught_up"] and self._cursor is None:

@@ -38,6 +38,18 @@ class FaultSchedule:
 
     def inject_faults(self) -> None:
         """Runs each round once, in a seeded order, and waits for the cluster's recovery after each."""
+        rounds = self._create_rounds()
+        self._random.shuffle(rounds)
+        time.sleep(HEALTHY_SECONDS)
+        for run_round in rounds:
+            if self._random.random() < 0.3 or not self._snapshot_directory.exists():
+                self._save_snapshots()
+            time.sleep(HEALTHY_SECONDS)
+            run_round()
+            self._cluster.wait_until_recovered()
+        shutil.rmtree(self._snapshot_directory)
+
+    def _create_rounds(self) -> list[Callable[[], None]]:
         kinds = {role: self._random.sample(faults, len(faults)) for role, faults in NODE_FAULTS.items()}
         rounds: list[Callable[[], None]] = [
             partial(self._fail_nodes, dict(zip(kinds, round_kinds, strict=True)))
@@ -51,15 +63,7 @@ class FaultSchedule:
             self._kill_repeatedly,
             self._drain_nodes,
         ]
-        self._random.shuffle(rounds)
-        time.sleep(HEALTHY_SECONDS)
-        for run_round in rounds:
-            if self._random.random() < 0.3 or not self._snapshot_directory.exists():
-                self._save_snapshots()
-            time.sleep(HEALTHY_SECONDS)
-            run_round()
-            self._cluster.wait_until_recovered()
-        shutil.rmtree(self._snapshot_directory)
+        return rounds
 
     def _fail_nodes(self, kinds: dict[str, str | None]) -> None:
         paused: list[Node] = []
@@ -115,18 +119,21 @@ class FaultSchedule:
     def _stop_role(self, role: str) -> None:
         """Kills all nodes of role until output that must not depend on it has covered a later time."""
         nodes = self._cluster.get_nodes(role)
-        with self._recording.client_fault_lock:
-            self._wait_for_output(role)
+        with self._recording.replacement_lock, self._recording.client_fault_lock:
+            self._wait_for_output(OUTAGE_SINKS[role])
             self._cluster.kill_nodes(nodes)
             self._record_fault("outage", role)
-            self._wait_for_output(role)
+            self._wait_for_output(OUTAGE_SINKS[role])
             self._record_fault("outage_end", role)
         self._cluster.start_nodes(nodes)
 
-    def _wait_for_output(self, role: str) -> None:
-        reader = self._recording.readers[OUTAGE_SINKS[role]]
+    def _wait_for_output(self, sink: str) -> bool:
+        """Returns whether sink has delivered a window that starts after this call."""
+        reader = self._recording.readers[sink]
         event_time = START_TIME_MS + 1000 * self._recording.history.get_time()
-        wait_until(lambda: reader.last_row is not None and reader.last_row[1] > event_time, OUTAGE_TIMEOUT_SECONDS)
+        return wait_until(
+            lambda: reader.last_row is not None and reader.last_row[1] > event_time, OUTAGE_TIMEOUT_SECONDS
+        )
 
     def _kill_everything(self) -> None:
         self._record_fault("kill", "all nodes")

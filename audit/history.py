@@ -62,6 +62,7 @@ class History:
     # Indexed by sink, then by reader. The reader "live" ran during the faults.
     deliveries: dict[str, dict[str, list[Delivery]]] = field(default_factory=lambda: defaultdict(dict))
     faults: list[Json] = field(default_factory=list)
+    replacements: list[Json] = field(default_factory=list)
     failures: list[str] = field(default_factory=list)
     load_ended_at: float = float("inf")
     is_complete: bool = False
@@ -88,6 +89,8 @@ def read_history(path: Path) -> History:
                     )
                 case "fault":
                     history.faults.append(record)
+                case "replacement":
+                    history.replacements.append(record)
                 case "failure":
                     history.failures.append(record["message"])
                 case "load_end":

@@ -3,6 +3,7 @@
 import itertools
 import random
 import signal
+import subprocess
 import threading
 import time
 import traceback
@@ -24,6 +25,8 @@ PRODUCER_PROCESS_COUNT = 3
 MEAN_CLIENT_FAULT_GAP_SECONDS = 12
 LONG_PAUSE_SECONDS = 12
 CLIENT_FAULTS = (("kill", 0), ("pause", 3), ("pause", LONG_PAUSE_SECONDS))
+MAX_REPLACEMENT_GAP_SECONDS = 6
+SHARD_COUNTS = (1, 2, 3, 4, 5)
 # Bounds eventual progress on a cluster without faults. It is not a latency target.
 PROGRESS_TIMEOUT_SECONDS = 180
 
@@ -46,10 +49,12 @@ class Recording:
         self._options = options
         directory = options.output_directory
         self._adapter_command = [*options.product.compile_adapter(directory / "classes"), str(options.cluster_file)]
-        options.product.run_command(
+        self._product = options.product
+        self._deploy_arguments: list[str | Path] = [
             "deploy", AUDIT_DIRECTORY / "pipeline.yaml", "--cluster", options.cluster_file,
-            "--shards", str(options.shard_count), "--jar", options.product.compile_components(directory),
-        )  # fmt: skip
+            "--jar", options.product.compile_components(directory),
+        ]  # fmt: skip
+        options.product.run_command(*self._deploy_arguments, "--shards", str(options.shard_count))
         self.history = HistoryWriter(directory / "history.jsonl")
         self._adapters: list[Adapter] = []
         self._producer_adapters = [self._start_adapter() for _ in range(PRODUCER_PROCESS_COUNT)]
@@ -59,6 +64,8 @@ class Recording:
         self._is_drained = threading.Event()
         # Held while a client fault is active, and by an outage that must not overlap with one.
         self.client_fault_lock = threading.Lock()
+        # Held during a replacement, which pauses every output, and by an outage that requires output.
+        self.replacement_lock = threading.Lock()
         self._load_threads: list[threading.Thread] = []
         self._reader_threads: list[threading.Thread] = []
         self._drivers: list[ProducerDriver] = []
@@ -82,6 +89,17 @@ class Recording:
         for sink, reader in self.readers.items():
             task = partial(reader.follow_sink, self._is_drained, options.seed)
             self._reader_threads.append(self._start_thread(f"reader of {sink}", task))
+
+    def start_replacements(self) -> None:
+        self._load_threads.append(self._start_thread("replacements", self._replace_repeatedly))
+
+    def upgrade_clients(self, product: Product) -> None:
+        """Kills every client process. The successors use the libraries of product, and the stored cursors."""
+        self._product = product
+        class_directory = self._options.output_directory / "upgraded-classes"
+        self._adapter_command = [*product.compile_adapter(class_directory), str(self._options.cluster_file)]
+        for adapter in self._adapters:
+            adapter.upgrade_process(self._adapter_command)
 
     def finish_load(self) -> None:
         """Ends the streams, and waits until the pipeline has drained and the readers have caught up."""
@@ -112,6 +130,21 @@ class Recording:
     def stop_clients(self) -> None:
         for adapter in self._adapters:
             adapter.stop_process()
+
+    def _replace_repeatedly(self) -> None:
+        """Deploys the same pipeline with other shard counts, so every component is kept and no result may change."""
+        generator = random.Random(f"{self._options.seed}/replacements")
+        shard_count = self._options.shard_count
+        while not self._stop.wait(generator.uniform(0.5, MAX_REPLACEMENT_GAP_SECONDS)):
+            shard_count = generator.choice([count for count in SHARD_COUNTS if count != shard_count])
+            options = ("--replace", "--no-verify", "--shards", str(shard_count))
+            command = [self._product.launcher, *self._deploy_arguments, *options]
+            with self.replacement_lock:
+                result = subprocess.run(command, capture_output=True, text=True, timeout=PROGRESS_TIMEOUT_SECONDS)
+            print(f"{time.strftime('%T')} replacement with {shard_count} shards: exit {result.returncode}", flush=True)
+            self.history.append_record(
+                "replacement", shard_count=shard_count, status=result.returncode, output=result.stdout + result.stderr
+            )
 
     def _inject_client_faults(self) -> None:
         generator = random.Random(f"{self._options.seed}/clients")
