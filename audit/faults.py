@@ -46,7 +46,9 @@ class FaultSchedule:
                 self._save_snapshots()
             time.sleep(HEALTHY_SECONDS)
             run_round()
-            self._cluster.wait_until_recovered()
+            # Each further replacement would make the workers restore state again.
+            with self._recording.replacement_lock:
+                self._cluster.wait_until_recovered()
         shutil.rmtree(self._snapshot_directory)
 
     def _create_rounds(self) -> list[Callable[[], None]]:

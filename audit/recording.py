@@ -64,7 +64,7 @@ class Recording:
         self._is_drained = threading.Event()
         # Held while a client fault is active, and by an outage that must not overlap with one.
         self.client_fault_lock = threading.Lock()
-        # Held during a replacement, which pauses every output, and by an outage that requires output.
+        # Held during a replacement, which pauses every output, and while output or a recovery is awaited.
         self.replacement_lock = threading.Lock()
         self._load_threads: list[threading.Thread] = []
         self._reader_threads: list[threading.Thread] = []
