@@ -51,6 +51,9 @@ forced on it, and 8 s for the fresh one. Writing it takes 0.55 s. In isolation a
 The estimate of 50 MB/s was a guess, and was too high by a factor of two or three at that commit. Writing the pages lane by lane then cut the restore of that file
 from 3.2 to about 1.0 CPU seconds, which is 90 MB/s, together with the slots that its three components now share.
 
+In a further run the replica was gaining two steps a second, 29 behind, when it was suspended, and then waited 25 s: a checkpoint cost its peers over 1 s, so its request changed nothing.
+The estimate had left out that wait. Peers now report it. This last change has a unit test, but was not measured on processes.
+
 A third replica is suspended only while it does not gain on the slower peer, and measures again after 20 s. Otherwise a slow machine that happens to be second
 would keep a faster one idle.
 

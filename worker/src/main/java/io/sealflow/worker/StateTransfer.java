@@ -108,6 +108,7 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
             ? null
             : new CheckpointOffer(InputPosition.of(manifest.frontier()), manifest.getSizeBytes()),
         isCurrent(running.replica()),
+        running.checkpointer().getRequestDelayNanos(),
         running.download() == null ? lag.findAwaitedNode() : null,
         running.download() != null);
   }

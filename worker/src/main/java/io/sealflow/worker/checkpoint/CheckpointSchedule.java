@@ -14,7 +14,7 @@ final class CheckpointSchedule {
   /** However urgent they are, a node spends at most 1/10 of its time on checkpoints. */
   private static final int MIN_COST_FACTOR = 10;
 
-  /** A replica spends at most 1/30 of its time on checkpoints that a peer requests. */
+  /** Requests of a peer add checkpoints only up to 1/30 of the time of a replica. */
   private static final int REQUEST_COST_FACTOR = 30;
 
   private static final int MAX_INTERVAL_FACTOR = 6;
@@ -64,9 +64,13 @@ final class CheckpointSchedule {
     return (double) elapsedNanos >= jitter * Math.max(targetNanos, nodeCostNanos * MIN_COST_FACTOR);
   }
 
-  /** Returns whether a peer's request may cause a checkpoint now. */
-  boolean allowsRequest() {
-    return loop.getMonotonicNanos() - lastNanos
-        >= Math.max(intervalNanos / URGENT_INTERVAL_DIVISOR, costNanos * REQUEST_COST_FACTOR);
+  /** Returns the time until a peer's request may cause a checkpoint, or one is due anyway. */
+  long getRequestDelayNanos() {
+    long periodNanos =
+        Math.clamp(
+            costNanos * REQUEST_COST_FACTOR,
+            intervalNanos / URGENT_INTERVAL_DIVISOR,
+            Math.max(intervalNanos * MAX_INTERVAL_FACTOR, costNanos * MIN_COST_FACTOR));
+    return Math.max(0, lastNanos + periodNanos - loop.getMonotonicNanos());
   }
 }

@@ -121,7 +121,7 @@ public final class Checkpointer {
         pendingNames.isEmpty()
             && (schedule.isDue(
                     nodeCostNanos, receivedBytes, isDiskShort || idleTickCount >= IDLE_TICKS)
-                || (isRequested && schedule.allowsRequest()))
+                || (isRequested && getRequestDelayNanos() == 0))
             && hasChanged();
     isRequested = false;
   }
@@ -159,6 +159,11 @@ public final class Checkpointer {
   /** Takes the next checkpoint early, if that costs little, because a peer waits to copy it. */
   public void requestCheckpoint() {
     isRequested = true;
+  }
+
+  /** Returns the time until {@link #requestCheckpoint} has an effect. */
+  public long getRequestDelayNanos() {
+    return schedule.getRequestDelayNanos();
   }
 
   /** Starts or installs a checkpoint of the present state without waiting for the schedule. */

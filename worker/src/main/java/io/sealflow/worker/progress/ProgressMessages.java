@@ -16,6 +16,7 @@ public final class ProgressMessages implements MessageCatalog {
    * The progress of a replica that runs and can vote.
    *
    * @param isCurrent whether it is within seconds of the end of its input
+   * @param requestDelayNanos the time until it takes a checkpoint for a peer that awaits one
    * @param awaitedNode the peer whose next checkpoint it wants to copy, or null
    */
   public record ReplicaProgress(
@@ -23,6 +24,7 @@ public final class ProgressMessages implements MessageCatalog {
       InputPosition position,
       @Nullable CheckpointOffer checkpoint,
       boolean isCurrent,
+      long requestDelayNanos,
       @Nullable Integer awaitedNode,
       boolean isDownloading) {}
 

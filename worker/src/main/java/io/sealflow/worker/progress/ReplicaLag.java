@@ -37,9 +37,7 @@ public final class ReplicaLag {
   /** The rate of downloading, verifying and restoring together; see journal/state-transfer.md. */
   private static final double COPY_BYTES_PER_SECOND = 50e6;
 
-  /**
-   * Waiting for a checkpoint and replaying what follows it take about as long again as its copy.
-   */
+  /** Writing a checkpoint and replaying what follows it take about as long again as its copy. */
   private static final double FRESH_COPY_FACTOR = 2;
 
   /**
@@ -128,8 +126,8 @@ public final class ReplicaLag {
   public @Nullable Integer findAwaitedNode() {
     return peers.values().stream()
         .filter(peer -> isSuspended && peer.last.isCurrent())
+        .min(Comparator.comparingLong(peer -> peer.last.requestDelayNanos()))
         .map(PeerProgress::nodeId)
-        .findFirst()
         .orElse(null);
   }
 
@@ -159,10 +157,17 @@ public final class ReplicaLag {
     }
     double quorumRate = (double) end.quorum.getDistanceFrom(start.quorum) / seconds;
     double freshCopySeconds = FRESH_COPY_FACTOR * estimateCopySeconds();
-    // Replay wins if it closes the gap in that time, and a copy would leave as large a gap.
+    double waitSeconds =
+        (double)
+                peers.values().stream()
+                    .mapToLong(peer -> peer.last.requestDelayNanos())
+                    .min()
+                    .orElse(0)
+            / 1e9;
+    double gapAfterCopy = freshCopySeconds * quorumRate;
+    double replayedMeanwhile = (waitSeconds + freshCopySeconds) * (replayRate - quorumRate);
     isSuspended =
-        (double) end.quorum.getDistanceFrom(position)
-            > freshCopySeconds * Math.max(quorumRate, replayRate - quorumRate);
+        (double) end.quorum.getDistanceFrom(position) > Math.max(gapAfterCopy, replayedMeanwhile);
     suspensionNanos = nowNanos;
     return false;
   }

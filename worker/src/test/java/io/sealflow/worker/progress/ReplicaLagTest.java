@@ -15,6 +15,7 @@ class ReplicaLagTest {
   private static final long PEER_RATE = 1000;
 
   private final ReplicaLag lag = new ReplicaLag();
+  private long requestDelayNanos;
 
   @ParameterizedTest
   @CsvSource({
@@ -34,9 +35,16 @@ class ReplicaLagTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"30000, 1500, true", "30000, 20000, false", "1000, 500, false"})
+  @CsvSource({
+    "30000, 1500, 0, true",
+    "30000, 20000, 0, false",
+    "1000, 500, 0, false",
+    "30000, 3000, 0, true",
+    "30000, 3000, 20, false"
+  })
   void unneededReplicaIsSuspendedOnlyIfItIsFarBehindAndGainsSlowly(
-      long gap, long entriesPerSecond, boolean expectedIsSuspended) {
+      long gap, long entriesPerSecond, int waitSeconds, boolean expectedIsSuspended) {
+    requestDelayNanos = waitSeconds * SECOND;
     advancePeers(gap, 0, 1, true);
     lag.update(createPosition(0), 0);
     advancePeers(gap, 2, 1, true);
@@ -102,7 +110,13 @@ class ReplicaLagTest {
     lag.onProgress(
         nodeId,
         new ReplicaProgress(
-            new ShardId(0, 0), createPosition(entryCount), offer, isCurrent, null, false),
+            new ShardId(0, 0),
+            createPosition(entryCount),
+            offer,
+            isCurrent,
+            requestDelayNanos,
+            null,
+            false),
         nowNanos);
   }
 
