@@ -31,7 +31,7 @@ CPU time per event, in ns; c5113af first.
 | `ShapeClusterBenchmark`, speed 3, warm-up 75, seeds 31 to 33 | 9,645, 11,706, 12,993; 8,273, 9,056, 10,793 | 24,595, 24,988, 27,163; 17,535, 17,694, 18,722 |
 | The same, warm-up 435, seed 41 | 9,481; 6,103 | 20,608; 15,049 |
 
-The goal was 1.5 times. Joins reach it on one thread and in the one long run. In the short runs, half of the new build's time is the compiler and the first touch of heap pages.
+The goal was 1.5 times. Joins reach it on one thread and in the one long run. In the short runs, about 40% of the new build's time is the compiler and the first touch of heap pages.
 Strings miss it, at 1.4.
 
 ## What limits them

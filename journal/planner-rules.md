@@ -41,5 +41,5 @@ The estimate of 280 ns was mostly the tables, not the shuffles.
 
 ## Narrow logs
 
-A log between stages now has only the fields that feeds need: 3 of 22 for `uncaptured_purchases`. A replacement starts new logs, so this restricts no later change.
+A log between stages now has only the fields that feeds need: 3 of 23 for `uncaptured_purchases`. A replacement starts new logs, so this restricts no later change.
 Its gain was not measured by itself. Pruning the state of a join in the same way was rejected: a new sink or reader of the join would then find stored rows without its fields, and be refused.
