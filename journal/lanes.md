@@ -103,3 +103,21 @@ checkpoints and 15 in the collector.
 - Compilation is a fixed cost of each process: 0.13 cores per worker between 20 and 40 s after the start, spread over
   500 methods. Thresholds of 15,000 or 100,000 calls instead of 1,000, and less inlining, moved as much time into
   the event loop as they saved, within the noise of single runs.
+
+## Packed rows
+
+A waiting card row took eight words. Each column now has a base and a width, which all rows of a buffer share. A value outside the range makes
+the buffer pack all rows again and gives its column another spare bit, so times and identifiers settle at one repacking in minutes.
+
+| ns per event, beside 0.1.0 | 0.1.0 | Packed |
+|---|---|---|
+| Accepting card rows | 38 | 29 |
+| Accepting the rows of `fraud_holds` | 24 | 21 |
+
+That is a tenth of the estimate. The scatter is bound by the 64 arrays that a batch writes to, not by its bytes. The sort was already a radix
+sort of indexes, and takes 4% of the engine's time, so it was left alone.
+
+A column with over 1,024 strings used to empty the lanes into the sorted buffer for every batch. It now keeps a reference for each row. That was not timed by itself.
+
+The budget used to turn lanes off on the whole node once a quarter of it was in use, spillable rows included. Now only rows that cannot spill count,
+and the buffers that hold most of them stop first.

@@ -117,3 +117,42 @@ its stage, so only scrambled tables load it.
 - A rebuild blocks the thread: 100 to 300 ms for 2 million cards on a shared core. Snapshots and restores no longer do
   (sliced-checkpoints.md).
 - The first close of 300,000 totals, on cold code, took 150 to 200 ms in slices, of which the key sort is one.
+
+## Dense pages behind an index
+
+A restore from several shards inserts keys in any order, which a linear-probing table with ranges for lanes does not tolerate, and Pivara's
+workers held 25 GiB. Slots now fill pages without gaps, and each lane has an index with a tag byte for each entry. No table is rebuilt as a whole any more.
+
+**Wrong guess:** that a branch-free index would also be faster. The time goes to cache misses, and an index adds one. Figures are ns per event
+from `EngineBenchmark`, single runs beside 0.1.0 at a load average of 30 to 100, where cores differ by 10% or more.
+
+| Variant, each with those above it | `main`, accept | 0.1.0 beside it |
+|---|---|---|
+| Tags and slot numbers in separate arrays, pages of 24 KB as separate arrays | 132 | 56 |
+| One bucket for both; an array for dense integer keys | 89 | 55 |
+| Pages cut from arrays of 2 MB, since each bounds check reads its array's header; [fused accumulators](fused-logic.md) | 64 | 57 |
+| No key comparison for dense keys in the cache; fewer passes | 44 to 45 | 39 |
+
+In the last row the whole job took 73 to 76 against 75, because feeds and the collector had become cheaper.
+
+For Pivara's card stage, one shard with a third of the load, from 30 to 60 s. The ratio to the feeds of the same run corrects for the core.
+
+| Variant | Step | Ratio to the feeds |
+|---|---|---|
+| 0.1.0 | 277 | 1.20 |
+| Dense pages and an index, two tables | 328 | 1.37 |
+| + fewer loads and stores for each callback | 302 | 1.31 |
+| + one slot for both custom components | 292 | 1.18 |
+| + the components take turns every 3,072 rows | 240 | 1.10 |
+
+| Tried without gain | Result |
+|---|---|
+| The array for dense keys also for 6.7 million cards | 244 against 258, within the noise, for 32 MB more in each table |
+| No sequential load of a lane's index and pages | 256 against 258 for cards; 104 against 94 for merchants |
+| Chunks of 256 rows, to stay in the first-level cache | 897 against 815 in total |
+| The JVM's default inlining limits | 773 against 815, with feeds at 166 against 180: within the noise |
+
+So the index costs about 14% in the card stage, and buys memory: a card takes about 58 bytes instead of 104. Sharing slots among the merchant components
+was not built. Their lanes are in the cache, so it would save only if they also shared the probe.
+
+Untried, and the most promising: tags of one byte beside slots in place. That needs one miss for a card, as 0.1.0 did, at a load of 7/8.

@@ -1,0 +1,59 @@
+# Fused logic, and what the engine's redesign gained
+
+## Problem
+
+Pivara took 7.6 to 8.1 cores at 2M events/s, and the goal was half. Buffering, probing and component logic each cost five to seven times
+what a hand-written program needs.
+
+## Fusing accumulators
+
+| Option | Result |
+|---|---|
+| One loop for each accumulator, as before | 9.2% of the engine's time |
+| Bytecode generation | Not built. Overflow and null handling would exist twice, once in bytecode |
+| **One loop in Java, loaded again as a hidden class for each combination** | Chosen; 7.0% of the engine's time. The accumulators are records in static final fields, so the compiler inlines them with constant offsets |
+| The same for the callbacks of custom components | Not built. It would save the interface call, 1% of their time; the JVM does not inline a callback of ordinary size under the nodes' limits |
+
+The gain is about 20 ns per event, against an estimate of 170. Most of what the profile had charged to the accumulators was the first touch of each slot.
+
+## Result on real processes
+
+An idle 32-core machine, alternating runs with the seeds 901 to 903, all verified. `bench --workload pivara --event-start 2026-01-01T23:58:55Z
+--warm-up 40 --duration 50`, which includes the close of an hour and a day, and `bench --warm-up 20 --duration 20`. The new build is `78db101a`, which also has
+offset ranges and a shard count for each stage. The full six minutes, the highest rate and the peer were not run.
+
+| | 0.1.0 | New |
+|---|---|---|
+| `pivara`, server cores | 7.92, 8.45, 7.64 | 7.72, 7.63, 7.98 |
+| Peak memory, MiB | 24,987, 25,730, 25,722 | 17,069, 16,471, 16,562 |
+| Acknowledgement p99, ms | 25, 26, 27 | 235, 26, 30 |
+| Crossing to hold p99, ms | 1,599, 1,630, 1,620 | 30,835, 1,563, 1,599 |
+| Seal to delivery p99, ms | 1,527, 1,508, 1,303 | 29,835, 2,595, 2,396 |
+| `main`, server cores | 1.09, 1.31, 1.13 | 1.53, 1.21, 1.21 |
+| Peak memory, MiB | 3,969, 4,084, 4,028 | 3,444, 3,537, 3,395 |
+| Time for which the machine's CPUs waited for the host, s | 8, 117, 0 | 792, 35, 3 |
+
+The first new run was not sustained; the host withheld 792 s of CPU from it. **The CPU goal is missed, with no gain beyond the noise.** Memory fell by 35%,
+of which 3.4 GiB are the smaller young generation and prefaulted headroom of nine workers. `main` was 6% dearer in the one pair without host waits.
+
+**Output at the close is a second later.** The close inside `hourly_totals` costs the same (72 against 66 ns per event, with a close in five seconds). Six stages
+that receive its 300,000 rows now have one shard instead of three, which is the likely cause.
+
+## What limits it
+
+Shares of the CPU time of two workers and one ingest node, before slots were shared, on a loaded machine:
+
+| Workers, 72% of the cores | | Ingest nodes, 26% | |
+|---|---|---|---|
+| Probes of nine tables, mostly cache misses | 22% | Encoding the feeds | 21% |
+| Component logic, filters and gathers | 25% | Lookups, maps and filters | 16% |
+| Lanes, sort and routing | 17% | Decoding entries | 7% |
+| Checkpoints | 7% | Other work of the feed server | 21% |
+| System calls | 8% | System calls, part of them within the above | 18% |
+| Compiler | 5% | | |
+
+The engine is 46% of the total, so halving the total would need an engine that costs nothing. The hand-written floor took 245 ns per event at the same load,
+against about 900 for feeds and engines. No single method has over 9%. The card probe alone costs the floor 44 ns.
+
+The [tables](operator-state.md#dense-pages-behind-an-index) and the [packed rows](lanes.md#packed-rows) have their own figures. Another collector, off-heap state and several event loops
+in one process were not tried; the collector takes 3 to 4% in `EngineBenchmark`. Speculation remains a second path, for a threshold that shares no sort.
