@@ -51,10 +51,34 @@ spare replica. Moves toward equal counts had the same fault: they ran 2 s after 
 
 Logs move above 0.7 over 10 s, because a roll copies nothing and pauses nothing.
 
+## Keeping logs in place after a power loss
+
+In one run the number of logs on each ingest node rose from about 67 to about 115 within 12 s of the restart. Writers found their starting replicas silent, and the leader
+moved them to other nodes, which were starting too. Each backlog was then split between two servers, and one node got twice the traffic of another. This was the
+guess about repeated rolls, below, in another form: the rolls cost no time in the simulator, so only the metric showed them.
+
+The leader now moves no log off a node that it has not heard yet, or that has restarted within 15 s. A first version also held back after a node's first start, which
+delayed rolls off replicas that only a writer cannot reach (`RollStormTest`). In the next run the three nodes that were checked kept 63 to 68 logs. That run also had a fix of the feeds, so its
+better catch-up is not this change's alone.
+
+## Processes on a machine
+
+| Nodes on each four-core machine | Build | Zone cut off for 30 s | Power loss for 10 s: lag in steps |
+|---|---|---|---|
+| Two ingest nodes, two workers | `fed3dcf6` | Outputs up to 24 steps behind, until 35 s after the return | 100 and growing |
+| One ingest node, two workers | `67cfe2aa` | 6 steps for 10 s | 60 to 95 and growing |
+| The same | `4dac9253` | Not run | One zone caught up at twice the rate; two reached 125 |
+| The same | `b8983f7c` | 1 step | 70 to 140, with idle processors |
+| The same | The run in the manual | 7 steps for 10 s | One zone current, one at 42, one at up to 139 |
+
+Only the last run was verified. Wherever the workers of a zone reached one offset, it evaluated 2 to 4M rows/s and gained about a step each second. What remains is to
+bring them to one offset sooner.
+
 ## Takeovers
 
 After a power loss, the replicas of `arrival` shards all had a backlog and overtook each other: 349 takeovers in a minute, each with a recovery of the log.
-A takeover from a live writer now waits 1 s after a change, doubling to 16 s.
+A takeover from a live writer now waits 1 s after a change, doubling to 16 s. That alone gained nothing: there were 375, because state transfers restarted
+the replicas and their hold-off. Once replicas no longer copied from lagging peers, there were 262 in 100 s, and at most 12 for one log.
 
 ## The first acknowledgement after a power loss
 
