@@ -6,7 +6,7 @@ from collections.abc import Iterable, Iterator, Sequence
 
 import expected
 from history import Delivery, History
-from model import Event, Row, Violation
+from model import ADDED_SINK, START_TIME_MS, Event, Row, Violation
 
 ERROR_RECORD_COLUMN = -1
 
@@ -30,6 +30,22 @@ def check_contents(history: History, saved: dict[str, list[Event]]) -> Iterator[
     for key, rows in expected.group_by(history.get_rows("balances"), lambda row: row[0]).items():
         if rows != sorted(rows, key=lambda row: (row[2], row[1])):
             yield Violation("sealed output", f"balances of key {key} were not delivered by (time, id)")
+
+
+def check_added_sink(history: History, counts: Counter[str]) -> Iterator[Violation]:
+    """From its first window on, the sink that a replacement has added equals `totals`."""
+    activations = [replacement["at"] for replacement in history.replacements if replacement["status"] == 0]
+    if not activations:
+        return
+    rows = history.get_rows(ADDED_SINK)
+    counts["rows of an added component"] = len(rows)
+    first_slots = [row[1] for row in rows]
+    # After an upgrade from 0.1.0, the first complete window follows the wall clock, and so all of the audit's events.
+    if not any(fault["kind"].startswith("upgrade") for fault in history.faults):
+        first_slots.append(START_TIME_MS + 1000 * activations[0] + 1)
+    first_slot = min(first_slots, default=float("inf"))
+    expected_rows = (row for row in history.get_rows("totals") if row[1] >= first_slot)
+    yield from compare_rows("sealed output", ADDED_SINK, rows, expected_rows)
 
 
 def check_numbering(name: str, rows: Sequence[Row]) -> Iterator[Violation]:

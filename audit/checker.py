@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from check_outputs import check_contents, check_readers, check_sequences
+from check_outputs import check_added_sink, check_contents, check_readers, check_sequences
 from check_producers import SAVED, replay_producers
 from check_seals import check_early_output, check_excess_waits
 from history import History
@@ -40,6 +40,7 @@ def check_history(history: History) -> tuple[list[Violation], Counter[str]]:
         saved[producer.source] += [event for event, outcome in producer.log if outcome == SAVED]
     counts["saved events"] = sum(map(len, saved.values()))
     violations += check_contents(history, saved)
+    violations += check_added_sink(history, counts)
     violations += check_sequences(history, saved)
     violations += check_readers(history, counts)
     violations += check_early_output(history, producers, counts)

@@ -45,6 +45,7 @@ class FaultSchedule:
             if self._random.random() < 0.3 or not self._snapshot_directory.exists():
                 self._save_snapshots()
             time.sleep(HEALTHY_SECONDS)
+            self._recording.wait_for_switch(self._random.random())
             run_round()
             # Each further replacement would make the workers restore state again.
             with self._recording.replacement_lock:

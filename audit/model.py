@@ -17,6 +17,8 @@ SOURCES = ("payments", "refunds", "votes", "queries")
 # This sink is read through a subscription, so it is truncated and cannot be read a second time.
 SUBSCRIBED_SINK = "keys"
 GATEWAY_SINK = "totals"
+# A replacement adds this copy of `totals`.
+ADDED_SINK = "added_totals"
 
 
 class Event(NamedTuple):

@@ -57,6 +57,13 @@ def acknowledge_fenced_sessions(history: History) -> None:
             call.result = {"refusals": []}
 
 
+def fence_without_successor(history: History) -> None:
+    session = find_reopening(history).request["handle"]
+    next(call for call in find_calls(history, "send") if call.request["handle"] == session).result = {
+        "error": "PRODUCER_FENCED"
+    }
+
+
 def delay_seals(history: History) -> None:
     """Makes it appear that the votes producers sealed only after their tallies were delivered."""
     sessions = {call.request["handle"] for call in find_calls(history, "open") if call.request["source"] == "votes"}
@@ -93,6 +100,7 @@ MUTATIONS: dict[str, tuple[str, Callable[[History], None]]] = {
     "a late event is accepted": ("late events", accept_late_event),
     "the retry of a saved event is refused": ("retries", refuse_saved_retry),
     "a fenced session is acknowledged": ("fencing", acknowledge_fenced_sessions),
+    "a session is fenced without a successor": ("fencing", fence_without_successor),
     "a tally precedes its key's seals": ("no early output", delay_seals),
     "a total precedes its window's seals": ("no early output", deliver_total_early),
     "one event is not delivered": ("confluent output", drop_event),

@@ -17,15 +17,24 @@ from consumers import SinkReader, follow_gateway_sink
 from expected import SINKS
 from gateway import Gateway
 from history import HistoryWriter
-from model import SUBSCRIBED_SINK
+from model import ADDED_SINK, SUBSCRIBED_SINK
 from producers import GATEWAY_PRODUCER, PRODUCERS, ProducerDriver
 from product import AUDIT_DIRECTORY, Product
 
+PIPELINE_FILE = AUDIT_DIRECTORY / "pipeline.yaml"
+ADDED_COMPONENT = f"""\
+  {ADDED_SINK}:
+    type: aggregate
+    input: payments
+    by: [key, slot]
+    compute: {{total: sum(amount), event_count: count(*), id_sum: sum(id)}}
+"""
 PRODUCER_PROCESS_COUNT = 3
 MEAN_CLIENT_FAULT_GAP_SECONDS = 12
 LONG_PAUSE_SECONDS = 12
 CLIENT_FAULTS = (("kill", 0), ("pause", 3), ("pause", LONG_PAUSE_SECONDS))
 MAX_REPLACEMENT_GAP_SECONDS = 6
+MAX_FAULT_DELAY_SECONDS = 15
 SHARD_COUNTS = (1, 2, 3, 4, 5)
 # Bounds eventual progress on a cluster without faults. It is not a latency target.
 PROGRESS_TIMEOUT_SECONDS = 180
@@ -50,11 +59,15 @@ class Recording:
         directory = options.output_directory
         self._adapter_command = [*options.product.compile_adapter(directory / "classes"), str(options.cluster_file)]
         self._product = options.product
-        self._deploy_arguments: list[str | Path] = [
-            "deploy", AUDIT_DIRECTORY / "pipeline.yaml", "--cluster", options.cluster_file,
-            "--jar", options.product.compile_components(directory),
-        ]  # fmt: skip
-        options.product.run_command(*self._deploy_arguments, "--shards", str(options.shard_count))
+        jar = options.product.compile_components(directory)
+        self._deploy_options: list[str | Path] = ["--cluster", options.cluster_file, "--jar", jar]
+        options.product.run_command(
+            "deploy", PIPELINE_FILE, *self._deploy_options, "--shards", str(options.shard_count)
+        )
+        self._has_replacements = False
+        self._is_replaced = False
+        self._is_switching = threading.Event()
+        self._switch_seconds = 1.0
         self.history = HistoryWriter(directory / "history.jsonl")
         self._adapters: list[Adapter] = []
         self._producer_adapters = [self._start_adapter() for _ in range(PRODUCER_PROCESS_COUNT)]
@@ -90,7 +103,13 @@ class Recording:
             task = partial(reader.follow_sink, self._is_drained, options.seed)
             self._reader_threads.append(self._start_thread(f"reader of {sink}", task))
 
+    def wait_for_switch(self, fraction: float) -> None:
+        """If replacements run, returns at about that fraction of the next one's duration."""
+        if self._has_replacements and self._is_switching.wait(PROGRESS_TIMEOUT_SECONDS):
+            time.sleep(fraction * self._switch_seconds)
+
     def start_replacements(self) -> None:
+        self._has_replacements = True
         self._load_threads.append(self._start_thread("replacements", self._replace_repeatedly))
 
     def upgrade_clients(self, product: Product) -> None:
@@ -112,6 +131,9 @@ class Recording:
         if "error" in result:
             self.history.append_record("failure", message=f"the pipeline did not drain: {result}")
         self._is_drained.set()
+        if self._is_replaced:
+            reader = SinkReader(ADDED_SINK, "live", self._consumer_adapter, self.history)
+            self._reader_threads.append(self._start_thread(f"reader of {ADDED_SINK}", reader.read_to_end))
         self._join_threads(self._reader_threads)
 
     def reread_sinks(self, reader_name: str) -> None:
@@ -132,19 +154,39 @@ class Recording:
             adapter.stop_process()
 
     def _replace_repeatedly(self) -> None:
-        """Deploys the same pipeline with other shard counts, so every component is kept and no result may change."""
+        """Adds ADDED_COMPONENT and changes the shard count. All other components are kept, with their results."""
+        pipeline_file = self._options.output_directory / "replacement.yaml"
+        pipeline_file.write_text(
+            PIPELINE_FILE.read_text().replace("sinks: [", f"{ADDED_COMPONENT}sinks: [{ADDED_SINK}, ")
+        )
         generator = random.Random(f"{self._options.seed}/replacements")
         shard_count = self._options.shard_count
         while not self._stop.wait(generator.uniform(0.5, MAX_REPLACEMENT_GAP_SECONDS)):
             shard_count = generator.choice([count for count in SHARD_COUNTS if count != shard_count])
             options = ("--replace", "--no-verify", "--shards", str(shard_count))
-            command = [self._product.launcher, *self._deploy_arguments, *options]
+            command = [self._product.launcher, "deploy", pipeline_file, *self._deploy_options, *options]
             with self.replacement_lock:
-                result = subprocess.run(command, capture_output=True, text=True, timeout=PROGRESS_TIMEOUT_SECONDS)
+                result = self._run_replacement(command)
+            self._is_replaced |= result.returncode == 0
             print(f"{time.strftime('%T')} replacement with {shard_count} shards: exit {result.returncode}", flush=True)
             self.history.append_record(
-                "replacement", shard_count=shard_count, status=result.returncode, output=result.stdout + result.stderr
+                "replacement", shard_count=shard_count, status=result.returncode, output=result.stdout
             )
+
+    def _run_replacement(self, command: list[str | Path]) -> "subprocess.CompletedProcess[str]":
+        output = ""
+        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as process:
+            assert process.stdout
+            started_at = time.monotonic()
+            for line in process.stdout:
+                output += line
+                # The switch follows the last line of the report.
+                if line.startswith("Components:"):
+                    started_at = time.monotonic()
+                    self._is_switching.set()
+        self._is_switching.clear()
+        self._switch_seconds = min(time.monotonic() - started_at, MAX_FAULT_DELAY_SECONDS)
+        return subprocess.CompletedProcess(command, process.returncode, output)
 
     def _inject_client_faults(self) -> None:
         generator = random.Random(f"{self._options.seed}/clients")
