@@ -53,17 +53,25 @@ class ProducerSetTest {
   void aStepNamesTheFirstCoveringMarkOfAProducerThatIsAhead() {
     start(2, Source.NO_TIMEOUT);
     int markCount = 20;
+    List<Long> markOffsets = new ArrayList<>();
     for (long mark = 1; mark <= markCount; mark++) {
       cluster.waitFor(producers.get(0).send(List.of(1L, 100 * mark - 1)));
       cluster.waitFor(producers.get(0).seal(100 * mark));
       cluster.simulation.runFor(Duration.ofMillis(200));
+      markOffsets.add(cluster.ingestRoles.get(3).getProducerProgress().getFirst().marksOffset());
     }
+    // An event and a mark for each time, and one entry of digests.
+    assertThat(markOffsets)
+        .isSorted()
+        .doesNotHaveDuplicates()
+        .startsWith(2L)
+        .endsWith(2L * markCount + 1);
     for (long time = 50; time <= 100 * markCount; time += 150) {
       long closedTime = time;
       producers.get(1).seal(time);
       cluster.waitUntil(() -> cluster.getClosedRegion().getMinTime() == closedTime);
       assertThat(cluster.getMetadata().getClosure(0).getOffset(0))
-          .isEqualTo(2 * Math.ceilDiv(time, 100));
+          .isEqualTo(markOffsets.get((int) Math.ceilDiv(time, 100) - 1));
     }
   }
 
