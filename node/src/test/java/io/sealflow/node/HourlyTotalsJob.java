@@ -43,7 +43,7 @@ final class HourlyTotalsJob {
       pipeline: totals
       sources:
         events:
-          fields: {event_time: timestamp, merchant_id: int64, amount_cents: int64}
+          fields: {event_time: {type: timestamp, unit: ms}, merchant_id: int64, amount_cents: int64}
           derived:
             second: window(event_time, '1s')
             hour: window(event_time, '1h')
