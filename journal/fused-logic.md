@@ -37,7 +37,9 @@ The first new run was not sustained; the host withheld 792 s of CPU from it. **T
 of which 3.4 GiB are the smaller young generation and prefaulted headroom of nine workers. `main` was 6% dearer in the one pair without host waits.
 
 **Output at the close is a second later.** The close inside `hourly_totals` costs the same (72 against 66 ns per event, with a close in five seconds). Six stages
-that receive its 300,000 rows now have one shard instead of three, which is the likely cause.
+that receive its 300,000 rows now have one shard instead of three, which is the likely cause. The planner therefore no longer lowers the estimate after an aggregate.
+That restores the shard counts of 0.1.0 for those stages; its effect has not been measured on an idle machine. Short runs with and without the estimate, at a load
+average of 130 to 170, did not confirm the cause: p99 was 2.6 and 2.0 s with it, and 3.4 and 1.6 s without.
 
 ## What limits it
 

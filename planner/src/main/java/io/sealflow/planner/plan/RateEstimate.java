@@ -4,7 +4,6 @@ import io.sealflow.analyzer.Analysis;
 import io.sealflow.analyzer.ComponentAnalysis;
 import io.sealflow.analyzer.StreamAnalysis;
 import io.sealflow.model.Component;
-import io.sealflow.model.ComponentPath;
 import io.sealflow.model.Source;
 import java.time.Duration;
 import java.util.HashMap;
@@ -61,14 +60,12 @@ final class RateEstimate {
         .orElse(0);
   }
 
+  /**
+   * An aggregate does not count: it emits all its groups at the close, and their latency depends on
+   * the shards that read them.
+   */
   private static boolean summarizesInput(ComponentAnalysis component) {
-    boolean emitsOncePerGroup =
-        component.component() instanceof Component.Threshold
-            || component.paths().stream()
-                .filter(ComponentPath::emits)
-                .allMatch(ComponentPath::isFinal);
-    return emitsOncePerGroup
-        && !(component.component() instanceof Component.Join)
+    return component.component() instanceof Component.Threshold
         && !component.partitionTerms().isEmpty()
         && component.partitionTerms().stream()
             .allMatch(
