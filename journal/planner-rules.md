@@ -10,7 +10,7 @@ Pivara has 34 stages, and 28 get almost no rows. The planner knows no rates, so 
 |---|---|
 | Textbook selectivities for filters | Rejected. `status = 'approved'` would count as a tenth, and the busiest stages would get one shard |
 | One shard behind every summary | Rejected. Groups by card and minute summarize little, and one shard would cap a cluster of 170 |
-| A sixteenth behind a summary or a minor source, and `--stage-shards` (chosen) | 14 more of Pivara's stages have one shard at up to 16 shards. Those behind selective filters keep all |
+| A sixteenth behind a summary or a minor source, and `--stage-shards` (chosen) | 14 more of Pivara's stages had one shard at up to 16 shards. Those behind selective filters keep all. Aggregates were later [taken out of the rule](fused-logic.md#result-on-real-processes) |
 | Measured rates at a replacement | Not built. It needs rows per stage in the shard reports |
 
 `bench --workload pivara --rate 100000 --workers 9 --warm-up 20 --duration 25`, seeds 2 to 4, all verified. The low rate shows the fixed cost. The
