@@ -23,7 +23,9 @@ the gateway pays nothing. The records are compared only for a cursor whose timel
 `CursorHistoryTest` that the other cannot decide.
 
 A consumer that stays connected keeps a metadata version above the restored one, so it never learns of the new timeline.
-It asks the leader once a second. That leaves up to a few seconds in which it could skip records before it fails.
+It asks the leader once a second. That alone left a few seconds in which it could skip records before it failed, or any time while it could not
+reach the leader. So each chunk names a timeline of its server, and a consumer drops those that its metadata lacks. A stream keeps its first
+timeline, so only streams that open during a leader change wait, until the consumer's metadata has it.
 
 ## What went wrong
 

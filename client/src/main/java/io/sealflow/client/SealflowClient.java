@@ -225,9 +225,7 @@ public final class SealflowClient implements AutoCloseable {
   private SinkConsumers createConsumers() {
     FeedClient feeds =
         getService(
-            FeedClient.class,
-            () ->
-                FeedClient.createForConsumers(loop, network, getMetadata().createLogLocator(null)));
+            FeedClient.class, () -> FeedClient.createForConsumers(loop, network, getMetadata()));
     return new SinkConsumers(loop, feeds, getMetadata(), getControllerClient(), clusterId);
   }
 

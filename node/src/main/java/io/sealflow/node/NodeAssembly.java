@@ -17,6 +17,7 @@ import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.feed.LogLocator;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.Timeline;
 import io.sealflow.storage.feed.FeedServer;
 import io.sealflow.storage.journal.FileJournal;
 import io.sealflow.storage.journal.JournalSettings;
@@ -120,7 +121,11 @@ public final class NodeAssembly {
       worker = startFeedReaders();
     }
     if (journal != null) {
-      new FeedServer(context, new StoredLogs(ingest, worker), this::getPipeline);
+      new FeedServer(
+          context,
+          new StoredLogs(ingest, worker),
+          this::getPipeline,
+          () -> Timeline.getLatestId(agent.getMetadata()));
     }
   }
 

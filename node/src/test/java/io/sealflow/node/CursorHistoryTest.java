@@ -15,6 +15,7 @@ import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.protocol.wire.Checksums;
 import io.sealflow.protocol.wire.RecordCodec;
@@ -131,6 +132,27 @@ class CursorHistoryTest {
 
     restore.run();
 
+    assertThatThrownBy(() -> readAmounts(consumer, 1))
+        .hasMessageContainingAll("INVALID_CURSOR", "restore");
+  }
+
+  @Test
+  void connectedConsumerThatCannotAskTheLeaderSkipsNothing() throws InterruptedException {
+    Runnable restore = cluster.takeBackup();
+    produce(2, 3, 4);
+    SimulatedClient process = simulation.addClient();
+    SinkConsumer consumer =
+        waitFor(cluster.connect(process).openConsumer(ConsumerOptions.of("totals")));
+    readAmounts(consumer, 4);
+    simulation.getNodes().stream()
+        .filter(node -> node.getContext().node().roles().contains(NodeRole.CONTROLLER))
+        .forEach(node -> simulation.getNetwork().cut(process.getAddress(), node.getAddress()));
+    restore.run();
+    produce(2, 30, 40, 50, 60);
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(consumer.poll(Duration.ZERO)).isNull();
+
+    simulation.getNetwork().heal();
     assertThatThrownBy(() -> readAmounts(consumer, 1))
         .hasMessageContainingAll("INVALID_CURSOR", "restore");
   }

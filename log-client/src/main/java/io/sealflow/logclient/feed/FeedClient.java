@@ -11,12 +11,16 @@ import io.sealflow.protocol.feed.FeedMessages.Status;
 import io.sealflow.protocol.feed.FeedView;
 import io.sealflow.protocol.feed.LogLocator;
 import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.id.TimelineId;
+import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.Timeline;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * The reading side of the feed protocol; one for each {@link Network}. Timeouts are counted in poll
@@ -51,11 +55,15 @@ public final class FeedClient implements Feeds {
 
   /** Creates the client of a node. */
   public FeedClient(EventLoop loop, Network network, LogLocator locator) {
-    this(loop, network, locator, FailoverPolicy.ENTRIES);
+    this(loop, network, locator, FailoverPolicy.ENTRIES, timeline -> true);
   }
 
   private FeedClient(
-      EventLoop loop, Network network, LogLocator locator, FailoverPolicy entriesPolicy) {
+      EventLoop loop,
+      Network network,
+      LogLocator locator,
+      FailoverPolicy entriesPolicy,
+      Predicate<TimelineId> isKnown) {
     this.entriesPolicy = entriesPolicy;
     this.loop = loop;
     this.network = network;
@@ -63,18 +71,38 @@ public final class FeedClient implements Feeds {
     load = new ProcessLoad(loop);
     // A server may still hold streams of this node's previous process.
     nextId = loop.getRandom().nextLong(1L << 48);
-    network.setHandler(Data.class, (peer, data) -> getSession(peer.getNodeId()).onData(data));
     network.setHandler(
-        Fragment.class, (peer, fragment) -> getSession(peer.getNodeId()).onFragment(fragment));
+        Data.class,
+        (peer, data) -> {
+          if (isKnown.test(data.timeline())) {
+            getSession(peer.getNodeId()).onData(data);
+          }
+        });
+    network.setHandler(
+        Fragment.class,
+        (peer, fragment) -> {
+          if (isKnown.test(fragment.timeline())) {
+            getSession(peer.getNodeId()).onFragment(fragment);
+          }
+        });
     network.setHandler(
         Status.class, (peer, status) -> getSession(peer.getNodeId()).onStatus(status));
     network.setHandler(ProbeReply.class, this::onProbeReply);
     loop.scheduleRepeating(TICK, this::onTick);
   }
 
-  /** Creates a client that leaves a lagging replica sooner, at the cost of more messages. */
-  public static FeedClient createForConsumers(EventLoop loop, Network network, LogLocator locator) {
-    return new FeedClient(loop, network, locator, FailoverPolicy.CONSUMER);
+  /**
+   * Creates a client that leaves a lagging replica sooner, at the cost of more messages. It can
+   * outlive a restore of the cluster, so it reads only from timelines that {@code metadata} has.
+   */
+  public static FeedClient createForConsumers(
+      EventLoop loop, Network network, ClusterMetadata metadata) {
+    return new FeedClient(
+        loop,
+        network,
+        metadata.createLogLocator(null),
+        FailoverPolicy.CONSUMER,
+        timeline -> Timeline.isKnown(metadata, timeline));
   }
 
   @Override

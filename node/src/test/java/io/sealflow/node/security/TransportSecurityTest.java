@@ -9,6 +9,7 @@ import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.feed.FeedMessages.Data;
 import io.sealflow.protocol.feed.FeedMessages.Poll;
+import io.sealflow.protocol.id.TimelineId;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.Principal;
 import io.sealflow.transport.ClusterException;
@@ -62,7 +63,7 @@ class TransportSecurityTest {
     for (int bitCount = 0; bitCount < 24; bitCount++) {
       byte[] payload = new byte[random.nextInt(1 << bitCount)];
       random.nextBytes(payload);
-      send(other, new Data(0, 0, new FeedChunk(List.of(), payload, List.of())));
+      send(other, new Data(0, 0, new FeedChunk(List.of(), payload, List.of()), TimelineId.NONE));
       assertThat(received.poll(60, SECONDS)).isEqualTo(payload);
     }
   }
@@ -79,7 +80,7 @@ class TransportSecurityTest {
     send(connect(cluster, producer), POLL);
     send(
         connect(cluster, consumer),
-        new Data(0, 0, new FeedChunk(List.of(), new byte[0], List.of())));
+        new Data(0, 0, new FeedChunk(List.of(), new byte[0], List.of()), TimelineId.NONE));
     send(connect(cluster, consumer), POLL);
     assertThat(received.poll(60, SECONDS)).isEqualTo(consumer);
     assertThat(received).isEmpty();

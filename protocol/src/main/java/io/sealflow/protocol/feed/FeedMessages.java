@@ -1,6 +1,7 @@
 package io.sealflow.protocol.feed;
 
 import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.id.TimelineId;
 import io.sealflow.protocol.wire.Checksums;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCatalog;
@@ -102,8 +103,15 @@ public final class FeedMessages implements MessageCatalog {
   @MessageType(id = 301)
   public record Status(List<StreamStatus> streams, int periodMillis) implements Message {}
 
+  /**
+   * A chunk of a stream.
+   *
+   * @param timeline one that the server knows. A consumer that does not know it drops the chunk,
+   *     because after a restore its offsets would name other records.
+   */
   @MessageType(id = 302)
-  public record Data(long streamId, long chunkNumber, FeedChunk chunk) implements Message {}
+  public record Data(long streamId, long chunkNumber, FeedChunk chunk, TimelineId timeline)
+      implements Message {}
 
   /**
    * A part of an encoded {@link FeedChunk} above {@link #MAX_CHUNK_BYTES}. Each part is numbered
@@ -113,7 +121,13 @@ public final class FeedMessages implements MessageCatalog {
    * @param position of {@code bytes} in the encoding
    */
   @MessageType(id = 305)
-  public record Fragment(long streamId, long chunkNumber, long chunkId, int position, byte[] bytes)
+  public record Fragment(
+      long streamId,
+      long chunkNumber,
+      long chunkId,
+      int position,
+      byte[] bytes,
+      TimelineId timeline)
       implements Message {
     public static long createChunkId(byte[] encoded) {
       return (long) encoded.length << Integer.SIZE

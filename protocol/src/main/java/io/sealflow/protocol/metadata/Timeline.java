@@ -1,5 +1,7 @@
 package io.sealflow.protocol.metadata;
 
+import io.sealflow.protocol.id.TimelineId;
+
 /**
  * The metadata versions that one leader commits. A cluster that is restored from older disks elects
  * a leader, so it continues with a timeline that its lost history does not have.
@@ -15,5 +17,17 @@ public record Timeline(int number, long id) implements MetadataRecord {
   @Override
   public RecordKey getKey() {
     return getKey(number);
+  }
+
+  /** Returns the latest timeline of {@code metadata}. */
+  public static TimelineId getLatestId(ClusterMetadata metadata) {
+    Timeline latest = HistoryPosition.getLatest(metadata).timeline();
+    return new TimelineId(latest.number, latest.id);
+  }
+
+  /** Returns whether {@code metadata} has the record of {@code timeline}. */
+  public static boolean isKnown(ClusterMetadata metadata, TimelineId timeline) {
+    Timeline stored = metadata.getRecord(getKey(timeline.number()), Timeline.class);
+    return stored != null && stored.id == timeline.id();
   }
 }

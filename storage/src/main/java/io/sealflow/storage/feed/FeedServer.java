@@ -10,6 +10,7 @@ import io.sealflow.protocol.feed.FeedMessages.Positions;
 import io.sealflow.protocol.feed.FeedMessages.Probe;
 import io.sealflow.protocol.feed.FeedMessages.ProbeReply;
 import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.id.TimelineId;
 import io.sealflow.protocol.log.CommittedLogs;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -51,6 +52,7 @@ public final class FeedServer {
   private final EventLoop loop;
   private final CommittedLogs logs;
   private final Supplier<@Nullable CompiledPipeline> pipelineSupplier;
+  private final Supplier<TimelineId> timelineSupplier;
   private final ChunkSender sender;
   private final Map<Peer, ReaderSession> sessions = new LinkedHashMap<>();
   private final ReadScheduler scheduler;
@@ -73,11 +75,14 @@ public final class FeedServer {
    * Starts serving.
    *
    * @param pipelineSupplier returns the active pipeline version, or null while there is none
+   * @param timelineSupplier returns the latest timeline that this node knows
    */
   public FeedServer(
       NodeContext context,
       CommittedLogs logs,
-      Supplier<@Nullable CompiledPipeline> pipelineSupplier) {
+      Supplier<@Nullable CompiledPipeline> pipelineSupplier,
+      Supplier<TimelineId> timelineSupplier) {
+    this.timelineSupplier = timelineSupplier;
     this.logs = logs;
     this.pipelineSupplier = pipelineSupplier;
     loop = context.loop();
@@ -90,7 +95,8 @@ public final class FeedServer {
   }
 
   private void onPoll(Peer reader, Poll poll) {
-    ReaderSession session = sessions.computeIfAbsent(reader, ReaderSession::new);
+    ReaderSession session =
+        sessions.computeIfAbsent(reader, _ -> new ReaderSession(reader, timelineSupplier));
     hasStreamChanges |= session.onPoll(poll, pipelineSupplier.get(), loop.getMonotonicNanos());
     session.announcePeriod(periodMillis);
     if (scheduler.onDemandChanged() && !isPassRunning) {

@@ -11,6 +11,7 @@ import io.sealflow.protocol.feed.FeedMessages.Status;
 import io.sealflow.protocol.feed.FeedMessages.StreamStatus;
 import io.sealflow.protocol.feed.FeedView;
 import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.id.TimelineId;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.Principal;
 import java.time.Duration;
@@ -19,6 +20,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The streams of one reader, and the chunks that wait to share a frame. */
@@ -32,6 +34,7 @@ final class ReaderSession {
   private static final int SERVERS_PER_TICK = 24;
 
   private final Peer reader;
+  private final Supplier<TimelineId> timelineSupplier;
   private final List<Message> queuedData = new ArrayList<>();
   private Map<Long, ServedStream> streams = new LinkedHashMap<>();
   private @Nullable Poll unansweredPoll;
@@ -43,8 +46,13 @@ final class ReaderSession {
   private boolean isWorking;
   private int announcedPeriodMillis;
 
-  ReaderSession(Peer reader) {
+  ReaderSession(Peer reader, Supplier<TimelineId> timelineSupplier) {
     this.reader = reader;
+    this.timelineSupplier = timelineSupplier;
+  }
+
+  TimelineId getTimeline() {
+    return timelineSupplier.get();
   }
 
   Collection<ServedStream> getStreams() {

@@ -10,6 +10,7 @@ import io.sealflow.protocol.feed.FeedMessages.OpenStream;
 import io.sealflow.protocol.feed.FeedMessages.Positions;
 import io.sealflow.protocol.feed.FeedMessages.StreamStatus;
 import io.sealflow.protocol.feed.FeedView;
+import io.sealflow.protocol.id.TimelineId;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.RecordCodec;
 import java.nio.ByteBuffer;
@@ -32,6 +33,7 @@ final class ServedStream {
   private record LargeChunk(ByteBuffer unsent, long id, long entryCount) {}
 
   private final ReaderSession session;
+  private @Nullable TimelineId timeline;
   private final long id;
   private final FeedView view;
   private final Queue<Long> unconsumedSizes = new ArrayDeque<>();
@@ -126,7 +128,7 @@ final class ServedStream {
     long sizeBytes = chunk.getSizeBytes();
     if (sizeBytes <= FeedMessages.MAX_CHUNK_BYTES) {
       sentEntryCount += chunk.getEntryCount();
-      sendMessage(new Data(id, sentCount, chunk), sizeBytes);
+      sendMessage(new Data(id, sentCount, chunk, getTimeline()), sizeBytes);
     } else {
       byte[] encoded = RecordCodec.of(FeedChunk.class).encode(chunk);
       largeChunk =
@@ -146,7 +148,8 @@ final class ServedStream {
         sentEntryCount += chunk.entryCount;
         largeChunk = null;
       }
-      sendMessage(new Fragment(id, sentCount, chunk.id, position, bytes), bytes.length);
+      sendMessage(
+          new Fragment(id, sentCount, chunk.id, position, bytes, getTimeline()), bytes.length);
     }
   }
 
@@ -155,5 +158,11 @@ final class ServedStream {
     unconsumedSizes.add(sizeBytes);
     unconsumedBytes += sizeBytes;
     session.queueData(message, sizeBytes);
+  }
+
+  /** A stream keeps its first timeline, so that a change of the leader does not interrupt it. */
+  private TimelineId getTimeline() {
+    timeline = timeline == null ? session.getTimeline() : timeline;
+    return timeline;
   }
 }

@@ -17,6 +17,7 @@ import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.feed.FeedView;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.id.TimelineId;
 import io.sealflow.protocol.log.CommittedLogs;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.topology.Feed;
@@ -85,7 +86,8 @@ abstract class FeedFixture {
                       node.disk(),
                       node.metrics()),
                   logs,
-                  () -> pipeline));
+                  () -> pipeline,
+                  () -> TimelineId.NONE));
     }
     return addReader(readerRole);
   }
