@@ -10,6 +10,9 @@ the code of their time; the [manual](../README.md) describes the present.
 - [Start-up time of `analyze`](analyzer-start-up.md)
 - [The stored plan](stored-plan.md)
 - [What a replacement may keep](change-analysis.md)
+- [Answers that depended on seal timing](seal-timing.md)
+- [Sliding aggregates, interval joins and local days](sliding-and-interval.md)
+- [Shard counts, shuffles and narrow logs](planner-rules.md)
 
 ## Input and interfaces
 
@@ -40,6 +43,7 @@ the code of their time; the [manual](../README.md) describes the present.
 - [A million sealed keys](single-key-seals.md)
 - [Placement and truncation during a recovery](placement.md)
 - [The format of cuts, and buffering for them](cuts.md)
+- [Replacing a running pipeline](replacement.md)
 
 ## Feeds and recovery
 
@@ -52,6 +56,8 @@ the code of their time; the [manual](../README.md) describes the present.
 - [Poison records](poison-records.md)
 - [Writing the output of ARRIVAL stages once](arrival-outputs.md)
 - [Sharing a worker's thread among shards](shard-scheduling.md)
+- [Closing a backlog in small steps](bounded-steps.md)
+- [Offset ranges and shared scans](shared-scans.md)
 
 ## The engine
 
@@ -63,6 +69,8 @@ the code of their time; the [manual](../README.md) describes the present.
 - [Thresholds without a sort](speculative-thresholds.md)
 - [The close of an hour on one core](window-close.md)
 - [Resident memory over a long run](flat-memory.md)
+- [Fused logic, and what the engine's redesign gained](fused-logic.md)
+- [Joins, tops and string keys](joins-and-strings.md)
 
 ## Measurements
 
