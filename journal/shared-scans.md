@@ -76,8 +76,21 @@ times would add a hop and an evaluation to the steady state, so it starts only w
 A standby now judges a writer by the age of its own oldest row, and not by a head that stands still. Weakening that rule changed nothing in
 `CatchUpTest`, so its gain is not shown. A slow writer of a dense output, whose standbys follow it, is not detected.
 
+## Results
+
+| Run | Result |
+|---|---|
+| The power loss above, at `8abe10c0`, one run | Outputs resumed 33 s after the restart, 52 to 55 s late, and were 41 s late when the load ended 51 s later. No collapse, but the target of 3 s within 60 s is missed. It was not profiled |
+| The same at `96b3333a`, with version 1, one unverified run | From 46 steps behind to 20 in 84 s |
+| A filter, a sequence and an aggregate at 1.5M events/s, with all workers paused for 12 s | They drained at 3.8, 7.2 and 8.2 million rows a second. The filter sustains 3.6 million without a backlog |
+| Nine four-core machines after a power loss, one run | One zone merged into one scan and caught up in 100 s, one held its lag, and one stayed at 10 to 12 evaluations and fell further behind |
+
+The two runs on one machine use different measures, and do not show that versions 2 to 5 gain anything there.
+
 ## Left
 
+- In that last zone, groups 55 and 90 steps behind never merged, with the ingest loops 95% busy and the workers 30 to 75%. The cause is not
+  established. A reader that is idle because its server is saturated counts as idle, and so escapes the scan; forbidding that while the server is saturated is the next thing to try.
 - Pivara's feeds cost 123 ns for each event, with a flat profile: gathers 15%, value ranges 7%, nothing else above 5%. Spans of 2,048 to 32,768 rows made
   no difference that a loaded machine could resolve. Fused decoding, lookups and filters were not built.
 - A server's period still grows by 2 ms for each reader. A shuffle in two hops was not built.
