@@ -29,3 +29,10 @@ Three hazards were found on paper:
 - On real processes: ten leader kills in a row, half with a wiped disk; the old-disk case above, which stays unavailable until A returns and loses nothing; a restart of all with one disk wiped; a pause of all for 65 s.
 
 **Failover**, with election timeouts of 300 to 500 ms, from SIGKILL until a polling client saw the next step, at a load average of about 50 on 32 cores: 695, 704, 777, 992, 912, 1009, 1147, 1028, 1104 and 1382 ms; after the changes in `controller-cpu.md`, 752, 960, 849, 871, 774, 783, 556, 800, 546 and 1506 ms. This includes the client's own search for the leader. Shorter timeouts were not tried.
+
+## An unexplained failure
+
+`RatisConsensusTest.aControllerThatWasRemovedWhileCutOffJoinsAgain` failed once: after the cut-off controller had joined a new group and
+another one stopped, none led for 90 s. It did not recur in 240 repetitions, and that run kept no logs. Reading found one race with this
+symptom: a join can take less than the 250 ms between pings, so the leader still counted the new voter as gone and could remove it again.
+A join now ends the silence. Whether that was the cause is not known.

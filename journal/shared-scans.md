@@ -95,3 +95,8 @@ The two runs on one machine use different measures, and do not show that version
   no difference that a loaded machine could resolve. Fused decoding, lookups and filters were not built.
 - A server's period still grows by 2 ms for each reader. A shuffle in two hops was not built.
 - When a stream is replaced, the chunks that it holds are applied before any others, up to eight steps early.
+
+## Not guaranteed
+
+Streams wait for each other only while their readers are busy. Readers that are slow without using the processor can each get an
+evaluation of their own. Two cases of `FeedCatchUpTest` failed for that reason after the rule changed, and their readers were given a CPU cost.

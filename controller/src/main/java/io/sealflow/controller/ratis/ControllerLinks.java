@@ -81,6 +81,17 @@ final class ControllerLinks {
             || context.network().getPeer(nodeId).isRefused());
   }
 
+  /**
+   * Ends the silence of a controller that has answered this one. Otherwise one that joins before
+   * the next ping would still count as gone, and be removed again.
+   */
+  void recordAnswer(int nodeId) {
+    Link link = links.get(nodeId);
+    if (link != null) {
+      link.unansweredCount = Math.min(link.unansweredCount, MAX_STALL_PING_COUNT);
+    }
+  }
+
   private void sendPings() {
     long slowestNanos = 0;
     for (Map.Entry<Integer, Link> entry : links.entrySet()) {

@@ -324,6 +324,7 @@ public final class RatisConsensus implements Consensus {
         || !current.getGeneration().equals(join.generation())) {
       return;
     }
+    links.recordAnswer(peer.getNodeId());
     joiningSessions.put(peer.getNodeId(), new SessionId(peer.getNodeId(), join.session()));
     // A founder admits exactly the sessions that elected it, and all at once. Each of them joins
     // only one group, so two founders cannot both succeed.
