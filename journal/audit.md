@@ -90,3 +90,45 @@ the same 16,819 late lines, and the totals held exactly the others. Rows that a 
 those of a `sequence` take their numbers with them, which promise 5 now states.
 
 Large events were not combined with node faults, and the fault runs still have only small ones.
+
+## The fourth audit
+
+It followed the changes to feeds, recovery, controller restarts and the engine, and added overlapping faults, replacements,
+upgrades and a high rate. The model that made it had written none of the product. Other work kept the machine's 32 cores
+at a load of 20 to 240, so the runs saved 900 to 1,400 events/s, and a switch of the audit's pipeline took 8 to 50 s.
+
+No run found a fault of the product. Each failure was one of the audit:
+
+| Failure | Cause | Change |
+|---|---|---|
+| "Fenced without a successor", in three runs | The successor's process was killed after its opening had fenced the log and before it returned. The checker counted only openings that had returned | Any later attempt to open counts. A new planted fault shows that a fence without one is still detected |
+| Two workers were still repairing after 120 s | The audit kept starting replacements while it waited, and each makes workers restore state | None starts during that wait. The timeout is unchanged |
+| The edge case with `-0.0` | The manual now says that no record holds it | The case expects `0.0` |
+
+Replacements on a timer of their own mostly began after a fault. A round now waits for the last line of the command's
+report, and then for a random fraction of the previous switch's duration.
+
+Python cannot record 100,000 events/s row by row. In `check_rate.py` an event is a function of its id, which the adapter
+and the checker each implement, so a call carries only a range of ids. It has no late or invalid events and no abandoned batches.
+
+| Commit | Seed | Run | Result |
+|---|---|---|---|
+| cfcc16f0 | 15001, 15011 | Single faults; overlapping faults | Hold with the corrected checker |
+| cfcc16f0 | 15012 | Upgrade after a crash, replacements | No verdict: the wait above ended it. No delivered row was wrong |
+| cfcc16f0 | 15002, 15021 | Directed checks; `check_rate.py` | Hold. Scrubbing was stopped before its verdict, to free the machine |
+| 251b35ca | 15013, 15015 | Overlapping faults and replacements, the first after an upgrade from a stop | Hold |
+| 251b35ca | 15014 | Single faults and replacements | No verdict: stopped to free the machine |
+| 8abe10c0 | 15016 | Overlapping faults during switches | Holds |
+| 838343da | 15017, 15018, 15022, 15023 | See [the results](../docs/guarantees.md#results) | |
+
+It also compared the changed tests with those that they replace. Three are less strict:
+
+| Test | No longer checked |
+|---|---|
+| Two cases of `FeedCatchUpTest` | That readers which are slow without using CPU share one evaluation |
+| The oracle of `PlannedExecutionTest` | Any order that a component reuses from an interval join, although only the order of one record's matches is undefined |
+| `FormatTest` on the stored plan | The values that are read. It requires that the file is accepted, and checks the number of stages |
+
+One gap was found by reading and not reproduced. A stream to a consumer keeps the timeline of its first chunk. If a server that
+was restored from an older disk sends that chunk before it learns the new timeline, the consumer also accepts the later ones,
+until it next reaches the leader. Such a restore is outside the fault model.
