@@ -95,7 +95,7 @@ Large events were not combined with node faults, and the fault runs still have o
 
 It followed the changes to feeds, recovery, controller restarts and the engine, and added overlapping faults, replacements,
 upgrades and a high rate. The model that made it had written none of the product. Other work kept the machine's 32 cores
-at a load of 20 to 240, so the runs saved 900 to 1,400 events/s, and a switch of the audit's pipeline took 8 to 50 s.
+at a load of 20 to 240, so `audit.py run` saved fewer events than it offered, and a switch of the audit's pipeline took 8 to 50 s.
 
 No run found a fault of the product. Each failure was one of the audit:
 
@@ -119,7 +119,7 @@ and the checker each implement, so a call carries only a range of ids. It has no
 | 251b35ca | 15013, 15015 | Overlapping faults and replacements, the first after an upgrade from a stop | Hold |
 | 251b35ca | 15014 | Single faults and replacements | No verdict: stopped to free the machine |
 | 8abe10c0 | 15016 | Overlapping faults during switches | Holds |
-| 838343da | 15017, 15018, 15022, 15023 | See [the results](../docs/guarantees.md#results) | |
+| 838343da | 15017, 15018, 15022, 15023 | See [the results](../docs/guarantees.md#results) | Hold |
 
 It also compared the changed tests with those that they replace. Three are less strict:
 
