@@ -43,3 +43,8 @@ The estimate of 280 ns was mostly the tables, not the shuffles.
 
 A log between stages now has only the fields that feeds need: 3 of 23 for `uncaptured_purchases`. A replacement starts new logs, so this restricts no later change.
 Its gain was not measured by itself. Pruning the state of a join in the same way was rejected: a new sink or reader of the join would then find stored rows without its fields, and be refused.
+
+## The close of an hour is still slower
+
+After the readers of an aggregate got all their shards back (`91d5869a`), three alternating runs on an idle machine gave a seal-to-delivery p99 of
+2.9, 3.7 and 2.9 s at the close of an hour and a day, against 1.9, 1.8 and 1.7 s for `c5113af`. So that rule was not the cause, or not the only one.
