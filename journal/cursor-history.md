@@ -29,6 +29,15 @@ timeline, so only streams that open during a leader change wait, until the consu
 
 ## What went wrong
 
-The first test left the producers of the lost history running, and the restored cluster then never drained. I did not
-isolate the cause; epochs restart with the metadata, so an old writer's epoch can be issued again. Producers have to be
-restarted after a restore.
+The first test left the producers of the lost history running, and the restored cluster then never drained. I guessed that an
+old writer's epoch had been issued again. The cause was harmless: the writer told the replicas its committed offset, which the restored
+disks lacked, so the log was blocked with `data loss`, as it should be.
+
+The guess described a second, real fault. A writer that had opened after the copy, and could not reach the controllers, shared its segment
+number with its successor. The replicas took the first entry to arrive and acknowledged both, so a saved event was replaced by another.
+Appends and acknowledgements now carry the writer's id, for nine bytes each. A random segment number would have cost none, but a replica
+compares the number with its record's version to tell an early append from a late one.
+
+The test of a consumer that cannot ask the leader proved nothing: it cut the consumer off from the controllers, and its three nodes had all roles.
+It now drops only the calls. A worker with outdated metadata could also have opened a stream in the old timeline, and continued it in the new one,
+so a node now serves nothing until its metadata lists its own start.

@@ -16,6 +16,7 @@ import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.feed.LogLocator;
+import io.sealflow.protocol.log.CommittedLogs;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.Timeline;
 import io.sealflow.storage.feed.FeedServer;
@@ -26,8 +27,10 @@ import io.sealflow.worker.WorkerRole;
 import io.sealflow.worker.WorkerSettings;
 import io.sealflow.worker.sequencer.SequencerRole;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The roles of one start of a node, wired together. Real and simulated nodes both use it. */
@@ -123,7 +126,10 @@ public final class NodeAssembly {
     if (journal != null) {
       new FeedServer(
           context,
-          new StoredLogs(ingest, worker),
+          new StoredLogs(
+              context,
+              getMetadata(),
+              Stream.<CommittedLogs>of(worker, ingest).filter(Objects::nonNull).toList()),
           this::getPipeline,
           () -> Timeline.getLatestId(agent.getMetadata()));
     }

@@ -1,29 +1,58 @@
 package io.sealflow.node;
 
+import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.CommittedLogs;
 import io.sealflow.protocol.log.LogEntry;
+import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.NodeRecord;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The written logs of a node's ingest role and the computed logs of its worker role. */
-record StoredLogs(@Nullable CommittedLogs writtenLogs, @Nullable CommittedLogs computedLogs)
-    implements CommittedLogs {
+/**
+ * The written logs of a node's ingest role and the computed logs of its worker role. None is served
+ * until the metadata lists this start of the node: older metadata may lack the timeline that a
+ * restore has begun, and a stream keeps its first timeline.
+ */
+final class StoredLogs implements CommittedLogs {
+  private final CommittedLogs[] roles;
+  private boolean isRegistered;
+
+  StoredLogs(NodeContext context, ClusterMetadata metadata, List<CommittedLogs> roles) {
+    this.roles = roles.toArray(CommittedLogs[]::new);
+    metadata.addListener(
+        _ -> {
+          NodeRecord node = metadata.getNode(context.node().id());
+          isRegistered |= node != null && node.incarnation() == context.incarnation();
+        });
+  }
+
   @Override
   public @Nullable LogEntry readCommitted(LogId log, long offset) {
-    LogEntry entry = computedLogs == null ? null : computedLogs.readCommitted(log, offset);
-    return entry != null || writtenLogs == null ? entry : writtenLogs.readCommitted(log, offset);
+    for (int index = 0; isRegistered && index < roles.length; index++) {
+      LogEntry entry = roles[index].readCommitted(log, offset);
+      if (entry != null) {
+        return entry;
+      }
+    }
+    return null;
   }
 
   @Override
   public boolean isRecovering(LogId log) {
-    return (writtenLogs != null && writtenLogs.isRecovering(log))
-        || (computedLogs != null && computedLogs.isRecovering(log));
+    boolean isRecovering = !isRegistered;
+    for (CommittedLogs role : roles) {
+      isRecovering |= role.isRecovering(log);
+    }
+    return isRecovering;
   }
 
   @Override
   public long getCommittedOffset(LogId log) {
-    return Math.max(
-        writtenLogs == null ? 0 : writtenLogs.getCommittedOffset(log),
-        computedLogs == null ? 0 : computedLogs.getCommittedOffset(log));
+    long offset = 0;
+    for (int index = 0; isRegistered && index < roles.length; index++) {
+      offset = Math.max(offset, roles[index].getCommittedOffset(log));
+    }
+    return offset;
   }
 }

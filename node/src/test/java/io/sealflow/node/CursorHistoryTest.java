@@ -15,7 +15,7 @@ import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
-import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.control.CallMessages.Call;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.protocol.wire.Checksums;
 import io.sealflow.protocol.wire.RecordCodec;
@@ -144,17 +144,56 @@ class CursorHistoryTest {
     SinkConsumer consumer =
         waitFor(cluster.connect(process).openConsumer(ConsumerOptions.of("totals")));
     readAmounts(consumer, 4);
-    simulation.getNodes().stream()
-        .filter(node -> node.getContext().node().roles().contains(NodeRole.CONTROLLER))
-        .forEach(node -> simulation.getNetwork().cut(process.getAddress(), node.getAddress()));
+    dropControllerCalls(process);
     restore.run();
     produce(2, 30, 40, 50, 60);
     simulation.runFor(Duration.ofSeconds(10));
     assertThat(consumer.poll(Duration.ZERO)).isNull();
 
-    simulation.getNetwork().heal();
+    simulation.getNetwork().setFilter((_, _, _) -> true);
     assertThatThrownBy(() -> readAmounts(consumer, 1))
         .hasMessageContainingAll("INVALID_CURSOR", "restore");
+  }
+
+  /** The restored controllers give a new writer the segment number that the old one still uses. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void producerFromAfterABackupCannotWriteIntoItsSuccessorsSegment(boolean isOldEventFirst) {
+    simulation.runFor(Duration.ofSeconds(30));
+    Runnable restore = cluster.takeBackup();
+    SimulatedClient process = simulation.addClient();
+    ProducerOptions options = ProducerOptions.of("events", "0");
+    Producer old = waitFor(cluster.connect(process).openProducer(options));
+    dropControllerCalls(process);
+    restore.run();
+    simulation.runFor(Duration.ofSeconds(3));
+    Producer successor = waitFor(connect().openProducer(options));
+    if (!isOldEventFirst) {
+      waitFor(successor.sendBatch(createEvent(2, 3)));
+    }
+    CompletableFuture<?> oldEvent = old.sendBatch(createEvent(2, 100));
+    simulation.runFor(Duration.ofSeconds(2));
+    if (isOldEventFirst) {
+      waitFor(successor.sendBatch(createEvent(2, 3)));
+    }
+    waitFor(successor.seal(3000));
+    simulation.getNetwork().setFilter((_, _, _) -> true);
+
+    readToEnd("totals", null, 1, 2, 3);
+    assertThatThrownBy(() -> waitFor(oldEvent)).hasMessageContaining("a successor has opened");
+  }
+
+  @Test
+  void restoreThatLosesTheEventsOfARunningProducerIsReported() {
+    Producer producer = waitFor(connect().openProducer(ProducerOptions.of("events", "0")));
+    Runnable restore = cluster.takeBackup();
+    waitFor(producer.sendBatch(createEvent(2, 3)));
+    restore.run();
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(waitFor(connect().getAdminClient().getBlockedLogs()).logs())
+        .singleElement()
+        .satisfies(blocked -> assertThat(blocked.reason()).contains("data loss"));
   }
 
   @Test
@@ -238,6 +277,14 @@ class CursorHistoryTest {
         },
         TIMEOUT);
     return amounts;
+  }
+
+  /** Every node has all roles, so a cut would also stop the appends and the feeds. */
+  private void dropControllerCalls(SimulatedClient process) {
+    simulation
+        .getNetwork()
+        .setFilter(
+            (sender, _, message) -> sender != process.getAddress() || !(message instanceof Call));
   }
 
   private void assertRefused(String sink, Cursor cursor) {

@@ -86,11 +86,13 @@ class FaultyProducerTest {
     LogCluster cluster = new LogCluster(1, 3);
     SimulatedClient process = cluster.simulation.addClient();
     cluster.await(cluster.openProducer(process).seal(100));
+    long writerId = cluster.getRecord(LogCluster.FIRST_LOG).writerId();
     long segmentNumber = cluster.getRecord(LogCluster.FIRST_LOG).getOpenSegment().number();
     List<LogMessages.Append> appends =
         List.of(
             new LogMessages.Append(
                 LogCluster.FIRST_LOG,
+                writerId,
                 segmentNumber,
                 1,
                 2,
@@ -98,6 +100,7 @@ class FaultyProducerTest {
                 false),
             new LogMessages.Append(
                 LogCluster.FIRST_LOG,
+                writerId,
                 segmentNumber,
                 3,
                 1,

@@ -87,6 +87,7 @@ class LogReuseTest {
     LogMessages.Append append =
         new LogMessages.Append(
             LogCluster.FIRST_LOG,
+            cluster.getRecord(LogCluster.FIRST_LOG).writerId(),
             segment.number(),
             segment.startOffset(),
             segment.startOffset(),

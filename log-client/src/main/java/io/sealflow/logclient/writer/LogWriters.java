@@ -10,12 +10,10 @@ import io.sealflow.protocol.log.LogMessages.Acknowledgement;
 import io.sealflow.protocol.log.LogMessages.Append;
 import io.sealflow.protocol.log.LogRequests;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The log writers of one process. They share their messages and timers. */
@@ -29,8 +27,7 @@ public final class LogWriters implements LogWriter.Factory {
   private final Network network;
   final ControllerClient controller;
   final PeerOutbox<Append> outbox;
-  private final Set<QuorumWriter> writers = new LinkedHashSet<>();
-  private final Map<LogId, List<QuorumWriter>> writersByLog = new HashMap<>();
+  private final Map<Long, QuorumWriter> writersById = new LinkedHashMap<>();
   private final Map<Integer, SendQueue> sendQueues = new HashMap<>();
   private EventLoop.@Nullable Timer ticker;
   private boolean notificationScheduled;
@@ -59,24 +56,19 @@ public final class LogWriters implements LogWriter.Factory {
     return sendQueues.computeIfAbsent(nodeId, id -> new SendQueue(network.getPeer(id)));
   }
 
-  void addWriter(LogId log, QuorumWriter writer) {
-    writers.add(writer);
-    List<QuorumWriter> sameLog = new ArrayList<>(writersByLog.getOrDefault(log, List.of()));
-    sameLog.add(writer);
-    writersByLog.put(log, sameLog);
+  void addWriter(QuorumWriter writer) {
+    writersById.put(writer.getWriterId(), writer);
     if (ticker == null) {
       ticker =
           loop.scheduleRepeating(
-              TICK_PERIOD, () -> List.copyOf(writers).forEach(QuorumWriter::handleTick));
+              TICK_PERIOD,
+              () -> List.copyOf(writersById.values()).forEach(QuorumWriter::handleTick));
     }
   }
 
-  void removeWriter(LogId log, QuorumWriter writer) {
-    writers.remove(writer);
-    List<QuorumWriter> sameLog = new ArrayList<>(writersByLog.getOrDefault(log, List.of()));
-    sameLog.remove(writer);
-    writersByLog.compute(log, (unused, previous) -> sameLog.isEmpty() ? null : sameLog);
-    if (writers.isEmpty() && ticker != null) {
+  void removeWriter(QuorumWriter writer) {
+    writersById.remove(writer.getWriterId());
+    if (writersById.isEmpty() && ticker != null) {
       ticker.cancel();
       ticker = null;
     }
@@ -92,12 +84,13 @@ public final class LogWriters implements LogWriter.Factory {
   private void notifyCommits() {
     notificationScheduled = false;
     long nowNanos = loop.getMonotonicNanos();
-    writers.forEach(writer -> writer.notifyCommit(nowNanos));
+    writersById.values().forEach(writer -> writer.notifyCommit(nowNanos));
   }
 
   private void handleAcknowledgements(Peer peer, LogMessages.Acknowledgements message) {
     for (Acknowledgement acknowledgement : message.acknowledgements()) {
-      for (QuorumWriter writer : writersByLog.getOrDefault(acknowledgement.log(), List.of())) {
+      QuorumWriter writer = writersById.get(acknowledgement.writerId());
+      if (writer != null) {
         writer.handleAcknowledgement(peer.getNodeId(), acknowledgement);
       }
     }

@@ -148,7 +148,7 @@ public final class QuorumWriter implements LogWriter {
   public void close() {
     if (!channels.isEmpty()) {
       channels.forEach(ReplicaChannel::sendCommittedOffset);
-      writers.removeWriter(getLog(), this);
+      writers.removeWriter(this);
     }
     channels.forEach(ReplicaChannel::close);
     channels = List.of();
@@ -243,7 +243,7 @@ public final class QuorumWriter implements LogWriter {
             opened.segment().startOffset(),
             opened.startState(),
             source == null ? null : source.seal());
-    writers.addWriter(getLog(), this);
+    writers.addWriter(this);
     enterSegment(opened.segment());
     marks = new UnclosedMarkTracker(writers, getLog(), window);
     Runnable onOpened = () -> listener.onOpened(window.getNextOffset());
@@ -340,7 +340,7 @@ public final class QuorumWriter implements LogWriter {
     channels.forEach(ReplicaChannel::close);
     channels =
         segment.replicas().stream()
-            .map(replica -> new ReplicaChannel(writers, replica, getLog(), segmentNumber, window))
+            .map(replica -> new ReplicaChannel(writers, replica, getSession(), window))
             .toList();
     rollAdvised = false;
     keepingRoll = null;

@@ -1,11 +1,11 @@
 package io.sealflow.logclient.writer;
 
-import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.EntrySizes;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.log.LogMessages;
 import io.sealflow.protocol.log.LogMessages.Acknowledgement;
 import io.sealflow.protocol.log.LogMessages.Append;
+import io.sealflow.protocol.log.LogRequests.Session;
 import io.sealflow.protocol.log.WrittenLog;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,8 +30,7 @@ final class ReplicaChannel {
   final int nodeId;
   private final LogWriters writers;
   private final SendQueue queue;
-  private final LogId log;
-  private final long segmentNumber;
+  private final Session session;
   private final WriteWindow window;
   private long sentOffset;
   private long sentCommittedOffset;
@@ -48,16 +47,11 @@ final class ReplicaChannel {
   private boolean isVoter;
 
   ReplicaChannel(
-      LogWriters writers,
-      WrittenLog.Replica replica,
-      LogId log,
-      long segmentNumber,
-      WriteWindow window) {
+      LogWriters writers, WrittenLog.Replica replica, Session session, WriteWindow window) {
     this.writers = writers;
     nodeId = replica.nodeId();
     isVoter = replica.isVoter();
-    this.log = log;
-    this.segmentNumber = segmentNumber;
+    this.session = session;
     this.window = window;
     queue = writers.getSendQueue(nodeId);
     durableOffset = window.getCommittedOffset();
@@ -183,8 +177,9 @@ final class ReplicaChannel {
     writers.outbox.add(
         queue.peer,
         new Append(
-            log,
-            segmentNumber,
+            session.log(),
+            session.writerId(),
+            session.segmentNumber(),
             sentCommittedOffset,
             firstOffset,
             entries,

@@ -143,6 +143,7 @@ class QuorumWriterTest implements LogWriter.Listener {
                       List.of(
                           new Acknowledgement(
                               LOG,
+                              message.appends().get(0).writerId(),
                               acknowledgedSegment,
                               status,
                               durableOffset,

@@ -101,6 +101,7 @@ public final class DirectCodecs implements CodecOverrides {
 
   private static void writeAppend(Append append, Codec entryCodec, WireWriter writer) {
     writeLog(append.log(), writer);
+    writer.writeSigned(append.writerId());
     writer.writeSigned(append.segmentNumber());
     writer.writeSigned(append.committedOffset());
     writer.writeSigned(append.firstOffset());
@@ -110,12 +111,14 @@ public final class DirectCodecs implements CodecOverrides {
 
   private static Append readAppend(Codec entryCodec, WireReader reader) {
     LogId log = readLog(reader);
+    long writerId = reader.readSigned();
     long segmentNumber = reader.readSigned();
     long committedOffset = reader.readSigned();
     long firstOffset = reader.readSigned();
     List<LogEntry> entries = readEntries(entryCodec, reader);
     return new Append(
         log,
+        writerId,
         segmentNumber,
         committedOffset,
         firstOffset,
@@ -140,6 +143,7 @@ public final class DirectCodecs implements CodecOverrides {
 
   private static void writeAcknowledgement(Acknowledgement acknowledgement, WireWriter writer) {
     writeLog(acknowledgement.log(), writer);
+    writer.writeSigned(acknowledgement.writerId());
     writer.writeSigned(acknowledgement.segmentNumber());
     writer.writeUnsigned(acknowledgement.status().ordinal());
     writer.writeSigned(acknowledgement.durableOffset());
@@ -151,6 +155,7 @@ public final class DirectCodecs implements CodecOverrides {
   private static Acknowledgement readAcknowledgement(WireReader reader) {
     return new Acknowledgement(
         readLog(reader),
+        reader.readSigned(),
         reader.readSigned(),
         STATUSES[reader.readBounded(STATUSES.length - 1)],
         reader.readSigned(),

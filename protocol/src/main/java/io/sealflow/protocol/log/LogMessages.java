@@ -19,10 +19,13 @@ public final class LogMessages implements MessageCatalog {
   /**
    * Consecutive entries, or none as a heartbeat or commit notification.
    *
+   * @param writerId tells two writers of one segment number apart. Controllers that are restored
+   *     from older disks issue a number again.
    * @param committedOffset the end of the entries that the writer has acknowledged
    */
   public record Append(
       LogId log,
+      long writerId,
       long segmentNumber,
       long committedOffset,
       long firstOffset,
@@ -41,6 +44,7 @@ public final class LogMessages implements MessageCatalog {
    */
   public record Acknowledgement(
       LogId log,
+      long writerId,
       long segmentNumber,
       AppendStatus status,
       long durableOffset,
@@ -51,7 +55,7 @@ public final class LogMessages implements MessageCatalog {
   /** Whether a replica takes part in the addressed segment. */
   public enum AppendStatus {
     ACCEPTED,
-    /** The segment has ended or is being recovered. */
+    /** The segment has ended, is being recovered, or has another writer. */
     FENCED,
     /** The segment lists an earlier incarnation of the node. */
     RESTARTED,

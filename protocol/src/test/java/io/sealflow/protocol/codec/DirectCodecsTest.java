@@ -42,10 +42,12 @@ class DirectCodecsTest {
       assertEqualEncodings(
           new FeedChunk(List.of(range, range).subList(0, random.nextInt(3)), batch, entries));
       assertEqualEncodings(
-          new Append(log, drawLong(), drawLong(), drawLong(), entries, random.nextBoolean()));
+          new Append(
+              log, drawLong(), drawLong(), drawLong(), drawLong(), entries, random.nextBoolean()));
       assertEqualEncodings(
           new Acknowledgement(
               log,
+              drawLong(),
               drawLong(),
               AppendStatus.values()[round % AppendStatus.values().length],
               drawLong(),

@@ -49,6 +49,7 @@ final class AppendHandler {
     final LogReplica replica;
     final EventRate eventRate;
     @Nullable Peer peer;
+    long peerWriterId;
     long peerSegmentNumber;
     long lastContactNanos = ProducerProgress.NEVER_HEARD;
     long segmentNumber;
@@ -205,11 +206,13 @@ final class AppendHandler {
         return true;
       }
     }
-    if (tail == null || tail.segmentNumber != append.segmentNumber() || isFenced(session)) {
+    if (tail == null || !isCurrentWriter(session, tail, append) || isFenced(session)) {
+
       rejectAppend(peer, append, AppendStatus.FENCED, "");
       return true;
     }
     session.peer = peer;
+    session.peerWriterId = append.writerId();
     session.peerSegmentNumber = append.segmentNumber();
     session.lastContactNanos = nowNanos;
     session.silentSinceNanos = nowNanos;
@@ -307,6 +310,7 @@ final class AppendHandler {
           session.peer,
           new Acknowledgement(
               session.replica.log,
+              session.peerWriterId,
               segmentNumber,
               AppendStatus.ACCEPTED,
               offset,
@@ -320,8 +324,21 @@ final class AppendHandler {
   private void rejectAppend(Peer peer, Append append, AppendStatus status, String reason) {
     outbox.add(
         peer,
-        new Acknowledgement(append.log(), append.segmentNumber(), status, 0, false, false, reason),
+        new Acknowledgement(
+            append.log(),
+            append.writerId(),
+            append.segmentNumber(),
+            status,
+            0,
+            false,
+            false,
+            reason),
         reason.length());
+  }
+
+  private static boolean isCurrentWriter(WriterSession session, SegmentTail tail, Append append) {
+    return tail.segmentNumber == append.segmentNumber()
+        && session.replica.getRecord().writerId() == append.writerId();
   }
 
   private static boolean isFenced(WriterSession session) {
