@@ -4,7 +4,6 @@ import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 final class RowDigests {
   private static final long MULTIPLIER = 0x9fb21c651e98df25L;
   private static final long HASH_MASK = -1L << Integer.SIZE;
+
+  private static final int STRING_CACHE_SIZE = 32;
 
   private RowDigests() {}
 
@@ -43,17 +44,20 @@ final class RowDigests {
     }
   }
 
+  /** Most rows repeat a few strings, so their hashes are kept in a direct-mapped cache. */
   private static long[] hashStrings(Column column, int rowCount) {
     long[] hashes = new long[rowCount];
-    String[] dictionary = column.dictionary();
-    if (dictionary.length > rowCount) {
-      Arrays.setAll(hashes, row -> hashString(column.getString(row)));
-      return hashes;
-    }
-    long[] entryHashes = new long[dictionary.length];
-    Arrays.setAll(entryHashes, index -> hashString(dictionary[index]));
+    int[] cachedIndexesPlusOne = new int[STRING_CACHE_SIZE];
+    long[] cachedHashes = new long[STRING_CACHE_SIZE];
+    long[] indexes = column.values();
     for (int row = 0; row < rowCount; row++) {
-      hashes[row] = entryHashes[(int) column.values()[row]];
+      int index = (int) indexes[row];
+      int slot = index & (STRING_CACHE_SIZE - 1);
+      if (cachedIndexesPlusOne[slot] != index + 1) {
+        cachedIndexesPlusOne[slot] = index + 1;
+        cachedHashes[slot] = hashString(column.dictionary()[index]);
+      }
+      hashes[row] = cachedHashes[slot];
     }
     return hashes;
   }

@@ -111,6 +111,21 @@ public final class EncodedBatch {
     return headers[column].getBounds().max();
   }
 
+  /** Returns the greatest value of a column with rows and no nulls. Not for float64 or string. */
+  public long findMaximum(int column) {
+    ColumnHeader header = headers[column];
+    if (header.encoding == ColumnEncoding.PLAIN
+        && header.width > 0
+        && !header.getBounds().equals(ValueRange.ALL)
+        && StripedPacking.getLaneCount(rowCount, header.width) == 0) {
+      // For a short column, allocating its array costs more than unpacking it.
+      return header.base
+          + SequentialPacking.findMaxDifference(
+              bytes, header.valuesPosition, header.width, rowCount);
+    }
+    return ValueRange.of(decodeColumn(column).values(), rowCount).max();
+  }
+
   public Column decodeColumn(int column) {
     ColumnDecoder decoder = new ColumnDecoder(getType(column), rowCount, true, ArrayArena.HEAP);
     decoder.append(bytes, headers[column], rowCount);

@@ -37,6 +37,19 @@ final class SequentialPacking {
     unpackSingles(source, next, base, width, target, from + groupedCount, to);
   }
 
+  /** Returns the greatest of {@code count} packed differences, or 0 if there is none. */
+  static long findMaxDifference(byte[] source, int position, int width, int count) {
+    long mask = -1L >>> -width;
+    long max = 0;
+    for (int index = 0, bit = 0; index < count; index++, bit += width) {
+      long difference = readBits(source, position, bit) & mask;
+      if (difference > max) {
+        max = difference;
+      }
+    }
+    return max;
+  }
+
   static int getByteCount(int valueCount, int width) {
     return (int) (((long) valueCount * width + 7) >>> 3);
   }

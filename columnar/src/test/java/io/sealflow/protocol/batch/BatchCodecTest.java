@@ -189,6 +189,10 @@ class BatchCodecTest {
               row ->
                   column.isNull(row)
                       || (min <= column.values()[row] && column.values()[row] <= max));
+      if (hasBounds && encoded.getRowCount() > 0 && !encoded.hasNulls(index)) {
+        assertThat(encoded.findMaximum(index))
+            .isEqualTo(Arrays.stream(column.values(), 0, encoded.getRowCount()).max().getAsLong());
+      }
     }
   }
 

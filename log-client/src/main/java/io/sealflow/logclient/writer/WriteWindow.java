@@ -1,6 +1,7 @@
 package io.sealflow.logclient.writer;
 
 import io.sealflow.protocol.log.EntrySizes;
+import io.sealflow.protocol.log.EventTimeBound;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.log.ProducerState;
 import io.sealflow.protocol.seal.SealMap;
@@ -20,14 +21,19 @@ final class WriteWindow {
   private ProducerState committedState;
   private long byteCount;
 
+  /** Covers the uncommitted entries too, which are still in the CPU cache when they are added. */
+  private EventTimeBound eventTimes;
+
   WriteWindow(long startOffset, ProducerState startState, @Nullable SealSpec seal) {
     this.seal = seal;
     committedOffset = startOffset;
     committedState = startState;
+    eventTimes = startState.eventTimes();
   }
 
   long add(LogEntry entry) {
     entries.add(entry);
+    eventTimes = eventTimes.addEntry(entry, seal);
     byteCount += EntrySizes.estimateBytes(entry);
     return getNextOffset() - 1;
   }
@@ -39,7 +45,7 @@ final class WriteWindow {
     }
     List<LogEntry> committed = entries.subList(0, (int) (offset - committedOffset));
     for (LogEntry entry : committed) {
-      committedState = committedState.apply(entry, seal);
+      committedState = committedState.apply(entry);
       byteCount -= EntrySizes.estimateBytes(entry);
     }
     committed.clear();
@@ -65,7 +71,7 @@ final class WriteWindow {
   }
 
   ProducerState getCommittedState() {
-    return committedState;
+    return committedState.addEventTimes(eventTimes);
   }
 
   long getNextOffset() {

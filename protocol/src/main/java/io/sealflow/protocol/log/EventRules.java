@@ -12,12 +12,13 @@ import io.sealflow.protocol.topology.SealSpec;
 import io.sealflow.protocol.topology.Source;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 
 /** The conditions on a source's events. The producer applies them, and ingest enforces them. */
 public final class EventRules {
+  private static final int STRING_CACHE_SIZE = 32;
+
   private EventRules() {}
 
   /** Returns whether {@code field} has a minimum or a maximum. */
@@ -124,20 +125,38 @@ public final class EventRules {
   }
 
   private static int findInvalidString(Field field, Column column, int fromRow, int toRow) {
-    boolean hasValidDictionary =
-        column.dictionary().length <= toRow - fromRow
-            && Arrays.stream(column.dictionary()).noneMatch(CanonicalValues::hasUnpairedSurrogate);
-    if (hasValidDictionary && (field.optional() || column.nulls() == null)) {
+    String[] dictionary = column.dictionary();
+    if (dictionary.length <= toRow - fromRow
+        && (field.optional() || column.nulls() == null)
+        && isUnicodeText(dictionary)) {
       return toRow;
     }
+    // A direct-mapped cache of dictionary indexes, plus 1, since most rows repeat a few strings.
+    long[] validIndexes = new long[toRow - fromRow > 1 ? STRING_CACHE_SIZE : 1];
     for (int row = fromRow; row < toRow; row++) {
-      if (column.isNull(row)
-          ? !field.optional()
-          : CanonicalValues.hasUnpairedSurrogate(column.getString(row))) {
-        return row;
+      long index = column.values()[row];
+      int slot = (int) index & (validIndexes.length - 1);
+      if (column.isNull(row)) {
+        if (!field.optional()) {
+          return row;
+        }
+      } else if (validIndexes[slot] != index + 1) {
+        if (CanonicalValues.hasUnpairedSurrogate(dictionary[(int) index])) {
+          return row;
+        }
+        validIndexes[slot] = index + 1;
       }
     }
     return toRow;
+  }
+
+  private static boolean isUnicodeText(String[] strings) {
+    for (String text : strings) {
+      if (CanonicalValues.hasUnpairedSurrogate(text)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static List<Column> getKeyColumns(SealSpec seal, IntFunction<Column> columns) {

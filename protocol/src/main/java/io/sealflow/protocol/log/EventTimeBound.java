@@ -1,7 +1,6 @@
 package io.sealflow.protocol.log;
 
 import io.sealflow.protocol.batch.EncodedBatch;
-import io.sealflow.protocol.batch.ValueRange;
 import io.sealflow.protocol.topology.SealSpec;
 import org.jspecify.annotations.Nullable;
 
@@ -16,22 +15,27 @@ public record EventTimeBound(long maxTime, boolean isComplete) {
   public static final EventTimeBound EMPTY = new EventTimeBound(Long.MIN_VALUE, true);
   static final EventTimeBound UNKNOWN = new EventTimeBound(Long.MIN_VALUE, false);
 
-  /** Returns the bound that also covers {@code entry}. Decodes a column only if it may rise. */
-  EventTimeBound addEntry(LogEntry entry, @Nullable SealSpec seal) {
-    if (seal == null || !seal.isTimed() || !(entry instanceof LogEntry.Events events)) {
+  /** Returns the bound that also covers {@code entry} of a source with {@code seal}. */
+  public EventTimeBound addEntry(LogEntry entry, @Nullable SealSpec seal) {
+    return seal != null && seal.isTimed() && entry instanceof LogEntry.Events events
+        ? addBatch(EncodedBatch.parse(events.batch()), seal)
+        : this;
+  }
+
+  /** Returns the bound that also covers {@code batch}. Reads its values only if it may rise. */
+  public EventTimeBound addBatch(EncodedBatch batch, @Nullable SealSpec seal) {
+    if (seal == null
+        || !seal.isTimed()
+        || batch.getRowCount() == 0
+        || batch.getUpperBound(seal.timeField()) <= maxTime) {
       return this;
     }
-    EncodedBatch batch = EncodedBatch.parse(events.batch());
-    if (batch.getRowCount() == 0 || batch.getUpperBound(seal.timeField()) <= maxTime) {
-      return this;
-    }
-    long time =
-        ValueRange.of(batch.decodeColumn(seal.timeField()).values(), batch.getRowCount()).max();
+    long time = batch.findMaximum(seal.timeField());
     long remainingMillis =
         seal.granularityMillis() - 1 - Math.floorMod(time, seal.granularityMillis());
     long rounded =
         time > Long.MAX_VALUE - remainingMillis ? Long.MAX_VALUE : time + remainingMillis;
-    return union(new EventTimeBound(rounded, true));
+    return rounded > maxTime ? new EventTimeBound(rounded, isComplete) : this;
   }
 
   public EventTimeBound union(EventTimeBound other) {

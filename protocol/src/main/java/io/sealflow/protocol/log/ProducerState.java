@@ -1,10 +1,8 @@
 package io.sealflow.protocol.log;
 
 import io.sealflow.protocol.seal.SealMap;
-import io.sealflow.protocol.topology.SealSpec;
 import io.sealflow.protocol.wire.SinceRevision;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a prefix of a producer's log implies for later entries. It outlives truncation.
@@ -47,11 +45,6 @@ public record ProducerState(
             eventTimes,
             lastSequence == NO_SEQUENCE ? EventTimeBound.EMPTY : EventTimeBound.UNKNOWN);
     digests = Objects.requireNonNullElse(digests, EventDigests.EMPTY);
-  }
-
-  /** Returns the state after {@code entry} of a source with {@code seal}. */
-  public ProducerState apply(LogEntry entry, @Nullable SealSpec seal) {
-    return apply(entry).addEventTimes(eventTimes.addEntry(entry, seal));
   }
 
   /** Returns the state after {@code entry}, apart from its event times. */

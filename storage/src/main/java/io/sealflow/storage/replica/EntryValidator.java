@@ -17,24 +17,34 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks an entry against its log, so that a faulty client cannot corrupt a sealed window. */
 final class EntryValidator {
+  /**
+   * The outcome of a validation.
+   *
+   * @param violation why the entry must not be appended, or null if it may
+   * @param batch the parsed events of the entry, if it has any and they are well-formed
+   */
+  record Result(@Nullable String violation, @Nullable EncodedBatch batch) {}
+
   private EntryValidator() {}
 
   /**
-   * Returns why {@code entry} must not follow {@code state}, or null if it may.
+   * Checks whether {@code entry} may follow {@code state}.
    *
    * @param source null for output and cut logs, which only nodes write
    * @param closed a region that the entry follows, and that the marks of {@code state} may lack
    */
-  static @Nullable String findViolation(
+  static Result validateEntry(
       @Nullable Source source, ProducerState state, SealMap closed, LogEntry entry) {
     if (source == null) {
-      return null;
+      return new Result(null, null);
     }
     return switch (entry) {
-      case LogEntry.Events events -> findEventsViolation(source, state, closed, events);
-      case LogEntry.Mark mark -> findMarkViolation(source, mark.region());
-      case LogEntry.Digests digests -> findDigestsViolation(state, digests.points());
-      default -> "a producer's log cannot hold " + entry.getClass().getSimpleName();
+      case LogEntry.Events events -> validateEvents(source, state, closed, events);
+      case LogEntry.Mark mark -> new Result(findMarkViolation(source, mark.region()), null);
+      case LogEntry.Digests digests ->
+          new Result(findDigestsViolation(state, digests.points()), null);
+      default ->
+          new Result("a producer's log cannot hold " + entry.getClass().getSimpleName(), null);
     };
   }
 
@@ -64,21 +74,24 @@ final class EntryValidator {
     return null;
   }
 
-  private static @Nullable String findEventsViolation(
+  private static Result validateEvents(
       Source source, ProducerState state, SealMap closed, LogEntry.Events events) {
     if (!hasAscendingSequences(state, events)) {
-      return "sequence numbers %d to %d, with their refusals and gaps, do not ascend from %d"
-          .formatted(events.firstSequence(), events.lastSequence(), state.lastSequence());
+      return new Result(
+          "sequence numbers %d to %d, with their refusals and gaps, do not ascend from %d"
+              .formatted(events.firstSequence(), events.lastSequence(), state.lastSequence()),
+          null);
     }
     EncodedBatch batch;
     try {
       batch = EncodedBatch.parse(events.batch());
     } catch (WireFormatException error) {
-      return "malformed batch: " + error.getMessage();
+      return new Result("malformed batch: " + error.getMessage(), null);
     }
     String violation = findSchemaViolation(source.schema(), batch);
     violation = violation != null ? violation : findSealViolation(source, state.marks(), batch);
-    return violation != null ? violation : findSealViolation(source, closed, batch);
+    violation = violation != null ? violation : findSealViolation(source, closed, batch);
+    return new Result(violation, batch);
   }
 
   private static boolean hasAscendingSequences(ProducerState state, LogEntry.Events events) {

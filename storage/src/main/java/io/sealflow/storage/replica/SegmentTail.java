@@ -14,6 +14,7 @@ import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.SourceClosure;
 import io.sealflow.protocol.seal.MarkPruner;
 import io.sealflow.protocol.seal.SealMap;
+import io.sealflow.protocol.topology.SealSpec;
 import io.sealflow.protocol.topology.Source;
 import io.sealflow.storage.journal.Journal;
 import java.util.ArrayDeque;
@@ -98,7 +99,9 @@ final class SegmentTail {
       return;
     }
     if (!isStored(offset)
-        && (offset == getOffset() ? acceptEntry(entry) : findViolation(offset, entry) == null)) {
+        && (offset == getOffset()
+            ? acceptEntry(entry)
+            : validateEntry(offset, entry).violation() == null)) {
       journal.append(log, offset, epoch, entry);
     }
     advanceOverStoredEntries();
@@ -212,11 +215,11 @@ final class SegmentTail {
   }
 
   /** An entry that must not follow the tail must not follow any later entry either. */
-  private @Nullable String findViolation(long offset, LogEntry entry) {
+  private EntryValidator.Result validateEntry(long offset, LogEntry entry) {
     SourceClosure closure = metadata.getClosure(log);
     // An entry that a step has awaited precedes the closing of its own partitions.
     SealMap closed = offset >= closure.getOffset(log.index()) ? closure.region() : SealMap.EMPTY;
-    return EntryValidator.findViolation(findSource(), tailState, closed, entry);
+    return EntryValidator.validateEntry(findSource(), tailState, closed, entry);
   }
 
   /** Returns null unless this is a producer's log. A replacement can add fields to its source. */
@@ -236,10 +239,14 @@ final class SegmentTail {
   }
 
   private boolean acceptEntry(LogEntry entry) {
-    violation = findViolation(tailOffset, entry);
+    EntryValidator.Result result = validateEntry(tailOffset, entry);
+    violation = result.violation();
     if (violation == null) {
-      Source source = findSource();
-      tailState = tailState.apply(entry, source == null ? null : source.seal());
+      tailState = tailState.apply(entry);
+      if (result.batch() != null) {
+        SealSpec seal = requireNonNull(findSource()).seal();
+        tailState = tailState.addEventTimes(tailState.eventTimes().addBatch(result.batch(), seal));
+      }
       recordMarkPosition(entry);
       if (entry instanceof LogEntry.Mark) {
         pruneMarks();

@@ -15,6 +15,7 @@ import io.sealflow.protocol.topology.SealSpec;
 import io.sealflow.protocol.topology.Source;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** What a replica refuses from a faulty producer. */
@@ -28,26 +29,21 @@ class EntryValidatorTest {
   void refusesAnEventInTheProducersMarksOrInTheClosedRegion() {
     ProducerState sealed = ProducerState.INITIAL.addMarks(KEY_SEVEN);
 
-    assertThat(EntryValidator.findViolation(TIMED, sealed, SealMap.EMPTY, createEvent(0, 7, 99)))
+    assertThat(findViolation(TIMED, sealed, SealMap.EMPTY, createEvent(0, 7, 99)))
         .startsWith("WINDOW_SEALED");
-    assertThat(
-            EntryValidator.findViolation(
-                TIMED, ProducerState.INITIAL, KEY_SEVEN, createEvent(0, 7, 99)))
+    assertThat(findViolation(TIMED, ProducerState.INITIAL, KEY_SEVEN, createEvent(0, 7, 99)))
         .startsWith("WINDOW_SEALED");
-    assertThat(EntryValidator.findViolation(TIMED, sealed, KEY_SEVEN, createEvent(0, 7, 100)))
-        .isNull();
-    assertThat(EntryValidator.findViolation(TIMED, sealed, KEY_SEVEN, createEvent(0, 8, 99)))
-        .isNull();
+    assertThat(findViolation(TIMED, sealed, KEY_SEVEN, createEvent(0, 7, 100))).isNull();
+    assertThat(findViolation(TIMED, sealed, KEY_SEVEN, createEvent(0, 8, 99))).isNull();
   }
 
   @Test
   void refusesASequenceNumberThatDoesNotAscend() {
     ProducerState state = ProducerState.INITIAL.apply(createEvent(0, 1, 1));
 
-    assertThat(EntryValidator.findViolation(TIMED, state, SealMap.EMPTY, createEvent(0, 2, 1)))
+    assertThat(findViolation(TIMED, state, SealMap.EMPTY, createEvent(0, 2, 1)))
         .contains("do not ascend");
-    assertThat(EntryValidator.findViolation(TIMED, state, SealMap.EMPTY, createEvent(1, 2, 1)))
-        .isNull();
+    assertThat(findViolation(TIMED, state, SealMap.EMPTY, createEvent(1, 2, 1))).isNull();
   }
 
   @Test
@@ -60,8 +56,7 @@ class EntryValidatorTest {
   }
 
   private static String findMarkViolation(Source source, SealMap region) {
-    return EntryValidator.findViolation(
-        source, ProducerState.INITIAL, SealMap.EMPTY, new LogEntry.Mark(region));
+    return findViolation(source, ProducerState.INITIAL, SealMap.EMPTY, new LogEntry.Mark(region));
   }
 
   private static Source createSource(int timeField) {
@@ -78,5 +73,10 @@ class EntryValidatorTest {
   private static LogEntry createEvent(long sequence, long key, long time) {
     byte[] batch = BatchCodec.encode(new BatchBuilder(SCHEMA).addRow(List.of(key, time)).build());
     return new LogEntry.Events(sequence, sequence, new long[0], new long[0], batch);
+  }
+
+  private static @Nullable String findViolation(
+      Source source, ProducerState state, SealMap closed, LogEntry entry) {
+    return EntryValidator.validateEntry(source, state, closed, entry).violation();
   }
 }
