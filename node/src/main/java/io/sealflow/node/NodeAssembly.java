@@ -18,7 +18,6 @@ import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.feed.LogLocator;
 import io.sealflow.protocol.log.CommittedLogs;
 import io.sealflow.protocol.metadata.ClusterMetadata;
-import io.sealflow.protocol.metadata.Timeline;
 import io.sealflow.storage.feed.FeedServer;
 import io.sealflow.storage.journal.FileJournal;
 import io.sealflow.storage.journal.JournalSettings;
@@ -40,6 +39,7 @@ public final class NodeAssembly {
    *
    * @param nodes the nodes of the cluster file
    * @param compilerExecutor runs the compilation of the pipeline; in a simulation, the event loop
+   * @param peersPerTick see {@link FeedServer#DEFAULT_PEERS_PER_TICK}
    */
   public record Configuration(
       List<NodeSpec> nodes,
@@ -47,7 +47,8 @@ public final class NodeAssembly {
       CompiledPipeline.Compiler compiler,
       Executor compilerExecutor,
       JournalSettings journalSettings,
-      WorkerSettings workerSettings) {}
+      WorkerSettings workerSettings,
+      int peersPerTick) {}
 
   private final NodeContext context;
   private final Configuration configuration;
@@ -131,7 +132,8 @@ public final class NodeAssembly {
               getMetadata(),
               Stream.<CommittedLogs>of(worker, ingest).filter(Objects::nonNull).toList()),
           this::getPipeline,
-          () -> Timeline.getLatestId(agent.getMetadata()));
+          getMetadata(),
+          configuration.peersPerTick());
     }
   }
 

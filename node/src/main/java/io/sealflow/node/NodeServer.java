@@ -17,6 +17,7 @@ import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.metadata.MetadataChange;
 import io.sealflow.protocol.metadata.NodeRecord;
+import io.sealflow.storage.feed.FeedServer;
 import io.sealflow.storage.journal.JournalSettings;
 import io.sealflow.transport.ClusterFile;
 import io.sealflow.transport.Credential;
@@ -128,7 +129,8 @@ public final class NodeServer {
                     .compile(ReleasedBundles.addMissingPlan(bundle)),
             backgroundThreads,
             JournalSettings.DEFAULT.withBudgetBytes(settings.diskBudgetBytes()),
-            WorkerSettings.DEFAULT.withCallbackTimeout(settings.callbackTimeout()));
+            WorkerSettings.DEFAULT.withCallbackTimeout(settings.callbackTimeout()),
+            FeedServer.DEFAULT_PEERS_PER_TICK);
     metrics.addCollector(samples -> collectMetrics(samples, disk));
     var httpServer =
         NodeHttpServer.start(cluster, node, credential, guard, loop, metrics, this::isReady);

@@ -10,6 +10,7 @@ import io.sealflow.simulator.SimulatedClient;
 import io.sealflow.simulator.SimulatedDisk;
 import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.Simulation;
+import io.sealflow.storage.feed.FeedServer;
 import io.sealflow.storage.journal.JournalSettings;
 import io.sealflow.worker.WorkerSettings;
 import java.time.Duration;
@@ -60,7 +61,8 @@ final class AssembledCluster {
                       compilers.apply(node),
                       context.loop(),
                       journalSettings,
-                      workerSettings)));
+                      workerSettings,
+                      FeedServer.DEFAULT_PEERS_PER_TICK)));
     }
   }
 

@@ -11,7 +11,6 @@ import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogPosition;
-import io.sealflow.protocol.id.TimelineId;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.log.ProducerState;
 import io.sealflow.protocol.log.WrittenLog;
@@ -301,7 +300,12 @@ final class WorkerCluster {
 
   private void bootIngest(NodeContext node) {
     FakePipeline pipeline = new FakePipeline(FakePipeline.OutputFilter.IDENTITY);
-    new FeedServer(node, writtenLogs, () -> pipeline, () -> TimelineId.NONE);
+    new FeedServer(
+        node,
+        writtenLogs,
+        () -> pipeline,
+        new ClusterMetadata(),
+        FeedServer.DEFAULT_PEERS_PER_TICK);
   }
 
   private void bootWorker(NodeContext node) {
@@ -320,7 +324,7 @@ final class WorkerCluster {
             writtenLogs.createFactory(node),
             () -> pipeline,
             SETTINGS);
-    new FeedServer(node, role, () -> pipeline, () -> TimelineId.NONE);
+    new FeedServer(node, role, () -> pipeline, metadata, FeedServer.DEFAULT_PEERS_PER_TICK);
     Map<LogId, Integer> earlierOffsets = new HashMap<>();
     computedEntries.forEach((log, entries) -> earlierOffsets.put(log, entries.size()));
     workers.put(id, new Worker(role, new HashMap<>(), earlierOffsets));

@@ -5,18 +5,21 @@ package io.sealflow.logclient.feed;
  *
  * @param maxUnansweredRounds after which a silent server is left
  * @param avoidsSlowServers whether a server that lags is left even while it delivers
+ * @param detectsStalls whether a server that delivers nothing while another replica has new entries
+ *     is left between two rounds, which become longer with the number of servers
  */
-record FailoverPolicy(int maxUnansweredRounds, int roundsPerProbe, boolean avoidsSlowServers) {
+record FailoverPolicy(
+    int maxUnansweredRounds, int roundsPerProbe, boolean avoidsSlowServers, boolean detectsStalls) {
   /** For a consumer, whose every delay is visible. */
-  static final FailoverPolicy CONSUMER = new FailoverPolicy(2, 1, true);
+  static final FailoverPolicy CONSUMER = new FailoverPolicy(2, 1, true, true);
 
   /** For a node's views that cost the server nothing to compute. */
-  static final FailoverPolicy ENTRIES = new FailoverPolicy(2, 3, true);
+  static final FailoverPolicy ENTRIES = new FailoverPolicy(2, 3, true, false);
 
   /**
    * For evaluated rows. A subscription that moves no longer shares its evaluation, so leaving a
    * busy server would overload the next one. The other two replicas of the shard continue
    * meanwhile.
    */
-  static final FailoverPolicy ROWS = new FailoverPolicy(8, 8, false);
+  static final FailoverPolicy ROWS = new FailoverPolicy(8, 8, false, false);
 }

@@ -48,6 +48,7 @@ public final class FeedClient implements Feeds {
   private final FailoverPolicy entriesPolicy;
   private final ProcessLoad load;
   private long nextId;
+  private int roundTicks = 1;
   private int ticksSinceRound;
   private int serverCount;
   private long roundCount;
@@ -153,6 +154,11 @@ public final class FeedClient implements Feeds {
     return serverCount;
   }
 
+  /** Returns the length of a poll round. */
+  int getRoundTicks() {
+    return roundTicks;
+  }
+
   FeedSession getSession(int nodeId) {
     return sessions.computeIfAbsent(nodeId, id -> new FeedSession(this, network.getPeer(id)));
   }
@@ -196,8 +202,12 @@ public final class FeedClient implements Feeds {
         minRoundMillis = Math.max(minRoundMillis, PERIODS_PER_ROUND * session.getPeriodMillis());
       }
     }
-    if (++ticksSinceRound <= serverCount / SERVERS_PER_TICK
-        || ticksSinceRound * TICK.toMillis() < Math.min(minRoundMillis, MAX_ROUND_MILLIS)) {
+    roundTicks =
+        Math.max(
+            1 + serverCount / SERVERS_PER_TICK,
+            (int) Math.ceil((double) Math.min(minRoundMillis, MAX_ROUND_MILLIS) / TICK.toMillis()));
+    List.copyOf(readers.values()).forEach(RoutedReader::onTick);
+    if (++ticksSinceRound < roundTicks) {
       return;
     }
     ticksSinceRound = 0;

@@ -23,12 +23,21 @@ import org.jspecify.annotations.Nullable;
  * avoidsSlowServers} is set, a replica may lag as long as it is ahead of the reader.
  */
 final class LogRoutes {
+  /** A server gets one to two ticks to deliver an entry that another replica has reported. */
+  private static final int STALL_TICK_COUNT = 2;
+
   private static final class Route {
     final LogId log;
     long offset;
     boolean hasProgressed;
     long probeRoundOffset = -1;
     boolean isProbed;
+
+    // The ticks since the last progress, and those of them in which a replica was known to be
+    // ahead.
+    int idleTicks;
+    int stalledTicks;
+
     List<Integer> server = List.of();
     List<Integer> replicas = List.of();
     // By position in replicas: the committed offset of the last reply, and of the round before.
@@ -79,6 +88,8 @@ final class LogRoutes {
       Route route = getRoute(range);
       route.offset = range.toOffset();
       route.hasProgressed = true;
+      route.idleTicks = 0;
+      route.stalledTicks = 0;
     }
     return true;
   }
@@ -133,6 +144,36 @@ final class LogRoutes {
       route.hasProgressed = false;
     }
     return hasChanged;
+  }
+
+  /**
+   * Counts a tick, and makes {@link #chooseServers} leave each server that has not delivered what
+   * another replica has. Returns whether there is one.
+   *
+   * @param isWaiting whether the reader has taken all chunks, so that every server has credit
+   * @param roundTicks the length of a round; servers send at least two frames in one
+   */
+  boolean excludeStalledServers(boolean isWaiting, int roundTicks) {
+    boolean hasStall = false;
+    for (Route route : routes) {
+      int serverIndex = route.server.isEmpty() ? -1 : route.replicas.indexOf(route.server.get(0));
+      boolean isBehind = false;
+      for (int index = 0; index < route.latestOffsets.length; index++) {
+        isBehind |= index != serverIndex && route.latestOffsets[index] > route.offset;
+      }
+      route.idleTicks = Math.min(route.idleTicks + 1, roundTicks + STALL_TICK_COUNT);
+      route.stalledTicks = isWaiting && isBehind ? route.stalledTicks + 1 : 0;
+      if (serverIndex >= 0
+          && route.stalledTicks >= STALL_TICK_COUNT
+          && route.idleTicks >= roundTicks / 2 + STALL_TICK_COUNT) {
+        route.latestOffsets[serverIndex] = FeedMessages.UNAVAILABLE;
+        route.previousOffsets = route.latestOffsets.clone();
+        route.hasProgressed = false;
+        route.idleTicks = 0;
+        hasStall = true;
+      }
+    }
+    return hasStall;
   }
 
   Map<Integer, Positions> getPositionsByServer() {

@@ -167,6 +167,13 @@ final class RoutedReader implements FeedReader {
     routes.recordReply(nodeId, reply);
   }
 
+  void onTick() {
+    if (policy.detectsStalls()
+        && routes.excludeStalledServers(!hasChunk(), client.getRoundTicks())) {
+      updateStreams(false);
+    }
+  }
+
   void onRound(long round) {
     // A server that says that it lacks entries is not merely slow, so no timeout has to pass.
     boolean hasMissingEntries = openStreams.stream().anyMatch(ReaderStream::hasMissingEntries);
@@ -178,10 +185,12 @@ final class RoutedReader implements FeedReader {
   }
 
   void sendProbes() {
+    boolean isWatching = policy.detectsStalls() && client.getRoundTicks() > 1;
     routes
         .beginProbeRound(this::isQueuedOn)
         .forEach(
-            (nodeId, positions) -> client.getSession(nodeId).sendProbe(new Probe(id, positions)));
+            (nodeId, positions) ->
+                client.getSession(nodeId).sendProbe(new Probe(id, positions, isWatching)));
   }
 
   /**

@@ -139,9 +139,14 @@ public final class FeedMessages implements MessageCatalog {
     }
   }
 
-  /** Asks how far a server could serve some logs, so that a reader can avoid a lagging replica. */
+  /**
+   * Asks how far a server could serve some logs, so that a reader can avoid a lagging replica.
+   *
+   * @param isWatching asks for a further reply when a log that ends at its offset gets an entry
+   */
   @MessageType(id = 303, senders = Role.CONSUMER)
-  public record Probe(long subscriptionId, Positions positions) implements Message {}
+  public record Probe(long subscriptionId, Positions positions, boolean isWatching)
+      implements Message {}
 
   /** The committed offset of each probed log. */
   @MessageType(id = 304)

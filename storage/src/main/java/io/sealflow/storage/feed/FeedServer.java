@@ -4,14 +4,13 @@ import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.env.Peer;
-import io.sealflow.protocol.feed.FeedMessages;
 import io.sealflow.protocol.feed.FeedMessages.Poll;
-import io.sealflow.protocol.feed.FeedMessages.Positions;
 import io.sealflow.protocol.feed.FeedMessages.Probe;
-import io.sealflow.protocol.feed.FeedMessages.ProbeReply;
-import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.TimelineId;
 import io.sealflow.protocol.log.CommittedLogs;
+import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.MetadataChange;
+import io.sealflow.protocol.metadata.Timeline;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -25,13 +24,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Pushes a node's committed entries to its readers. In each period it makes one pass over the new
  * entries and then sends each reader one frame, however many chunks the pass has produced. A poll
- * that may unblock a backlog starts a further pass at once.
+ * that may unblock a backlog starts a further pass at once, and so does a {@link ReleaseTrigger}.
  */
 public final class FeedServer {
-  private static final int TICK_MILLIS = 40;
+  /** A node with more peers exchanges frames with each less often; see {@link FrameIntervals}. */
+  public static final int DEFAULT_PEERS_PER_TICK = 20;
 
-  /** With more readers, a period has more ticks, which bounds the message rate. */
-  private static final int READERS_PER_TICK = 20;
+  private static final int TICK_MILLIS = 40;
 
   private static final int MAX_FRAMES_PER_SLICE = 20;
 
@@ -50,21 +49,26 @@ public final class FeedServer {
   private static final Duration YIELD_DELAY = Duration.ofNanos(20_000);
 
   private final EventLoop loop;
-  private final CommittedLogs logs;
   private final Supplier<@Nullable CompiledPipeline> pipelineSupplier;
   private final Supplier<TimelineId> timelineSupplier;
+  private final int peersPerTick;
   private final ChunkSender sender;
   private final Map<Peer, ReaderSession> sessions = new LinkedHashMap<>();
   private final ReadScheduler scheduler;
+  private final ProbeResponder probes;
+  private final ReleaseTrigger releases;
   private final Queue<ReaderSession> unflushedSessions = new ArrayDeque<>();
   private @Nullable CompiledPipeline servedPipeline;
   private long tick;
   private long passTick;
+  private long periodTick;
   private long yieldNanos;
-  private int periodMillis = TICK_MILLIS;
+  private FrameIntervals intervals = new FrameIntervals(1, 1);
+  private PassKind passKind = PassKind.PERIODIC;
   private ChunkSender.@Nullable Delivery delivery;
   private long deliveryNanos;
-  private long flushTick;
+  private long passCount;
+  private long flushedPassCount;
   private boolean hasUnflushedChunks;
   private boolean hasStreamChanges;
   private boolean isPassDue;
@@ -75,63 +79,72 @@ public final class FeedServer {
    * Starts serving.
    *
    * @param pipelineSupplier returns the active pipeline version, or null while there is none
-   * @param timelineSupplier returns the latest timeline that this node knows
+   * @param peersPerTick {@link #DEFAULT_PEERS_PER_TICK}, or fewer to simulate a wide cluster
    */
   public FeedServer(
       NodeContext context,
       CommittedLogs logs,
       Supplier<@Nullable CompiledPipeline> pipelineSupplier,
-      Supplier<TimelineId> timelineSupplier) {
-    this.timelineSupplier = timelineSupplier;
-    this.logs = logs;
+      ClusterMetadata metadata,
+      int peersPerTick) {
+    this.peersPerTick = peersPerTick;
+    timelineSupplier = () -> Timeline.getLatestId(metadata);
     this.pipelineSupplier = pipelineSupplier;
     loop = context.loop();
     sender = new ChunkSender(logs);
     scheduler = new ReadScheduler(logs);
+    probes = new ProbeResponder(logs);
+    releases = new ReleaseTrigger(metadata, logs);
+    metadata.addListener(this::onMetadataChange);
     context.network().setHandler(Poll.class, this::onPoll);
-    context.network().setHandler(Probe.class, this::onProbe);
+    context
+        .network()
+        .setHandler(
+            Probe.class,
+            (reader, probe) -> probes.onProbe(reader, probe, loop.getMonotonicNanos()));
     context.metrics().addCollector(sender::collectMetrics);
     loop.scheduleRepeating(Duration.ofMillis(TICK_MILLIS), this::onTick);
   }
 
   private void onPoll(Peer reader, Poll poll) {
     ReaderSession session =
-        sessions.computeIfAbsent(reader, _ -> new ReaderSession(reader, timelineSupplier));
+        sessions.computeIfAbsent(
+            reader, _ -> new ReaderSession(reader, timelineSupplier, peersPerTick));
     hasStreamChanges |= session.onPoll(poll, pipelineSupplier.get(), loop.getMonotonicNanos());
-    session.announcePeriod(periodMillis);
+    session.announcePeriod(getPeriodMillis());
     if (scheduler.onDemandChanged() && !isPassRunning) {
       isPassRunning = true;
       scheduleSlice();
     }
   }
 
-  private void onProbe(Peer reader, Probe probe) {
-    Positions positions = probe.positions();
-    long[] committedOffsets = new long[positions.offsets().length];
-    for (int index = 0; index < committedOffsets.length; index++) {
-      LogId log = positions.group().getLog(positions.logIndexes()[index]);
-      committedOffsets[index] = getAvailableOffset(log, positions.offsets()[index]);
+  private void onMetadataChange(MetadataChange change) {
+    if (releases.recordChange(change) && releases.tryAcquirePass(tick, intervals, true)) {
+      requestPass(PassKind.EARLY);
     }
-    reader.send(new ProbeReply(probe.subscriptionId(), positions.logIndexes(), committedOffsets));
-  }
-
-  /** A recovering replica never reports an offset that a reader could take for the log's end. */
-  private long getAvailableOffset(LogId log, long offset) {
-    long committedOffset = logs.getCommittedOffset(log);
-    if (committedOffset <= offset) {
-      return logs.isRecovering(log) ? FeedMessages.UNAVAILABLE : committedOffset;
-    }
-    if (logs.readCommitted(log, offset) == null) {
-      return FeedMessages.UNAVAILABLE;
-    }
-    return logs.isRecovering(log) ? committedOffset + 1 : committedOffset;
   }
 
   private void onTick() {
-    if (++tick - passTick < periodMillis / TICK_MILLIS) {
-      return;
+    probes.checkWatches(loop.getMonotonicNanos());
+    tick++;
+    if (releases.tryAcquirePass(tick, intervals, false)) {
+      requestPass(PassKind.EARLY);
+    } else if (tick - periodTick >= intervals.deferredTicks()) {
+      requestPass(PassKind.PERIODIC);
+    } else if (tick - passTick >= intervals.promptTicks()) {
+      requestPass(PassKind.PROMPT);
     }
+  }
+
+  private int getPeriodMillis() {
+    return TICK_MILLIS * intervals.deferredTicks();
+  }
+
+  private void requestPass(PassKind kind) {
+    passKind = isPassDue && passKind.compareTo(kind) > 0 ? passKind : kind;
     passTick = tick;
+    periodTick = kind == PassKind.PROMPT ? periodTick : tick;
+    passCount++;
     long nowNanos = loop.getMonotonicNanos();
     hasStreamChanges |= sessions.values().removeIf(session -> session.isExpired(nowNanos));
     if (isPassRunning) {
@@ -149,8 +162,9 @@ public final class FeedServer {
     List<ServedStream> streams = new ArrayList<>();
     sessions.values().forEach(session -> streams.addAll(session.getStreams()));
     scheduler.setStreams(streams);
+    releases.setStreams(streams);
     int readerCount = (int) sessions.values().stream().filter(ReaderSession::hasStreams).count();
-    periodMillis = TICK_MILLIS * Math.max(1, readerCount / READERS_PER_TICK);
+    intervals = FrameIntervals.of(readerCount, peersPerTick);
     hasStreamChanges = false;
   }
 
@@ -186,7 +200,7 @@ public final class FeedServer {
       }
       ReaderSession session = unflushedSessions.remove();
       long queuedBytes = session.getQueuedBytes();
-      if (session.flush(tick, periodMillis)) {
+      if (session.flush(tick, getPeriodMillis(), passKind)) {
         frameCount++;
         byteCount += queuedBytes;
       }
@@ -238,13 +252,16 @@ public final class FeedServer {
       if (hasStreamChanges) {
         updateStreams();
       }
-      scheduler.beginPeriod(tick * TICK_MILLIS);
+      if (passKind != PassKind.PROMPT) {
+        releases.recordPass();
+      }
+      scheduler.beginPeriod(tick * TICK_MILLIS, passKind);
     }
     SharedRead read = scheduler.selectRead();
     isPassRunning = pipeline != null && read != null;
-    if ((flushTick != passTick && !scheduler.hasCurrentReads())
+    if ((flushedPassCount != passCount && !scheduler.hasCurrentReads())
         || (!isPassRunning && hasUnflushedChunks)) {
-      flushTick = passTick;
+      flushedPassCount = passCount;
       requestFlush();
     }
     if (pipeline != null && read != null) {

@@ -49,9 +49,9 @@ final class ReadScheduler {
     laggingGroups.clear();
   }
 
-  /** Makes the entries that have been committed until now due. */
-  void beginPeriod(long nowMillis) {
-    groups.forEach(group -> group.beginPeriod(logs, nowMillis));
+  /** Makes the entries that have been committed until now due, in the groups of {@code kind}. */
+  void beginPeriod(long nowMillis, PassKind kind) {
+    groups.forEach(group -> group.beginPeriod(logs, nowMillis, kind));
     hasCurrentReads = true;
     onDemandChanged();
   }

@@ -12,6 +12,7 @@ import io.sealflow.protocol.feed.FeedMessages.StreamStatus;
 import io.sealflow.protocol.feed.FeedView;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.TimelineId;
+import io.sealflow.protocol.topology.Topology;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.Principal;
 import java.time.Duration;
@@ -30,23 +31,22 @@ final class ReaderSession {
   /** More queued data than this fills a frame by itself. */
   private static final int MAX_QUEUED_BYTES = 256 << 10;
 
-  /** A reader with more servers gets frames less often from each, which bounds its message rate. */
-  private static final int SERVERS_PER_TICK = 24;
-
   private final Peer reader;
   private final Supplier<TimelineId> timelineSupplier;
+  private final int peersPerTick;
   private final List<Message> queuedData = new ArrayList<>();
+  private final TickBudget frameBudget = new TickBudget();
   private Map<Long, ServedStream> streams = new LinkedHashMap<>();
   private @Nullable Poll unansweredPoll;
   private long lastPollNanos;
   private long queuedBytes;
-  private long nextFlushTick;
   private int serverCount;
   private boolean isBusy;
   private boolean isWorking;
   private int announcedPeriodMillis;
 
-  ReaderSession(Peer reader, Supplier<TimelineId> timelineSupplier) {
+  ReaderSession(Peer reader, Supplier<TimelineId> timelineSupplier, int peersPerTick) {
+    this.peersPerTick = peersPerTick;
     this.reader = reader;
     this.timelineSupplier = timelineSupplier;
   }
@@ -93,7 +93,9 @@ final class ReaderSession {
     unansweredPoll = poll;
     for (OpenStream open : poll.opens()) {
       if (pipeline != null && isPermitted(open, pipeline)) {
-        streams.putIfAbsent(open.streamId(), new ServedStream(this, open, findProgress(open)));
+        streams.putIfAbsent(
+            open.streamId(),
+            new ServedStream(this, open, findProgress(open), isDeferred(open.view(), pipeline)));
       }
     }
     Map<Long, ServedStream> listedStreams = new LinkedHashMap<>();
@@ -133,12 +135,22 @@ final class ReaderSession {
     }
   }
 
-  /** Sends the queued chunks and the answer to the last poll; returns whether it sent a frame. */
-  boolean flush(long tick, int periodMillis) {
-    if (tick < nextFlushTick || (queuedData.isEmpty() && unansweredPoll == null)) {
+  /**
+   * Sends the queued chunks and the answer to the last poll; returns whether it sent a frame. In a
+   * prompt pass, an answer gets no frame of its own.
+   */
+  boolean flush(long tick, int periodMillis, PassKind kind) {
+    if (queuedData.isEmpty() && (unansweredPoll == null || kind == PassKind.PROMPT)) {
       return false;
     }
-    nextFlushTick = tick + serverCount / SERVERS_PER_TICK;
+    FrameIntervals intervals = FrameIntervals.of(serverCount, peersPerTick);
+    boolean isDeferred = streams.values().stream().allMatch(ServedStream::isDeferred);
+    int intervalTicks = isDeferred ? intervals.deferredTicks() : intervals.promptTicks();
+    if (intervalTicks > 1
+        && kind != PassKind.EARLY
+        && !frameBudget.tryAcquire(tick, intervalTicks)) {
+      return false;
+    }
     sendQueuedData();
     answerPoll(periodMillis);
     return true;
@@ -171,6 +183,16 @@ final class ReaderSession {
   /** Forgets the streams of feeds that {@code pipeline} lacks, which belong to another version. */
   void closeForeignStreams(CompiledPipeline pipeline) {
     streams.values().removeIf(stream -> !canEvaluate(stream.getView(), pipeline));
+  }
+
+  private static boolean isDeferred(FeedView view, CompiledPipeline pipeline) {
+    Topology topology = pipeline.getTopology();
+    return view instanceof FeedView.Rows rows
+        && topology
+            .stages()
+            .get(topology.feeds().get(rows.feed()).stage())
+            .mode()
+            .emitsOnlyAtSteps();
   }
 
   private static boolean canEvaluate(FeedView view, CompiledPipeline pipeline) {

@@ -36,6 +36,7 @@ final class ServedStream {
   private @Nullable TimelineId timeline;
   private final long id;
   private final FeedView view;
+  private final boolean isDeferred;
   private final Queue<Long> unconsumedSizes = new ArrayDeque<>();
   private final Positions positions;
   private final StreamProgress progress;
@@ -46,7 +47,9 @@ final class ServedStream {
   private long sentEntryCount;
   private long unconsumedBytes;
 
-  ServedStream(ReaderSession session, OpenStream open, StreamProgress progress) {
+  ServedStream(
+      ReaderSession session, OpenStream open, StreamProgress progress, boolean isDeferred) {
+    this.isDeferred = isDeferred;
     this.session = session;
     this.progress = progress;
     id = open.streamId();
@@ -58,6 +61,11 @@ final class ServedStream {
 
   FeedView getView() {
     return view;
+  }
+
+  /** Returns whether the stream's rows cause no output before a seal step closes them. */
+  boolean isDeferred() {
+    return isDeferred;
   }
 
   Positions getPositions() {

@@ -33,6 +33,7 @@ final class StreamGroup {
   private final List<LogId> logIds;
   private final List<StreamCursor> cursors;
   private final boolean isEvaluated;
+  private final boolean isDeferred;
   private final long[] endOffsets;
   private long periodStartMillis;
   private long nextPeriodMillis;
@@ -48,6 +49,7 @@ final class StreamGroup {
     logIds = Arrays.stream(logIndexes).mapToObj(logGroup::getLog).toList();
     cursors = streams.stream().map(stream -> new StreamCursor(stream, logIndexes)).toList();
     isEvaluated = streams.getFirst().getView() instanceof FeedView.Rows;
+    isDeferred = streams.stream().allMatch(ServedStream::isDeferred);
     endOffsets = new long[logIndexes.length];
   }
 
@@ -84,8 +86,9 @@ final class StreamGroup {
    * Adds the newly committed entries to the backlog of every stream. A group with many streams
    * skips some calls, so that it gets fewer and larger chunks.
    */
-  void beginPeriod(CommittedLogs logs, long nowMillis) {
-    if (nowMillis < nextPeriodMillis) {
+  void beginPeriod(CommittedLogs logs, long nowMillis, PassKind kind) {
+    if ((kind == PassKind.PROMPT && isDeferred)
+        || (kind != PassKind.EARLY && nowMillis < nextPeriodMillis)) {
       return;
     }
     Arrays.setAll(endOffsets, slot -> logs.getCommittedOffset(logIds.get(slot)));

@@ -17,9 +17,9 @@ import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.feed.FeedView;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
-import io.sealflow.protocol.id.TimelineId;
 import io.sealflow.protocol.log.CommittedLogs;
 import io.sealflow.protocol.log.LogEntry;
+import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.topology.Feed;
 import io.sealflow.protocol.topology.Sink;
 import io.sealflow.protocol.topology.Stage;
@@ -87,7 +87,8 @@ abstract class FeedFixture {
                       node.metrics()),
                   logs,
                   () -> pipeline,
-                  () -> TimelineId.NONE));
+                  new ClusterMetadata(),
+                  FeedServer.DEFAULT_PEERS_PER_TICK));
     }
     return addReader(readerRole);
   }

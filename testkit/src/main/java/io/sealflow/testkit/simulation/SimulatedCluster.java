@@ -11,6 +11,7 @@ import io.sealflow.simulator.SimulatedClient;
 import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.SimulatedProcess;
 import io.sealflow.simulator.Simulation;
+import io.sealflow.storage.feed.FeedServer;
 import io.sealflow.storage.journal.FileJournal;
 import io.sealflow.storage.journal.JournalSettings;
 import io.sealflow.worker.WorkerSettings;
@@ -77,6 +78,8 @@ final class SimulatedCluster {
             ? JournalSettings.SMALL.withBudgetBytes(
                 random.nextInt(5, 10) * (long) JournalSettings.SMALL.fileBytes())
             : JournalSettings.SMALL;
+    // One seed in three has the long periods and the early passes of a wide cluster.
+    int peersPerTick = simulation.getSeed() % 3 == 0 ? 1 : FeedServer.DEFAULT_PEERS_PER_TICK;
     LOGGER.debug("Nodes {} with {} and {}", specs, workerSettings, journalSettings);
     consensus.setConnectivity(
         nodeId ->
@@ -94,7 +97,8 @@ final class SimulatedCluster {
                         compiler,
                         context.loop(),
                         journalSettings,
-                        workerSettings));
+                        workerSettings,
+                        peersPerTick));
             assembly.getMetadata().addListener(onMetadataChange);
             assemblies.put(spec.id(), assembly);
           });

@@ -13,6 +13,10 @@ public final class InputTracker {
   private long[] offsets;
   private long[] completedSteps;
 
+  // A step is examined after each chunk, and has an offset for every producer.
+  private long cachedStep;
+  private long[] cachedStepOffsets = {};
+
   public InputTracker(GroupPosition start) {
     group = start.group();
     offsets = start.offsets().clone();
@@ -53,12 +57,18 @@ public final class InputTracker {
   }
 
   public boolean coversStep(SealStep step, Topology topology) {
-    return topology.coversStep(new GroupPosition(group, offsets, completedSteps), step);
+    return isSource()
+        ? hasReached(getStepOffsets(step))
+        : topology.coversStep(new GroupPosition(group, offsets, completedSteps), step);
   }
 
-  /** Returns the offsets that {@code step} names in this source. */
+  /** Returns the offsets that {@code step} names in this source; they must not be modified. */
   long[] getStepOffsets(SealStep step) {
-    return step.getOffsets(group.index());
+    if (step.number() != cachedStep) {
+      cachedStep = step.number();
+      cachedStepOffsets = step.getOffsets(group.index());
+    }
+    return cachedStepOffsets;
   }
 
   boolean hasReached(long[] endOffsets) {
