@@ -50,6 +50,8 @@ public final class ClientAdapter {
       String source,
       String producer,
       boolean removable,
+      ProducerOptions.AutoSeal autoSeal,
+      long latenessMillis,
       int keyCount,
       long firstSequence,
       List<List<Object>> rows,
@@ -118,7 +120,10 @@ public final class ClientAdapter {
       case "open" -> openProducer(request);
       case "send" -> sendRows(producer, request);
       case "seal" -> discardResult(sendSeal(producer, request));
+      case "flush" -> discardResult(producer.flush());
+      case "ping" -> CompletableFuture.completedFuture(Map.of());
       case "abort" -> discardResult(CompletableFuture.runAsync(producer::abort, Runnable::run));
+      case "close_producer" -> discardResult(CompletableFuture.runAsync(producer::close));
       case "remove" ->
           discardResult(client.getAdminClient().removeProducer(request.source, request.producer));
       case "subscribe" -> openConsumer(request);
@@ -135,6 +140,9 @@ public final class ClientAdapter {
 
   private CompletableFuture<Map<String, ?>> openProducer(Request request) {
     ProducerOptions options = ProducerOptions.of(request.source, request.producer);
+    if (request.autoSeal != null) {
+      options = options.withAutoSeal(request.autoSeal, Duration.ofMillis(request.latenessMillis));
+    }
     return client
         .openProducer(request.removable ? options : options.withoutSessionTimeout())
         .thenApply(

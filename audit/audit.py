@@ -106,6 +106,8 @@ def record_given_cluster(arguments: argparse.Namespace) -> bool:
     prepare_output(arguments)
 
     def run_scenario(recording: Recording) -> None:
+        if arguments.replace:
+            recording.start_replacements()
         time.sleep(arguments.duration)
         recording.finish_load()
         recording.reread_sinks("reread")
@@ -128,7 +130,6 @@ def parse_arguments() -> argparse.Namespace:
     run.set_defaults(run_command=run_local_audit)
     run.add_argument("--cycles", type=int, default=1, help="repetitions of the fault schedule; default: 1")
     run.add_argument("--faults", choices=SCHEDULES, default="single", help="the fault schedule; default: single")
-    run.add_argument("--replace", action="store_true", help="change the shard count repeatedly during the faults")
     run.add_argument("--upgrade-from", type=Path, help="start on the release in this directory, then upgrade to --home")
     run.add_argument("--upgrade-after", choices=("crash", "stop"), default="crash", help="default: crash")
     record = commands.add_parser("record", help="load an empty cluster whose faults you inject, and check")
@@ -137,6 +138,7 @@ def parse_arguments() -> argparse.Namespace:
     record.add_argument("--gateway", help="the URL of a gateway, for one producer and one reader")
     record.add_argument("--duration", type=float, default=120, help="seconds of load; default: 120")
     for command in (run, record):
+        command.add_argument("--replace", action="store_true", help="change the shard count repeatedly")
         command.add_argument("--seed", type=int, default=secrets.randbelow(10**9), help="default: random")
         command.add_argument("--rate", type=int, default=4000, help="events per second; default: 4000")
         command.add_argument("--shards", type=int, default=2, help="shards of each keyed stage; default: 2")

@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from cluster import MINIMAL_NODE_COUNTS, Cluster, Layout
+from cluster import MINIMAL_NODE_COUNTS, Cluster, Layout, wait_until
 from directed import Deployment, Suite, describe_differences, run_suites
 
 CREDENTIALS = {
@@ -122,6 +122,30 @@ def check_effects(deployment: Deployment, saved_ids: list[int]) -> Iterator[str]
         yield "a refused operation has changed the source posts"
 
 
+def check_revocation(deployment: Deployment) -> Iterator[str]:
+    """Revokes a credential of check_roles. The gateway still refuses it after a restart without controllers."""
+    cluster = deployment.cluster
+    directory = cluster.file.parent / "credentials"
+    deployment.run_command("credentials", "--role", "consumer", "--output", directory / "kept.pem").check_returncode()
+    deployment.run_command("credentials", "revoke", directory / "consumer.pem").check_returncode()
+
+    def get_statuses() -> list[int]:
+        gateways = map(deployment.connect_gateway, ("consumer.pem", "kept.pem"))
+        return [gateway.send_until_answered("GET", "/metrics")[1].status for gateway in gateways]
+
+    if not wait_until(lambda: get_statuses() == [403, 200], SOCKET_TIMEOUT_SECONDS):
+        yield f"a revoked and a valid credential got the statuses {get_statuses()}"
+    result = deployment.run_command("consume", "lines", "--credential", directory / "consumer.pem")
+    if result.stdout or "revoked" not in result.stderr:
+        yield f"consume with a revoked credential returned {result}"
+    cluster.kill_nodes(cluster.nodes)
+    cluster.start_nodes(cluster.get_nodes("gateway"))
+    if (statuses := get_statuses()) != [403, 200]:
+        yield f"after a restart, a revoked and a valid credential got the statuses {statuses}"
+
+
 if __name__ == "__main__":
     layout = Layout({**MINIMAL_NODE_COUNTS, "gateway": 1})
-    run_suites(__doc__, [Suite("roles", "interfaces.yaml", layout, [check_authentication, check_roles])])
+    run_suites(
+        __doc__, [Suite("roles", "interfaces.yaml", layout, [check_authentication, check_roles, check_revocation])]
+    )

@@ -32,6 +32,7 @@ SPILLED_EVENT_COUNT = 150_000
 EVENT_COUNT = 15_000
 MAX_PAYLOAD_LENGTH = 1_048_000
 LARGE_EVENT_COUNT = 80
+LARGE_EVENT_FAULT_COUNT = 3
 CORRUPT_ENTRY_COUNT = 5
 # An entry is smaller than the 4 MiB that a writer may leave unacknowledged.
 MAX_ENTRY_ROW_COUNT = 4 * 2**20 // PAYLOAD_LENGTH
@@ -125,11 +126,24 @@ def check_spilling(deployment: Deployment) -> Iterator[str]:
 
 
 def check_large_events(deployment: Deployment) -> Iterator[str]:
-    """Releases a window of events of the largest size, which together exceed a frame."""
+    """Releases a window of events of the largest size, which together exceed a frame, while disks are erased."""
     payloads = [deployment.random.randbytes(MAX_PAYLOAD_LENGTH // 2).hex() for _ in range(LARGE_EVENT_COUNT)]
     file = deployment.directory / "events.csv"
     file.write_text("id,time,payload\n" + "".join(f"{index},0,{text}\n" for index, text in enumerate(payloads)))
-    deployment.run_command("produce", "events", file, "--producer", "a", "--seal-all").check_returncode()
+    command = deployment.create_command("produce", "events", file, "--producer", "a", "--seal-all")
+    producer = deployment.start_process("produce", command)
+    cluster = deployment.cluster
+    ingest_nodes = cluster.get_nodes("ingest")
+    wait_until(lambda: cluster.sum_metric(ingest_nodes, "sealflow_ingest_entries_total") > 20, PROGRESS_TIMEOUT_SECONDS)
+    for _ in range(LARGE_EVENT_FAULT_COUNT):
+        nodes = [deployment.random.choice(cluster.get_nodes(role)) for role in ("ingest", "worker", "sequencer")]
+        cluster.kill_nodes(nodes)
+        for node in nodes:
+            shutil.rmtree(cluster.get_data_directory(node))
+        cluster.start_nodes(nodes)
+        cluster.wait_until_recovered()
+    if status := producer.wait(PROGRESS_TIMEOUT_SECONDS):
+        yield f"produce exited with {status}"
     file.unlink()
     for sink in ("events", "sorted", "numbered"):
         rows = BulkConsumer(deployment, sink).read_until(LARGE_EVENT_COUNT)

@@ -56,6 +56,6 @@ def print_report(violations: list[Violation], counts: Counter[str]) -> None:
 
 
 def print_verdict(name: str, messages: list[str]) -> None:
-    print(f"{name:<24}{f'VIOLATED ({len(messages)})' if messages else 'holds'}", flush=True)
+    print(f"{name:<25} {f'VIOLATED ({len(messages)})' if messages else 'holds'}", flush=True)
     for message in messages[:MAX_PRINTED_VIOLATIONS]:
         print(f"    {message[:1500]}", flush=True)

@@ -139,6 +139,10 @@ class Cluster:
         self.kill_nodes(nodes)
         self.start_nodes(nodes)
 
+    def restart_all_nodes(self) -> None:
+        self.restart_nodes(self.nodes)
+        self.wait_until_recovered()
+
     def drain_node(self, node: Node, *options: str) -> None:
         self._product.run_command("cluster", "drain", node.name, "--cluster", self.file, *options)
 

@@ -25,19 +25,19 @@ from product import AUDIT_DIRECTORY, Product
 COMMAND_TIMEOUT_SECONDS = 180
 
 
-class Deployment:
-    """A running cluster with a pipeline, and its clients. Closing `resources` ends every process."""
+class Clients:
+    """The clients and commands of a running cluster. Closing `resources` ends every process."""
 
-    def __init__(self, product: Product, cluster: Cluster, directory: Path, seed: int, resources: ExitStack) -> None:
+    def __init__(self, product: Product, cluster_file: Path, directory: Path, seed: int, resources: ExitStack) -> None:
         self.product = product
-        self.cluster = cluster
+        self.cluster_file = cluster_file
         self.directory = directory
         self.random = random.Random(seed)
         self.resources = resources
 
     @cached_property
     def client(self) -> Adapter:
-        return self.start_adapter("ClientAdapter", str(self.cluster.file))
+        return self.start_adapter("ClientAdapter", str(self.cluster_file))
 
     def start_adapter(self, class_name: str, argument: str) -> Adapter:
         command = self.product.compile_adapter(self.directory / "classes", class_name)
@@ -45,12 +45,8 @@ class Deployment:
         self.resources.callback(adapter.stop_process)
         return adapter
 
-    def connect_gateway(self, credential: str = "admin.pem") -> Gateway:
-        url = self.cluster.get_url(self.cluster.get_nodes("gateway")[0])
-        return Gateway(url, self.cluster.file.parent / "credentials", credential)
-
     def create_command(self, *arguments: str | Path) -> list[str | Path]:
-        return [self.product.launcher, *arguments, "--cluster", self.cluster.file]
+        return [self.product.launcher, *arguments, "--cluster", self.cluster_file]
 
     def run_command(self, *arguments: str | Path) -> "subprocess.CompletedProcess[str]":
         command = self.create_command(*arguments)
@@ -68,6 +64,18 @@ class Deployment:
         result = self.run_command("consume", sink)
         result.check_returncode()
         return [json.loads(line) for line in result.stdout.splitlines()]
+
+
+class Deployment(Clients):
+    """The clients of a cluster whose nodes are child processes of the audit."""
+
+    def __init__(self, product: Product, cluster: Cluster, directory: Path, seed: int, resources: ExitStack) -> None:
+        super().__init__(product, cluster.file, directory, seed, resources)
+        self.cluster = cluster
+
+    def connect_gateway(self, credential: str = "admin.pem") -> Gateway:
+        url = self.cluster.get_url(self.cluster.get_nodes("gateway")[0])
+        return Gateway(url, self.cluster.file.parent / "credentials", credential)
 
 
 @dataclass(frozen=True)
@@ -98,7 +106,7 @@ def run_suite(suite: Suite, product: Product, directory: Path, seed: int) -> boo
             messages: list[str] = []
             try:
                 messages += check(deployment)
-            except (TimeoutError, ChildProcessError) as error:
+            except (TimeoutError, ChildProcessError, RuntimeError) as error:
                 messages.append(repr(error))
             print_verdict(check.__name__, messages)
             is_passed &= not messages

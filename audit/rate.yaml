@@ -1,4 +1,4 @@
-# Small sinks of each coordinated placement, which check_rate.py can recompute for millions of events.
+# Small sinks of each placement, which rate_expected.py can recompute for millions of events.
 pipeline: rate
 sources:
   events:
@@ -30,4 +30,45 @@ components:
       id_sum: sum(id)
       number_sum: sum(sequence_number)
       number_checksum: sum(sequence_number * sequence_number % 1000003)
-sinks: [totals, holds, numbered_seconds]
+  sampled: {type: filter, input: events, where: id % 101 = 0}
+  # One sliding aggregate for each way to compute a window (docs/windows.md).
+  sliding_totals:
+    type: aggregate
+    input: events
+    by: [key]
+    sliding: {time: time, size: 5s, every: 1s}
+    compute: {total: sum(amount), event_count: count(*)}
+  sliding_extremes:
+    type: aggregate
+    input: sampled
+    by: [key]
+    sliding: {time: time, size: 6s, every: 2s}
+    compute: {least_amount: min(amount), greatest_amount: max(amount)}
+  sliding_distinct:
+    type: aggregate
+    input: sampled
+    by: [key]
+    sliding: {time: time, size: 4s, every: 2s}
+    compute: {amount_count: count(distinct amount)}
+  charges: {type: filter, input: sampled, where: amount > 0}
+  refunds: {type: filter, input: sampled, where: amount <= 0}
+  pairs: {type: join, inputs: &inputs {left: charges, right: refunds}, on: [key], interval: {time: time, from: -20ms, to: 30ms}}
+  left_pairs: {type: join, kind: left, inputs: *inputs, on: [key], interval: {time: time, from: 1490ms, to: 1500ms}}
+  unmatched: {type: join, kind: anti, inputs: *inputs, on: [key], interval: {time: time, from: -2s, to: 0s}}
+  # Replacements change the constants of the next two components, and drop and add the third.
+  large_totals:
+    type: aggregate
+    input: events
+    by: [key, second]
+    compute: {total: sum(amount)}
+    having: total >= 20000
+  sampled_holds:
+    type: threshold
+    input: sampled
+    by: [key, second]
+    order_by: [id]
+    when: sum(amount) >= 500
+    select: {crossing_id: id, total: sum(amount)}
+  optional_totals: {type: aggregate, input: events, by: [key, second], compute: {total: sum(amount)}}
+sinks: [optional_totals, totals, holds, numbered_seconds, sampled, sliding_totals, sliding_extremes, sliding_distinct,
+  pairs, left_pairs, unmatched, large_totals, sampled_holds]

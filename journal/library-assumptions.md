@@ -54,3 +54,26 @@ produced: the tests observe fsync calls through the flight recorder's `jdk.FileF
 | A write-back error is promised only to descriptors that were open at the time (`fsync(2)`). Checkpoints write each block of a state file, and sync state and spill files, through a new descriptor | Those files have checksums that are verified on load and download, and truncation needs checkpoints on two replicas |
 | Ratis replaces the snapshot directory by two renames (`SnapshotManager.rename`). A kill between them leaves a session without a snapshot | That counts as one empty disk, which the restart rule tolerates |
 | Not checked: removing `SslHandler` from a live pipeline, and a topic that is recreated while an import runs | The first is exercised by every loopback connection |
+
+## The second reading
+
+A model that wrote none of the code read what had changed since 0.1.0 in the Ratis, transport, Kafka and file code. Its sources
+were the source jars of `ratis-server` 3.3.1 and `kafka-clients` 4.4.0. It found no mismatch that changes a result.
+
+| Assumption | Source |
+|---|---|
+| With two voters, or a change from or to two, every commit needs both. The leader's own index counts only once it is synced | `LeaderStateImpl.getMajorityMin` takes `sorted[(length - 1) / 2]` of both configurations, with `getFlushIndex` |
+| Neither of two voters can elect itself | `RaftConfigurationImpl.isSingleMode` holds only for one voter, and for a change from one to two. That is a founder, whose group has no command yet |
+| Replacing `divisionProperties` changes the election timeout, the heartbeats and the leader's check of its majority | `RaftServerImpl.getRandomElectionTimeout` and `getMaxTimeoutMs` read it at each call, the minimum before the maximum. Only `LeaderLease`, which is off, and the first election keep the configured values |
+| A value of `max.message.bytes` less 96 fits a batch | The batch header has 61 bytes, `DefaultRecord.MAX_RECORD_OVERHEAD` is 21, and the lengths of key, value and headers take at most 7 |
+| A batch of several records above the topic's limit is split until it fits, although `batch.size` is 256 KiB | `Sender.completeBatch`; `RecordAccumulator.splitAndReenqueue` halves a batch that was split before |
+| `nextOffsets` has only the partitions that advanced | `ConsumerRecords` |
+| A producer's `close` with a timeout aborts an open transaction | `KafkaProducer.close` |
+| A downloaded checkpoint is installed atomically | Its files and their names are synced before `manifest.staged`, the renames are repeated after a crash, and the directory is synced before the manifest replaces the old one |
+| The upgraded `identity`, `revocations` and credentials survive a power loss | All go through `DurableFiles.moveFile`, which syncs the file, renames it and syncs the directory |
+
+| Difference | Why it is left |
+|---|---|
+| A follower forgets its configurations from the first index of every append that it accepts (`ServerState.updateConfiguration`), also of a late duplicate that truncates nothing. `findPartner` could then see two voters after a third was admitted | One thread serves the requests in the order of one connection, so it takes two connections at once. The follower must then miss every later append, and the other voter must lose its disk |
+| `RemotePeer.isRefused` matches the text "Connection refused", which is the C library's and may be translated | A dead controller is then removed after 10 s instead of at once |
+| `identity` and `revocations` have no checksum | A damaged `identity` stops the node. `revocations` is merged with the metadata's, so damage that still decodes loses nothing once the node has joined |
