@@ -35,6 +35,9 @@ final class UnclosedMarkTracker {
   private boolean isFiltering;
   private boolean isClosed;
 
+  /** While set, {@link #filtered} holds pages that the window's marks lack. */
+  private boolean isDownloading;
+
   UnclosedMarkTracker(LogWriters writers, LogId log, WriteWindow window) {
     this.writers = writers;
     this.log = log;
@@ -46,6 +49,7 @@ final class UnclosedMarkTracker {
   /** Adds the closed region as of {@code minStep} to the window's marks, page by page. */
   void downloadClosedRegion(
       long minStep, @Nullable SealKey first, Runnable onComplete, Consumer<String> onFailure) {
+    isDownloading = true;
     writers.controller.call(
         new FetchClosedRegion(log, minStep, first),
         CALL_TIMEOUT,
@@ -58,6 +62,7 @@ final class UnclosedMarkTracker {
             downloadClosedRegion(minStep, page.next(), onComplete, onFailure);
           } else {
             window.addMarks(filtered);
+            isDownloading = false;
             onComplete.run();
           }
         },
@@ -86,7 +91,7 @@ final class UnclosedMarkTracker {
   void handleTick() {
     long nowNanos = writers.loop.getMonotonicNanos();
     long threshold = Math.min(MAX_UNCLOSED_BYTES, PAGE_BYTES + 2 * remainder.getEncodedBytes());
-    if (unclosedBytes < threshold || isFiltering || nowNanos < nextFilterNanos) {
+    if (unclosedBytes < threshold || isFiltering || isDownloading || nowNanos < nextFilterNanos) {
       return;
     }
     nextFilterNanos = nowNanos + FILTER_INTERVAL_NANOS;
