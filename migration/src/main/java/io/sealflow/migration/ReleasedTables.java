@@ -136,9 +136,7 @@ final class ReleasedTables {
                     : allocateField(field, sharer.layout()));
           }
         }
-        restorers.add(
-            sharer.createRestorer(
-                new NamedTable.Description(keyNames, fields), NamedTable.KeyFilter.ALL));
+        restorers.add(sharer.createRestorer(new NamedTable.Description(keyNames, fields, null)));
       }
       keyFields.addAll(table.getFields());
       Arrays.stream(table.getWindowColumns())

@@ -12,6 +12,7 @@ import io.sealflow.operators.row.Rows;
 import io.sealflow.operators.state.NamedTable;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.engine.SlicedIo;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -27,7 +28,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Prints the thread CPU nanoseconds per input row of each component that Pivara's full-rate stream
@@ -126,11 +126,9 @@ public final class OperatorBenchmark {
     DataOutputStream snapshot = new DataOutputStream(OutputStream.nullOutputStream());
     long start = THREADS.getCurrentThreadCpuTime();
     for (NamedTable table : operator.getTables()) {
-      for (byte[] block :
-          Stream.generate(table.encodeBlocks()).takeWhile(Objects::nonNull).toList()) {
-        snapshot.write(block);
-      }
+      ((SlicedIo) table.startSnapshot(snapshot::write)::writeNextBlock).complete();
     }
+
     long middle = THREADS.getCurrentThreadCpuTime();
     operator.beginClose(PartitionSelector.ALL, false);
     while (!operator.continueClose()) {

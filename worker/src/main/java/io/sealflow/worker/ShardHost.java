@@ -43,6 +43,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   private final CheckpointStore store;
   private final Function<ShardId, FinalCheckpoint> finalCheckpoints;
   private final ShardScheduler.Task task;
+  private final ShardScheduler.Task checkpointTask;
   private final StateTransfer transfer;
   private final ShardReport report;
   private final PoisonRecords poisonRecords;
@@ -67,6 +68,8 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     context = contextFactory.apply(this);
     program = new ShardProgram(context.getFingerprint(), pipeline, null);
     task = resources.scheduler().createTask(() -> callGuarded(this::runTurn));
+    checkpointTask = resources.scheduler().createTask(() -> callGuarded(this::continueCheckpoint));
+    checkpointTask.setBackground(true);
     poisonRecords = new PoisonRecords(context, store, resources.settings().callbackTimeout());
     report = new ShardReport(context, store, task, this::getState);
     transfer = new StateTransfer(context, store, resources.scheduler(), report, this);
@@ -206,8 +209,19 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     ShardReplica replica = running.replica();
     boolean hasWorked =
         (replica.isAtBoundary() && running.checkpointer().onBoundary()) || replica.processInput();
+    if (running.checkpointer().isWritingConcurrently()) {
+      checkpointTask.schedule();
+    }
     report.onTurn(running, hasWorked);
     return hasWorked;
+  }
+
+  private boolean continueCheckpoint() {
+    if (!(state instanceof Running running) || !running.checkpointer().isWritingConcurrently()) {
+      return false;
+    }
+    report.onTurn(running, true);
+    return running.checkpointer().continueSnapshot();
   }
 
   private void startReplica() {

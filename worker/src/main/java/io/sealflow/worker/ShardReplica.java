@@ -8,6 +8,7 @@ import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.Handover;
 import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.engine.SlicedIo;
+import io.sealflow.protocol.engine.SnapshotWriter;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.id.LogId;
@@ -250,7 +251,7 @@ final class ShardReplica implements BarrierParticipant.Target {
   }
 
   @Override
-  public SlicedIo writeState(DataOutput output) throws IOException {
+  public SnapshotWriter writeState(DataOutput output) throws IOException {
     for (OutputLog log : outputs) {
       log.writeState(output);
     }

@@ -159,7 +159,12 @@ final class ShardReport {
     values.put("suspended", replica != null && replica.hasInputLimit() ? 1 : 0);
     values.put("mismatch", replica != null && replica.hasUnresolvedMismatch() ? 1 : 0);
     values.put("checkpoint_downloads_total", downloadCount);
-    values.put("checkpoint_pause_seconds", (double) getCheckpointNanos() / 1e9);
+    values.put("checkpoint_write_seconds", (double) getCheckpointNanos() / 1e9);
+    values.put(
+        "checkpoint_pause_seconds",
+        state instanceof Running running
+            ? (double) running.checkpointer().getPauseNanos() / 1e9
+            : 0);
     values.put("checkpoint_state_bytes", getStateBytes());
     values.put("partitions", replica == null ? 0 : replica.getPartitionCount());
     values.put("input_bytes_total", replica == null ? 0 : replica.getReceivedBytes());

@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.engine.Handover;
 import io.sealflow.protocol.engine.SlicedIo;
+import io.sealflow.protocol.engine.SnapshotWriter;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.env.DiskFile;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.seal.SealStep;
+import java.io.ByteArrayOutputStream;
 import java.io.DataInput;
 import java.io.DataOutput;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -101,10 +104,24 @@ final class FakeEngine implements StageEngine {
   }
 
   @Override
-  public SlicedIo writeSnapshot(DataOutput output) {
+  public SnapshotWriter writeSnapshot(DataOutput output) {
     assertThat(isInStep).isFalse();
     assertThat(unflushed).isEmpty();
-    return deferAction(() -> writeFields(output));
+    ByteArrayOutputStream fields = new ByteArrayOutputStream();
+    SlicedIo slices =
+        deferAction(() -> writeFields(new DataOutputStream(fields)))
+            .andThen(() -> deferAction(() -> output.write(fields.toByteArray())));
+    return new SnapshotWriter() {
+      @Override
+      public boolean isBlocking() {
+        return fields.size() == 0;
+      }
+
+      @Override
+      public boolean proceed() throws IOException {
+        return slices.proceed();
+      }
+    };
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.sealflow.engine.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sealflow.api.Field;
 import io.sealflow.api.Schema;
 import io.sealflow.engine.batch.Batches;
@@ -9,7 +11,12 @@ import io.sealflow.engine.progress.ClosedRegion;
 import io.sealflow.engine.progress.Wait;
 import io.sealflow.engine.snapshot.Section;
 import io.sealflow.engine.snapshot.SnapshotFormat;
+import io.sealflow.engine.snapshot.StoredTable;
+import io.sealflow.operators.state.BlockRestorer;
+import io.sealflow.operators.state.FieldCopier;
 import io.sealflow.operators.state.NamedTable;
+import io.sealflow.operators.state.PartitionTable;
+import io.sealflow.operators.state.TableSnapshot;
 import io.sealflow.plan.Task;
 import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
@@ -18,8 +25,8 @@ import io.sealflow.protocol.engine.ShardRange;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.seal.SealMap;
-import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,7 +41,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Restores, of the sections of one snapshot, what belongs to the components and keys of one shard.
  */
-final class SectionRestorer implements SnapshotFormat.SectionReader {
+final class SectionRestorer implements SnapshotFormat.SnapshotReader {
+  /** Bounds the index that is reserved in vain if a window lay in only one of many old shards. */
+  private static final double MAX_SIZE_RATIO = 4;
+
   /**
    * Where a snapshot comes from.
    *
@@ -45,10 +55,10 @@ final class SectionRestorer implements SnapshotFormat.SectionReader {
   record Origin(
       ShardRange keys, Disk spillDirectory, boolean isOwnShard, Predicate<String> isRestored) {}
 
-  /** Takes the encoded blocks of a section. */
-  private interface BlockConsumer {
-    void accept(byte[] block) throws IOException;
-  }
+  /**
+   * Tasks that continue one stored task must not share its objects, so each decodes its own copy.
+   */
+  private record RestoreTarget(PartitionTable table, int copyNumber) {}
 
   /** Takes the batches of a section. Spilled ones may have rows that were released. */
   private interface RowTarget {
@@ -77,24 +87,50 @@ final class SectionRestorer implements SnapshotFormat.SectionReader {
   @Override
   public SlicedIo readSection(Section section, SnapshotFormat.Blocks blocks) {
     return switch (section) {
-      case Section.State state -> restoreState(state, blocks);
       case Section.WaitingRows rows -> restoreWaitingRows(rows, blocks);
       case Section.HeldRows rows -> restoreHeldRows(rows, blocks);
     };
   }
 
-  private SlicedIo restoreState(Section.State section, SnapshotFormat.Blocks blocks) {
-    List<BlockConsumer> targets = new ArrayList<>();
-    for (TaskRunner runner : findRunners(section.owner())) {
-      for (NamedTable table : runner.getTables()) {
-        if (table.name().equals(section.table())) {
-          NamedTable.KeyFilter filter =
-              partitions -> findOwnRows(runner, partitions, runner.getGateFields());
-          targets.add(table.createRestorer(section.description(), filter)::restoreBlock);
+  @Override
+  public TableSnapshot.BlockSink openTable(StoredTable stored) {
+    Map<RestoreTarget, List<FieldCopier>> copiers = new LinkedHashMap<>();
+    Map<PartitionTable, NamedTable.KeyFilter> filters = new HashMap<>();
+    for (StoredTable.Member member : stored.members()) {
+      Map<PartitionTable, Integer> copyCounts = new HashMap<>();
+      for (TaskRunner runner : findRunners(member.owner())) {
+        for (NamedTable named : runner.getTables()) {
+          if (named.name().equals(member.name())) {
+            int copyNumber = copyCounts.merge(named.table(), 1, Integer::sum);
+            copiers
+                .computeIfAbsent(
+                    new RestoreTarget(named.table(), copyNumber), _ -> new ArrayList<>())
+                .add(new FieldCopier(member.description(), named));
+            filters.put(named.table(), createKeyFilter(runner));
+          }
         }
       }
     }
-    return readBlocks(blocks, targets);
+
+    double sizeRatio =
+        Math.min(MAX_SIZE_RATIO, (double) origin.keys().shardCount() / keys.shardCount());
+    List<BlockRestorer> restorers = new ArrayList<>();
+    copiers.forEach(
+        (target, own) ->
+            restorers.add(
+                new BlockRestorer(own, requireNonNull(filters.get(target.table)), sizeRatio)));
+    return block -> {
+      for (BlockRestorer restorer : restorers) {
+        restorer.restoreBlock(block);
+      }
+    };
+  }
+
+  private NamedTable.KeyFilter createKeyFilter(TaskRunner runner) {
+    List<String> gateFields = runner.getGateFields();
+    return origin.isOwnShard() || keys.shardCount() == 1
+        ? NamedTable.KeyFilter.ALL
+        : partitions -> findOwnRows(runner, partitions, gateFields);
   }
 
   private SlicedIo restoreWaitingRows(Section.WaitingRows section, SnapshotFormat.Blocks blocks) {
@@ -292,14 +328,15 @@ final class SectionRestorer implements SnapshotFormat.SectionReader {
                     blocks, List.of(block -> consumer.accept(BatchCodec.decode(block), false))));
   }
 
-  private static SlicedIo readBlocks(SnapshotFormat.Blocks blocks, List<BlockConsumer> targets) {
+  private static SlicedIo readBlocks(
+      SnapshotFormat.Blocks blocks, List<TableSnapshot.BlockSink> targets) {
     return () -> {
       byte[] block = blocks.readBlock();
       if (block == null) {
         return true;
       }
-      for (BlockConsumer target : targets) {
-        target.accept(block);
+      for (TableSnapshot.BlockSink target : targets) {
+        target.writeBlock(block);
       }
       return false;
     };

@@ -15,6 +15,7 @@ import io.sealflow.protocol.engine.Handover;
 import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.engine.ShardRange;
 import io.sealflow.protocol.engine.SlicedIo;
+import io.sealflow.protocol.engine.SnapshotWriter;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.seal.SealStep;
@@ -252,7 +253,7 @@ public final class ShardEngine implements StageEngine {
   }
 
   @Override
-  public SlicedIo writeSnapshot(DataOutput output) throws IOException {
+  public SnapshotWriter writeSnapshot(DataOutput output) throws IOException {
     return snapshots.writeSnapshot(output);
   }
 

@@ -2,12 +2,14 @@ package io.sealflow.engine.shard;
 
 import io.sealflow.engine.snapshot.OlderSnapshots;
 import io.sealflow.engine.snapshot.Section;
+import io.sealflow.engine.snapshot.SnapshotEncoder;
 import io.sealflow.engine.snapshot.SnapshotFormat;
 import io.sealflow.operators.state.NamedTable;
 import io.sealflow.plan.StagePlan;
 import io.sealflow.protocol.engine.Handover;
 import io.sealflow.protocol.engine.ShardRange;
 import io.sealflow.protocol.engine.SlicedIo;
+import io.sealflow.protocol.engine.SnapshotWriter;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.seal.SealMap;
 import java.io.DataInput;
@@ -43,18 +45,14 @@ final class ShardSnapshots {
     this.spillDirectory = spillDirectory;
   }
 
-  SlicedIo writeSnapshot(DataOutput output) throws IOException {
-    List<Supplier<SnapshotFormat.Contents>> sections = new ArrayList<>();
+  SnapshotWriter writeSnapshot(DataOutput output) throws IOException {
+    List<SnapshotEncoder.OwnedTable> tables = new ArrayList<>();
     for (TaskRunner runner : runners) {
-      for (NamedTable table : runner.getTables()) {
-        Section.Owner owner = Section.Owner.of(runner.getTask());
-        sections.add(
-            () ->
-                new SnapshotFormat.Contents(
-                    new Section.State(owner, table.name(), table.describe()),
-                    table.encodeBlocks()));
-      }
+      Section.Owner owner = Section.Owner.of(runner.getTask());
+      runner.getTables().forEach(table -> tables.add(new SnapshotEncoder.OwnedTable(owner, table)));
     }
+    List<Supplier<SnapshotFormat.Contents>> sections = new ArrayList<>();
+
     for (BufferedInput input : inputs.getBufferedInputs()) {
       sections.add(input::getWaitingContents);
       sections.add(input::getAppliedContents);
@@ -64,7 +62,7 @@ final class ShardSnapshots {
         runner -> runner.getPostponedFolds().forEach(fold -> sections.add(fold::getContents)));
     runners.forEach(
         runner -> runner.getHeldOutputs().forEach(held -> sections.add(held::getContents)));
-    return SnapshotFormat.write(new SnapshotFormat.Header(keys, sources), sections, output);
+    return new SnapshotEncoder(new SnapshotFormat.Header(keys, sources), sections, tables, output);
   }
 
   SlicedIo readSnapshot(DataInput input, OlderSnapshots olderSnapshots) throws IOException {
@@ -77,7 +75,7 @@ final class ShardSnapshots {
           .andThen(this::finishRestore);
     }
     restoreSources(SnapshotFormat.readHeader(input).closedSources());
-    return SnapshotFormat.readSections(input, restorer).andThen(this::finishRestore);
+    return SnapshotFormat.readContents(input, restorer).andThen(this::finishRestore);
   }
 
   SlicedIo restoreSections(Handover handover) {
@@ -93,7 +91,7 @@ final class ShardSnapshots {
                       snapshot.spillDirectory(),
                       false,
                       handover.restoredComponents()::contains);
-              return SnapshotFormat.readSections(snapshot.input(), createRestorer(origin));
+              return SnapshotFormat.readContents(snapshot.input(), createRestorer(origin));
             })
         .andThen(this::finishRestore);
   }

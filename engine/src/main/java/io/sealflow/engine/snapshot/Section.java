@@ -2,12 +2,11 @@ package io.sealflow.engine.snapshot;
 
 import io.sealflow.engine.buffer.SpilledRun;
 import io.sealflow.operators.expression.RowOrder;
-import io.sealflow.operators.state.NamedTable;
 import io.sealflow.plan.Task;
 import java.util.List;
 
 /**
- * The description of one part of a snapshot. It names what its blocks hold, so that an engine of
+ * The description of rows in a snapshot. It names what its blocks hold, so that an engine of
  * another plan can restore them.
  */
 public sealed interface Section {
@@ -47,9 +46,6 @@ public sealed interface Section {
   record Spill(List<RowOrder.Key> order, List<SpilledRun> runs) {
     public static final Spill NONE = new Spill(List.of(), List.of());
   }
-
-  /** The partitions of one table, in the blocks of {@link NamedTable}. */
-  record State(Owner owner, String table, NamedTable.Description description) implements Section {}
 
   /**
    * Input that its readers have yet to process. Each block is a batch with {@code fields}, and then

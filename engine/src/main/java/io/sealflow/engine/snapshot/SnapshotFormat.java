@@ -1,6 +1,7 @@
 package io.sealflow.engine.snapshot;
 
 import io.sealflow.engine.batch.Batches;
+import io.sealflow.operators.state.TableSnapshot;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchCodec;
 import io.sealflow.protocol.engine.ShardRange;
@@ -8,33 +9,38 @@ import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.wire.RecordCodec;
 import java.io.DataInput;
-import java.io.DataOutput;
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Frames the sections of a snapshot, so that a reader can skip those that it does not need.
+ * Frames the parts of a snapshot, so that a reader can skip those that it does not need.
  *
  * <pre>
- * snapshot: version(4) bytes(Header) section... end
+ * snapshot: version(4) bytes(Header) section... end bytes(StoredTable)... end state... end
  * section:  bytes(Section) bytes(block)... end
+ * state:    tableIndex(4) bytes(block)
  * bytes:    byteCount(4) byte...
  * end:      -1(4)
  * </pre>
  *
- * <p>The sections with state precede those with rows.
+ * <p>The rows come first, because the engine pauses only for them. It writes the blocks of its
+ * tables while it runs, in any order.
  */
 public final class SnapshotFormat {
   /** Covers the snapshot and the spill files that it refers to. */
   public static final int VERSION = 3;
 
-  private static final int END = -1;
-  private static final RecordCodec<Header> HEADER_CODEC = RecordCodec.of(Header.class);
-  private static final RecordCodec<Section> SECTION_CODEC = RecordCodec.of(Section.class);
+  static final int END = -1;
+  static final RecordCodec<Header> HEADER_CODEC = RecordCodec.of(Header.class);
+  static final RecordCodec<Section> SECTION_CODEC = RecordCodec.of(Section.class);
+  static final RecordCodec<StoredTable> TABLE_CODEC = RecordCodec.of(StoredTable.class);
 
   /** The keys of the shard, and by source name what its last step has closed. */
   public record Header(ShardRange keys, Map<String, SealMap> closedSources) {}
@@ -60,32 +66,15 @@ public final class SnapshotFormat {
     SlicedIo readSection(Section section, Blocks blocks) throws IOException;
   }
 
+  /** Restores tables and rows. */
+  public interface SnapshotReader extends SectionReader {
+    /** Returns the receiver of the blocks of {@code table}. */
+    TableSnapshot.BlockSink openTable(StoredTable table);
+  }
+
+  private record PendingSection(Section section, Queue<byte[]> blocks) {}
+
   private SnapshotFormat() {}
-
-  /**
-   * Writes one block in each slice. Each of {@code sections} is called when the one before it is
-   * complete.
-   */
-  public static SlicedIo write(Header header, List<Supplier<Contents>> sections, DataOutput output)
-      throws IOException {
-    output.writeInt(VERSION);
-    Batches.writeBytes(HEADER_CODEC.encode(header), output);
-    return SlicedIo.forEach(sections, section -> writeSection(section.get(), output))
-        .andThen(() -> SlicedIo.of(() -> output.writeInt(END)));
-  }
-
-  private static SlicedIo writeSection(Contents contents, DataOutput output) throws IOException {
-    Batches.writeBytes(SECTION_CODEC.encode(contents.section()), output);
-    return () -> {
-      byte[] block = contents.blocks().get();
-      if (block == null) {
-        output.writeInt(END);
-      } else {
-        Batches.writeBytes(block, output);
-      }
-      return block == null;
-    };
-  }
 
   /** Throws unless {@code version} is the current one. */
   public static void requireVersion(int version) throws IOException {
@@ -104,24 +93,49 @@ public final class SnapshotFormat {
     return HEADER_CODEC.decode(Batches.readBytes(input));
   }
 
-  /** Reads what follows the header. */
-  public static SlicedIo readSections(DataInput input, SectionReader reader) {
+  /**
+   * Reads what follows the header. Rows may change state, so they are restored after the tables.
+   */
+  public static SlicedIo readContents(DataInput input, SnapshotReader reader) {
+    List<PendingSection> sections = new ArrayList<>();
+    return loadSections(input, sections)
+        .andThen(() -> readTables(input, reader))
+        .andThen(
+            () ->
+                SlicedIo.forEach(
+                    sections, each -> reader.readSection(each.section, each.blocks::poll)));
+  }
+
+  private static SlicedIo loadSections(DataInput input, List<PendingSection> sections) {
     return new SlicedIo() {
-      private @Nullable SlicedIo section;
+      private boolean isInSection;
 
       @Override
       public boolean proceed() throws IOException {
-        if (section == null) {
-          byte[] description = readUnlessEnd(input);
-          if (description == null) {
-            return true;
-          }
-          section =
-              reader.readSection(SECTION_CODEC.decode(description), () -> readUnlessEnd(input));
+        byte[] bytes = readUnlessEnd(input);
+        boolean isComplete = bytes == null && !isInSection;
+        if (bytes != null && isInSection) {
+          sections.getLast().blocks.add(bytes);
+        } else if (bytes != null) {
+          sections.add(new PendingSection(SECTION_CODEC.decode(bytes), new ArrayDeque<>()));
         }
-        section = section.proceed() ? null : section;
-        return false;
+        isInSection = bytes != null;
+        return isComplete;
       }
+    };
+  }
+
+  private static SlicedIo readTables(DataInput input, SnapshotReader reader) throws IOException {
+    List<TableSnapshot.BlockSink> tables = new ArrayList<>();
+    for (byte[] bytes = readUnlessEnd(input); bytes != null; bytes = readUnlessEnd(input)) {
+      tables.add(reader.openTable(TABLE_CODEC.decode(bytes)));
+    }
+    return () -> {
+      int tableIndex = input.readInt();
+      if (tableIndex != END) {
+        tables.get(tableIndex).writeBlock(Batches.readBytes(input));
+      }
+      return tableIndex == END;
     };
   }
 

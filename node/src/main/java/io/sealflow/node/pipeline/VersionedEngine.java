@@ -3,6 +3,7 @@ package io.sealflow.node.pipeline;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.engine.Handover;
 import io.sealflow.protocol.engine.SlicedIo;
+import io.sealflow.protocol.engine.SnapshotWriter;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.metadata.PipelineVersion;
 import io.sealflow.protocol.seal.SealStep;
@@ -52,7 +53,7 @@ final class VersionedEngine implements StageEngine {
   }
 
   @Override
-  public SlicedIo writeSnapshot(DataOutput output) throws IOException {
+  public SnapshotWriter writeSnapshot(DataOutput output) throws IOException {
     return engine.writeSnapshot(output);
   }
 

@@ -35,6 +35,14 @@ final class KeyIndex {
 
   private int liveCount;
 
+  /** Returns an empty index that takes half as many again as {@code keyCount} without a rebuild. */
+  static KeyIndex createFor(int keyCount) {
+    KeyIndex index = new KeyIndex();
+    index.bucketCount = (keyCount + keyCount / 2) / MAX_ENTRIES_PER_BUCKET + 1;
+    index.buckets = new long[BUCKET_WORD_COUNT * index.bucketCount];
+    return index;
+  }
+
   /**
    * Returns the offset of the first bucket of {@code hash}, from the bits that follow those of the
    * lane.

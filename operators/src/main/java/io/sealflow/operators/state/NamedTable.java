@@ -1,21 +1,14 @@
 package io.sealflow.operators.state;
 
+import io.sealflow.api.Field;
 import io.sealflow.protocol.batch.Batch;
 import java.io.IOException;
 import java.util.List;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state that one component has in one table, as a snapshot stores it: a {@link Description},
- * and blocks.
- *
- * <pre>
- * block:   bytes(batch of keys and words) objects...     one list for each object field
- * objects: bytes((row(4) bytes(value))...)
- * bytes:   byteCount(4) byte...
- * </pre>
+ * The state that one component has in one table. A snapshot stores the table's blocks once, and a
+ * {@link Description} for each component that shares it.
  *
  * @param name identifies the table among those of the component
  */
@@ -23,41 +16,55 @@ public record NamedTable(String name, PartitionTable table, StateLayout layout) 
   /**
    * The names of the key columns of the blocks, and the positions of the fields among their words
    * and objects.
+   *
+   * @param presenceFlag null if the component has a partition in every row
    */
-  public record Description(List<String> keyFields, List<StateField> fields) {}
+  public record Description(
+      List<String> keyFields, List<StateField> fields, StateLayout.@Nullable Flag presenceFlag) {}
 
   /** Selects the partitions to restore. */
   public interface KeyFilter {
-    KeyFilter ALL = keys -> IntStream.range(0, keys.rowCount()).toArray();
+    KeyFilter ALL = _ -> null;
 
-    /** Returns ascending rows of {@code keys}, whose first columns are the gate. */
-    int[] findRows(Batch keys);
+    /**
+     * Returns ascending rows of {@code keys}, whose first columns are the gate, or null for all.
+     */
+    int @Nullable [] findRows(Batch keys);
   }
 
-  /** Returns the description of the blocks of {@link #encodeBlocks}. */
+  /** Returns the description of the blocks of a snapshot that starts now. */
   public Description describe() {
-    return new BlockEncoder(this).describe();
-  }
-
-  /** Returns a supplier of the blocks, and then of null. The table must not change meanwhile. */
-  public Supplier<byte @Nullable []> encodeBlocks() {
-    return new BlockEncoder(this)::encodeNextBlock;
+    return new Description(
+        table.getFields().stream().map(Field::name).toList(),
+        layout.getFields().stream()
+            .map(
+                field ->
+                    field.kind() == StateField.Kind.STRING_CODE
+                        ? field.withLabels(layout.getStringPool().getStrings())
+                        : field)
+            .toList(),
+        layout.getPresenceFlag());
   }
 
   /**
-   * Returns a reader of blocks with the description {@code stored}. It drops the stored fields that
-   * the layout lacks; fields that are not stored start as in a new partition.
+   * Starts a snapshot of the whole table, with the state of all components that share it. An
+   * earlier snapshot must be complete or closed.
    */
-  public BlockRestorer createRestorer(Description stored, KeyFilter filter) {
-    return new BlockRestorer(this, stored, filter);
+  public TableSnapshot startSnapshot(TableSnapshot.BlockSink sink) {
+    return new TableSnapshot(this, sink);
+  }
+
+  /** Returns a reader of all partitions of blocks with the description {@code stored}. */
+  public BlockRestorer createRestorer(Description stored) {
+    return new BlockRestorer(List.of(new FieldCopier(stored, this)), KeyFilter.ALL, 1);
   }
 
   /** Restores all partitions into {@code target}, through their encoding. */
   public void copyTo(NamedTable target) throws IOException {
-    BlockRestorer restorer = target.createRestorer(describe(), KeyFilter.ALL);
-    Supplier<byte @Nullable []> blocks = encodeBlocks();
-    for (byte[] block = blocks.get(); block != null; block = blocks.get()) {
-      restorer.restoreBlock(block);
+    try (TableSnapshot snapshot = startSnapshot(target.createRestorer(describe())::restoreBlock)) {
+      for (boolean isComplete = false; !isComplete; ) {
+        isComplete = snapshot.writeNextBlock();
+      }
     }
   }
 }

@@ -87,6 +87,7 @@ public final class PartitionCloser {
       Arrays.setAll(chunk, index -> slots[chunk[index]]);
       slices.add(
           () -> {
+            table.getStore().preserveSlots(chunk, chunk.length);
             Slots finished = new Slots(table.getStore(), chunk);
             target.finishPartitions(finished, table.readKeys(window, chunk));
             for (int row = 0; row < chunk.length; row++) {
@@ -97,7 +98,9 @@ public final class PartitionCloser {
   }
 
   private void removeMatchingPartitions(WindowTable window) {
-    for (int slot : selectSlots(window, 0, false)) {
+    int[] slots = selectSlots(window, 0, false);
+    table.getStore().preserveSlots(slots, slots.length);
+    for (int slot : slots) {
       window.removeSlot(slot);
     }
     if (window.getLiveCount() == 0) {

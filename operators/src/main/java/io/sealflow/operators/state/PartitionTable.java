@@ -127,6 +127,7 @@ public final class PartitionTable {
         from += Slots.CHUNK_ROW_COUNT) {
       int[] chunk = window.getLiveSlots(from, Math.min(end, from + Slots.CHUNK_ROW_COUNT), 0);
       if (chunk.length > 0) {
+        store.preserveSlots(chunk, chunk.length);
         visitor.accept(new Slots(store, chunk), () -> readKeys(window, chunk));
       }
     }
@@ -160,6 +161,11 @@ public final class PartitionTable {
 
   SlotStore getStore() {
     return store;
+  }
+
+  /** Creates the window of the first of {@code keys}, if it is absent, for a size in advance. */
+  void reserveWindow(Batch keys, int partitionCount) {
+    getWindow(keys.project(windowColumns), 0, true).reservePartitions(partitionCount);
   }
 
   public void clear() {
@@ -207,6 +213,7 @@ public final class PartitionTable {
     } else {
       probeRows(rowWindows, keyValues, isInserting);
     }
+    store.preserveSlots(slots, rowCount);
     return new Slots(store, slots, offsets, rowCount);
   }
 

@@ -42,6 +42,10 @@ final class SlotStore {
   long[][] pages;
 
   int[] pageStarts = new int[1];
+
+  /** The snapshot in progress, which must see each slot before it changes. */
+  @Nullable TableSnapshot snapshot;
+
   private int[] pageSlotCounts = {1};
 
   /** A page of objects is allocated when its first object is stored. */
@@ -79,6 +83,25 @@ final class SlotStore {
   /** Returns the index of the first word of {@code slot} in {@link #getPage}. */
   int getOffset(int slot) {
     return pageStarts[slot >>> pageShift] + (slot & slotMask) * stride;
+  }
+
+  /** Returns a number above that of every slot. */
+  int getSlotNumberLimit() {
+    return pageCount << pageShift;
+  }
+
+  /** Must be called before any of the first {@code count} of {@code slots} changes. */
+  void preserveSlots(int[] slots, int count) {
+    if (snapshot != null) {
+      snapshot.preserveSlots(slots, count);
+    }
+  }
+
+  /** Must be called before the pages of {@code window} are freed. */
+  void preserveWindow(WindowTable window) {
+    if (snapshot != null) {
+      snapshot.preserveWindow(window);
+    }
   }
 
   WindowTable getOwner(int slot) {

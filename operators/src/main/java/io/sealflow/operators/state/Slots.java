@@ -125,6 +125,13 @@ public final class Slots {
     }
   }
 
+  /** Sets the bits {@code values & masks} in the state word {@code word} of each row. */
+  void mergeWord(int word, long[] values, long[] masks) {
+    for (int row = 0; row < count; row++) {
+      pages[slots[row] >>> pageShift][offsets[row] + word] |= values[row] & masks[row];
+    }
+  }
+
   /** Loads the state word {@code word} of each row into the cache. */
   public void prefetchWord(int word) {
     long sum = 0;

@@ -24,23 +24,11 @@ public record StateField(
     OBJECT
   }
 
-  StateField withIndex(int newIndex) {
-    return new StateField(name, kind, newIndex, shift, size, labels);
-  }
-
   StateField withLabels(List<String> newLabels) {
     return new StateField(name, kind, index, shift, size, newLabels);
   }
 
   public StateLayout.BitField getBits() {
     return new StateLayout.BitField(index, shift, ((1L << size) - 1) << shift);
-  }
-
-  int getWordCount() {
-    return switch (kind) {
-      case WORDS -> size;
-      case BITS, STRING_CODE -> 1;
-      case OBJECT -> 0;
-    };
   }
 }

@@ -199,6 +199,12 @@ public final class StateLayout {
     return (Codec<Object>) allocation.codecs.get(object.index());
   }
 
+  /** Returns the codec of each object of a slot, also of the components that share it. */
+  @SuppressWarnings("unchecked") // As in getCodec.
+  List<Codec<Object>> getCodecs() {
+    return allocation.codecs.stream().map(codec -> (Codec<Object>) codec).toList();
+  }
+
   @Nullable StateField findField(String name) {
     return fields.get(name);
   }

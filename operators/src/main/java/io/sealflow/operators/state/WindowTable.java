@@ -84,6 +84,7 @@ final class WindowTable {
     if (4L * liveCount >= (long) (pageCount - indexes.length) << store.pageShift) {
       return;
     }
+    store.preserveWindow(this);
     int[] oldSlots = getLiveSlots(0);
     int[] oldPages = Arrays.copyOf(pages, pageCount);
     indexes = new KeyIndex[] {new KeyIndex()};
@@ -100,6 +101,7 @@ final class WindowTable {
 
   /** Returns all pages to the store. The table must not be used afterwards. */
   void freePages() {
+    store.preserveWindow(this);
     for (int index = 0; index < pageCount; index++) {
       store.freePage(pages[index]);
     }
@@ -150,6 +152,9 @@ final class WindowTable {
       store.reserveSlot(slot);
     }
     index.addSlot(store, hash, slot);
+    if (store.snapshot != null) {
+      store.snapshot.excludeSlot(slot);
+    }
     liveCount++;
     return slot;
   }
@@ -172,16 +177,28 @@ final class WindowTable {
     }
   }
 
+  /** Sizes the indexes of a window that has no partition yet for {@code partitionCount} of them. */
+  void reservePartitions(int partitionCount) {
+    if (pageCount == 0 && indexes.length == 1) {
+      boolean isLarge = partitionCount > MAX_UNDIVIDED_PAGE_COUNT << store.pageShift;
+      indexes = new KeyIndex[isLarge ? Lanes.COUNT : 1];
+      Arrays.setAll(indexes, _ -> KeyIndex.createFor(partitionCount / indexes.length));
+    }
+  }
+
   /**
-   * Reorders the positions so that the pages of each lane are adjacent. A restore in that order
-   * finds its index in the cache.
+   * Returns all pages, with those of each lane adjacent. A restore in that order finds its index in
+   * the cache.
    */
-  void sortPagesByLane() {
-    int position = indexes.length == 1 ? pageCount : MAX_UNDIVIDED_PAGE_COUNT;
-    for (int lane = 0; position < pageCount; lane++) {
-      for (int page : indexes[lane].pages) {
-        pages[position++] = page;
+  int[] getPagesByLane() {
+    int[] sorted = Arrays.copyOf(pages, pageCount);
+    // The pages from before the division into lanes come first, and belong to no index.
+    int position = pageCount - Arrays.stream(indexes).mapToInt(index -> index.pages.size()).sum();
+    for (KeyIndex index : indexes) {
+      for (int page : index.pages) {
+        sorted[position++] = page;
       }
     }
+    return sorted;
   }
 }

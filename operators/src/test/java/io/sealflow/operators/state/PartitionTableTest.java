@@ -1,22 +1,23 @@
 package io.sealflow.operators.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealflow.api.Codec;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.engine.SlicedIo;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -68,6 +69,73 @@ class PartitionTableTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 1, 1", "1, 33461, 20", "40, 3, 2", "500, 1, 1", "500, 195025, 3"})
+  void snapshotHoldsTheStateOfItsStartWhileTheTableChanges(
+      int wordCount, long keyStride, int windowCount) throws IOException {
+    countWord = layout.addWords("count", wordCount) + wordCount - 1;
+    layout.addObject("text", Codec.STRING);
+    PartitionTable table = new PartitionTable(FIELDS, new int[] {0}, layout);
+    NamedTable named = new NamedTable("", table, layout);
+    for (int round = 0; round < 12; round++) {
+      for (int batch = 0; batch < 20; batch++) {
+        addRows(table, generateKeys(keyStride, windowCount));
+      }
+      Map<List<Long>, Long> startCounts = Map.copyOf(expectedCounts);
+      PartitionTable restored = new PartitionTable(FIELDS, new int[] {0}, layout);
+      BlockRestorer restorer =
+          new NamedTable("", restored, layout).createRestorer(named.describe());
+      TableSnapshot snapshot = named.startSnapshot(restorer::restoreBlock);
+      do {
+        addRows(table, generateKeys(keyStride, windowCount));
+        switch (random.nextInt(12)) {
+          case 0 -> removePartitions(table, random.nextDouble());
+          case 1 -> {
+            table.clear();
+            expectedCounts.clear();
+          }
+          default -> checkLookup(table, generateKeys(keyStride, windowCount));
+        }
+      } while (!snapshot.writeNextBlock());
+      assertThat(readCounts(restored)).isEqualTo(startCounts);
+      assertThat(readCounts(table)).isEqualTo(expectedCounts);
+    }
+  }
+
+  @Test
+  void failedWriteDuringAnAccessFailsOnlyTheSnapshot() {
+    countWord = layout.addWord("count");
+    layout.addObject("text", Codec.STRING);
+    PartitionTable table = new PartitionTable(FIELDS, new int[] {0}, layout);
+    Batch keys = generateKeys(1, 1);
+    addRows(table, keys);
+    TableSnapshot snapshot =
+        new NamedTable("", table, layout)
+            .startSnapshot(
+                _ -> {
+                  throw new IOException("the disk is full");
+                });
+
+    addRows(table, keys);
+
+    assertThat(readCounts(table)).isEqualTo(expectedCounts);
+    assertThatThrownBy(snapshot::writeNextBlock).hasMessage("the disk is full");
+  }
+
+  private Map<List<Long>, Long> readCounts(PartitionTable table) {
+    Map<List<Long>, Long> counts = new HashMap<>();
+    table.visitPartitions(
+        (slots, keySupplier) -> {
+          Batch keys = keySupplier.get();
+          for (int row = 0; row < keys.rowCount(); row++) {
+            long count = slots.getWords(row)[slots.getOffset(row) + countWord];
+            assertThat(slots.getObject(row, 0)).isEqualTo(getExpectedObject(count));
+            counts.put(getKey(keys, row), count);
+          }
+        });
+    return counts;
+  }
+
   @Test
   void blockOfSnapshotIsSmall() throws IOException {
     int text = layout.addObject("text", Codec.STRING);
@@ -78,9 +146,7 @@ class PartitionTableTest {
     IntStream.range(0, 100).forEach(row -> slots.setObject(row, text, "x".repeat(100_000)));
     NamedTable source = new NamedTable("", table, layout);
     PartitionTable restored = new PartitionTable(FIELDS.subList(1, 2), new int[0], layout);
-    BlockRestorer restorer =
-        new NamedTable("", restored, layout)
-            .createRestorer(source.describe(), NamedTable.KeyFilter.ALL);
+    BlockRestorer restorer = new NamedTable("", restored, layout).createRestorer(source.describe());
     for (byte[] block : encodeBlocks(source)) {
       long previousCount = restored.getPartitionCount();
       restorer.restoreBlock(block);
@@ -139,8 +205,10 @@ class PartitionTableTest {
     return new NamedTable("", table, old);
   }
 
-  private static List<byte[]> encodeBlocks(NamedTable table) {
-    return Stream.generate(table.encodeBlocks()).takeWhile(Objects::nonNull).toList();
+  private static List<byte[]> encodeBlocks(NamedTable table) throws IOException {
+    List<byte[]> blocks = new ArrayList<>();
+    ((SlicedIo) table.startSnapshot(blocks::add)::writeNextBlock).complete();
+    return blocks;
   }
 
   @ParameterizedTest

@@ -65,13 +65,17 @@ public interface StageEngine extends AutoCloseable {
   boolean continueStep();
 
   /**
-   * Starts to write the whole state, after a flush, without changing later output. Until the result
-   * is complete or dropped, only {@link #getPartitionCount} and {@link #close} may be called. The
-   * budget may spill meanwhile.
+   * Starts to write the present state, after a flush, without changing later output. While the
+   * result {@link SnapshotWriter#isBlocking is blocking}, only {@link #getPartitionCount} and
+   * {@link #close} may be called; the budget may spill meanwhile. Afterwards any call but this one
+   * may come between its slices, and may write to {@code output}.
    */
-  SlicedIo writeSnapshot(DataOutput output) throws IOException;
+  SnapshotWriter writeSnapshot(DataOutput output) throws IOException;
 
-  /** Starts to restore a snapshot of any replica into a new engine, under the same rules. */
+  /**
+   * Starts to restore a snapshot of any replica into a new engine. Until the result is complete,
+   * only {@link #getPartitionCount} and {@link #close} may be called.
+   */
   SlicedIo readSnapshot(DataInput input) throws IOException;
 
   /**

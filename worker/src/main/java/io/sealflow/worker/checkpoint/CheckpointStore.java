@@ -8,7 +8,6 @@ import io.sealflow.protocol.wire.Checksums;
 import io.sealflow.protocol.wire.RecordCodec;
 import io.sealflow.worker.checkpoint.Manifest.StoredFile;
 import java.io.DataInput;
-import java.io.DataOutput;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
@@ -171,7 +170,7 @@ public final class CheckpointStore {
     directory.delete(MARKER_NAME);
   }
 
-  StateFileWriter createStateFile(SlicedIo.ItemPart<DataOutput> encoder) {
+  StateFileWriter createStateFile(StateFileWriter.Encoder encoder) {
     String name = "state-" + Long.toHexString(loop.getRandom().nextLong());
     return new StateFileWriter(directory, name, this::getUsableBytes, encoder);
   }

@@ -1,6 +1,6 @@
 package io.sealflow.worker.checkpoint;
 
-import io.sealflow.protocol.engine.SlicedIo;
+import io.sealflow.protocol.engine.SnapshotWriter;
 import io.sealflow.worker.checkpoint.Manifest.StoredFile;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.OutputPosition;
@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -30,8 +31,8 @@ public final class Checkpointer {
 
   /** A running replica. */
   public interface Target {
-    /** Starts to write the state. The replica processes no input until that is complete. */
-    SlicedIo writeState(DataOutput output) throws IOException;
+    /** Starts to write the state. The replica processes no input while the result is blocking. */
+    SnapshotWriter writeState(DataOutput output) throws IOException;
 
     Frontier getFrontier();
 
@@ -65,7 +66,12 @@ public final class Checkpointer {
   private List<String> pendingNames = List.of();
 
   private @Nullable Snapshot snapshot;
+
+  /** The spill files that {@link #snapshot} refers to; null while the replica pauses for it. */
+  private @Nullable List<String> snapshotSpillNames;
+
   private long snapshotNanos;
+  private long pauseNanos;
   private @Nullable Candidate durableCandidate;
   private List<OutputPosition> checkpointedOutputs;
   private Frontier checkpointedFrontier;
@@ -99,6 +105,11 @@ public final class Checkpointer {
     return schedule.getCostNanos();
   }
 
+  /** Returns the part of that duration for which the replica took no input. */
+  public long getPauseNanos() {
+    return pauseNanos;
+  }
+
   /** Returns whether the last checkpoint that was due had no disk space. */
   public boolean isDiskFull() {
     return hasReportedFullDisk;
@@ -127,10 +138,11 @@ public final class Checkpointer {
   }
 
   /**
-   * Does the work that needs the engine between steps. Returns true after a slice of a checkpoint,
-   * and must then be called again before the replica processes input.
+   * Does the work that needs the engine between steps. Returns true after a slice for which the
+   * replica pauses, and must then be called again before the replica processes input.
    */
   public boolean onBoundary() {
+
     if (snapshot == null && (isDue || ticksSinceCleanup >= CLEANUP_TICKS)) {
       ticksSinceCleanup = 0;
       store.deleteUnusedFiles(
@@ -147,13 +159,30 @@ public final class Checkpointer {
               target.getOutputPositions(),
               target.createCommitBarrier());
       snapshotNanos = 0;
+      snapshotSpillNames = null;
       pendingNames = List.of(snapshot.writer.getName());
     }
-    if (snapshot == null) {
+    if (snapshot == null || snapshotSpillNames != null) {
       return false;
     }
     writeSlice(snapshot);
     return true;
+  }
+
+  /** Returns whether {@link #continueSnapshot} has work. */
+  public boolean isWritingConcurrently() {
+    return snapshot != null && snapshotSpillNames != null;
+  }
+
+  /**
+   * Writes a slice for which the replica need not pause, at any time between two calls to the
+   * engine. Returns whether more remain.
+   */
+  public boolean continueSnapshot() {
+    if (snapshot != null && isWritingConcurrently()) {
+      writeSlice(snapshot);
+    }
+    return isWritingConcurrently();
   }
 
   /** Takes the next checkpoint early, if that costs little, because a peer waits to copy it. */
@@ -200,6 +229,10 @@ public final class Checkpointer {
     long startNanos = context.node().loop().getMonotonicNanos();
     boolean isComplete = current.writer.writeSlice();
     snapshotNanos += context.node().loop().getMonotonicNanos() - startNanos;
+    if (snapshotSpillNames == null && (isComplete || !current.writer.isBlocking())) {
+      snapshotSpillNames = target.getSpillFiles();
+      pauseNanos = snapshotNanos;
+    }
     if (isComplete) {
       snapshot = null;
       schedule.recordCheckpoint(snapshotNanos, target.getReceivedBytes());
@@ -225,7 +258,7 @@ public final class Checkpointer {
     checkpointedOutputs = written.outputs;
 
     // Spill files are immutable, so those of the current checkpoint are durable and described.
-    Set<String> newSpillNames = new LinkedHashSet<>(target.getSpillFiles());
+    Set<String> newSpillNames = new LinkedHashSet<>(Objects.requireNonNull(snapshotSpillNames));
     Manifest current = store.getManifest();
     if (current != null) {
       current.files().stream()

@@ -1,6 +1,7 @@
 package io.sealflow.worker.checkpoint;
 
 import io.sealflow.protocol.engine.SlicedIo;
+import io.sealflow.protocol.engine.SnapshotWriter;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.DiskFile;
 import io.sealflow.worker.checkpoint.Manifest.StoredFile;
@@ -22,26 +23,34 @@ final class StateFileWriter {
     private static final long serialVersionUID = 1;
   }
 
+  /** Starts to encode the state. */
+  interface Encoder {
+    SnapshotWriter startSnapshot(DataOutput output) throws IOException;
+  }
+
   private final Disk directory;
   private final String name;
   private final LongSupplier usableBytes;
   private final CRC32C checksum = new CRC32C();
   private final SlicedIo slices;
+  private @Nullable SnapshotWriter snapshot;
   private long sizeBytes;
   private boolean isDiskFull;
 
   /** Creates a writer that starts {@code encoder} in its first slice. */
-  StateFileWriter(
-      Disk directory,
-      String name,
-      LongSupplier usableBytes,
-      SlicedIo.ItemPart<DataOutput> encoder) {
+  StateFileWriter(Disk directory, String name, LongSupplier usableBytes, Encoder encoder) {
     this.directory = directory;
     this.name = name;
     this.usableBytes = usableBytes;
     var output = new DataOutputStream(new BufferedOutputStream(new FileAppender(), BUFFER_BYTES));
     slices =
-        SlicedIo.repeat(1, () -> encoder.start(output)).andThen(() -> SlicedIo.of(output::flush));
+        SlicedIo.repeat(1, () -> snapshot = encoder.startSnapshot(output))
+            .andThen(() -> SlicedIo.of(output::flush));
+  }
+
+  /** Returns whether the state must not change before the next slice. */
+  boolean isBlocking() {
+    return snapshot == null || snapshot.isBlocking();
   }
 
   String getName() {

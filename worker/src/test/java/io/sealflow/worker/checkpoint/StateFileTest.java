@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealflow.protocol.engine.CorruptFileException;
 import io.sealflow.protocol.engine.SlicedIo;
+import io.sealflow.protocol.engine.SnapshotWriter;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.simulator.SimulatedNode;
@@ -69,7 +70,20 @@ class StateFileTest {
             NAME,
             usableBytes,
             output ->
-                SlicedIo.forEach(VALUES, value -> SlicedIo.of(() -> output.writeLong(value))));
+                new SnapshotWriter() {
+                  private final SlicedIo slices =
+                      SlicedIo.forEach(VALUES, value -> SlicedIo.of(() -> output.writeLong(value)));
+
+                  @Override
+                  public boolean isBlocking() {
+                    return true;
+                  }
+
+                  @Override
+                  public boolean proceed() throws IOException {
+                    return slices.proceed();
+                  }
+                });
     boolean isComplete = false;
     while (!isComplete) {
       isComplete = writer.writeSlice();

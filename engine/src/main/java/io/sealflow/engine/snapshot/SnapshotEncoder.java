@@ -1,0 +1,99 @@
+package io.sealflow.engine.snapshot;
+
+import static io.sealflow.engine.snapshot.SnapshotFormat.END;
+
+import io.sealflow.engine.batch.Batches;
+import io.sealflow.operators.state.NamedTable;
+import io.sealflow.operators.state.PartitionTable;
+import io.sealflow.operators.state.TableSnapshot;
+import io.sealflow.protocol.engine.SlicedIo;
+import io.sealflow.protocol.engine.SnapshotWriter;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** Writes the {@link SnapshotFormat}, one block in each slice. It blocks only for the rows. */
+public final class SnapshotEncoder implements SnapshotWriter {
+  /** A table of the task {@code owner}. */
+  public record OwnedTable(Section.Owner owner, NamedTable named) {}
+
+  private final DataOutput output;
+  private final SlicedIo slices;
+  private final List<TableSnapshot> tableSnapshots = new ArrayList<>();
+  private boolean isBlocking = true;
+
+  /** Starts a snapshot. Each of {@code sections} is called when the one before it is complete. */
+  public SnapshotEncoder(
+      SnapshotFormat.Header header,
+      List<Supplier<SnapshotFormat.Contents>> sections,
+      List<OwnedTable> tables,
+      DataOutput output)
+      throws IOException {
+    this.output = output;
+    output.writeInt(SnapshotFormat.VERSION);
+    Batches.writeBytes(SnapshotFormat.HEADER_CODEC.encode(header), output);
+    slices =
+        SlicedIo.forEach(sections, section -> writeSection(section.get()))
+            .andThen(() -> SlicedIo.of(() -> startTables(tables)))
+            .andThen(() -> SlicedIo.forEach(tableSnapshots, table -> table::writeNextBlock))
+            .andThen(() -> SlicedIo.of(() -> output.writeInt(END)));
+  }
+
+  @Override
+  public boolean isBlocking() {
+    return isBlocking;
+  }
+
+  @Override
+  public boolean proceed() throws IOException {
+    try {
+      return slices.proceed();
+    } catch (IOException | RuntimeException failure) {
+      tableSnapshots.forEach(TableSnapshot::close);
+      throw failure;
+    }
+  }
+
+  private SlicedIo writeSection(SnapshotFormat.Contents contents) throws IOException {
+    Batches.writeBytes(SnapshotFormat.SECTION_CODEC.encode(contents.section()), output);
+    return () -> {
+      byte[] block = contents.blocks().get();
+      if (block == null) {
+        output.writeInt(END);
+      } else {
+        Batches.writeBytes(block, output);
+      }
+      return block == null;
+    };
+  }
+
+  private void startTables(List<OwnedTable> tables) throws IOException {
+    output.writeInt(END);
+    Map<PartitionTable, List<OwnedTable>> sharersByTable = new LinkedHashMap<>();
+    for (OwnedTable table : tables) {
+      sharersByTable.computeIfAbsent(table.named.table(), _ -> new ArrayList<>()).add(table);
+    }
+    for (List<OwnedTable> sharers : sharersByTable.values()) {
+      StoredTable stored = new StoredTable(sharers.stream().map(this::describeMember).toList());
+      Batches.writeBytes(SnapshotFormat.TABLE_CODEC.encode(stored), output);
+      int tableIndex = tableSnapshots.size();
+      tableSnapshots.add(
+          sharers.getFirst().named.startSnapshot(block -> writeBlock(tableIndex, block)));
+    }
+    output.writeInt(END);
+    isBlocking = false;
+  }
+
+  private StoredTable.Member describeMember(OwnedTable table) {
+    return new StoredTable.Member(table.owner, table.named.name(), table.named.describe());
+  }
+
+  private void writeBlock(int tableIndex, byte[] block) throws IOException {
+    output.writeInt(tableIndex);
+    Batches.writeBytes(block, output);
+  }
+}

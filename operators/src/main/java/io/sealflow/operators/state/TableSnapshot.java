@@ -1,0 +1,187 @@
+package io.sealflow.operators.state;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the partitions that a table has at one moment, while the table continues to change. A scan
+ * writes them block by block. A partition that is about to be accessed before the scan has reached
+ * it is written first. So each one is written exactly once, and none is copied in memory
+ * (journal/sliced-checkpoints.md).
+ */
+public final class TableSnapshot implements AutoCloseable {
+  /** Bounds the slots of a block, so that it is transposed within the cache. */
+  private static final int MAX_BLOCK_WORD_COUNT = 1 << 14;
+
+  /** Receives the encoded blocks. It must not access the table. */
+  public interface BlockSink {
+    void writeBlock(byte[] block) throws IOException;
+  }
+
+  /** The pages that a window had at the start, and the index of the first one not yet written. */
+  private static final class WindowScan {
+    final int[] pages;
+    int nextIndex;
+
+    WindowScan(int[] pages) {
+      this.pages = pages;
+    }
+  }
+
+  private final SlotStore store;
+  private final BlockEncoder encoder;
+  private final BlockSink sink;
+  private final int blockSlotCount;
+  private final Map<WindowTable, WindowScan> scans = new LinkedHashMap<>();
+
+  /** One bit for each slot number of the start; it is clear once the slot needs no writing. */
+  private final long[] pendingBits;
+
+  /** The first failure of a write that an access to the table has caused. */
+  private @Nullable Exception failure;
+
+  TableSnapshot(NamedTable named, BlockSink sink) {
+    this.sink = sink;
+    store = named.table().getStore();
+    encoder = new BlockEncoder(named);
+    blockSlotCount = Math.max(Slots.CHUNK_ROW_COUNT, MAX_BLOCK_WORD_COUNT / store.stride);
+    pendingBits = new long[Math.ceilDiv(store.getSlotNumberLimit(), Long.SIZE)];
+    Arrays.fill(pendingBits, -1);
+    excludeSlot(SlotStore.NO_SLOT);
+    for (WindowTable window : named.table().getWindows()) {
+      scans.put(window, new WindowScan(window.getPagesByLane()));
+    }
+    store.snapshot = this;
+  }
+
+  /** Writes at most one block; returns true when all partitions have been written. */
+  public boolean writeNextBlock() throws IOException {
+    if (failure instanceof IOException exception) {
+      throw exception;
+    } else if (failure instanceof RuntimeException exception) {
+      throw exception;
+    }
+    Iterator<Map.Entry<WindowTable, WindowScan>> remaining = scans.entrySet().iterator();
+    if (remaining.hasNext()) {
+      Map.Entry<WindowTable, WindowScan> first = remaining.next();
+      if (continueScan(first.getKey(), first.getValue())) {
+        remaining.remove();
+      }
+    }
+    if (scans.isEmpty()) {
+      close();
+    }
+    return scans.isEmpty();
+  }
+
+  /** Stops observing the table. */
+  @Override
+  public void close() {
+    if (this.equals(store.snapshot)) {
+      store.snapshot = null;
+    }
+  }
+
+  /** Declares that {@code slot} is taken by a partition that is newer than the snapshot. */
+  void excludeSlot(int slot) {
+    if (slot >>> 6 < pendingBits.length) {
+      pendingBits[slot >>> 6] &= ~(1L << slot);
+    }
+  }
+
+  /** Writes the pending ones among the first {@code count} of {@code slots}, which may repeat. */
+  void preserveSlots(int[] slots, int count) {
+    int[] pending = new int[count + 1];
+    int pendingCount = 0;
+    for (int index = 0; index < count; index++) {
+      pending[pendingCount] = slots[index];
+      pendingCount += getPendingBit(slots[index]);
+      excludeSlot(slots[index]);
+    }
+    try {
+      while (pendingCount > 0) {
+        pendingCount = writeFirstWindow(pending, pendingCount);
+      }
+    } catch (IOException | RuntimeException exception) {
+      abort(exception);
+    }
+  }
+
+  /** Writes all pending slots of {@code window}, whose pages are about to be freed. */
+  void preserveWindow(WindowTable window) {
+    WindowScan scan = scans.remove(window);
+    try {
+      for (boolean isComplete = scan == null; scan != null && !isComplete; ) {
+        isComplete = continueScan(window, scan);
+      }
+    } catch (IOException | RuntimeException exception) {
+      abort(exception);
+    }
+  }
+
+  /** The operator must not see the failure, or its output would differ from that of its peers. */
+  private void abort(Exception cause) {
+    failure = cause;
+    close();
+  }
+
+  private int getPendingBit(int slot) {
+    return slot >>> 6 < pendingBits.length ? (int) (pendingBits[slot >>> 6] >>> slot) & 1 : 0;
+  }
+
+  /**
+   * Writes those of {@code count} slots that share the window of the first one. Moves the others to
+   * the front, and returns their number.
+   */
+  private int writeFirstWindow(int[] slots, int count) throws IOException {
+    WindowTable window = store.getOwner(slots[0]);
+    int[] own = new int[count];
+    int ownCount = 0;
+    int otherCount = 0;
+    for (int index = 0; index < count; index++) {
+      if (store.getOwner(slots[index]).equals(window)) {
+        own[ownCount++] = slots[index];
+      } else {
+        slots[otherCount++] = slots[index];
+      }
+    }
+    for (int from = 0; from < ownCount; ) {
+      int to = Math.min(ownCount, from + blockSlotCount);
+      from += writeBlock(window, Arrays.copyOfRange(own, from, to));
+    }
+    return otherCount;
+  }
+
+  /** Writes one block of the next pages; returns true if no slot of the window is pending. */
+  private boolean continueScan(WindowTable window, WindowScan scan) throws IOException {
+    int pageCount = Math.min(blockSlotCount >> store.pageShift, scan.pages.length - scan.nextIndex);
+    int[] slots = new int[(pageCount << store.pageShift) + 1];
+    int liveCount = 0;
+    for (int index = scan.nextIndex; index < scan.nextIndex + pageCount; index++) {
+      liveCount =
+          store.findLiveSlots(scan.pages[index], 0, store.slotMask + 1, 0, slots, liveCount);
+    }
+    int count = 0;
+    for (int index = 0; index < liveCount; index++) {
+      slots[count] = slots[index];
+      count += getPendingBit(slots[index]);
+    }
+    int writtenCount = count == 0 ? 0 : writeBlock(window, Arrays.copyOf(slots, count));
+    for (int index = 0; index < writtenCount; index++) {
+      excludeSlot(slots[index]);
+    }
+    scan.nextIndex += writtenCount == count ? pageCount : 0;
+    return scan.nextIndex == scan.pages.length;
+  }
+
+  /** Returns the number of leading {@code slots} that the block holds. */
+  private int writeBlock(WindowTable window, int[] slots) throws IOException {
+    BlockEncoder.Block block = encoder.encodeBlock(window, slots);
+    sink.writeBlock(block.bytes());
+    return block.slotCount();
+  }
+}
