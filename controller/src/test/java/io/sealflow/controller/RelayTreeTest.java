@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -41,8 +42,8 @@ class RelayTreeTest {
   private SimulatedControlPlane cluster;
   private long[] messageCounts = new long[CLUSTER_SIZE];
 
-  @Test
-  void noNodeCarriesManyMessagesWhileRelaysAndLeadersFail() {
+  @BeforeEach
+  void startCluster() {
     cluster =
         new SimulatedControlPlane(
             Long.getLong("sealflow.seed", 1), INGEST_COUNT, WORKER_COUNT, this::getProgress);
@@ -51,6 +52,19 @@ class RelayTreeTest {
     cluster.shardScript = this::getShardStatus;
     cluster.simulation.getNetwork().setFilter(this::countMessage);
     cluster.runForSeconds(4);
+  }
+
+  @Test
+  void theLossOfAZoneDelaysNoStepInTheOthers() {
+    String lostZone = cluster.specs.get((cluster.consensus.getLeaderId() + 1) % 3).zone();
+    cluster.specs.stream()
+        .filter(node -> node.zone().equals(lostZone))
+        .forEach(node -> cluster.simulation.getNode(node.id()).crash());
+    assertThat(runPhase("whole zone lost at once", 4)).isLessThan(600);
+  }
+
+  @Test
+  void noNodeCarriesManyMessagesWhileRelaysAndLeadersFail() {
     assertThat(runPhase("steady", 3)).isLessThan(600);
 
     // The lowest ids are the top of the tree.

@@ -1,5 +1,7 @@
 package io.sealflow.controller.agent;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sealflow.logclient.control.UpstreamSelector;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.metadata.ClusterMetadata;
@@ -7,13 +9,17 @@ import io.sealflow.protocol.metadata.MetadataChange;
 import io.sealflow.protocol.metadata.NodeRecord;
 import io.sealflow.protocol.metadata.RecordKey;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The tree through which reports reach the leader and metadata reaches the nodes. Every node
- * derives it from its metadata: the registered nodes that are not controllers fill the levels in
- * the order of their ids. A failure moves only the failed node's children, to other nodes of its
+ * derives it from its metadata. Each zone has its own subtree, so the loss of a zone breaks the
+ * path of no node outside it. The zone's registered nodes that are not controllers fill the levels
+ * in the order of their ids. A failure moves only the failed node's children, to other nodes of its
  * level.
  */
 public final class RelayTree implements UpstreamSelector {
@@ -21,8 +27,15 @@ public final class RelayTree implements UpstreamSelector {
   private static final int ATTEMPTS_PER_LEVEL = 2;
   private static final int MAX_CANDIDATE_COUNT = 4 * FAN_OUT;
 
+  /** The nodes of a subtree by level; the first {@code rootCount} are children of the leader. */
+  private record Subtree(List<NodeRecord> members, int rootCount) {
+    int indexOfNode(int nodeId) {
+      return members.stream().map(node -> node.spec().id()).toList().indexOf(nodeId);
+    }
+  }
+
   private final int localNodeId;
-  private @Nullable List<NodeRecord> members;
+  private @Nullable Subtree localSubtree;
   private int localIndex;
 
   RelayTree(int localNodeId) {
@@ -31,32 +44,58 @@ public final class RelayTree implements UpstreamSelector {
 
   /** Returns the ids of the nodes whose preferred upstream is the leader. */
   public static List<Integer> getTopLevel(ClusterMetadata metadata) {
-    return getMembers(metadata).stream().limit(FAN_OUT).map(node -> node.spec().id()).toList();
+    return createSubtrees(metadata.getNodes()).stream()
+        .flatMap(subtree -> subtree.members().stream().limit(subtree.rootCount()))
+        .map(node -> node.spec().id())
+        .toList();
   }
 
   /** Returns whether some of {@code nodes} reach the leader only through others. */
   public static boolean hasRelays(List<NodeRecord> nodes) {
-    return nodes.stream().filter(node -> !node.hasRole(NodeRole.CONTROLLER)).count() > FAN_OUT;
+    return getMembers(nodes).size() > FAN_OUT;
   }
 
-  private static List<NodeRecord> getMembers(ClusterMetadata metadata) {
-    return metadata.getNodes().stream().filter(node -> !node.hasRole(NodeRole.CONTROLLER)).toList();
+  private static List<NodeRecord> getMembers(List<NodeRecord> nodes) {
+    return nodes.stream().filter(node -> !node.hasRole(NodeRole.CONTROLLER)).toList();
+  }
+
+  /** Zones share subtrees only if there are more than {@link #FAN_OUT} of them. */
+  private static List<Subtree> createSubtrees(List<NodeRecord> nodes) {
+    if (!hasRelays(nodes)) {
+      return List.of(new Subtree(getMembers(nodes), FAN_OUT));
+    }
+    Map<String, Integer> zoneIndexes = new HashMap<>();
+    Map<Integer, List<NodeRecord>> membersBySubtree = new TreeMap<>();
+    for (NodeRecord node : getMembers(nodes)) {
+      zoneIndexes.putIfAbsent(node.spec().zone(), zoneIndexes.size());
+      int subtreeIndex = requireNonNull(zoneIndexes.get(node.spec().zone())) % FAN_OUT;
+      membersBySubtree.computeIfAbsent(subtreeIndex, _ -> new ArrayList<>()).add(node);
+    }
+    int rootCount = FAN_OUT / membersBySubtree.size();
+    return membersBySubtree.values().stream()
+        .map(members -> new Subtree(members, rootCount))
+        .toList();
   }
 
   void handleChange(MetadataChange change) {
     if (change.affects(RecordKey.Kind.NODE)) {
-      members = null;
+      localSubtree = null;
     }
   }
 
   @Override
   public int selectUpstream(ClusterMetadata metadata, int attempt) {
-    if (members == null) {
-      members = getMembers(metadata);
-      localIndex = members.stream().map(node -> node.spec().id()).toList().indexOf(localNodeId);
+    if (localSubtree == null) {
+      localSubtree =
+          createSubtrees(metadata.getNodes()).stream()
+              .filter(subtree -> subtree.indexOfNode(localNodeId) >= 0)
+              .findFirst()
+              .orElse(new Subtree(List.of(), FAN_OUT));
+      localIndex = localSubtree.indexOfNode(localNodeId);
     }
+    int rootCount = localSubtree.rootCount();
     List<Integer> levelStarts = new ArrayList<>(List.of(0));
-    for (int end = FAN_OUT; end <= localIndex; end = (end + 1) * FAN_OUT) {
+    for (int end = rootCount; end <= localIndex; end = end * FAN_OUT + rootCount) {
       levelStarts.add(end);
     }
     int depth = levelStarts.size() - 1;
@@ -64,7 +103,7 @@ public final class RelayTree implements UpstreamSelector {
     int level = depth - 1 - attempt % (depth * ATTEMPTS_PER_LEVEL + 1) / ATTEMPTS_PER_LEVEL;
     for (; level >= 0; level--) {
       List<NodeRecord> candidates =
-          members.subList(levelStarts.get(level), levelStarts.get(level + 1));
+          localSubtree.members().subList(levelStarts.get(level), levelStarts.get(level + 1));
       NodeRecord parent = selectParent(candidates, attempt);
       if (parent != null) {
         return parent.spec().id();
@@ -76,15 +115,22 @@ public final class RelayTree implements UpstreamSelector {
   private @Nullable NodeRecord selectParent(List<NodeRecord> candidates, int attempt) {
     int size = candidates.size();
     int firstIndex = localIndex % size;
+    if (size == 1) {
+      return attempt == 0 && isAvailable(candidates.getFirst()) ? candidates.getFirst() : null;
+    }
     // Siblings have different strides, so that they do not all move to the same node.
     int stride = 1 + localIndex / size % (size - 1);
     for (int skip = attempt; skip < attempt + Math.min(size, MAX_CANDIDATE_COUNT); skip++) {
       int distance = skip == 0 ? 0 : 1 + (stride + skip) % (size - 1);
       NodeRecord candidate = candidates.get((firstIndex + distance) % size);
-      if (candidate.live() && !candidate.draining()) {
+      if (isAvailable(candidate)) {
         return candidate;
       }
     }
     return null;
+  }
+
+  private static boolean isAvailable(NodeRecord node) {
+    return node.live() && !node.draining();
   }
 }
