@@ -5,6 +5,7 @@ import io.sealflow.controller.leader.NodeLoads;
 import io.sealflow.protocol.control.NodeLoad;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.metadata.NodeRecord;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -14,16 +15,37 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
- * Moves open segments between the ingest nodes of a zone: off a node whose measured load or wait
- * for the disk is high, and otherwise toward equal counts. A move is a roll, and copies nothing.
+ * Moves open segments between the ingest nodes of a zone: toward equal measured loads once a node
+ * is busy, and otherwise toward equal counts. A move is a roll, and copies nothing.
  */
 final class LogBalancer {
+  /** Below this load, a node seldom makes an append wait. */
+  private static final double MIN_SOURCE_LOAD = 0.4;
+
+  /** Smaller differences between two loads are within their noise. */
+  private static final double MIN_LOAD_DIFFERENCE = 0.15;
+
+  /** A difference must last for this many rounds, because the nodes report at different times. */
+  private static final int MIN_UNEQUAL_ROUND_COUNT = 4;
+
+  /** Part of a load does not depend on the traffic, so more must move than its share suggests. */
+  private static final double TRAFFIC_FACTOR = 1.25;
+
+  /** For this long after a move for a node's load, its zone's counts are not evened out. */
+  private static final Duration COUNT_HOLD_OFF = Duration.ofMinutes(10);
+
   private final LeaderContext context;
   private final ReplicaSelector selector;
   private final Map<LogId, LogController> controllers;
 
   /** By node id, when its measured load will reflect its latest move. */
   private final Map<Integer, Long> settledNanos = new HashMap<>();
+
+  /** By zone, for how many rounds its loads have differed. */
+  private final Map<String, Integer> unequalRoundCounts = new HashMap<>();
+
+  /** By zone, until when its counts are not evened out. */
+  private final Map<String, Long> countHoldOffNanos = new HashMap<>();
 
   LogBalancer(
       LeaderContext context, ReplicaSelector selector, Map<LogId, LogController> controllers) {
@@ -32,7 +54,7 @@ final class LogBalancer {
     this.controllers = controllers;
   }
 
-  /** Plans at most one move in each zone, and none while a roll is pending. */
+  /** Plans moves between at most two nodes of each zone, and none while a roll is pending. */
   void runRound() {
     if (controllers.values().stream()
         .anyMatch(controller -> controller.getMonitor().isRollPending())) {
@@ -43,49 +65,88 @@ final class LogBalancer {
             .collect(
                 Collectors.groupingBy(
                     node -> node.spec().zone(), TreeMap::new, Collectors.toList()));
-    for (List<NodeRecord> nodes : zones.values()) {
-      if (!balanceLoads(nodes)) {
-        balanceCounts(nodes);
-      }
-    }
+    long nowNanos = context.getLoop().getMonotonicNanos();
+    zones.forEach(
+        (zone, nodes) -> {
+          if (balanceLoads(zone, nodes)) {
+            countHoldOffNanos.put(zone, nowNanos + COUNT_HOLD_OFF.toNanos());
+          } else if (nowNanos >= countHoldOffNanos.getOrDefault(zone, Long.MIN_VALUE)
+              || nodes.stream().anyMatch(this::hasReturnedRecently)) {
+            balanceCounts(nodes);
+          }
+        });
   }
 
-  private boolean balanceLoads(List<NodeRecord> zoneNodes) {
+  private boolean balanceLoads(String zone, List<NodeRecord> zoneNodes) {
     List<NodeRecord> nodes =
         zoneNodes.stream()
-            .filter(this::isSettled)
-            .filter(
-                node -> context.getOutages().isUpFor(node.spec().id(), NodeLoads.CATCH_UP_PERIOD))
+            .filter(node -> isSettled(node) && !hasReturnedRecently(node))
             .sorted(Comparator.comparingDouble(this::getLoad))
             .toList();
-    if (nodes.size() < 2 || getLoad(nodes.getLast()) <= NodeLoads.HIGH_LOAD) {
+    if (nodes.size() < 2
+        || getLoad(nodes.getLast()) <= MIN_SOURCE_LOAD
+        || getLoad(nodes.getLast()) - getLoad(nodes.getFirst()) <= MIN_LOAD_DIFFERENCE) {
+      unequalRoundCounts.remove(zone);
       return false;
     }
     NodeRecord source = nodes.getLast();
     NodeRecord target = nodes.getFirst();
+    if (unequalRoundCounts.merge(zone, 1, Integer::sum) < MIN_UNEQUAL_ROUND_COUNT
+        || !moveTraffic(source, target, getMovableBytes(source, target))) {
+      return false;
+    }
+    long nanos = context.getLoop().getMonotonicNanos() + ReplicaSelector.LOAD_WINDOW.toNanos();
+    settledNanos.put(source.spec().id(), nanos);
+    settledNanos.put(target.spec().id(), nanos);
+    return true;
+  }
+
+  /**
+   * Returns the traffic whose move makes both loads equal, or brings the target's to {@link
+   * NodeLoads#HIGH_LOAD}.
+   */
+  private double getMovableBytes(NodeRecord source, NodeRecord target) {
+    double sourceLoadPerByte = Math.min(1, getLoad(source)) / Math.max(1, sumBytes(source));
+    double targetBytes = sumBytes(target);
+    double targetLoadPerByte =
+        targetBytes == 0
+            ? sourceLoadPerByte
+            : Math.min(sourceLoadPerByte, getLoad(target) / targetBytes);
+    return Math.min(
+        TRAFFIC_FACTOR
+            * (getLoad(source) - getLoad(target))
+            / (sourceLoadPerByte + targetLoadPerByte),
+        (NodeLoads.HIGH_LOAD - getLoad(target)) / targetLoadPerByte);
+  }
+
+  /** Moves the busiest logs that fit into {@code maxBytes}; returns whether there was one. */
+  private boolean moveTraffic(NodeRecord source, NodeRecord target, double maxBytes) {
     List<NodeLoad.LogTraffic> logs =
         context.getLoads().getLogTraffic(source.spec().id()).stream()
             .sorted(Comparator.comparingLong(NodeLoad.LogTraffic::byteCount).reversed())
             .toList();
-    double loadPerByte =
-        Math.min(1, getLoad(source))
-            / (double) logs.stream().mapToLong(NodeLoad.LogTraffic::byteCount).sum();
-    // The target must not become overloaded itself.
-    double maxMovedLoad = NodeLoads.HIGH_LOAD - getLoad(target);
+    // Many logs with little traffic would each cost a roll and change nothing.
+    double minLogBytes = sumBytes(source) / (2.0 * logs.size());
+    long movedBytes = 0;
     for (NodeLoad.LogTraffic traffic : logs) {
-      if ((double) traffic.byteCount() * loadPerByte <= maxMovedLoad
+      if ((double) traffic.byteCount() >= minLogBytes
+          && (double) (movedBytes + traffic.byteCount()) <= maxBytes
           && planMove(traffic.log(), source, target)) {
-        long nanos = context.getLoop().getMonotonicNanos() + ReplicaSelector.LOAD_WINDOW.toNanos();
-        settledNanos.put(source.spec().id(), nanos);
-        settledNanos.put(target.spec().id(), nanos);
-        return true;
+        movedBytes += traffic.byteCount();
       }
     }
-    return false;
+    return movedBytes > 0;
+  }
+
+  private double sumBytes(NodeRecord node) {
+    return context.getLoads().getLogTraffic(node.spec().id()).stream()
+        .mapToDouble(traffic -> (double) traffic.byteCount())
+        .sum();
   }
 
   /** Lets added and returning nodes take their share. */
   private void balanceCounts(List<NodeRecord> nodes) {
+
     Comparator<NodeRecord> byCount = Comparator.comparingInt(selector::getOpenSegmentCount);
     NodeRecord source = Collections.max(nodes, byCount);
     NodeRecord target =
@@ -109,6 +170,11 @@ final class LogBalancer {
         && controller
             .getMonitor()
             .planMove(new OpenSegmentMonitor.Move(source.spec().id(), target.spec().id()));
+  }
+
+  /** Returns whether the node's load may still be that of a backlog. */
+  private boolean hasReturnedRecently(NodeRecord node) {
+    return !context.getOutages().isUpFor(node.spec().id(), NodeLoads.CATCH_UP_PERIOD);
   }
 
   private boolean isSettled(NodeRecord node) {

@@ -108,6 +108,26 @@ class LogPlacementTest {
   }
 
   @Test
+  void evensOutLoadsThatAreNotHighAndThenLeavesTheCountsUnequal() {
+    cluster.runFor(90_000);
+    cluster.busyShare = nodeId -> countOpenSegments(nodeId) * (nodeId == 0 ? 0.15 : 0.04);
+    cluster.runFor(20_000);
+    assertThat(countOpenSegments(0)).isEqualTo(2);
+    List<Segment> segments = getSegments();
+    cluster.runFor(120_000);
+    assertThat(getSegments()).isEqualTo(segments);
+  }
+
+  @Test
+  void movesNothingForASmallDifferenceOfLoads() {
+    cluster.runFor(90_000);
+    List<Segment> segments = getSegments();
+    cluster.busyShare = nodeId -> countOpenSegments(nodeId) * (nodeId == 0 ? 0.15 : 0.12);
+    cluster.runFor(60_000);
+    assertThat(getSegments()).isEqualTo(segments);
+  }
+
+  @Test
   void aNodeWithASlowDiskHandsOverLogs() {
     cluster.runFor(90_000);
     cluster
