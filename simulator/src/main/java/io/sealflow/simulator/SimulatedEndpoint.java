@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedEndpoint implements Network {
   private final class SimulatedPeer implements Peer {
     private final int address;
+    private boolean wasRefused;
 
     SimulatedPeer(int address) {
       this.address = address;
@@ -41,6 +42,16 @@ final class SimulatedEndpoint implements Network {
     @Override
     public boolean isWritable() {
       return network.isWritable(process.getAddress(), address);
+    }
+
+    @Override
+    public void connect() {
+      wasRefused = network.isRefusing(process.getAddress(), address);
+    }
+
+    @Override
+    public boolean isRefused() {
+      return wasRefused && network.isRefusing(process.getAddress(), address);
     }
 
     @Override

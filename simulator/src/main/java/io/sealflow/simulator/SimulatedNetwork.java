@@ -136,6 +136,15 @@ public final class SimulatedNetwork {
     refusalCount++;
   }
 
+  /** Returns whether the receiver's process has ended, and its host can tell the sender so. */
+  boolean isRefusing(int sender, int receiver) {
+    SimulatedEndpoint endpoint = endpoints.get(receiver);
+    return endpoint != null
+        && endpoint.getLoop().isStopped()
+        && !isBlocked(getLink(sender, receiver), sender, receiver)
+        && !isBlocked(getLink(receiver, sender), receiver, sender);
+  }
+
   boolean isWritable(int sender, int receiver) {
     SimulatedEndpoint endpoint = endpoints.get(receiver);
     return endpoint == null

@@ -98,7 +98,8 @@ final class RemotePeer implements Peer {
   }
 
   /** Dials, with a backoff after failures, unless a connection exists or is being made. */
-  void connect() {
+  @Override
+  public void connect() {
     if (!isDialing && !isConnected() && nodeId != CLIENT_NODE_ID) {
       isDialing = true;
       long delayMillis = Math.min(MAX_REDIAL_MILLIS, MIN_REDIAL_MILLIS * failureCount);

@@ -176,6 +176,9 @@ final class ThreadedController implements Consensus.Listener, Network, AutoClose
     }
 
     @Override
+    public void connect() {}
+
+    @Override
     public boolean isRefused() {
       return !sender.group.containsKey(peerId);
     }

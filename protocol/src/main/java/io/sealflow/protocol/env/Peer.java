@@ -19,6 +19,9 @@ public interface Peer {
   /** Returns false while so much is queued that a sender of bulk data should wait. */
   boolean isWritable();
 
+  /** Connects unless a connection exists, so that the next message waits for no handshake. */
+  void connect();
+
   /**
    * Returns whether the peer's host refuses connections, which shows that its process has ended.
    */

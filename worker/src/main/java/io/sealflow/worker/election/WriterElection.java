@@ -18,6 +18,9 @@ public final class WriterElection {
   private static final Logger LOGGER = LoggerFactory.getLogger(WriterElection.class);
   private static final int TICKS_PER_RANK = 4;
 
+  /** The timeout of a writer whose host refuses connections, so that its process has ended. */
+  private static final int REFUSED_TIMEOUT_TICKS = 2;
+
   /** A writer that cannot open or commit for this long stops its heartbeats. */
   private static final int MAX_STALLED_TICKS = 25;
 
@@ -104,6 +107,8 @@ public final class WriterElection {
   /** Returns the nodes that get a heartbeat. */
   List<Integer> onTick() {
     ticksSinceChange = Math.min(ticksSinceChange + 1, 2 * MAX_HOLD_OFF_TICKS);
+    // A refusal reveals a writer that has ended, and a successor's first heartbeat is not delayed.
+    candidates.get().forEach(owner::connectToNode);
     if (writer == null && isTimedOut()) {
       openWriter();
     }
@@ -132,7 +137,11 @@ public final class WriterElection {
 
   private boolean isTimedOut() {
     boolean isNewLog = lastWriterNode == NO_NODE && backoffExponent == 0 && owner.isNewLog(log);
-    int timeoutTicks = owner.getTimeoutTicks() << backoffExponent;
+    // After this node has been fenced, the writer may be one that it has not heard.
+    boolean hasWriterEnded =
+        backoffExponent == 0 && lastWriterNode != NO_NODE && owner.isRefusedBy(lastWriterNode);
+    int timeoutTicks =
+        hasWriterEnded ? REFUSED_TIMEOUT_TICKS : owner.getTimeoutTicks() << backoffExponent;
     if (++silentTickCount < timeoutTicks && !isNewLog) {
       return false;
     }

@@ -85,6 +85,16 @@ public final class WriterElections {
     return timeout.getTicks();
   }
 
+  void connectToNode(int nodeId) {
+    if (nodeId != node.node().id()) {
+      node.network().getPeer(nodeId).connect();
+    }
+  }
+
+  boolean isRefusedBy(int nodeId) {
+    return node.network().getPeer(nodeId).isRefused();
+  }
+
   boolean isNewLog(LogId log) {
     return metadata.getWrittenLog(log).epoch() == 0;
   }
@@ -94,7 +104,9 @@ public final class WriterElections {
     return (int)
         candidates.stream()
             .takeWhile(nodeId -> nodeId != node.node().id())
-            .filter(nodeId -> nodeId != suspectedNode && metadata.isLive(nodeId))
+            .filter(
+                nodeId ->
+                    nodeId != suspectedNode && metadata.isLive(nodeId) && !isRefusedBy(nodeId))
             .count();
   }
 

@@ -15,6 +15,7 @@ import io.sealflow.protocol.topology.Topology;
 import io.sealflow.worker.election.WriterElection;
 import io.sealflow.worker.election.WriterElections;
 import io.sealflow.worker.sequencer.SequencerMessages.SequencerHeartbeat;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -24,6 +25,8 @@ import java.util.TreeMap;
 
 /** Writes the cut log of every active stage in mode ORDER, or stands by to take it over. */
 public final class SequencerRole {
+  private static final Duration CONNECT_PERIOD = Duration.ofMillis(50);
+
   private final NodeContext node;
   private final ClusterMetadata metadata;
   private final Feeds feeds;
@@ -31,6 +34,8 @@ public final class SequencerRole {
   private final Map<Integer, CutWriter> activeWriters = new TreeMap<>();
   private final List<WriterElection> joinedElections = new ArrayList<>();
   private List<Integer> sequencerNodes = List.of();
+  private List<Integer> serverNodes = List.of();
+  private int nextServerIndex;
   private int joinedVersion;
 
   /** Starts the role. */
@@ -45,8 +50,9 @@ public final class SequencerRole {
             SequencerHeartbeat.class,
             (peer, heartbeat) -> elections.onHeartbeat(peer, heartbeat.logs()));
     node.metrics().addCollector(this::collectMetrics);
+    node.loop().scheduleRepeating(CONNECT_PERIOD, this::connectToNextServer);
     metadata.addListener(this::onMetadataChange);
-    updateSequencerNodes();
+    updateNodes();
     joinElections();
   }
 
@@ -60,7 +66,7 @@ public final class SequencerRole {
 
   private void onMetadataChange(MetadataChange change) {
     if (change.affects(RecordKey.Kind.NODE)) {
-      updateSequencerNodes();
+      updateNodes();
     }
     joinElections();
     if (change.affects(RecordKey.Kind.REPLACEMENT)) {
@@ -71,7 +77,20 @@ public final class SequencerRole {
     }
   }
 
-  private void updateSequencerNodes() {
+  /** A takeover needs many of the servers at once, and their handshakes would double its time. */
+  private void connectToNextServer() {
+    if (!joinedElections.isEmpty() && !serverNodes.isEmpty()) {
+      nextServerIndex = (nextServerIndex + 1) % serverNodes.size();
+      node.network().getPeer(serverNodes.get(nextServerIndex)).connect();
+    }
+  }
+
+  private void updateNodes() {
+    serverNodes =
+        metadata.getNodes().stream()
+            .filter(record -> record.live() && record.spec().id() != node.node().id())
+            .map(record -> record.spec().id())
+            .toList();
     sequencerNodes =
         metadata.getNodes().stream()
             .filter(record -> record.hasRole(NodeRole.SEQUENCER))

@@ -27,6 +27,7 @@ class WriterElectionTest {
 
   @BeforeEach
   void joinElection() {
+    simulation.addNode(1, NodeRole.WORKER, _ -> {});
     simulation.addNode(
         0,
         NodeRole.WORKER,
@@ -37,7 +38,7 @@ class WriterElectionTest {
                   new ClusterMetadata(),
                   this::openWriter,
                   SequencerMessages.SequencerHeartbeat::new);
-          election = elections.joinElection(LOG, () -> List.of(0), new IdleListener());
+          election = elections.joinElection(LOG, () -> List.of(0, 1), new IdleListener());
           election.onHeartbeat(1);
           context
               .loop()
@@ -74,6 +75,21 @@ class WriterElectionTest {
     isPeerWriting = false;
     simulation.runFor(Duration.ofMillis(500));
     assertThat(openedWriters).hasSize(count + 1);
+  }
+
+  @Test
+  void replacesAWriterWhoseProcessHasEndedBeforeTheTimeout() {
+    isPeerWriting = false;
+    simulation.getNode(1).crash();
+    simulation.runFor(WriterElections.TICK.multipliedBy(3));
+    assertThat(openedWriters).hasSize(1);
+  }
+
+  @Test
+  void waitsForTheTimeoutOfAWriterThatIsOnlySilent() {
+    isPeerWriting = false;
+    simulation.runFor(WriterElections.TICK.multipliedBy(4));
+    assertThat(openedWriters).isEmpty();
   }
 
   private void competeFor(Duration duration) {
