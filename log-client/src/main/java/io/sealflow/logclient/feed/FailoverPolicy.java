@@ -1,15 +1,15 @@
 package io.sealflow.logclient.feed;
 
 /**
- * When a subscription leaves a server, in poll rounds.
+ * When a subscription leaves a server.
  *
- * @param maxUnansweredRounds after which a silent server is left
+ * @param maxSilentTicks after which a server that does not answer is left
  * @param avoidsSlowServers whether a server that lags is left even while it delivers
  * @param detectsStalls whether a server that delivers nothing while another replica has new entries
  *     is left between two rounds, which become longer with the number of servers
  */
 record FailoverPolicy(
-    int maxUnansweredRounds, int roundsPerProbe, boolean avoidsSlowServers, boolean detectsStalls) {
+    int maxSilentTicks, int roundsPerProbe, boolean avoidsSlowServers, boolean detectsStalls) {
   /** For a consumer, whose every delay is visible. */
   static final FailoverPolicy CONSUMER = new FailoverPolicy(2, 1, true, true);
 
@@ -22,4 +22,9 @@ record FailoverPolicy(
    * meanwhile.
    */
   static final FailoverPolicy ROWS = new FailoverPolicy(8, 8, false, false);
+
+  /** Returns at least two rounds, because a server may take half of one to answer. */
+  int getMaxUnansweredRounds(int roundTicks) {
+    return Math.max(2, (maxSilentTicks + roundTicks - 1) / roundTicks);
+  }
 }

@@ -59,6 +59,12 @@ final class LogRoutes {
   /** By log index, or only the route of {@code onlyLogIndex}. */
   private final List<Route> routes = new ArrayList<>();
 
+  /** The routes whose server is no replica of the log's last segment. */
+  private List<Route> leavingRoutes = List.of();
+
+  /** The locator's version for which {@link #leavingRoutes} is valid, or -1. */
+  private long placementVersion = -1;
+
   LogRoutes(
       LogLocator locator,
       LogGroup group,
@@ -143,7 +149,23 @@ final class LogRoutes {
       }
       route.hasProgressed = false;
     }
+    placementVersion = hasChanged ? -1 : placementVersion;
     return hasChanged;
+  }
+
+  /**
+   * Makes {@link #chooseServers} review each log whose next entry has moved off its server, as
+   * after a roll. Returns whether there is one. Its cost is that of all logs only after a change.
+   */
+  boolean markMovedLogs() {
+    if (placementVersion != locator.getPlacementVersion()) {
+      placementVersion = locator.getPlacementVersion();
+      leavingRoutes = routes.stream().filter(route -> hasMoved(route, Long.MAX_VALUE - 1)).toList();
+    }
+    List<Route> movedRoutes =
+        leavingRoutes.stream().filter(route -> hasMoved(route, route.offset)).toList();
+    movedRoutes.forEach(route -> route.hasProgressed = false);
+    return !movedRoutes.isEmpty();
   }
 
   /**
@@ -208,6 +230,11 @@ final class LogRoutes {
         route.latestOffsets[route.replicas.indexOf(nodeId)] = reply.committedOffsets()[index];
       }
     }
+  }
+
+  private boolean hasMoved(Route route, long offset) {
+    List<Integer> replicas = locator.getReplicaNodes(route.log, offset);
+    return !replicas.isEmpty() && !replicas.containsAll(route.server);
   }
 
   private Route getRoute(FeedChunk.Range range) {

@@ -167,9 +167,13 @@ final class RoutedReader implements FeedReader {
     routes.recordReply(nodeId, reply);
   }
 
+  /** Makes the decisions that must not wait for a round, which is long with many servers. */
   void onTick() {
-    if (policy.detectsStalls()
-        && routes.excludeStalledServers(!hasChunk(), client.getRoundTicks())) {
+    int roundTicks = client.getRoundTicks();
+    boolean hasMovedLog = roundTicks > 1 && routes.markMovedLogs();
+    boolean hasStall =
+        policy.detectsStalls() && routes.excludeStalledServers(!hasChunk(), roundTicks);
+    if (hasMovedLog || hasStall) {
       updateStreams(false);
     }
   }
@@ -203,9 +207,7 @@ final class RoutedReader implements FeedReader {
     if (isClosed || !closedStreams.isEmpty()) {
       return;
     }
-    boolean hasChanged =
-        routes.chooseServers(
-            reviewAll, nodeId -> client.getUnansweredRounds(nodeId) < policy.maxUnansweredRounds());
+    boolean hasChanged = routes.chooseServers(reviewAll, this::isResponsive);
     if (!hasChanged && streamsByNode.size() == openStreams.size()) {
       return;
     }
@@ -226,11 +228,14 @@ final class RoutedReader implements FeedReader {
         });
   }
 
+  private boolean isResponsive(int nodeId) {
+    return client.getUnansweredRounds(nodeId)
+        < policy.getMaxUnansweredRounds(client.getRoundTicks());
+  }
+
   private boolean isQueuedOn(int nodeId) {
     ReaderStream stream = streamsByNode.get(nodeId);
-    return stream != null
-        && stream.isQueued()
-        && client.getUnansweredRounds(nodeId) < policy.maxUnansweredRounds();
+    return stream != null && stream.isQueued() && isResponsive(nodeId);
   }
 
   private @Nullable FeedChunk pollFrom(Predicate<ReaderStream> isNeeded) {

@@ -15,6 +15,11 @@ public interface LogLocator {
    */
   List<Integer> getReplicaNodes(LogId log, long offset);
 
+  /** Returns a number that changes whenever a result of {@link #getReplicaNodes} may change. */
+  default long getPlacementVersion() {
+    return 0;
+  }
+
   /** Returns the offset below which entries may have been deleted. */
   long getTruncationOffset(LogId log);
 }

@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * while the controllers are unreachable. It belongs to one event loop.
  */
 public final class ClusterMetadata {
+  private static final Set<Kind> PLACEMENT_KINDS =
+      Set.of(Kind.NODE, Kind.WRITTEN_LOG, Kind.SHARD_PLACEMENT);
+
   private final NavigableMap<RecordKey, Entry> sortedEntries = new TreeMap<>();
   private final Map<RecordKey, Entry> entries = new HashMap<>();
   private final RetainedSteps steps = new RetainedSteps();
@@ -35,6 +38,7 @@ public final class ClusterMetadata {
   private List<Consumer<MetadataChange>> listeners = List.of();
   private @Nullable PipelineVersions cachedVersions;
   private long version;
+  private long placementVersion;
   private long lastStep;
 
   /** Calls {@code listener} after each later change. */
@@ -51,6 +55,11 @@ public final class ClusterMetadata {
   /** Returns the number of committed transactions that this copy reflects; 0 before the first. */
   public long getVersion() {
     return version;
+  }
+
+  /** Returns the last version that wrote the record of a node, a log or a shard's placement. */
+  long getPlacementVersion() {
+    return placementVersion;
   }
 
   /** Returns the version that wrote the record {@code key}, or 0 if it is absent. */
@@ -328,6 +337,8 @@ public final class ClusterMetadata {
     sortedEntries.put(key, entry);
     if (key.kind() == Kind.DEPLOYMENT || key.kind() == Kind.PIPELINE_VERSION) {
       cachedVersions = null;
+    } else if (PLACEMENT_KINDS.contains(key.kind())) {
+      placementVersion = Math.max(placementVersion, entry.version());
     }
   }
 

@@ -40,6 +40,11 @@ final class MetadataLogLocator implements LogLocator {
   }
 
   @Override
+  public long getPlacementVersion() {
+    return metadata.getPlacementVersion();
+  }
+
+  @Override
   public long getTruncationOffset(LogId log) {
     return metadata.getTruncationOffset(log);
   }

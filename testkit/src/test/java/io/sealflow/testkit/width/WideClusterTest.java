@@ -57,6 +57,18 @@ class WideClusterTest {
     cluster.finishAndVerify();
   }
 
+  /** Both replicas that a commit needs have to leave a silent server, and then follow the rolls. */
+  @Test
+  void readersLeaveLostServersOfTwoZonesWithinTwoRounds() {
+    WideCluster cluster = startCluster(WidePipeline.SEALED, new WideCluster.Size(9, 9, 27, 1));
+    cluster.getNodes(NodeRole.INGEST).get(3).losePower();
+    cluster.getNodes(NodeRole.INGEST).get(16).losePower();
+    checkPhase(cluster, 2_500, 1_200);
+    checkPhase(cluster, 700, 1_200);
+    checkPhase(cluster, 700, 1_200);
+    cluster.finishAndVerify();
+  }
+
   private static WideCluster.Size createWideSize() {
     return new WideCluster.Size(
         SHARD_COUNT,
