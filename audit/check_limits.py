@@ -1,6 +1,8 @@
 #!/usr/bin/env python3
 """Checks conflicting retries, the limits of seals, and automatic seals, against docs/clients.md."""
 
+import itertools
+import shutil
 import signal
 import time
 from collections import Counter
@@ -10,7 +12,7 @@ from concurrent.futures import Future
 from bulk import PROGRESS_TIMEOUT_SECONDS, BulkClient, BulkConsumer, open_session, read_drained_sink
 from cluster import MINIMAL_NODE_COUNTS, Layout
 from directed import Deployment, Suite, describe_differences, run_suites
-from model import CLOSED, SECOND_MS, START_TIME_MS, Json
+from model import CLOSED, SECOND_MS, START_TIME_MS, Json, Row
 
 DAY_MS = 86_400_000
 # Each of up to 1,024 events is compared by itself, and so are the first and the last 32 of more.
@@ -20,6 +22,7 @@ MAX_SEALED_KEY_COUNT = 1_250_000
 KEYS_PER_SEAL = 50_000
 # 4 MiB hold about 500,000 random numbers.
 MAX_UNCLOSED_KEY_COUNT = 1_000_000
+MERCHANT_COUNT = 300_000
 LATENESS_MS = 2_000
 INGEST_PAUSE_SECONDS = 6
 
@@ -125,6 +128,51 @@ def check_unclosed_key_limit(deployment: Deployment) -> Iterator[str]:
     )
 
 
+def check_scattered_key_seals(deployment: Deployment) -> Iterator[str]:
+    """Two producers seal the keys of each window in different orders, while their sessions end and nodes restart."""
+    cluster, generator = deployment.cluster, deployment.random
+    sessions = {name: open_session(deployment, "merchants", name) for name in ("a", "b")}
+    next_sequences = dict.fromkeys(sessions, 0)
+    sealed: dict[str, set[Row]] = {name: set() for name in sessions}
+    for second in range(0, 3 * SECOND_MS, SECOND_MS):
+        orders = {name: generator.sample(range(MERCHANT_COUNT), MERCHANT_COUNT) for name in sessions}
+        for first, name in itertools.product(range(0, MERCHANT_COUNT, KEYS_PER_SEAL), sessions):
+            if generator.random() < 0.3:
+                sessions[name].run_call("abort")
+                cluster.wait_until_recovered()
+                restart_random_nodes(deployment)
+                sessions[name] = open_session(deployment, "merchants", name)
+            keys = orders[name][first : first + KEYS_PER_SEAL]
+            late_rows = generator.sample(sorted(sealed[name]), min(200, len(sealed[name])))
+            rows = [(key, second) for key in keys if key % 100 == 0]
+            sequence = next_sequences[name]
+            result = sessions[name].get_result("send", first_sequence=sequence, rows=late_rows + rows)
+            if result != {"refusals": [[sequence + index, "WINDOW_SEALED"] for index in range(len(late_rows))]}:
+                yield f"{len(late_rows)} late and {len(rows)} other events of {name} returned {result}"
+                return
+            next_sequences[name] += len(late_rows) + len(rows)
+            sessions[name].run_call("seal", **create_key_seal(keys, second + SECOND_MS))
+            sealed[name].update(rows)
+            if generator.random() < 0.3:
+                expected = ((*partition, 2) for partition in sealed["a"] & sealed["b"])
+                yield from describe_differences(
+                    "sealed keys", read_drained_sink(deployment, "merchant_counts"), expected
+                )
+    expected = ((*partition, 2) for partition in sealed["a"])
+    yield from describe_differences("merchant_counts", read_drained_sink(deployment, "merchant_counts"), expected)
+
+
+def restart_random_nodes(deployment: Deployment) -> None:
+    """Restarts one node of each role, half of them with an empty disk."""
+    cluster = deployment.cluster
+    nodes = [deployment.random.choice(cluster.get_nodes(role)) for role in MINIMAL_NODE_COUNTS]
+    cluster.kill_nodes(nodes)
+    for node in nodes:
+        if deployment.random.random() < 0.5:
+            shutil.rmtree(cluster.get_data_directory(node))
+    cluster.start_nodes(nodes)
+
+
 def check_automatic_seals(deployment: Deployment) -> Iterator[str]:
     """Events wait in the client for longer than the lateness, because two of three ingest nodes are paused."""
     sessions = {
@@ -168,8 +216,8 @@ def check_automatic_seals(deployment: Deployment) -> Iterator[str]:
         yield from describe_differences(source, read_drained_sink(deployment, f"{source}_counts"), expected)
 
 
-def create_key_seal(keys: Iterable[int]) -> Json:
-    return {"before": CLOSED, "ranges": [[key, key] for key in keys]}
+def create_key_seal(keys: Iterable[int], before: int = CLOSED) -> Json:
+    return {"before": before, "ranges": [[key, key] for key in keys]}
 
 
 def get_wall_time() -> int:
@@ -177,11 +225,10 @@ def get_wall_time() -> int:
 
 
 if __name__ == "__main__":
-    checks = [
-        check_sequence_conflicts,
-        check_seal_lead,
-        check_automatic_seals,
-        check_key_limit,
-        check_unclosed_key_limit,
-    ]
-    run_suites(__doc__, [Suite("limits", "limits.yaml", Layout(MINIMAL_NODE_COUNTS), checks)])
+    suites = {
+        "sessions": [check_sequence_conflicts, check_seal_lead, check_automatic_seals],
+        "key-limits": [check_key_limit, check_unclosed_key_limit],
+        "key-seals": [check_scattered_key_seals],
+    }
+    layout = Layout(MINIMAL_NODE_COUNTS)
+    run_suites(__doc__, [Suite(name, "limits.yaml", layout, checks) for name, checks in suites.items()])

@@ -55,6 +55,12 @@ components:
   pairs: {type: join, inputs: &inputs {left: charges, right: refunds}, on: [key], interval: {time: time, from: -20ms, to: 30ms}}
   left_pairs: {type: join, kind: left, inputs: *inputs, on: [key], interval: {time: time, from: 1490ms, to: 1500ms}}
   unmatched: {type: join, kind: anti, inputs: *inputs, on: [key], interval: {time: time, from: -2s, to: 0s}}
+  # A cycle, which emits the hops 0 to 3 of some ids.
+  cycled: {type: filter, input: sampled, where: id % 10 = 0}
+  first_hops: {type: map, input: cycled, select: {id: id, hop: 0}}
+  all_hops: {type: union, inputs: [first_hops, next_hops]}
+  hops: {type: distinct, input: all_hops, by: [id, hop]}
+  next_hops: {type: map, input: hops, select: {id: id, hop: (hop + 1) % 4}}
   # Replacements change the constants of the next two components, and drop and add the third.
   large_totals:
     type: aggregate
@@ -71,4 +77,4 @@ components:
     select: {crossing_id: id, total: sum(amount)}
   optional_totals: {type: aggregate, input: events, by: [key, second], compute: {total: sum(amount)}}
 sinks: [optional_totals, totals, holds, numbered_seconds, sampled, sliding_totals, sliding_extremes, sliding_distinct,
-  pairs, left_pairs, unmatched, large_totals, sampled_holds]
+  pairs, left_pairs, unmatched, hops, large_totals, sampled_holds]

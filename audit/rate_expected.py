@@ -60,6 +60,7 @@ def compute_sinks(load: Load) -> dict[str, list[Row]]:
         "totals": totals,
         "holds": holds,
         "sampled": list(sampled),
+        "hops": [(event.id, hop) for event in sampled if event.id % 10 == 0 for hop in range(4)],
         **compute_sliding_sinks(totals, sampled),
         **compute_join_sinks(sampled),
     }

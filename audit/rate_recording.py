@@ -30,7 +30,7 @@ SEAL_REQUIREMENTS: dict[str, Callable[[Row], int]] = {
     "unmatched": lambda row: row[1] + 1,
     "left_pairs": lambda row: row[1] + 1_501,
 }
-LIVE_SINKS = (*SEAL_REQUIREMENTS, "sampled", "pairs")
+LIVE_SINKS = (*SEAL_REQUIREMENTS, "sampled", "pairs", "hops")
 
 
 class TimedConsumer(BulkConsumer):
