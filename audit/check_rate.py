@@ -16,7 +16,10 @@ from rate_replacements import start_replacement
 
 
 def inject_faults(deployment: Deployment, end_time: float) -> Counter[str]:
-    """Each round keeps one node of every role down during a replacement, and restarts a second one meanwhile."""
+    """Each round keeps one node of every role down during a replacement, and restarts a second one meanwhile.
+
+    Half of the rounds restart all other workers, so that every replica continues from a checkpoint.
+    """
     cluster, generator = deployment.cluster, deployment.random
     counts: Counter[str] = Counter()
     while time.monotonic() < end_time:
@@ -27,6 +30,8 @@ def inject_faults(deployment: Deployment, end_time: float) -> Counter[str]:
             generator.sample(cluster.get_nodes(role), 2) for role in ("controller", "ingest", "worker", "sequencer")
         ]
         absent, restarted = [pair[0] for pair in pairs], [pair[1] for pair in pairs]
+        if generator.random() < 0.5:
+            restarted += [node for node in cluster.get_nodes("worker") if node not in absent + restarted]
         is_paused = generator.random() < 0.3
         if is_paused:
             cluster.signal_nodes(absent, signal.SIGSTOP)

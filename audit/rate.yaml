@@ -61,6 +61,49 @@ components:
   all_hops: {type: union, inputs: [first_hops, next_hops]}
   hops: {type: distinct, input: all_hops, by: [id, hop]}
   next_hops: {type: map, input: hops, select: {id: id, hop: (hop + 1) % 4}}
+  # State for 500,000 keys, so that checkpoints overlap with steps. rate_cards.py recomputes the checksums.
+  card_events: {type: filter, input: events, where: id % 4 = 0}
+  cards:
+    type: map
+    input: card_events
+    select:
+      id: id
+      time: time
+      period: window(time, '20s')
+      key: id * 2654435761 % 4294967291 % 500009
+      amount: amount
+  balances:
+    type: aggregate
+    input: cards
+    by: [key]
+    order_by: [time, id]
+    emit: running
+    compute: {time: time, value: sum(amount)}
+  bursts:
+    type: custom
+    class: audit.RunningDigest
+    parameters: {gap_ms: 5000}
+    order_by: [time, id]
+    release: prefix
+    inputs: {events: cards}
+    outputs: {rows: {key: int64, time: timestamp, digest: int64}}
+    paths: [{from: events, to: rows, label: OW, gate: [key], preserves: [key, time]}]
+  card_holds:
+    type: threshold
+    input: cards
+    by: [key, period]
+    order_by: [time, id]
+    when: sum(amount) >= 1500
+    select: {value: id}
+  balance_seconds: {type: map, input: balances, add: {second: "window(time, '1s')"}}
+  burst_seconds: {type: map, input: bursts.rows, add: {second: "window(time, '1s')", value: digest}}
+  balance_checksums:
+    type: aggregate
+    input: balance_seconds
+    by: [second]
+    compute: &checksums {row_count: count(*), checksum: sum((key % 997 + 1) * value)}
+  burst_checksums: {type: aggregate, input: burst_seconds, by: [second], compute: *checksums}
+  card_hold_checksums: {type: aggregate, input: card_holds, by: [period], compute: *checksums}
   # Replacements change the constants of the next two components, and drop and add the third.
   large_totals:
     type: aggregate
@@ -77,4 +120,4 @@ components:
     select: {crossing_id: id, total: sum(amount)}
   optional_totals: {type: aggregate, input: events, by: [key, second], compute: {total: sum(amount)}}
 sinks: [optional_totals, totals, holds, numbered_seconds, sampled, sliding_totals, sliding_extremes, sliding_distinct,
-  pairs, left_pairs, unmatched, hops, large_totals, sampled_holds]
+  pairs, left_pairs, unmatched, hops, balance_checksums, burst_checksums, card_hold_checksums, large_totals, sampled_holds]

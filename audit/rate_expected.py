@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from expected import group_by
 from model import SECOND_MS, START_TIME_MS, Row
+from rate_cards import CARD_COUNT, CARD_EVENT_DIVISOR, CardModel
 
 HOLD_AMOUNT = 3_000
 SAMPLE_DIVISOR = 101
@@ -26,7 +27,7 @@ class Load:
     """The event count must be a multiple of the rows of one batch of every producer."""
 
     events_per_ms: int = 200
-    duration_seconds: int = 100
+    duration_seconds: int = 240
 
     @property
     def event_count(self) -> int:
@@ -38,6 +39,7 @@ def compute_sinks(load: Load) -> dict[str, list[Row]]:
     totals: list[Row] = []
     holds: list[Row] = []
     sampled: list[RateEvent] = []
+    cards = CardModel()
     ids_per_second = load.events_per_ms * SECOND_MS
     for first_id in range(0, load.event_count, ids_per_second):
         second = START_TIME_MS + first_id // load.events_per_ms
@@ -52,6 +54,10 @@ def compute_sinks(load: Load) -> dict[str, list[Row]]:
             total[2] += event_id
             if key not in key_holds and total[0] >= HOLD_AMOUNT:
                 key_holds[key] = (key, second, event_id, total[0])
+            if event_id % CARD_EVENT_DIVISOR == 0:
+                cards.add_event(
+                    event_id, START_TIME_MS + event_id // load.events_per_ms, event_hash % CARD_COUNT, amount
+                )
             if event_id % SAMPLE_DIVISOR == 0:
                 sampled.append(RateEvent(event_id, START_TIME_MS + event_id // load.events_per_ms, key, amount, second))
         totals += ((key, second, *total) for key, total in key_totals.items())
@@ -61,6 +67,7 @@ def compute_sinks(load: Load) -> dict[str, list[Row]]:
         "holds": holds,
         "sampled": list(sampled),
         "hops": [(event.id, hop) for event in sampled if event.id % 10 == 0 for hop in range(4)],
+        **cards.finish_sinks(),
         **compute_sliding_sinks(totals, sampled),
         **compute_join_sinks(sampled),
     }

@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from bulk import PROGRESS_TIMEOUT_SECONDS, BulkClient, BulkConsumer
 from directed import Clients, describe_differences
 from model import SECOND_MS, START_TIME_MS, Row
+from rate_cards import PERIOD_MS
 from rate_expected import Load, compute_sinks
 from rate_producer import PRODUCER_COUNT, GeneratingProducer
 from rate_replacements import (
@@ -26,7 +27,8 @@ FAULTLESS_END_SECONDS = 10
 SEAL_REQUIREMENTS: dict[str, Callable[[Row], int]] = {
     **dict.fromkeys(("totals", "holds", *CHANGED_SINKS), lambda row: row[1] + SECOND_MS),
     **dict.fromkeys(("sliding_totals", "sliding_extremes", "sliding_distinct"), lambda row: row[2]),
-    "numbered_seconds": lambda row: row[0] + SECOND_MS,
+    **dict.fromkeys(("numbered_seconds", "balance_checksums", "burst_checksums"), lambda row: row[0] + SECOND_MS),
+    "card_hold_checksums": lambda row: row[0] + PERIOD_MS,
     "unmatched": lambda row: row[1] + 1,
     "left_pairs": lambda row: row[1] + 1_501,
 }

@@ -25,6 +25,7 @@ def start_replacement(clients: Clients) -> "subprocess.Popen[bytes]":
         text = text.replace(f"{prefix} {bounds[0]}\n", f"{prefix} {generator.choice(bounds)}\n")
     shard_count = str(generator.randint(1, 5))
     options = ["--replace", "--shards", shard_count, "--stage-shards", f"holds={shard_count}", "--no-verify"]
+    options += ["--jar", str(clients.directory / "components.jar")]
     if generator.random() < 0.5:
         text = re.sub(rf"  {OPTIONAL_SINK}:.*\n|{OPTIONAL_SINK}, ", "", text)
         # `--accept` is refused for a component that neither version has.

@@ -43,7 +43,8 @@ def main() -> None:
     with ExitStack() as resources:
         product = Product(options.home)
         clients = Clients(product, options.cluster.resolve(), options.output.resolve(), options.seed, resources)
-        product.run_command("deploy", AUDIT_DIRECTORY / "rate.yaml", "--cluster", clients.cluster_file)
+        jar = product.compile_components(clients.directory)
+        product.run_command("deploy", AUDIT_DIRECTORY / "rate.yaml", "--cluster", clients.cluster_file, "--jar", jar)
         load = Load(duration_seconds=options.duration)
         messages = list(check_load(clients, load, partial(replace_repeatedly, clients)))
     print_verdict("check_rate", messages)
