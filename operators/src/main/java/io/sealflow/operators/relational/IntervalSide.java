@@ -35,7 +35,8 @@ final class IntervalSide {
 
   /**
    * Only one probe in this many crosses into a second bucket. The longest interval still fits an
-   * int64 that many times.
+   * int64 that many times. Matches are emitted by bucket, so committed output depends on this
+   * value.
    */
   private static final int INTERVALS_PER_BUCKET = 5;
 

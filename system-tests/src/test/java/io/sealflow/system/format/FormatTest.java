@@ -2,6 +2,8 @@ package io.sealflow.system.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.sealflow.client.Cursor;
 import io.sealflow.controller.ratis.History;
 import io.sealflow.controller.store.Command;
@@ -123,7 +125,11 @@ class FormatTest {
     }
     Plan plan = StoredPlans.read(bundle.withPlan(Files.readString(file)));
 
-    assertThat(plan.stages()).hasSameSizeAs(plan.topology().stages()).isNotEmpty();
+    ObjectMapper mapper = new ObjectMapper();
+    assertContained(
+        mapper.readTree(file.toFile()),
+        mapper.readTree(StoredPlans.attach(bundle, plan).plan()),
+        "");
   }
 
   @Test
@@ -138,6 +144,25 @@ class FormatTest {
     checkGoldenFile(
         "history-" + readVersion(HistoryFile.class, "VERSION"),
         describeLayouts(HistoryFile.Envelope.class));
+  }
+
+  /** Asserts that {@code actual} equals {@code expected}, apart from fields that were added. */
+  private static void assertContained(JsonNode expected, JsonNode actual, String path) {
+    if (expected.isObject()) {
+      expected
+          .properties()
+          .forEach(
+              field ->
+                  assertContained(
+                      field.getValue(), actual.path(field.getKey()), path + "/" + field.getKey()));
+    } else if (expected.isArray()) {
+      assertThat(actual.size()).as("the length of %s", path).isEqualTo(expected.size());
+      for (int index = 0; index < expected.size(); index++) {
+        assertContained(expected.get(index), actual.get(index), path + "/" + index);
+      }
+    } else {
+      assertThat(actual.toString()).as(path).isEqualTo(expected.toString());
+    }
   }
 
   private static void checkGoldenFile(String name, List<String> lines) throws IOException {

@@ -66,19 +66,14 @@ final class ComponentRun implements Processor.Emitter {
     processor.closePartitions();
   }
 
-  /**
-   * Checks, after all streams are complete, that {@code order} is an order of the input.
-   *
-   * @param isInputOrderKnown whether the oracle has computed the input in the order that the
-   *     component reuses
-   */
-  void checkOrder(List<InputRecord> order, boolean isInputOrderKnown) {
+  /** Checks, after all streams are complete, that {@code order} is an order of the input. */
+  void checkOrder(List<InputRecord> order) {
     List<InputRecord> input = takeRecords(signature.inputs());
     Optional<String> difference =
         RowComparison.findDifference("order of " + signature.name(), input, order);
     difference.ifPresent(result.orderViolations()::add);
     if (difference.isEmpty()
-        && isInputOrderKnown
+        && placement.reusedOrder() != null
         && !groupByGate(input).equals(groupByGate(order))) {
       result
           .orderViolations()

@@ -6,12 +6,16 @@ import io.sealflow.model.Component.JoinKind;
 import io.sealflow.model.JoinInterval;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** The four kinds of join, on records in the given order. */
 final class JoinProcessor implements Processor {
+  private static final int INTERVALS_PER_BUCKET = 5;
+
   private final Component.Join join;
   private final JoinKind kind;
   private final Emitter emitter;
@@ -44,6 +48,7 @@ final class JoinProcessor implements Processor {
     List<Tuple> matches =
         rightRows.getOrDefault(key, List.of()).stream()
             .filter(right -> isInInterval(left, right))
+            .sorted(Comparator.comparingLong(right -> getBucket(1, right)))
             .toList();
     if (kind == JoinKind.ANTI) {
       if (matches.isEmpty()) {
@@ -70,11 +75,23 @@ final class JoinProcessor implements Processor {
     stored.add(right);
     leftRows.getOrDefault(key, List.of()).stream()
         .filter(left -> isInInterval(left, right))
+        .sorted(Comparator.comparingLong(left -> getBucket(0, left)))
         .forEach(left -> emitPair(left, right));
   }
 
   private void emitPair(Tuple left, Tuple right) {
     emitter.emit(0, left.concatenate(right.project(rightValues)));
+  }
+
+  /** An interval join emits the matches of a record by bucket of time, and then by arrival. */
+  private long getBucket(int input, Tuple match) {
+    JoinInterval interval = join.interval();
+    if (interval == null) {
+      return 0;
+    }
+    int timeIndex = join.getInputs().get(input).schema().requireIndex(interval.getTimeField(input));
+    long bucketMillis = INTERVALS_PER_BUCKET * (interval.toMillis() - interval.fromMillis()) + 1;
+    return Math.floorDiv((Long) Objects.requireNonNull(match.get(timeIndex)), bucketMillis);
   }
 
   private boolean isInInterval(Tuple left, Tuple right) {

@@ -1,7 +1,6 @@
 package io.sealflow.testkit.oracle;
 
 import io.sealflow.analyzer.Analysis;
-import io.sealflow.analyzer.ComponentAnalysis;
 import io.sealflow.analyzer.Coordination;
 import io.sealflow.model.Component;
 import io.sealflow.model.Signature;
@@ -99,15 +98,8 @@ public final class Oracle {
       run.releaseSealedInputs();
       processArrivals(runs);
     }
-    orderedRuns.forEach(
-        run -> run.checkOrder(getRecordedOrder(run), reusesKnownOrder(run.getPlacement())));
+    orderedRuns.forEach(run -> run.checkOrder(getRecordedOrder(run)));
     return result;
-  }
-
-  /** An interval join does not define the order of one record's matches. */
-  private boolean reusesKnownOrder(ComponentAnalysis placement) {
-    String upstream = placement.reusedOrder();
-    return upstream != null && analysis.getComponent(upstream).component().interval() == null;
   }
 
   private boolean isGiven(Component component) {
