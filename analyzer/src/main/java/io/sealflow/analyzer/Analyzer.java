@@ -18,14 +18,14 @@ import java.util.Objects;
 public final class Analyzer {
   private final Pipeline pipeline;
   private final RuleVersion rules;
-  private final StreamGraph graph;
+  private final DependencyGraph graph;
   private final ConfluenceRule confluence;
   private final SealPropagation seals;
 
   private Analyzer(Pipeline pipeline) {
     this.pipeline = pipeline;
     this.rules = pipeline.rules();
-    this.graph = new StreamGraph(pipeline);
+    this.graph = new DependencyGraph(pipeline);
     this.confluence = new ConfluenceRule(pipeline, graph);
     this.seals = new SealPropagation(pipeline, graph, confluence);
   }
@@ -44,7 +44,7 @@ public final class Analyzer {
     Map<String, Schema> schemas = pipeline.getStreamSchemas();
     Map<String, StreamAnalysis> streams = new LinkedHashMap<>();
     for (String name : graph.getTopologicalOrder()) {
-      StreamGraph.Origin origin = graph.findOrigin(name);
+      DependencyGraph.Origin origin = graph.findOrigin(name);
       streams.put(
           name,
           new StreamAnalysis(

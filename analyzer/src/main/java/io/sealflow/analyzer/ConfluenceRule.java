@@ -23,11 +23,11 @@ final class ConfluenceRule {
 
   private final Map<String, Labelling> labellings = new HashMap<>();
   private final Pipeline pipeline;
-  private final StreamGraph graph;
+  private final DependencyGraph graph;
   private @Nullable StreamRanges ranges;
   private @Nullable NonNegativeFields nonNegativeFields;
 
-  ConfluenceRule(Pipeline pipeline, StreamGraph graph) {
+  ConfluenceRule(Pipeline pipeline, DependencyGraph graph) {
     this.pipeline = pipeline;
     this.graph = graph;
   }

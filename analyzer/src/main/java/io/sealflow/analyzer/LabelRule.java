@@ -20,7 +20,7 @@ final class LabelRule {
   private final Map<String, StreamLabel> labels = new HashMap<>();
   private final Map<String, StreamLabel> enforcedLabels = new HashMap<>();
 
-  LabelRule(StreamGraph graph, ConfluenceRule confluence, SealPropagation seals) {
+  LabelRule(DependencyGraph graph, ConfluenceRule confluence, SealPropagation seals) {
     this.confluence = confluence;
     this.seals = seals;
     graph.iterateToFixedPoint(origin -> updateLabels(origin.component(), origin.output()));

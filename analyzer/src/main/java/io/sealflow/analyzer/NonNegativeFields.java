@@ -26,7 +26,7 @@ import java.util.Set;
 final class NonNegativeFields {
   private final Map<String, Set<String>> fieldsByStream = new HashMap<>();
 
-  NonNegativeFields(Pipeline pipeline, StreamGraph graph) {
+  NonNegativeFields(Pipeline pipeline, DependencyGraph graph) {
     // A greatest fixed point: a cycle that only copies a field cannot make it negative.
     pipeline
         .getStreamSchemas()
@@ -42,7 +42,7 @@ final class NonNegativeFields {
     return Objects.requireNonNull(fieldsByStream.get(stream));
   }
 
-  private Set<String> deriveFields(StreamGraph.Origin origin) {
+  private Set<String> deriveFields(DependencyGraph.Origin origin) {
     Component component = origin.component();
     Set<String> fields = findDeclared(origin.output().schema());
     List<Set<String>> copies = new ArrayList<>();

@@ -16,13 +16,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Counterexample: an order per card does not order two cards' records at one merchant.
  */
-record OrderReuseRule(StreamGraph graph, SealPropagation seals) {
+record OrderReuseRule(DependencyGraph graph, SealPropagation seals) {
   @Nullable String findReusedOrder(Component component) {
     Set<String> visited = new HashSet<>(Set.of(component.getName()));
     Set<String> gateFields = Set.copyOf(component.signature().getEffectiveGate());
     Component current = component;
     while (current.getInputs().size() == 1) {
-      StreamGraph.Origin origin = graph.findOrigin(current.getInputs().getFirst().stream());
+      DependencyGraph.Origin origin = graph.findOrigin(current.getInputs().getFirst().stream());
       if (origin == null || !visited.add(origin.component().getName())) {
         return null;
       }
@@ -44,7 +44,7 @@ record OrderReuseRule(StreamGraph graph, SealPropagation seals) {
    * Returns the input fields that every emitting path preserves in one and the same of {@code
    * outputFields}.
    */
-  private static Set<String> traceFields(Set<String> outputFields, StreamGraph.Origin origin) {
+  private static Set<String> traceFields(Set<String> outputFields, DependencyGraph.Origin origin) {
     Signature signature = origin.component().signature();
     return outputFields.stream()
         .map(field -> signature.findPreservedField(origin.output(), field))

@@ -44,7 +44,7 @@ final class SealPropagation {
   private final Map<String, SealLoss> losses = new HashMap<>();
   private final Map<String, Placement> placements = new HashMap<>();
 
-  SealPropagation(Pipeline pipeline, StreamGraph graph, ConfluenceRule confluence) {
+  SealPropagation(Pipeline pipeline, DependencyGraph graph, ConfluenceRule confluence) {
     this.confluence = confluence;
     this.rules = pipeline.rules();
     for (Source source : pipeline.sources()) {
@@ -56,7 +56,7 @@ final class SealPropagation {
       }
     }
     for (String stream : graph.getTopologicalOrder()) {
-      StreamGraph.Origin origin = graph.findOrigin(stream);
+      DependencyGraph.Origin origin = graph.findOrigin(stream);
       if (origin != null) {
         SealLoss loss =
             graph.isOnCycle(stream)

@@ -33,7 +33,7 @@ public final class Main {
     for (String name : isKnownCommand ? List.of(arguments[0]) : classNames.keySet()) {
       commandLine.addSubcommand(name, Class.forName(Main.class.getModule(), classNames.get(name)));
     }
-    ErrorReporter reporter = new ErrorReporter();
+    ErrorHandler reporter = new ErrorHandler();
     int exitStatus =
         commandLine
             .setOut(output)

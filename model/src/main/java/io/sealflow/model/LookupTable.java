@@ -1,7 +1,7 @@
 package io.sealflow.model;
 
 import io.sealflow.api.Schema;
-import io.sealflow.model.table.KeyIndex;
+import io.sealflow.model.table.TableIndex;
 import io.sealflow.model.table.TableColumn;
 import io.sealflow.model.table.TableColumnBuilder;
 import java.util.AbstractList;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param index of the key fields, which are unique and never null
  */
 public record LookupTable(
-    String file, Schema schema, int rowCount, List<TableColumn> columns, KeyIndex index) {
+    String file, Schema schema, int rowCount, List<TableColumn> columns, TableIndex index) {
   /** Returns a table without rows. */
   public static LookupTable createEmpty(Schema schema) {
     return new LookupTable(
@@ -29,7 +29,7 @@ public record LookupTable(
         schema.fields().stream()
             .map(field -> new TableColumnBuilder(field.type()).build())
             .toList(),
-        new KeyIndex(List.of(), 0));
+        new TableIndex(List.of(), 0));
   }
 
   /** Returns a view that creates each row, with its values in schema order, when it is read. */

@@ -9,7 +9,7 @@ import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.model.LookupTable;
 import io.sealflow.model.RuleVersion;
-import io.sealflow.model.table.KeyIndex;
+import io.sealflow.model.table.TableIndex;
 import io.sealflow.model.table.TableColumn;
 import io.sealflow.model.table.TableColumnBuilder;
 import io.sealflow.model.text.CsvHeader;
@@ -132,10 +132,10 @@ final class TableReader {
         createIndex(Arrays.stream(keyIndexes).mapToObj(columns::get).toList(), rowLines));
   }
 
-  private static KeyIndex createIndex(List<TableColumn> keys, int[] lines) {
+  private static TableIndex createIndex(List<TableColumn> keys, int[] lines) {
     try {
-      return new KeyIndex(keys, lines.length);
-    } catch (KeyIndex.DuplicateKeyException duplicate) {
+      return new TableIndex(keys, lines.length);
+    } catch (TableIndex.DuplicateKeyException duplicate) {
       throw new IllegalArgumentException(
           "line %d: the key %s is also on line %d; keys must be unique"
               .formatted(

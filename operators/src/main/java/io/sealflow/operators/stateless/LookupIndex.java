@@ -2,7 +2,7 @@ package io.sealflow.operators.stateless;
 
 import io.sealflow.api.FieldType;
 import io.sealflow.model.LookupTable;
-import io.sealflow.model.table.KeyIndex;
+import io.sealflow.model.table.TableIndex;
 import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
@@ -17,7 +17,7 @@ final class LookupIndex {
   private static final int MAX_DENSE_RANGE = 1 << 16;
 
   private final int missingRow;
-  private final KeyIndex index;
+  private final TableIndex index;
   private long denseMinimum;
 
   /** For a single numeric key in a small range: the row of each value, then {@code missingRow}. */

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * The graph of streams, in which cycles are found. A confluent component links the ends of each
  * path. Any other links every input to every output, because a wait for one input delays them all.
  */
-final class StreamGraph {
+final class DependencyGraph {
   /** An output and the component that has it. */
   record Origin(Component component, Signature.Output output) {}
 
@@ -35,7 +35,7 @@ final class StreamGraph {
   private final List<List<String>> cycles = new ArrayList<>();
   private final Set<String> cyclicStreams = new HashSet<>();
 
-  StreamGraph(Pipeline pipeline) {
+  DependencyGraph(Pipeline pipeline) {
     pipeline.getStreamSchemas().keySet().forEach(graph::addVertex);
     for (Component component : pipeline.components()) {
       Signature signature = component.signature();

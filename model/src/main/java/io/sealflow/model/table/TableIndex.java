@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** A hash table from the keys of a lookup table to its rows. It stores only row numbers. */
-public final class KeyIndex {
+public final class TableIndex {
   private static final long MULTIPLIER = 0xd6e8feb86659fd93L;
   private static final int BATCH_ROW_COUNT = 4096;
 
@@ -32,7 +32,7 @@ public final class KeyIndex {
   private final int[] slots;
 
   /** Indexes {@code keyColumns}, which have no null, or throws {@link DuplicateKeyException}. */
-  public KeyIndex(List<TableColumn> keyColumns, int rowCount) {
+  public TableIndex(List<TableColumn> keyColumns, int rowCount) {
     this.keyColumns = keyColumns.toArray(TableColumn[]::new);
     this.rowCount = rowCount;
     slots = new int[2 * rowCount + 1];
