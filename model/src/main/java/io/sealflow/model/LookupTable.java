@@ -1,9 +1,9 @@
 package io.sealflow.model;
 
 import io.sealflow.api.Schema;
-import io.sealflow.model.table.TableIndex;
 import io.sealflow.model.table.TableColumn;
 import io.sealflow.model.table.TableColumnBuilder;
+import io.sealflow.model.table.TableIndex;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
