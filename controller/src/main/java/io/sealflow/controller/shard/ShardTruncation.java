@@ -2,13 +2,13 @@ package io.sealflow.controller.shard;
 
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.protocol.control.ShardStatus;
+import io.sealflow.protocol.id.GroupPosition;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.metadata.ShardPlacement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.LongBinaryOperator;
 
 /**
  * How far one shard lets its input be truncated. Two whole checkpoints always stay usable. The
@@ -60,8 +60,9 @@ final class ShardTruncation {
       boolean isRebuilding = status.rebuildProgress() > 0 || status.checkpoint() == null;
       if (ShardInputs.isUsable(checkpoint, truncation)) {
         checkpoints.add(checkpoint);
-        long[] held = isRebuilding ? checkpoint : combine(checkpoint, oldVector, Math::max);
-        limit = isRecent ? combine(limit, held, Math::min) : limit;
+        long[] held =
+            isRebuilding ? checkpoint : GroupPosition.getMaxOffsets(checkpoint, oldVector);
+        limit = isRecent ? getMinimum(limit, held) : limit;
       } else if (isRecent && isRebuilding) {
         // The replica is copying a peer's checkpoint, which must stay usable until it is done.
         limit = truncation;
@@ -84,8 +85,8 @@ final class ShardTruncation {
     long[] highest = truncation;
     for (int first = 0; first < checkpoints.size(); first++) {
       for (int second = 0; second < first; second++) {
-        long[] pair = combine(checkpoints.get(first), checkpoints.get(second), Math::min);
-        long[] allowed = combine(limit, pair, Math::min);
+        long[] pair = getMinimum(checkpoints.get(first), checkpoints.get(second));
+        long[] allowed = getMinimum(limit, pair);
         if (Arrays.stream(allowed).sum() > Arrays.stream(highest).sum()) {
           highest = allowed;
         }
@@ -94,9 +95,11 @@ final class ShardTruncation {
     return highest;
   }
 
-  private static long[] combine(long[] left, long[] right, LongBinaryOperator operator) {
+  private static long[] getMinimum(long[] left, long[] right) {
     long[] result = new long[left.length];
-    Arrays.setAll(result, index -> operator.applyAsLong(left[index], right[index]));
+    for (int index = 0; index < result.length; index++) {
+      result[index] = Math.min(left[index], right[index]);
+    }
     return result;
   }
 }

@@ -78,12 +78,11 @@ public final class Truncator {
     shards
         .keySet()
         .retainAll(placements.stream().map(ShardPlacement::getKey).collect(Collectors.toSet()));
-    Map<LogId, Long> limits = new HashMap<>();
+    TruncationLimits limits = new TruncationLimits(metadata.getLastStep());
     Map<LogId, Long> committedEnds = getEndsOfEarlierVersions();
-    long stepLimit = metadata.getLastStep();
     for (ShardPlacement placement : placements) {
       transaction.require(placement.getKey());
-      stepLimit = Math.min(stepLimit, addShardLimits(topology, placement, limits));
+      addShardLimits(topology, placement, limits);
       for (ShardReports.Report report : reports.getReports(placement)) {
         report
             .status()
@@ -95,8 +94,8 @@ public final class Truncator {
     for (LogGroup group : getGroups(topology)) {
       addTruncation(group, limits, committedEnds, transaction);
     }
-    if (stepLimit > metadata.getTrimmedStep()) {
-      transaction.trimSteps(stepLimit);
+    if (limits.getStep() > metadata.getTrimmedStep()) {
+      transaction.trimSteps(limits.getStep());
     }
     if (!transaction.isEmpty()) {
       isCommitting = true;
@@ -118,25 +117,21 @@ public final class Truncator {
     return ends;
   }
 
-  /** Lowers {@code limits} to what the shard allows, and returns the step that it allows. */
-  private long addShardLimits(
-      Topology topology, ShardPlacement placement, Map<LogId, Long> limits) {
+  /** Lowers {@code limits} to what the shard allows. */
+  private void addShardLimits(
+      Topology topology, ShardPlacement placement, TruncationLimits limits) {
     ShardInputs inputs = new ShardInputs(topology, locator, placement.stage(), placement.shard());
     long[] allowed =
         shards
             .computeIfAbsent(placement.getKey(), _ -> new ShardTruncation(context, reports))
             .updateAllowedVector(placement, inputs);
-    List<LogId> logs = inputs.getLogs();
-    for (int index = 0; index < logs.size(); index++) {
-      limits.merge(logs.get(index), allowed[index], Math::min);
-    }
-    return inputs.readsSteps() ? allowed[logs.size()] : Long.MAX_VALUE;
+    inputs.lowerLimits(allowed, limits);
   }
 
   private void addSinkLimits(
       Topology topology,
       Map<LogId, Long> committedEnds,
-      Map<LogId, Long> limits,
+      TruncationLimits limits,
       Transaction transaction) {
 
     for (int sink = 0; sink < topology.sinks().size(); sink++) {
@@ -146,7 +141,8 @@ public final class Truncator {
               .toList();
       long[] sinkLimits = retention.computeLimits(sink, ends, transaction);
       for (int index = 0; index < sinkLimits.length; index++) {
-        limits.merge(ends.get(index).log(), sinkLimits[index], Math::min);
+        LogId log = ends.get(index).log();
+        limits.lowerOffsets(log.group(), log.index(), sinkLimits[index]);
       }
     }
     retention.storeClock(transaction);
@@ -170,7 +166,7 @@ public final class Truncator {
 
   private void addTruncation(
       LogGroup group,
-      Map<LogId, Long> limits,
+      TruncationLimits limits,
       Map<LogId, Long> committedEnds,
       Transaction transaction) {
     Truncation previous = metadata.getTruncation(group);
@@ -186,7 +182,7 @@ public final class Truncator {
       offsets[index] =
           Math.max(
               previous.getOffset(index),
-              Math.min(limits.getOrDefault(log, committedEnd), getBarrierLimit(log)));
+              Math.min(limits.getOffset(log, committedEnd), getBarrierLimit(log)));
       hasAdvanced |= offsets[index] > previous.getOffset(index);
     }
     if (hasAdvanced) {
