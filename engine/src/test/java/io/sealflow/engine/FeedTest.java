@@ -45,9 +45,9 @@ class FeedTest {
     int rowCount = 0;
     for (int shard = 0; shard < 4; shard++) {
       FeedEvaluator.ShardRows rows = evaluation.getRows(0, shard);
-      assertThat(rows.inputRows()).isSorted().hasSizeBetween(300, 450);
+      assertThat(rows.inputRows().get()).isSorted().hasSizeBetween(300, 450);
       assertThat(BatchCodec.decode(rows.batch()).getColumn(1).values())
-          .startsWith(Arrays.stream(rows.inputRows()).asLongStream().toArray());
+          .startsWith(Arrays.stream(rows.inputRows().get()).asLongStream().toArray());
       rowCount += rows.rowCount();
     }
     assertThat(rowCount).isEqualTo(ROW_COUNT * 3 / 2);

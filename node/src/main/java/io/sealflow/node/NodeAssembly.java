@@ -38,14 +38,15 @@ public final class NodeAssembly {
    * What differs between a real and a simulated node, besides the {@link NodeContext}.
    *
    * @param nodes the nodes of the cluster file
-   * @param compilerExecutor runs the compilation of the pipeline; in a simulation, the event loop
+   * @param backgroundExecutor compiles the pipeline and evaluates backlogs; in a simulation, the
+   *     event loop
    * @param peersPerTick see {@link FeedServer#DEFAULT_PEERS_PER_TICK}
    */
   public record Configuration(
       List<NodeSpec> nodes,
       Function<NodeContext, Consensus> consensusFactory,
       CompiledPipeline.Compiler compiler,
-      Executor compilerExecutor,
+      Executor backgroundExecutor,
       JournalSettings journalSettings,
       WorkerSettings workerSettings,
       int peersPerTick) {}
@@ -113,7 +114,7 @@ public final class NodeAssembly {
       new FullJournalReporter(context, journal, agent.getControllerClient());
       pipeline =
           new ActivePipeline(
-              context, getMetadata(), configuration.compiler(), configuration.compilerExecutor());
+              context, getMetadata(), configuration.compiler(), configuration.backgroundExecutor());
     }
     if (journal != null && hasRole(NodeRole.INGEST)) {
       ingest = new IngestRole(context, getMetadata(), agent.getControllerClient(), journal);
@@ -133,7 +134,8 @@ public final class NodeAssembly {
               Stream.<CommittedLogs>of(worker, ingest).filter(Objects::nonNull).toList()),
           this::getPipeline,
           getMetadata(),
-          configuration.peersPerTick());
+          configuration.peersPerTick(),
+          configuration.backgroundExecutor());
     }
   }
 

@@ -69,7 +69,7 @@ final class FakePipeline implements CompiledPipeline {
                   .filter(row -> input.getColumn(0).values()[row] % shardCount == shard)
                   .toArray();
           return new ShardRows(
-              rows.length, BatchCodec.encode(input.gather(rows, 0, rows.length)), rows);
+              rows.length, BatchCodec.encode(input.gather(rows, 0, rows.length)), () -> rows);
         };
       }
     };

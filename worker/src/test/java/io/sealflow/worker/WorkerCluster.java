@@ -305,7 +305,8 @@ final class WorkerCluster {
         writtenLogs,
         () -> pipeline,
         new ClusterMetadata(),
-        FeedServer.DEFAULT_PEERS_PER_TICK);
+        FeedServer.DEFAULT_PEERS_PER_TICK,
+        node.loop());
   }
 
   private void bootWorker(NodeContext node) {
@@ -324,7 +325,8 @@ final class WorkerCluster {
             writtenLogs.createFactory(node),
             () -> pipeline,
             SETTINGS);
-    new FeedServer(node, role, () -> pipeline, metadata, FeedServer.DEFAULT_PEERS_PER_TICK);
+    new FeedServer(
+        node, role, () -> pipeline, metadata, FeedServer.DEFAULT_PEERS_PER_TICK, node.loop());
     Map<LogId, Integer> earlierOffsets = new HashMap<>();
     computedEntries.forEach((log, entries) -> earlierOffsets.put(log, entries.size()));
     workers.put(id, new Worker(role, new HashMap<>(), earlierOffsets));

@@ -5,6 +5,7 @@ import io.sealflow.operators.row.Rows;
 import io.sealflow.protocol.batch.BatchEncoder;
 import io.sealflow.protocol.engine.FeedEvaluator.ShardRows;
 import java.util.Arrays;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,25 +13,30 @@ import org.jspecify.annotations.Nullable;
  *
  * @param shardStarts each shard's first row, then the row count; null if every reader takes all
  *     rows
- * @param storedIndexes for an ordered stage, the stored row that each row stems from
+ * @param order the index of each row before the division; null if that is its own
+ * @param storedIndexes returns by that index the stored row that a row stems from; null if rows do
+ *     not stem from single stored rows
  */
-record FeedRows(Rows rows, int @Nullable [] shardStarts, int @Nullable [] storedIndexes) {
+record FeedRows(
+    Rows rows,
+    int @Nullable [] shardStarts,
+    int @Nullable [] order,
+    @Nullable Supplier<int[]> storedIndexes) {
   private static final byte[] NO_BATCH = {};
 
   static FeedRows divide(
-      Rows rows, int[] shardColumns, int shardCount, int @Nullable [] storedIndexes) {
+      Rows rows, int[] shardColumns, int shardCount, @Nullable Supplier<int[]> storedIndexes) {
     int rowCount = rows.getRowCount();
     if (shardCount == 1 || rowCount == 0) {
-      return new FeedRows(rows, null, storedIndexes);
+      return new FeedRows(rows, null, null, storedIndexes);
     }
     Sharding.Assignment assignment =
         Sharding.assignRows(rows.project(shardColumns).toBatch(), shardCount, rows.getArena());
     return new FeedRows(
         rows.select(assignment.rows(), rowCount),
         assignment.starts(),
-        storedIndexes == null
-            ? null
-            : Rows.composeIndexes(storedIndexes, assignment.rows(), rowCount, rows.getArena()));
+        assignment.rows(),
+        storedIndexes);
   }
 
   ShardRows encodeShard(int shard, BatchEncoder encoder) {
@@ -39,6 +45,17 @@ record FeedRows(Rows rows, int @Nullable [] shardStarts, int @Nullable [] stored
     return new ShardRows(
         to - from,
         to == from ? NO_BATCH : rows.encode(from, to, encoder),
-        storedIndexes == null ? null : Arrays.copyOfRange(storedIndexes, from, to));
+        () -> storedIndexes == null ? null : selectIndexes(storedIndexes.get(), from, to));
+  }
+
+  private int[] selectIndexes(int[] indexes, int from, int to) {
+    if (order == null) {
+      return Arrays.copyOfRange(indexes, from, to);
+    }
+    int[] selected = new int[to - from];
+    for (int row = from; row < to; row++) {
+      selected[row - from] = indexes[order[row]];
+    }
+    return selected;
   }
 }

@@ -117,6 +117,7 @@ public final class InlineProgram {
   public final class Evaluation {
     private final StreamRows root;
     private final Map<String, StreamRows> streams = new HashMap<>();
+    private final Map<String, int[]> storedIndexes = new HashMap<>();
     private final Map<String, List<Batch>> errors = new HashMap<>();
 
     private Evaluation(Rows stored) {
@@ -138,7 +139,7 @@ public final class InlineProgram {
 
     /** Returns for each row of {@code stream} the index of the stored row that it stems from. */
     int[] getStoredIndexes(String stream) {
-      return getStream(stream).getIndexesIn(root);
+      return storedIndexes.computeIfAbsent(stream, _ -> getStream(stream).getIndexesIn(root));
     }
 
     /** Returns for each row of {@code subset}, a filter of {@code stream}, its index there. */

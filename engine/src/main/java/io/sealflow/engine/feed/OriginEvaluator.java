@@ -100,7 +100,6 @@ public final class OriginEvaluator implements FeedEvaluator {
         records.shardFields().stream().mapToInt(records.fields()::indexOf).toArray();
     // An inheriting shard reads only the log of its upstream shard, and takes all of its rows.
     boolean isInherited = stage.mode() == Stage.Mode.INHERITED_ORDER;
-    boolean isOrdered = isInherited || stage.mode() == Stage.Mode.ORDER;
     return streams -> {
       Rows rows = streams.getRows(records.stream()).project(columns);
       return FeedRows.divide(
@@ -109,7 +108,7 @@ public final class OriginEvaluator implements FeedEvaluator {
               : rows.appendColumn(() -> createMask(streams, records)),
           shardColumns,
           isInherited ? 1 : stage.shardCount(),
-          isOrdered ? streams.getStoredIndexes(records.stream()) : null);
+          () -> streams.getStoredIndexes(records.stream()));
     };
   }
 

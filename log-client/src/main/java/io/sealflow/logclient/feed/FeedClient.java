@@ -46,7 +46,6 @@ public final class FeedClient implements Feeds {
   private final Map<Integer, FeedSession> sessions = new TreeMap<>();
   private final Map<Long, RoutedReader> readers = new LinkedHashMap<>();
   private final FailoverPolicy entriesPolicy;
-  private final ProcessLoad load;
   private long nextId;
   private int roundTicks = 1;
   private int ticksSinceRound;
@@ -69,7 +68,6 @@ public final class FeedClient implements Feeds {
     this.loop = loop;
     this.network = network;
     this.locator = locator;
-    load = new ProcessLoad(loop);
     // A server may still hold streams of this node's previous process.
     nextId = loop.getRandom().nextLong(1L << 48);
     network.setHandler(
@@ -146,10 +144,6 @@ public final class FeedClient implements Feeds {
     return loop;
   }
 
-  ProcessLoad getLoad() {
-    return load;
-  }
-
   int getServerCount() {
     return serverCount;
   }
@@ -193,7 +187,6 @@ public final class FeedClient implements Feeds {
   }
 
   private void onTick() {
-    load.takeSample();
     serverCount = 0;
     long minRoundMillis = 0;
     for (FeedSession session : sessions.values()) {

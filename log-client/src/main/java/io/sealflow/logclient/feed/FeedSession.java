@@ -104,13 +104,7 @@ final class FeedSession {
       return;
     }
     List<Demand> demands = streams.values().stream().map(ReaderStream::createDemand).toList();
-    server.send(
-        new Poll(
-            pendingOpens,
-            demands,
-            client.getServerCount(),
-            client.getLoad().isBusy(),
-            client.getLoad().isWorking()));
+    server.send(new Poll(pendingOpens, demands, client.getServerCount()));
     pendingOpens = new ArrayList<>();
     isPollDue = false;
     isAnswerAwaited = true;

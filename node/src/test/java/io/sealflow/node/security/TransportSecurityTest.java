@@ -37,7 +37,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TransportSecurityTest {
-  private static final Poll POLL = new Poll(List.of(), List.of(), 0, false, false);
+  private static final Poll POLL = new Poll(List.of(), List.of(), 0);
 
   @TempDir Path directory;
   private final BlockingQueue<Object> received = new LinkedBlockingQueue<>();

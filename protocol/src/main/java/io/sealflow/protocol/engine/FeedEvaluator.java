@@ -1,6 +1,7 @@
 package io.sealflow.protocol.engine;
 
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Computes all feeds of one origin, sharing the stateless components that they have in common. */
@@ -21,8 +22,8 @@ public interface FeedEvaluator {
    * The rows for one shard, in a layout that only the stage's engine knows.
    *
    * @param batch the encoded rows, which stay valid; may be empty if {@code rowCount} is 0
-   * @param inputRows for a stage in mode ORDER or INHERITED_ORDER, the ascending index in the input
-   *     of each row; null otherwise
+   * @param inputRows returns the ascending index in the input of each row, until the next {@link
+   *     #evaluate}. Unless the stage is ordered it may return null, as for combined rows.
    */
-  record ShardRows(int rowCount, byte[] batch, int @Nullable [] inputRows) {}
+  record ShardRows(int rowCount, byte[] batch, Supplier<int @Nullable []> inputRows) {}
 }

@@ -81,16 +81,9 @@ public final class FeedMessages implements MessageCatalog {
    *
    * @param demands one for each open stream
    * @param serverCount the servers on which the reader has streams
-   * @param isBusy whether the reader's process had little idle time in the last seconds
-   * @param isWorking the same for the last 80 ms
    */
   @MessageType(id = 300, senders = Role.CONSUMER)
-  public record Poll(
-      List<OpenStream> opens,
-      List<Demand> demands,
-      int serverCount,
-      boolean isBusy,
-      boolean isWorking)
+  public record Poll(List<OpenStream> opens, List<Demand> demands, int serverCount)
       implements Message {}
 
   /**

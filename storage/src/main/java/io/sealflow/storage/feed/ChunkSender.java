@@ -1,147 +1,188 @@
 package io.sealflow.storage.feed;
 
 import io.sealflow.protocol.engine.CompiledPipeline;
-import io.sealflow.protocol.engine.FeedEvaluator;
 import io.sealflow.protocol.env.Metrics;
-import io.sealflow.protocol.feed.FeedChunk;
+import io.sealflow.protocol.feed.FeedChunk.Range;
 import io.sealflow.protocol.feed.FeedView;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.log.CommittedLogs;
-import io.sealflow.protocol.topology.Stage;
-import io.sealflow.protocol.topology.Topology;
+import io.sealflow.storage.feed.SpanEvaluator.SpanRows;
+import io.sealflow.storage.feed.StreamGroup.Member;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Builds the next chunk of each stream in a shared read. */
+/**
+ * Executes reads: copies rows from the cache, or reads and evaluates a span for all streams. A
+ * lagging stream's spans are evaluated in the background, which leaves the event loop to appends,
+ * current streams and copying.
+ */
 final class ChunkSender {
-  /** The delivery of one span to the streams of a read. It can be interrupted after each chunk. */
-  final class Delivery {
-    private final Topology topology;
-    private final SharedRead read;
-    private final EntrySpan span;
-    private final List<FeedChunk.Range> logRanges;
-    private final FeedEvaluator.@Nullable Evaluation evaluation;
-    private int sentCount;
-    private long batchBytes;
+  /** Enough to keep the background thread busy while the event loop serves something else. */
+  private static final int MAX_BACKGROUND_SPAN_COUNT = 4;
 
-    private Delivery(CompiledPipeline pipeline, SharedRead read) {
-      this.read = read;
-      topology = pipeline.getTopology();
-      span = readSpan(read);
-      readCount += span.isEmpty() ? 0 : 1;
-      logRanges = span.getLogRanges();
-      evaluation =
-          read.group().isEvaluated() ? evaluateSpan(pipeline, span, read.start().group()) : null;
-    }
-
-    SharedRead getRead() {
-      return read;
-    }
-
-    /** Returns the entries of the delivery; none if this node lacks them. */
-    EntrySpan getSpan() {
-      return span;
-    }
-
-    boolean isComplete() {
-      return span.isEmpty() || sentCount == read.cursors().size();
-    }
-
-    void sendNextChunk() {
-      ServedStream stream = read.cursors().get(sentCount++).getStream();
-      FeedChunk chunk =
-          switch (stream.getView()) {
-            case FeedView.Rows view -> createRowChunk(topology, view, span, logRanges, evaluation);
-            case FeedView.Entries _ -> new FeedChunk(logRanges, NO_BATCH, span.getEntries());
-            case FeedView.Offsets _ -> new FeedChunk(logRanges, NO_BATCH, List.of());
-          };
-      sentBytes += chunk.getSizeBytes();
-      batchBytes += chunk.batch().length;
-      if (evaluation != null && isComplete()) {
-        getSpanLimit(read).recordSpan(span.getRowCount(), batchBytes);
-      }
-      stream.sendChunk(chunk, span.getEnd());
-    }
-  }
-
-  private static final byte[] NO_BATCH = {};
-  private static final int[] NO_ROWS = {};
+  private record BackgroundSpan(
+      EntrySpan entries,
+      CachedSpan cached,
+      List<FeedView.Rows> views,
+      CompletableFuture<SpanRows> rows) {}
 
   private final CommittedLogs logs;
-  private final Map<LogGroup, FeedEvaluator> evaluators = new HashMap<>();
-  private final Map<LogGroup, SpanLimit> spanLimits = new HashMap<>();
-  private @Nullable CompiledPipeline evaluatedPipeline;
+  private final SpanCache cache;
+  private final Executor backgroundExecutor;
+  private final Runnable onEvaluated;
+  private final Map<LogGroup, SpanEvaluator> evaluators = new HashMap<>();
+  private final Queue<BackgroundSpan> backgroundSpans = new ArrayDeque<>();
+  private CompletableFuture<?> lastEvaluation = CompletableFuture.completedFuture(true);
+  private @Nullable CompiledPipeline pipeline;
   private long readCount;
   private long evaluatedRowCount;
-  private long sentBytes;
 
-  ChunkSender(CommittedLogs logs) {
+  /** Creates a sender that runs {@code onEvaluated} on the background thread after each span. */
+  ChunkSender(
+      CommittedLogs logs, SpanCache cache, Executor backgroundExecutor, Runnable onEvaluated) {
     this.logs = logs;
+    this.cache = cache;
+    this.backgroundExecutor = backgroundExecutor;
+    this.onEvaluated = onEvaluated;
   }
 
-  /** Reads the next span of {@code read}. The previous delivery must be complete. */
-  Delivery beginDelivery(CompiledPipeline pipeline, SharedRead read) {
-    if (!pipeline.equals(evaluatedPipeline)) {
-      evaluatedPipeline = pipeline;
-      evaluators.clear();
-      spanLimits.clear();
+  /** Discards everything that another version has computed. */
+  void setPipeline(CompiledPipeline newPipeline) {
+    pipeline = newPipeline;
+    evaluators.clear();
+    backgroundSpans.clear();
+    cache.clear();
+  }
+
+  int getBackgroundSpanCount() {
+    return backgroundSpans.size();
+  }
+
+  boolean canEvaluateInBackground() {
+    return backgroundSpans.size() < MAX_BACKGROUND_SPAN_COUNT;
+  }
+
+  /** Sends {@code member} what it can take of {@code cached}; returns false if it is not stored. */
+  boolean tryCopy(Member member, CachedSpan cached) {
+    SpanEvaluator evaluator = getEvaluator(cached.getSpan().getGroup());
+    FeedView.Rows view = evaluator.normalizeView((FeedView.Rows) member.getStream().getView());
+    Span span = cached.getSpan();
+    ViewRows rows = cached.readRows(view);
+    if (rows != null && !member.cursor.canTake(span)) {
+      Span.Slice slice = member.cursor.sliceSpan(span);
+      span = slice.span();
+      rows = rows.selectEntries(slice.entryIndexes());
     }
-    return new Delivery(pipeline, read);
+    if (rows != null) {
+      member.cursor.sendChunk(rows.createChunk(span, evaluator.isOrdered(view)));
+    }
+    return rows != null;
+  }
+
+  /**
+   * Reads the entries that {@code member} needs. Returns null if this node lacks them, or if they
+   * are evaluated in the background.
+   */
+  @Nullable Delivery beginRead(Member member, Read read) {
+    return switch (read) {
+      case Read.Uncached uncached -> readUncachedSpan(member, uncached);
+      case Read.Cached(CachedSpan cached) -> readCachedSpan(member, cached);
+    };
+  }
+
+  /**
+   * Returns the delivery of the next span that the background has evaluated, or null.
+   *
+   * @param findMembers returns the streams that read the rows of a group of logs
+   */
+  @Nullable Delivery pollBackgroundSpan(Function<LogGroup, List<Member>> findMembers) {
+    BackgroundSpan next = backgroundSpans.peek();
+    if (next == null || !next.rows.isDone()) {
+      return null;
+    }
+    backgroundSpans.remove();
+    LogGroup origin = next.cached.getSpan().getGroup();
+    SpanViews views = new SpanViews(getEvaluator(origin), findMembers.apply(origin));
+    return new RowDelivery(next.entries, next.rows.join(), views, next.views, cache, next.cached);
   }
 
   void collectMetrics(Metrics.Samples samples) {
     samples.add("sealflow_feed_evaluated_rows_total", Map.of(), (double) evaluatedRowCount);
-    samples.add("sealflow_feed_sent_bytes_total", Map.of(), (double) sentBytes);
   }
 
-  private EntrySpan readSpan(SharedRead read) {
-    int maxShard = 0;
-    for (StreamCursor cursor : read.cursors()) {
-      if (cursor.getStream().getView() instanceof FeedView.Rows view) {
-        maxShard = Math.max(maxShard, view.shard());
-      }
-    }
-    long rowLimit = read.group().isEvaluated() ? getSpanLimit(read).getRowLimit() : Long.MAX_VALUE;
-    return EntrySpan.read(logs, read.start(), read.limits(), readCount, maxShard + 1, rowLimit);
-  }
-
-  private SpanLimit getSpanLimit(SharedRead read) {
-    return spanLimits.computeIfAbsent(read.start().group(), _ -> new SpanLimit());
-  }
-
-  /** Returns null if the span has no rows. */
-  private FeedEvaluator.@Nullable Evaluation evaluateSpan(
-      CompiledPipeline pipeline, EntrySpan span, LogGroup origin) {
-    List<byte[]> batches = span.getBatches();
-    if (batches.isEmpty()) {
+  private @Nullable Delivery readUncachedSpan(Member member, Read.Uncached read) {
+    StreamGroup group = member.group;
+    long rowLimit =
+        group.isEvaluated()
+            ? getEvaluator(read.start().group()).getSpanLimit().getRowLimit()
+            : Long.MAX_VALUE;
+    EntrySpan entries =
+        EntrySpan.read(
+            logs, read.start(), read.limits(), readCount, group.getShardCount(), rowLimit);
+    entries.forEachMissingEntry(member.cursor::markMissing);
+    if (entries.getSpan().isEmpty()) {
       return null;
     }
-    FeedEvaluator evaluator = evaluators.computeIfAbsent(origin, pipeline::createEvaluator);
-    evaluatedRowCount += span.getRowCount();
-    return evaluator.evaluate(batches);
+    readCount++;
+    return group.isEvaluated()
+        ? evaluateSpan(member, entries, null)
+        : new EntryDelivery(entries, group.getMembers());
   }
 
-  private static FeedChunk createRowChunk(
-      Topology topology,
-      FeedView.Rows view,
-      EntrySpan span,
-      List<FeedChunk.Range> logRanges,
-      FeedEvaluator.@Nullable Evaluation evaluation) {
-    Stage.Mode mode = topology.stages().get(topology.feeds().get(view.feed()).stage()).mode();
-    boolean isOrdered = mode.isOrdered();
-    FeedEvaluator.ShardRows rows =
-        evaluation == null ? null : evaluation.getRows(view.feed(), view.shard());
-    if (rows == null || rows.rowCount() == 0) {
-      return new FeedChunk(
-          isOrdered ? span.getEntryRanges(NO_ROWS, 0) : logRanges, NO_BATCH, List.of());
+  /** Evaluates a span again for the views that it lacks, or a part of it for one view. */
+  private @Nullable Delivery readCachedSpan(Member member, CachedSpan cached) {
+    Span span = cached.getSpan();
+    boolean isWhole = member.cursor.canTake(span);
+    List<Range> ranges = (isWhole ? span : member.cursor.sliceSpan(span).span()).getLogRanges();
+    EntrySpan entries = EntrySpan.readRanges(logs, span.getGroup(), ranges);
+    if (!entries.getSpan().getLogRanges().equals(ranges)) {
+      // The next read is an uncached one, which finds the missing entry if the stream needs it.
+      cache.removeSpan(cached);
+      return null;
     }
-    List<FeedChunk.Range> ranges =
-        isOrdered
-            ? span.getEntryRanges(Objects.requireNonNull(rows.inputRows()), rows.rowCount())
-            : logRanges;
-    return new FeedChunk(ranges, rows.batch(), List.of());
+    if (isWhole) {
+      return evaluateSpan(member, entries, cached);
+    }
+    SpanEvaluator evaluator = getEvaluator(span.getGroup());
+    SpanViews views = new SpanViews(evaluator, List.of(member));
+    evaluatedRowCount += entries.getRowCount();
+    List<FeedView.Rows> selected = views.selectViews(entries.getSpan(), false);
+    return new RowDelivery(entries, evaluator.evaluate(entries), views, selected, null, null);
+  }
+
+  private @Nullable Delivery evaluateSpan(
+      Member member, EntrySpan entries, @Nullable CachedSpan known) {
+    Span span = entries.getSpan();
+    SpanEvaluator evaluator = getEvaluator(span.getGroup());
+    SpanViews views = new SpanViews(evaluator, member.group.getMembers());
+    boolean isLagging = member.getStream().isLagging();
+    List<FeedView.Rows> selected = views.selectViews(span, isLagging && cache.hasDiskBudget());
+    if (known != null) {
+      selected.removeIf(known::hasView);
+    }
+    evaluatedRowCount += entries.getRowCount();
+    if (!isLagging) {
+      return new RowDelivery(entries, evaluator.evaluate(entries), views, selected, cache, known);
+    }
+    CachedSpan cached = known != null ? known : cache.addSpan(span);
+    cached.setPending(true);
+    CompletableFuture<SpanRows> rows =
+        evaluator.evaluateAfter(lastEvaluation, backgroundExecutor, entries, selected);
+    lastEvaluation = rows.whenComplete((_, _) -> onEvaluated.run());
+    backgroundSpans.add(new BackgroundSpan(entries, cached, selected, rows));
+    return null;
+  }
+
+  private SpanEvaluator getEvaluator(LogGroup origin) {
+    return evaluators.computeIfAbsent(
+        origin, _ -> new SpanEvaluator(Objects.requireNonNull(pipeline), origin));
   }
 }

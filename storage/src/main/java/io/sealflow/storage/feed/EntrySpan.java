@@ -4,12 +4,16 @@ import io.sealflow.protocol.batch.EncodedBatch;
 import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.feed.FeedChunk.Range;
 import io.sealflow.protocol.feed.FeedMessages.Positions;
+import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.CommittedLogs;
 import io.sealflow.protocol.log.LogEntry;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** The committed entries that follow some positions, up to the size of one chunk. */
 final class EntrySpan {
@@ -30,7 +34,7 @@ final class EntrySpan {
   private static final int MAX_ENTRY_COUNT = 1 << 13;
 
   /** An entry; {@code slot} is the position of its log in {@link Positions#logIndexes}. */
-  private record Item(int slot, long offset, LogEntry entry, byte[] batch, int rowCount) {}
+  private record Item(int slot, LogEntry entry, byte[] batch, int rowCount) {}
 
   private final Positions start;
   private final long[] endOffsets;
@@ -39,6 +43,8 @@ final class EntrySpan {
   private final long maxRowCount;
   private long rowCount;
   private long byteCount;
+  private final BitSet missingSlots = new BitSet();
+  private @Nullable Span span;
 
   private EntrySpan(Positions start, int sizeFactor, long rowLimit) {
     maxRowCount = Math.min(rowLimit, (long) MAX_ROW_COUNT * sizeFactor);
@@ -84,6 +90,23 @@ final class EntrySpan {
     return span;
   }
 
+  /** Reads {@code ranges} of any size, each as far as this node has its entries. */
+  static EntrySpan readRanges(CommittedLogs logs, LogGroup group, List<Range> ranges) {
+    Positions start =
+        new Positions(
+            group,
+            ranges.stream().mapToInt(Range::logIndex).toArray(),
+            ranges.stream().mapToLong(Range::fromOffset).toArray());
+    EntrySpan span = new EntrySpan(start, 1, Long.MAX_VALUE);
+    for (int slot = 0; slot < ranges.size(); slot++) {
+      Range range = ranges.get(slot);
+      for (boolean hasEntry = true; hasEntry; ) {
+        hasEntry = span.readEntry(logs, group.getLog(range.logIndex()), slot, range.toOffset());
+      }
+    }
+    return span;
+  }
+
   /**
    * Larger spans amortize the work for each shard. Beyond four times the size they delay appends by
    * milliseconds, so they then grow more slowly.
@@ -97,13 +120,25 @@ final class EntrySpan {
     LogId log = start.group().getLog(start.logIndexes()[slot]);
     long endRowCount = rowCount + ROWS_PER_TURN;
     for (int count = 0; count < ENTRIES_PER_TURN && rowCount < endRowCount && !isFull(); count++) {
-      LogEntry entry = endOffsets[slot] < limit ? logs.readCommitted(log, endOffsets[slot]) : null;
-      if (entry == null) {
+      if (!readEntry(logs, log, slot, limit)) {
         return false;
       }
-      addEntry(slot, entry);
     }
     return true;
+  }
+
+  /** Returns false at {@code limit}, or if this node lacks the entry. */
+  private boolean readEntry(CommittedLogs logs, LogId log, int slot, long limit) {
+    if (endOffsets[slot] >= limit) {
+      return false;
+    }
+    LogEntry entry = logs.readCommitted(log, endOffsets[slot]);
+    if (entry == null) {
+      missingSlots.set(slot);
+    } else {
+      addEntry(slot, entry);
+    }
+    return entry != null;
   }
 
   /** A counting sort: an entry's position follows from the ranges of the logs. */
@@ -120,23 +155,25 @@ final class EntrySpan {
     items = Arrays.asList(sorted);
   }
 
-  int getEntryCount() {
-    return items.size();
+  Span getSpan() {
+    if (span == null) {
+      long[] steps = items.stream().mapToLong(EntrySpan::getCompletedStep).toArray();
+      span = new Span(start.group(), start.logIndexes(), start.offsets(), endOffsets, steps);
+    }
+    return span;
   }
 
-  boolean isEmpty() {
-    return items.isEmpty();
+  /** Passes on the log index and offset of each entry at which a log ended before its limit. */
+  void forEachMissingEntry(BiConsumer<Integer, Long> action) {
+    missingSlots.stream()
+        .forEach(slot -> action.accept(start.logIndexes()[slot], endOffsets[slot]));
   }
 
   /** Returns whether a limit was reached, so that more entries may be waiting. */
-  boolean isFull() {
+  private boolean isFull() {
     return rowCount >= maxRowCount
         || byteCount >= MAX_BYTES * sizeFactor
         || items.size() >= MAX_ENTRY_COUNT;
-  }
-
-  Positions getEnd() {
-    return new Positions(start.group(), start.logIndexes(), endOffsets);
   }
 
   List<LogEntry> getEntries() {
@@ -158,44 +195,24 @@ final class EntrySpan {
     return batches;
   }
 
-  /** Returns one range for each log that advanced. */
-  List<Range> getLogRanges() {
-    long[] completedSteps = new long[endOffsets.length];
-    for (Item item : items) {
-      completedSteps[item.slot] = Math.max(completedSteps[item.slot], getCompletedStep(item));
-    }
-    List<Range> ranges = new ArrayList<>();
-    for (int slot = 0; slot < endOffsets.length; slot++) {
-      long startOffset = start.offsets()[slot];
-      if (endOffsets[slot] > startOffset) {
-        ranges.add(
-            new Range(
-                start.logIndexes()[slot], startOffset, endOffsets[slot], completedSteps[slot], 0));
-      }
-    }
-    return ranges;
-  }
-
   /**
-   * Returns one range for each entry.
+   * Returns by entry index how many of the rows stem from that entry.
    *
    * @param inputRows the first {@code selectedCount} are ascending indexes into the span's rows
    */
-  List<Range> getEntryRanges(int[] inputRows, int selectedCount) {
-    List<Range> ranges = new ArrayList<>(items.size());
+  int[] countRowsByEntry(int[] inputRows, int selectedCount) {
+    int[] counts = new int[items.size()];
     int entryEndRow = 0;
     int next = 0;
-    for (Item item : items) {
-      entryEndRow += item.rowCount;
+    for (int index = 0; index < counts.length; index++) {
+      entryEndRow += items.get(index).rowCount;
       int first = next;
       while (next < selectedCount && inputRows[next] < entryEndRow) {
         next++;
       }
-      int logIndex = start.logIndexes()[item.slot];
-      ranges.add(
-          new Range(logIndex, item.offset, item.offset + 1, getCompletedStep(item), next - first));
+      counts[index] = next - first;
     }
-    return ranges;
+    return counts;
   }
 
   private void addEntry(int slot, LogEntry entry) {
@@ -206,7 +223,8 @@ final class EntrySpan {
       batch = rows.batch();
     }
     int entryRowCount = batch.length == 0 ? 0 : EncodedBatch.readRowCount(batch);
-    items.add(new Item(slot, endOffsets[slot]++, entry, batch, entryRowCount));
+    items.add(new Item(slot, entry, batch, entryRowCount));
+    endOffsets[slot]++;
     rowCount += entryRowCount;
     byteCount += FeedChunk.getSizeBytes(entry);
   }

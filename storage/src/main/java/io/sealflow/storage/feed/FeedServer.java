@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -65,8 +66,7 @@ public final class FeedServer {
   private long yieldNanos;
   private FrameIntervals intervals = new FrameIntervals(1, 1);
   private PassKind passKind = PassKind.PERIODIC;
-  private ChunkSender.@Nullable Delivery delivery;
-  private long deliveryNanos;
+  private long sentBytes;
   private long passCount;
   private long flushedPassCount;
   private boolean hasUnflushedChunks;
@@ -80,19 +80,22 @@ public final class FeedServer {
    *
    * @param pipelineSupplier returns the active pipeline version, or null while there is none
    * @param peersPerTick {@link #DEFAULT_PEERS_PER_TICK}, or fewer to simulate a wide cluster
+   * @param backgroundExecutor evaluates backlogs, one span at a time; in a simulation, the loop
    */
   public FeedServer(
       NodeContext context,
       CommittedLogs logs,
       Supplier<@Nullable CompiledPipeline> pipelineSupplier,
       ClusterMetadata metadata,
-      int peersPerTick) {
+      int peersPerTick,
+      Executor backgroundExecutor) {
     this.peersPerTick = peersPerTick;
     timelineSupplier = () -> Timeline.getLatestId(metadata);
     this.pipelineSupplier = pipelineSupplier;
     loop = context.loop();
-    sender = new ChunkSender(logs);
-    scheduler = new ReadScheduler(logs);
+    SpanCache cache = new SpanCache(context.disk());
+    sender = new ChunkSender(logs, cache, backgroundExecutor, () -> loop.execute(this::resumePass));
+    scheduler = new ReadScheduler(logs, cache, sender);
     probes = new ProbeResponder(logs);
     releases = new ReleaseTrigger(metadata, logs);
     metadata.addListener(this::onMetadataChange);
@@ -103,16 +106,30 @@ public final class FeedServer {
             Probe.class,
             (reader, probe) -> probes.onProbe(reader, probe, loop.getMonotonicNanos()));
     context.metrics().addCollector(sender::collectMetrics);
+    context.metrics().addCollector(cache::collectMetrics);
+    context
+        .metrics()
+        .addCollector(
+            samples -> samples.add("sealflow_feed_sent_bytes_total", Map.of(), (double) sentBytes));
     loop.scheduleRepeating(Duration.ofMillis(TICK_MILLIS), this::onTick);
   }
 
   private void onPoll(Peer reader, Poll poll) {
     ReaderSession session =
         sessions.computeIfAbsent(
-            reader, _ -> new ReaderSession(reader, timelineSupplier, peersPerTick));
+            reader,
+            _ ->
+                new ReaderSession(
+                    reader, timelineSupplier, peersPerTick, bytes -> sentBytes += bytes));
     hasStreamChanges |= session.onPoll(poll, pipelineSupplier.get(), loop.getMonotonicNanos());
     session.announcePeriod(getPeriodMillis());
-    if (scheduler.onDemandChanged() && !isPassRunning) {
+    if (scheduler.onDemandChanged(session.getStreams())) {
+      resumePass();
+    }
+  }
+
+  private void resumePass() {
+    if (!isPassRunning) {
       isPassRunning = true;
       scheduleSlice();
     }
@@ -221,28 +238,23 @@ public final class FeedServer {
       if (readCount == MAX_READS_PER_SLICE || nowNanos - startNanos > sliceNanos) {
         return false;
       }
-      if (delivery == null) {
-        deliveryNanos = 0;
-        beginDelivery();
-      } else if (delivery.isComplete()) {
-        scheduler.completeRead(delivery.getRead(), delivery.getSpan(), deliveryNanos);
-        delivery = null;
-        readCount++;
+      if (scheduler.isDelivering()) {
+        scheduler.continueDelivery();
       } else {
-        delivery.sendNextChunk();
+        beginRead();
+        readCount++;
       }
-      long previousNanos = nowNanos;
       nowNanos = loop.getMonotonicNanos();
-      deliveryNanos += nowNanos - previousNanos;
     }
     return true;
   }
 
   /** Begins the next read or ends the pass. The scheduler's streams change only between reads. */
-  private void beginDelivery() {
+  private void beginRead() {
     CompiledPipeline pipeline = pipelineSupplier.get();
     if (pipeline != null && !pipeline.equals(servedPipeline)) {
       servedPipeline = pipeline;
+      sender.setPipeline(pipeline);
       sessions.values().forEach(session -> session.closeForeignStreams(pipeline));
       hasStreamChanges = true;
       isPassDue = true;
@@ -257,16 +269,13 @@ public final class FeedServer {
       }
       scheduler.beginPeriod(tick * TICK_MILLIS, passKind);
     }
-    SharedRead read = scheduler.selectRead();
-    isPassRunning = pipeline != null && read != null;
-    if ((flushedPassCount != passCount && !scheduler.hasCurrentReads())
-        || (!isPassRunning && hasUnflushedChunks)) {
+    boolean hasCurrentReads = scheduler.hasCurrentReads();
+    isPassRunning = pipeline != null && scheduler.serveNextStream();
+    if ((flushedPassCount != passCount && !(hasCurrentReads && isPassRunning))
+        || (!isPassRunning && hasUnflushedChunks && sender.getBackgroundSpanCount() == 0)) {
       flushedPassCount = passCount;
       requestFlush();
     }
-    if (pipeline != null && read != null) {
-      delivery = sender.beginDelivery(pipeline, read);
-      hasUnflushedChunks = true;
-    }
+    hasUnflushedChunks |= isPassRunning;
   }
 }

@@ -1,99 +1,184 @@
 package io.sealflow.storage.feed;
 
 import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.CommittedLogs;
+import io.sealflow.storage.feed.StreamGroup.Member;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses a server's next read. Groups take turns, first for their current streams and then for the
- * lagging ones, which thus get the idle time and a guaranteed share (journal/shared-scans.md).
+ * Serves streams in turn, first the current ones. Lagging streams get the idle time and a
+ * guaranteed share. No stream waits for another's reader.
  */
 final class ReadScheduler {
-  /** One of this many reads is for lagging streams, if there are any. */
-  private static final int READS_PER_LAGGING_READ = 8;
-
-  private record GroupKey(Class<?> viewType, LogGroup logGroup) {}
+  /** One of this many turns is for lagging streams, if there are any. */
+  private static final int TURNS_PER_LAGGING_TURN = 8;
 
   private final CommittedLogs logs;
+  private final SpanCache cache;
+  private final ChunkSender sender;
+  private final Map<StreamGroup.Key, StreamGroup> groups = new LinkedHashMap<>();
+  private final Map<ServedStream, Member> membersByStream = new HashMap<>();
 
-  // The groups that may have a read for such streams, in the order of their turns.
-  private final SequencedSet<StreamGroup> currentGroups = new LinkedHashSet<>();
-  private final SequencedSet<StreamGroup> laggingGroups = new LinkedHashSet<>();
+  // The streams that may be ready, in the order of their turns.
+  private final SequencedSet<Member> currentQueue = new LinkedHashSet<>();
+  private final SequencedSet<Member> copyQueue = new LinkedHashSet<>();
+  private final SequencedSet<Member> evaluationQueue = new LinkedHashSet<>();
 
-  private List<StreamGroup> groups = List.of();
-  private long readCount;
-  private boolean hasCurrentReads;
+  private @Nullable Delivery delivery;
+  private long turnCount;
 
-  ReadScheduler(CommittedLogs logs) {
+  /** The background spans that began before this period, and so no longer wait for copies. */
+  private int dueSpanCount;
+
+  ReadScheduler(CommittedLogs logs, SpanCache cache, ChunkSender sender) {
     this.logs = logs;
+    this.cache = cache;
+    this.sender = sender;
   }
 
-  /** Replaces the streams; {@link #beginPeriod} must follow. */
+  /** Replaces the streams, between two deliveries; {@link #beginPeriod} must follow. */
   void setStreams(List<ServedStream> streams) {
-    Map<GroupKey, List<ServedStream>> streamsByKey = new LinkedHashMap<>();
+    Map<StreamGroup.Key, List<ServedStream>> streamsByKey = new LinkedHashMap<>();
     for (ServedStream stream : streams) {
-      GroupKey key = new GroupKey(stream.getView().getClass(), stream.getPositions().group());
+      var key = new StreamGroup.Key(stream.getView().getClass(), stream.getPositions().group());
       streamsByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(stream);
     }
-    groups =
-        streamsByKey.entrySet().stream()
-            .map(entry -> new StreamGroup(entry.getKey().logGroup(), entry.getValue()))
-            .toList();
-    currentGroups.clear();
-    laggingGroups.clear();
+    List.of(currentQueue, copyQueue, evaluationQueue).forEach(Collection::clear);
+    groups.clear();
+    membersByStream.clear();
+    Set<LogId> readLogs = new HashSet<>();
+    streamsByKey.forEach((key, members) -> groups.put(key, new StreamGroup(key, members, cache)));
+    for (StreamGroup group : groups.values()) {
+      group.getMembers().forEach(member -> membersByStream.put(member.getStream(), member));
+      readLogs.addAll(group.getLogIds());
+    }
+    cache.forgetLogsExcept(readLogs::contains);
   }
 
   /** Makes the entries that have been committed until now due, in the groups of {@code kind}. */
   void beginPeriod(long nowMillis, PassKind kind) {
-    groups.forEach(group -> group.beginPeriod(logs, nowMillis, kind));
-    hasCurrentReads = true;
-    onDemandChanged();
+    for (StreamGroup group : groups.values()) {
+      group.beginPeriod(logs, nowMillis, kind);
+      group.getMembers().forEach(this::enqueue);
+    }
+    dueSpanCount = sender.getBackgroundSpanCount();
+    cache.expireSpans(nowMillis, this::hasUnreadEntry);
   }
 
-  /** Returns whether a stream has a backlog, which the new demand may allow to be read. */
-  boolean onDemandChanged() {
-    groups.stream().filter(StreamGroup::hasBacklog).forEach(this::addGroup);
-    return !currentGroups.isEmpty() || !laggingGroups.isEmpty();
+  /** Returns whether the new demand allows one of {@code streams} to be read. */
+  boolean onDemandChanged(Collection<ServedStream> streams) {
+    boolean hasReadyStream = false;
+    for (ServedStream stream : streams) {
+      Member member = membersByStream.get(stream);
+      hasReadyStream |= member != null && enqueue(member);
+    }
+    return hasReadyStream;
   }
 
-  /** Returns false once the current streams have been served in this period. */
+  /** Returns false once the current streams have been served. */
   boolean hasCurrentReads() {
-    return hasCurrentReads;
+    return !currentQueue.isEmpty();
   }
 
-  /** Returns null if nothing can be read now. {@link #completeRead} must follow otherwise. */
-  @Nullable SharedRead selectRead() {
-    boolean prefersLagging = ++readCount % READS_PER_LAGGING_READ == 0;
-    SharedRead read = selectRead(prefersLagging);
-    return read != null ? read : selectRead(!prefersLagging);
+  boolean isDelivering() {
+    return delivery != null;
   }
 
-  /** Records that the streams of {@code read} have been sent {@code span} in {@code nanos}. */
-  void completeRead(SharedRead read, EntrySpan span, long nanos) {
-    read.group().advance(read, span, nanos);
-    if (read.group().hasBacklog()) {
-      addGroup(read.group());
+  /** Sends or stores the next chunk of the delivery, or ends it. */
+  void continueDelivery() {
+    Delivery current = delivery;
+    if (current != null && !current.deliverNext(this::onSent)) {
+      delivery = null;
+      for (Member member : current.getMembers()) {
+        if (!(member.getStream().isLagging() && evaluationQueue.contains(member))) {
+          enqueue(member);
+        }
+      }
     }
   }
 
-  private void addGroup(StreamGroup group) {
-    currentGroups.add(group);
-    laggingGroups.add(group);
+  /** Copies a chunk or begins a read; returns false if nothing can be done now. */
+  boolean serveNextStream() {
+    boolean prefersLagging = ++turnCount % TURNS_PER_LAGGING_TURN == 0;
+    return prefersLagging
+        ? serveLaggingStream() || serveFirst(currentQueue)
+        : serveFirst(currentQueue) || serveLaggingStream();
   }
 
-  private @Nullable SharedRead selectRead(boolean isLagging) {
-    SequencedSet<StreamGroup> candidates = isLagging ? laggingGroups : currentGroups;
-    SharedRead read = null;
-    while (read == null && !candidates.isEmpty()) {
-      read = candidates.removeFirst().planRead(isLagging);
+  private boolean serveLaggingStream() {
+    if (sender.canEvaluateInBackground() && serveFirst(evaluationQueue)) {
+      return true;
     }
-    hasCurrentReads &= isLagging || read != null;
-    return read;
+    // Copies go before new spans, so that the first reader does not starve those behind it.
+    return (dueSpanCount > 0 && beginBackgroundDelivery())
+        || serveFirst(copyQueue)
+        || beginBackgroundDelivery();
+  }
+
+  private boolean beginBackgroundDelivery() {
+    delivery = sender.pollBackgroundSpan(this::findRowReaders);
+    dueSpanCount -= delivery == null ? 0 : 1;
+    return delivery != null;
+  }
+
+  /** Returns false if {@code queue} has no ready stream. */
+  @SuppressWarnings("ReferenceEquality")
+  private boolean serveFirst(SequencedSet<Member> queue) {
+    while (!queue.isEmpty()) {
+      Member member = queue.removeFirst();
+      Read read = member.cursor.isReady() ? member.planner.planRead() : null;
+      if (read instanceof Read.Cached(CachedSpan cached) && sender.tryCopy(member, cached)) {
+        enqueue(member);
+        return true;
+      }
+      if (read != null) {
+        boolean usesBackground = member.getStream().isLagging() && member.group.isEvaluated();
+        if (!usesBackground || queue == evaluationQueue) {
+          delivery = sender.beginRead(member, read);
+        }
+        (usesBackground ? evaluationQueue : queue).add(member);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Streams that share a span share its turn, so each offset gets an equal share of the reads. */
+  private void onSent(Member member) {
+    for (SequencedSet<Member> queue : List.of(currentQueue, copyQueue, evaluationQueue)) {
+      if (queue.remove(member)) {
+        queue.add(member);
+      }
+    }
+  }
+
+  /** Returns whether the stream is ready. */
+  private boolean enqueue(Member member) {
+    boolean isReady = member.cursor.isReady();
+    if (isReady) {
+      (member.getStream().isLagging() ? copyQueue : currentQueue).add(member);
+    }
+    return isReady;
+  }
+
+  private List<Member> findRowReaders(LogGroup origin) {
+    StreamGroup group = groups.get(StreamGroup.Key.ofRows(origin));
+    return group == null ? List.of() : group.getMembers();
+  }
+
+  private boolean hasUnreadEntry(Span span) {
+    StreamGroup group = groups.get(StreamGroup.Key.ofRows(span.getGroup()));
+    return group != null && group.hasUnreadEntry(span);
   }
 }

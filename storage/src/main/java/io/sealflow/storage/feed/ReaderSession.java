@@ -21,6 +21,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,7 @@ final class ReaderSession {
   private final Peer reader;
   private final Supplier<TimelineId> timelineSupplier;
   private final int peersPerTick;
+  private final LongConsumer onBytesSent;
   private final List<Message> queuedData = new ArrayList<>();
   private final TickBudget frameBudget = new TickBudget();
   private Map<Long, ServedStream> streams = new LinkedHashMap<>();
@@ -41,11 +43,14 @@ final class ReaderSession {
   private long lastPollNanos;
   private long queuedBytes;
   private int serverCount;
-  private boolean isBusy;
-  private boolean isWorking;
   private int announcedPeriodMillis;
 
-  ReaderSession(Peer reader, Supplier<TimelineId> timelineSupplier, int peersPerTick) {
+  ReaderSession(
+      Peer reader,
+      Supplier<TimelineId> timelineSupplier,
+      int peersPerTick,
+      LongConsumer onBytesSent) {
+    this.onBytesSent = onBytesSent;
     this.peersPerTick = peersPerTick;
     this.reader = reader;
     this.timelineSupplier = timelineSupplier;
@@ -71,14 +76,6 @@ final class ReaderSession {
     return queuedBytes;
   }
 
-  boolean isBusy() {
-    return isBusy;
-  }
-
-  boolean isWorking() {
-    return isWorking;
-  }
-
   boolean isWritable() {
     return reader.isWritable();
   }
@@ -87,15 +84,13 @@ final class ReaderSession {
   boolean onPoll(Poll poll, @Nullable CompiledPipeline pipeline, long nowNanos) {
     int previousCount = streams.size();
     serverCount = poll.serverCount();
-    isBusy = poll.isBusy();
-    isWorking = poll.isWorking();
     lastPollNanos = nowNanos;
     unansweredPoll = poll;
     for (OpenStream open : poll.opens()) {
       if (pipeline != null && isPermitted(open, pipeline)) {
         streams.putIfAbsent(
             open.streamId(),
-            new ServedStream(this, open, findProgress(open), isDeferred(open.view(), pipeline)));
+            new ServedStream(this, open, findPredecessor(open), isDeferred(open.view(), pipeline)));
       }
     }
     Map<Long, ServedStream> listedStreams = new LinkedHashMap<>();
@@ -110,17 +105,17 @@ final class ReaderSession {
     return !poll.opens().isEmpty() || streams.size() != previousCount;
   }
 
-  /** A stream that replaces another, as after a roll of one of its logs, continues its history. */
-  private StreamProgress findProgress(OpenStream open) {
+  /** Returns the stream that {@code open} replaces, as after a roll of one of its logs, or null. */
+  private @Nullable ServedStream findPredecessor(OpenStream open) {
     return streams.values().stream()
         .filter(stream -> stream.isEquivalent(open))
-        .map(stream -> stream.getProgress().copy())
         .findFirst()
-        .orElseGet(StreamProgress::new);
+        .orElse(null);
   }
 
   void queueData(Message data, long sizeBytes) {
     queuedData.add(data);
+    onBytesSent.accept(sizeBytes);
     queuedBytes += sizeBytes;
     if (queuedBytes >= MAX_QUEUED_BYTES) {
       sendQueuedData();

@@ -29,6 +29,9 @@ final class ServedStream {
   /** Bounds what a client can ask for. */
   private static final int MAX_WINDOW_BYTES = 64 << 20;
 
+  /** A stream lags if it has not reached the end of its logs for this long, or never. */
+  private static final long MIN_LAG_MILLIS = 1_000;
+
   /** A chunk that is sent in fragments. */
   private record LargeChunk(ByteBuffer unsent, long id, long entryCount) {}
 
@@ -39,24 +42,30 @@ final class ServedStream {
   private final boolean isDeferred;
   private final Queue<Long> unconsumedSizes = new ArrayDeque<>();
   private final Positions positions;
-  private final StreamProgress progress;
+  private final StreamCursor cursor;
   private Demand demand;
   private Backlog backlog = Backlog.NONE;
   private @Nullable LargeChunk largeChunk;
+  private long backlogAgeMillis;
   private long sentCount;
   private long sentEntryCount;
   private long unconsumedBytes;
 
+  /** Creates a stream that continues the lag of {@code predecessor}, which may be null. */
   ServedStream(
-      ReaderSession session, OpenStream open, StreamProgress progress, boolean isDeferred) {
+      ReaderSession session,
+      OpenStream open,
+      @Nullable ServedStream predecessor,
+      boolean isDeferred) {
     this.isDeferred = isDeferred;
     this.session = session;
-    this.progress = progress;
+    backlogAgeMillis = predecessor == null ? MIN_LAG_MILLIS : predecessor.backlogAgeMillis;
     id = open.streamId();
     demand = new Demand(id, 0, 0, List.of(), false);
     view = open.view();
     Positions start = open.start();
     positions = new Positions(start.group(), start.logIndexes(), start.offsets().clone());
+    cursor = new StreamCursor(this, positions);
   }
 
   FeedView getView() {
@@ -72,29 +81,26 @@ final class ServedStream {
     return positions;
   }
 
-  ReaderSession getSession() {
-    return session;
+  StreamCursor getCursor() {
+    return cursor;
   }
 
-  /** Returns whether the reader has yet to consume half of the window. */
-  boolean hasBufferedChunks() {
-    return unconsumedBytes >= demand.windowBytes() / 2;
-  }
-
-  StreamProgress getProgress() {
-    return progress;
+  boolean isLagging() {
+    return backlogAgeMillis >= MIN_LAG_MILLIS;
   }
 
   Demand getDemand() {
     return demand;
   }
 
-  void setBacklog(Backlog newBacklog) {
+  /** Records the end of a period; {@code hasBacklog} tells whether entries of it remain. */
+  void recordPeriod(long periodMillis, boolean hasBacklog, Backlog newBacklog) {
+    backlogAgeMillis = hasBacklog ? backlogAgeMillis + periodMillis : 0;
     backlog = newBacklog;
   }
 
   StreamStatus getStatus() {
-    return new StreamStatus(id, sentEntryCount, sentCount, progress.isLagging(), backlog);
+    return new StreamStatus(id, sentEntryCount, sentCount, isLagging(), backlog);
   }
 
   /** Returns whether {@code open} reads the same group in the same view, as a replacement does. */
@@ -124,15 +130,8 @@ final class ServedStream {
     sendFragments();
   }
 
-  /** Sends a chunk that advances some of the stream's logs to {@code end}. */
-  void sendChunk(FeedChunk chunk, Positions end) {
-    int slot = 0;
-    for (int index = 0; index < end.offsets().length; index++) {
-      while (positions.logIndexes()[slot] != end.logIndexes()[index]) {
-        slot++;
-      }
-      positions.offsets()[slot] = end.offsets()[index];
-    }
+  /** Called by the cursor, which has advanced the positions. */
+  void sendChunk(FeedChunk chunk) {
     long sizeBytes = chunk.getSizeBytes();
     if (sizeBytes <= FeedMessages.MAX_CHUNK_BYTES) {
       sentEntryCount += chunk.getEntryCount();

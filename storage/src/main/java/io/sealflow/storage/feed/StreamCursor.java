@@ -1,21 +1,20 @@
 package io.sealflow.storage.feed;
 
+import io.sealflow.protocol.feed.FeedChunk;
+import io.sealflow.protocol.feed.FeedChunk.Range;
 import io.sealflow.protocol.feed.FeedMessages.Backlog;
 import io.sealflow.protocol.feed.FeedMessages.Demand;
 import io.sealflow.protocol.feed.FeedMessages.Positions;
 import java.util.Arrays;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** A stream's offsets and limits. A slot is the position of a log among those of its group. */
+/** A stream's offsets and limits. A slot is the index of a log among those of the stream. */
 final class StreamCursor {
-  /** The offset in a log that the stream does not read. */
-  static final long ABSENT = -1;
-
   private final ServedStream stream;
+  private final int[] logIndexes;
 
-  /** The slot of each log of the stream. */
-  private final int[] slots;
-
+  /** The stream's own array, which {@link #sendChunk} advances. */
   private final long[] offsets;
 
   /** The committed offsets at the last {@link #beginPeriod}; never below {@link #offsets}. */
@@ -27,22 +26,14 @@ final class StreamCursor {
   private @Nullable Demand appliedDemand;
   private boolean lacksRequestedEntries;
   private boolean hasMissingEntry;
+  private long periodStartMillis = -1;
   private long backlog;
   private long allowedEntryCount;
-  private long committedEntryCount = ABSENT;
 
-  StreamCursor(ServedStream stream, int[] groupLogIndexes) {
+  StreamCursor(ServedStream stream, Positions positions) {
     this.stream = stream;
-    Positions positions = stream.getPositions();
-    slots =
-        Arrays.stream(positions.logIndexes())
-            .map(logIndex -> Arrays.binarySearch(groupLogIndexes, logIndex))
-            .toArray();
-    offsets = new long[groupLogIndexes.length];
-    Arrays.fill(offsets, ABSENT);
-    for (int index = 0; index < slots.length; index++) {
-      offsets[slots[index]] = positions.offsets()[index];
-    }
+    logIndexes = positions.logIndexes();
+    offsets = positions.offsets();
     endOffsets = offsets.clone();
     limits = offsets.clone();
   }
@@ -51,30 +42,9 @@ final class StreamCursor {
     return stream;
   }
 
-  StreamProgress getProgress() {
-    return stream.getProgress();
-  }
-
-  /** Returns whether the stream has a backlog, and its reader has not needed more chunks yet. */
-  boolean isWaitingForReader() {
-    return backlog > 0 && (!isReady() || stream.hasBufferedChunks());
-  }
-
-  /**
-   * Returns whether others may wait for this stream. An idle reader that takes no chunk waits for
-   * something else, possibly for one of those streams.
-   */
-  boolean isAwaitable() {
-    return getProgress().isAdvancing()
-        && (getProgress().wasServedRecently() || (stream.getSession().isWorking() && !isReady()));
-  }
-
-  long getOffset(int slot) {
-    return offsets[slot];
-  }
-
-  boolean hasBacklog(int slot) {
-    return offsets[slot] < endOffsets[slot];
+  /** Returns the next offsets by slot, which the caller must not modify. */
+  long[] getOffsets() {
+    return offsets;
   }
 
   /** Returns the offset that the stream may reach now. Valid after {@link #isReady}. */
@@ -91,82 +61,111 @@ final class StreamCursor {
     return allowedEntryCount > 0 && stream.hasCredit();
   }
 
-  /** Returns the mean number of entries that remain in one of the stream's logs. */
-  double getLag() {
-    return (double) backlog / Math.max(1, slots.length);
-  }
-
-  /** Returns by slot the end of the first range that has entries to send, or null. */
-  long @Nullable [] findRangeEnd() {
-    for (long[] rangeEnd : stream.getDemand().rangeEnds()) {
-      if (hasBacklogBelow(rangeEnd)) {
-        long[] bySlot = new long[offsets.length];
-        for (int index = 0; index < slots.length; index++) {
-          bySlot[slots[index]] = rangeEnd[index];
-        }
-        return bySlot;
+  /** Returns whether the stream may take all of {@code span} next. Valid after {@link #isReady}. */
+  boolean canTake(Span span) {
+    for (Range range : span.getLogRanges()) {
+      int slot = findSlot(range.logIndex());
+      if (slot < 0 || offsets[slot] != range.fromOffset() || limits[slot] < range.toOffset()) {
+        return false;
       }
     }
-    return null;
+    return true;
   }
 
-  /** Extends the backlog to {@code committedOffsets}, {@code periodMillis} after the last call. */
-  void beginPeriod(long[] committedOffsets, long periodMillis) {
-    boolean hadBacklog = backlog > 0;
-    boolean wasBlocked = hadBacklog && !isReady();
-    stream.setBacklog(classifyBacklog());
-    hasMissingEntry = false;
-    long previousCount = committedEntryCount;
-    committedEntryCount = 0;
-    backlog = 0;
-    for (int slot : slots) {
-      committedEntryCount += committedOffsets[slot];
-      endOffsets[slot] = Math.max(offsets[slot], committedOffsets[slot]);
-      backlog += endOffsets[slot] - offsets[slot];
+  /** Returns whether the stream has yet to be sent an entry of {@code span}. */
+  boolean hasUnreadEntry(Span span) {
+    for (Range range : span.getLogRanges()) {
+      int slot = findSlot(range.logIndex());
+      if (slot >= 0 && offsets[slot] < range.toOffset()) {
+        return true;
+      }
     }
-    appliedDemand = null;
-    if (previousCount != ABSENT) {
-      stream
-          .getProgress()
-          .recordPeriod(periodMillis, hadBacklog, wasBlocked, committedEntryCount - previousCount);
-    }
+    return false;
+  }
+
+  /** Returns the part of {@code span} that the stream may take next. */
+  Span.Slice sliceSpan(Span span) {
+    return span.slice(indexByLog(offsets), indexByLog(limits));
   }
 
   /**
-   * Moves to {@code offset}.
-   *
-   * @param isMissing whether this node lacks the entry there, which ends the log for this period
+   * Returns by slot the end of the first range that has an entry at or after {@code startOffsets}
+   * within the limits. Without such a range it returns the limits.
    */
-  void advance(int slot, long offset, boolean isMissing) {
-    backlog -= (isMissing ? endOffsets[slot] : offset) - offsets[slot];
-    allowedEntryCount -= limits[slot] - offsets[slot];
-    offsets[slot] = offset;
-    endOffsets[slot] = isMissing ? offset : endOffsets[slot];
-    limits[slot] = Math.clamp(limits[slot], offset, endOffsets[slot]);
-    allowedEntryCount += limits[slot] - offset;
-    hasMissingEntry |= isMissing;
-    appliedDemand = isMissing ? null : appliedDemand;
+  long[] findRangeEnd(long[] startOffsets) {
+    for (long[] rangeEnd : stream.getDemand().rangeEnds()) {
+      for (int slot = 0; slot < offsets.length; slot++) {
+        if (startOffsets[slot] < Math.min(rangeEnd[slot], limits[slot])) {
+          long[] bounded = new long[offsets.length];
+          Arrays.setAll(bounded, index -> Math.min(rangeEnd[index], limits[index]));
+          return bounded;
+        }
+      }
+    }
+    return limits;
+  }
+
+  /**
+   * Extends the backlog to the committed offsets.
+   *
+   * @param getCommittedOffset takes a slot
+   */
+  void beginPeriod(IntToLongFunction getCommittedOffset, long nowMillis) {
+    if (periodStartMillis >= 0) {
+      stream.recordPeriod(nowMillis - periodStartMillis, backlog > 0, classifyBacklog());
+    }
+    periodStartMillis = nowMillis;
+    hasMissingEntry = false;
+    backlog = 0;
+    for (int slot = 0; slot < offsets.length; slot++) {
+      endOffsets[slot] = Math.max(offsets[slot], getCommittedOffset.applyAsLong(slot));
+      backlog += endOffsets[slot] - offsets[slot];
+    }
+    appliedDemand = null;
+  }
+
+  /** Sends a chunk that the stream {@linkplain #canTake can take}. */
+  void sendChunk(FeedChunk chunk) {
+    for (Range range : chunk.ranges()) {
+      offsets[findSlot(range.logIndex())] = range.toOffset();
+    }
+    long entryCount = chunk.getEntryCount();
+    backlog -= entryCount;
+    allowedEntryCount -= entryCount;
+    stream.sendChunk(chunk);
+  }
+
+  /** Ends a log for this period, because this node lacks its entry at {@code offset}. */
+  void markMissing(int logIndex, long offset) {
+    int slot = findSlot(logIndex);
+    backlog -= endOffsets[slot] - offset;
+    endOffsets[slot] = offset;
+    hasMissingEntry = true;
+    appliedDemand = null;
+  }
+
+  /** Returns a negative number if the stream does not read the log. */
+  private int findSlot(int logIndex) {
+    return logIndex < logIndexes.length && logIndexes[logIndex] == logIndex
+        ? logIndex
+        : Arrays.binarySearch(logIndexes, logIndex);
+  }
+
+  /** Returns a function from a log index to its element of {@code values}, or to -1. */
+  private IntToLongFunction indexByLog(long[] values) {
+    return logIndex -> {
+      int slot = findSlot(logIndex);
+      return slot < 0 ? -1 : values[slot];
+    };
   }
 
   /** A reader that reads ahead often names entries before this node learns of their commit. */
   private Backlog classifyBacklog() {
     applyDemand();
-    if (hasMissingEntry
-        || (lacksRequestedEntries
-            && !stream.getDemand().readsAhead()
-            && committedEntryCount != ABSENT)) {
+    if (hasMissingEntry || (lacksRequestedEntries && !stream.getDemand().readsAhead())) {
       return Backlog.MISSING;
     }
     return isReady() && !lacksRequestedEntries ? Backlog.QUEUED : Backlog.NONE;
-  }
-
-  private boolean hasBacklogBelow(long[] rangeEnd) {
-    for (int index = 0; index < slots.length; index++) {
-      if (offsets[slots[index]] < Math.min(rangeEnd[index], endOffsets[slots[index]])) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /**
@@ -176,14 +175,14 @@ final class StreamCursor {
   private long[] findLastRangeEnd(Demand demand) {
     lacksRequestedEntries = false;
     for (long[] rangeEnd : demand.rangeEnds()) {
-      for (int index = 0; index < slots.length; index++) {
-        if (rangeEnd[index] > endOffsets[slots[index]]) {
+      for (int slot = 0; slot < offsets.length; slot++) {
+        if (rangeEnd[slot] > endOffsets[slot]) {
           lacksRequestedEntries = true;
           return rangeEnd;
         }
       }
     }
-    return demand.rangeEnds().isEmpty() ? new long[slots.length] : demand.rangeEnds().getLast();
+    return demand.rangeEnds().isEmpty() ? new long[offsets.length] : demand.rangeEnds().getLast();
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -195,13 +194,11 @@ final class StreamCursor {
     appliedDemand = demand;
     allowedEntryCount = 0;
     long[] lastRangeEnd = findLastRangeEnd(demand);
-    for (int index = 0; index < slots.length; index++) {
-      int slot = slots[index];
-      long requested = lastRangeEnd[index];
+    for (int slot = 0; slot < offsets.length; slot++) {
       limits[slot] =
           demand.readsAhead()
               ? endOffsets[slot]
-              : Math.clamp(requested, offsets[slot], endOffsets[slot]);
+              : Math.clamp(lastRangeEnd[slot], offsets[slot], endOffsets[slot]);
       allowedEntryCount += limits[slot] - offsets[slot];
     }
   }

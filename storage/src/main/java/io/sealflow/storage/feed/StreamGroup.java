@@ -1,18 +1,13 @@
 package io.sealflow.storage.feed;
 
-import io.sealflow.protocol.feed.FeedMessages.Positions;
 import io.sealflow.protocol.feed.FeedView;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.CommittedLogs;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
 /** The streams that read one group of logs with one type of view. */
 final class StreamGroup {
@@ -22,64 +17,97 @@ final class StreamGroup {
   /** About the time in which a mark becomes a step, so the rows of a step do not delay it. */
   private static final long MAX_PERIOD_MILLIS = 80;
 
-  /** The entries of each log by which even a stream without lag lets others catch up. */
-  private static final int MERGE_LAG = 32;
+  /** Identifies a group. */
+  record Key(Class<? extends FeedView> viewType, LogGroup logGroup) {
+    static Key ofRows(LogGroup logGroup) {
+      return new Key(FeedView.Rows.class, logGroup);
+    }
+  }
 
-  /** Checkpoints that are up to 30 s apart lie within this factor after any restart. */
-  private static final int WAITING_LAG_FACTOR = 4;
+  /** A stream of the group. Members are equal only if they are identical. */
+  static final class Member {
+    final StreamGroup group;
+    final StreamCursor cursor;
+    final ReadPlanner planner;
 
-  private final LogGroup logGroup;
-  private final int[] logIndexes;
+    /** By the stream's slot, the index of the log among those of the group. */
+    private final int[] groupSlots;
+
+    private Member(StreamGroup group, StreamCursor cursor, ReadPlanner planner, int[] groupSlots) {
+      this.group = group;
+      this.cursor = cursor;
+      this.planner = planner;
+      this.groupSlots = groupSlots;
+    }
+
+    ServedStream getStream() {
+      return cursor.getStream();
+    }
+  }
+
   private final List<LogId> logIds;
-  private final List<StreamCursor> cursors;
+  private final List<Member> members = new ArrayList<>();
   private final boolean isEvaluated;
   private final boolean isDeferred;
-  private final long[] endOffsets;
-  private long periodStartMillis;
   private long nextPeriodMillis;
 
-  StreamGroup(LogGroup logGroup, List<ServedStream> streams) {
-    this.logGroup = logGroup;
-    logIndexes =
-        streams.stream()
-            .flatMapToInt(stream -> Arrays.stream(stream.getPositions().logIndexes()))
-            .distinct()
-            .sorted()
-            .toArray();
-    logIds = Arrays.stream(logIndexes).mapToObj(logGroup::getLog).toList();
-    cursors = streams.stream().map(stream -> new StreamCursor(stream, logIndexes)).toList();
-    isEvaluated = streams.getFirst().getView() instanceof FeedView.Rows;
+  StreamGroup(Key key, List<ServedStream> streams, SpanCache cache) {
+    isEvaluated = key.viewType == FeedView.Rows.class;
     isDeferred = streams.stream().allMatch(ServedStream::isDeferred);
-    endOffsets = new long[logIndexes.length];
+    int[] logIndexes =
+        streams.stream().flatMapToInt(StreamGroup::getLogs).distinct().sorted().toArray();
+    logIds = Arrays.stream(logIndexes).mapToObj(key.logGroup::getLog).toList();
+    List<int[]> slotsByStream =
+        streams.stream()
+            .map(
+                stream ->
+                    getLogs(stream).map(log -> Arrays.binarySearch(logIndexes, log)).toArray())
+            .toList();
+    long[] readerSets = new long[logIndexes.length];
+    for (int index = 0; index < streams.size(); index++) {
+      for (int slot : slotsByStream.get(index)) {
+        readerSets[slot] = 1_000_003 * readerSets[slot] + index + 1;
+      }
+    }
+    for (int index = 0; index < streams.size(); index++) {
+      int[] slots = slotsByStream.get(index);
+      StreamCursor cursor = streams.get(index).getCursor();
+      ReadPlanner planner =
+          new ReadPlanner(
+              cursor,
+              isEvaluated
+                  ? Arrays.stream(slots).mapToObj(logIds::get).map(cache::getExtents).toList()
+                  : List.of(),
+              Arrays.stream(slots).mapToLong(slot -> readerSets[slot]).toArray());
+      members.add(new Member(this, cursor, planner, slots));
+    }
   }
 
-  List<StreamCursor> getCursors() {
-    return cursors;
+  List<Member> getMembers() {
+    return members;
   }
 
-  boolean hasBacklog() {
-    return cursors.stream().anyMatch(cursor -> cursor.getLag() > 0);
+  List<LogId> getLogIds() {
+    return logIds;
   }
 
   boolean isEvaluated() {
     return isEvaluated;
   }
 
-  int getLogCount() {
-    return logIndexes.length;
+  /** Returns the highest shard that a stream reads, plus 1. */
+  int getShardCount() {
+    int maxShard = 0;
+    for (Member member : members) {
+      if (member.getStream().getView() instanceof FeedView.Rows view) {
+        maxShard = Math.max(maxShard, view.shard());
+      }
+    }
+    return maxShard + 1;
   }
 
-  /** Returns the committed offset of a log at the start of the period. */
-  long getEndOffset(int slot) {
-    return endOffsets[slot];
-  }
-
-  /** Returns the positions of the logs {@code slots}; {@code offsets} is indexed by slot. */
-  Positions createPositions(int[] slots, long[] offsets) {
-    return new Positions(
-        logGroup,
-        Arrays.stream(slots).map(slot -> logIndexes[slot]).toArray(),
-        Arrays.stream(slots).mapToLong(slot -> offsets[slot]).toArray());
+  boolean hasUnreadEntry(Span span) {
+    return members.stream().anyMatch(member -> member.cursor.hasUnreadEntry(span));
   }
 
   /**
@@ -91,97 +119,19 @@ final class StreamGroup {
         || (kind != PassKind.EARLY && nowMillis < nextPeriodMillis)) {
       return;
     }
-    Arrays.setAll(endOffsets, slot -> logs.getCommittedOffset(logIds.get(slot)));
-    cursors.forEach(cursor -> cursor.beginPeriod(endOffsets, nowMillis - periodStartMillis));
-    periodStartMillis = nowMillis;
-    if (cursors.stream().anyMatch(StreamCursor::isReady)) {
+    long[] endOffsets = logIds.stream().mapToLong(logs::getCommittedOffset).toArray();
+    boolean hasReadyStream = false;
+    for (Member member : members) {
+      member.cursor.beginPeriod(slot -> endOffsets[member.groupSlots[slot]], nowMillis);
+      hasReadyStream = hasReadyStream || member.cursor.isReady();
+    }
+    if (hasReadyStream) {
       nextPeriodMillis =
-          nowMillis + Math.min(MAX_PERIOD_MILLIS, 1_000L * cursors.size() / MAX_CHUNKS_PER_SECOND);
+          nowMillis + Math.min(MAX_PERIOD_MILLIS, 1_000L * members.size() / MAX_CHUNKS_PER_SECOND);
     }
   }
 
-  /**
-   * Plans a read for the ready stream with the smallest lag, among the lagging or the other ones.
-   * Streams with up to a multiple of its lag share a scan with it, so the lags that are evaluated
-   * separately form a geometric series.
-   *
-   * @return null if nothing can be read for such a stream now
-   */
-  @Nullable SharedRead planRead(boolean isLagging) {
-    List<StreamCursor> readyCursors = select(cursors, StreamCursor::isReady);
-    readyCursors.sort(Comparator.comparingDouble(StreamCursor::getLag));
-    double maxLag = 0;
-    for (StreamCursor first : readyCursors) {
-      if (first.getProgress().isLagging() == isLagging && first.getLag() > maxLag) {
-        boolean mayWait = isEvaluated && first.getProgress().mayWait();
-        maxLag = (mayWait ? WAITING_LAG_FACTOR : 2) * first.getLag() + MERGE_LAG;
-        SharedRead read = planScan(readyCursors, maxLag, mayWait);
-        if (read != null) {
-          return read;
-        }
-      }
-    }
-    return null;
-  }
-
-  /**
-   * Plans a read for the streams with at most {@code maxLag}. If they may wait, they do so for
-   * every advancing stream while their own reader is busy or has other chunks to work on, and
-   * otherwise only for the streams that are catching up.
-   */
-  private @Nullable SharedRead planScan(
-      List<StreamCursor> readyCursors, double maxLag, boolean mayWait) {
-    List<StreamCursor> served = select(readyCursors, cursor -> cursor.getLag() <= maxLag);
-    List<StreamCursor> advancing =
-        mayWait
-            ? select(cursors, cursor -> cursor.getLag() <= maxLag && cursor.isAwaitable())
-            : List.of();
-    SharedRead read = new SharedScan(this, readyCursors, served, advancing).planRead();
-    if (read != null) {
-      return read;
-    }
-    Set<ReaderSession> busyReaders = new HashSet<>();
-    select(advancing, StreamCursor::isWaitingForReader)
-        .forEach(cursor -> busyReaders.add(cursor.getStream().getSession()));
-    return new SharedScan(
-            this,
-            readyCursors,
-            select(
-                served,
-                cursor ->
-                    !cursor.getStream().getSession().isBusy()
-                        && !busyReaders.contains(cursor.getStream().getSession())),
-            select(advancing, cursor -> cursor.getProgress().isCatchingUp()))
-        .planRead();
-  }
-
-  private static List<StreamCursor> select(
-      List<StreamCursor> cursors, Predicate<StreamCursor> condition) {
-    List<StreamCursor> selected = new ArrayList<>();
-    for (StreamCursor cursor : cursors) {
-      if (condition.test(cursor)) {
-        selected.add(cursor);
-      }
-    }
-    return selected;
-  }
-
-  /** Moves the cursors of {@code read} to the end of {@code span}, which took {@code nanos}. */
-  void advance(SharedRead read, EntrySpan span, long nanos) {
-    Positions end = span.getEnd();
-    int slot = 0;
-    for (int index = 0; index < end.offsets().length; index++) {
-      while (logIndexes[slot] != end.logIndexes()[index]) {
-        slot++;
-      }
-      long offset = end.offsets()[index];
-      boolean isMissing = !span.isFull() && offset < read.limits()[index];
-      if (isMissing || offset > read.start().offsets()[index]) {
-        for (StreamCursor cursor : read.cursors()) {
-          cursor.advance(slot, offset, isMissing);
-        }
-      }
-    }
-    read.cursors().forEach(cursor -> cursor.getProgress().recordSpan(span.getEntryCount(), nanos));
+  private static IntStream getLogs(ServedStream stream) {
+    return Arrays.stream(stream.getPositions().logIndexes());
   }
 }

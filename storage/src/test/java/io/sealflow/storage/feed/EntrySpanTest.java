@@ -38,9 +38,11 @@ class EntrySpanTest {
     for (int spanNumber = 0; spanNumber < 500; spanNumber++) {
       EntrySpan span =
           EntrySpan.read(new EndlessLogs(), positions, limits, spanNumber, 1, Long.MAX_VALUE);
-      positions = span.getEnd();
+      span.getSpan()
+          .getLogRanges()
+          .forEach(range -> positions.offsets()[range.logIndex()] = range.toOffset());
 
-      assertThat(span.getEntryRanges(new int[0], 0))
+      assertThat(span.getSpan().getEntryRanges(null))
           .hasSize(49)
           .isSortedAccordingTo(
               Comparator.comparing(Range::logIndex).thenComparing(Range::fromOffset));

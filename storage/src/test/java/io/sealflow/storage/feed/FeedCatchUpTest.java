@@ -80,7 +80,7 @@ class FeedCatchUpTest extends FeedFixture {
   @Test
   void readersOfDifferentSpeedsShareOneEvaluation() {
     for (int index = 0; index < shardCount; index++) {
-      addComputingReader(index * 100L, 2.5 + index * index);
+      new PacedReader(index * 100L, 2.5 + index * index);
     }
 
     runLoad(BACKLOG_SECONDS * 3 / 4);
@@ -91,9 +91,9 @@ class FeedCatchUpTest extends FeedFixture {
 
   @Test
   void aProcessThatCannotCatchUpCostsOneEvaluationForAllItsStreams() {
-    Feeds feeds = addComputingReader(0, 0.8);
-    for (int index = 1; index < shardCount; index++) {
-      new PacedReader(feeds, 0, 0.8 + index * 0.1);
+    Feeds process = addReader();
+    for (int index = 0; index < shardCount; index++) {
+      new PacedReader(process, 0, 0.8 + index * 0.1);
     }
 
     runLoad(2 * BACKLOG_SECONDS);
@@ -143,11 +143,10 @@ class FeedCatchUpTest extends FeedFixture {
   }
 
   /** Adds a process with a reader whose speed is limited by its CPU time. */
-  private Feeds addComputingReader(long startOffset, double speed) {
+  private void addComputingReader(long startOffset, double speed) {
     SimulatedClient process = simulation.addClient(new Principal(Principal.Role.NODE, "reader"));
     Feeds feeds = new FeedClient(process.getLoop(), process.getNetwork(), new FixedLocator());
     new PacedReader(feeds, startOffset, speed).process = process;
-    return feeds;
   }
 
   private void runLoad(int seconds) {

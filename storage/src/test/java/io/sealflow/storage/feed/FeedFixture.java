@@ -88,7 +88,8 @@ abstract class FeedFixture {
                   logs,
                   () -> pipeline,
                   new ClusterMetadata(),
-                  FeedServer.DEFAULT_PEERS_PER_TICK));
+                  FeedServer.DEFAULT_PEERS_PER_TICK,
+                  node.loop()));
     }
     return addReader(readerRole);
   }
@@ -228,7 +229,7 @@ abstract class FeedFixture {
               Column.ofStrings(new long[rows.length], new String[] {"x".repeat(paddingLength)});
           selected = Batch.of(rows.length, selected.getColumn(0), padding);
         }
-        return new ShardRows(rows.length, BatchCodec.encode(selected), rows);
+        return new ShardRows(rows.length, BatchCodec.encode(selected), () -> rows);
       };
     }
   }

@@ -1,0 +1,118 @@
+package io.sealflow.storage.feed;
+
+import io.sealflow.protocol.engine.CompiledPipeline;
+import io.sealflow.protocol.engine.FeedEvaluator;
+import io.sealflow.protocol.feed.FeedView;
+import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.topology.Stage;
+import io.sealflow.protocol.topology.Topology;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** Computes the views of one origin's spans, on the event loop or in the background. */
+final class SpanEvaluator {
+  /** The rows of one span. */
+  interface SpanRows {
+    /** Returns the rows of {@code view}, with their counts by entry if {@code countsRows}. */
+    ViewRows getRows(FeedView.Rows view, boolean countsRows);
+  }
+
+  private final CompiledPipeline pipeline;
+  private final Topology topology;
+  private final LogGroup origin;
+  private final List<FeedView.Rows> views = new ArrayList<>();
+  private final SpanLimit spanLimit = new SpanLimit();
+  private final FeedEvaluator loopEvaluator;
+
+  /** Evaluators reuse their buffers, so the background has its own. */
+  private @Nullable FeedEvaluator backgroundEvaluator;
+
+  SpanEvaluator(CompiledPipeline pipeline, LogGroup origin) {
+    this.pipeline = pipeline;
+    this.origin = origin;
+    topology = pipeline.getTopology();
+    loopEvaluator = pipeline.createEvaluator(origin);
+    for (int feed = 0; feed < topology.feeds().size(); feed++) {
+      if (pipeline.hasFeed(feed) && topology.feeds().get(feed).origin().equals(origin)) {
+        Stage stage = getStage(feed);
+        for (int shard = 0;
+            shard < (stage.mode().readsOneLog() ? 1 : stage.shardCount());
+            shard++) {
+          views.add(new FeedView.Rows(feed, shard));
+        }
+      }
+    }
+  }
+
+  SpanLimit getSpanLimit() {
+    return spanLimit;
+  }
+
+  /** Returns the distinct results of {@link #normalizeView}. */
+  List<FeedView.Rows> getViews() {
+    return views;
+  }
+
+  /** Shards that read one log each take all rows of it, so they share the view of shard 0. */
+  FeedView.Rows normalizeView(FeedView.Rows view) {
+    return getStage(view.feed()).mode().readsOneLog() ? new FeedView.Rows(view.feed(), 0) : view;
+  }
+
+  /** Returns whether the readers of {@code view} need to know the entry of each row. */
+  boolean isOrdered(FeedView.Rows view) {
+    return getStage(view.feed()).mode().isOrdered();
+  }
+
+  /** Returns rows that are computed on request, and valid until the next call. */
+  SpanRows evaluate(EntrySpan entries) {
+    return evaluate(loopEvaluator, entries);
+  }
+
+  /** Computes {@code requested} on {@code executor}, once {@code previous} has completed. */
+  CompletableFuture<SpanRows> evaluateAfter(
+      CompletableFuture<?> previous,
+      Executor executor,
+      EntrySpan entries,
+      List<FeedView.Rows> requested) {
+    if (backgroundEvaluator == null) {
+      backgroundEvaluator = pipeline.createEvaluator(origin);
+    }
+    FeedEvaluator evaluator = backgroundEvaluator;
+    return previous.thenApplyAsync(
+        _ -> {
+          SpanRows rows = evaluate(evaluator, entries);
+          Map<FeedView.Rows, ViewRows> rowsByView = new HashMap<>();
+          requested.forEach(view -> rowsByView.put(view, rows.getRows(view, true)));
+          return (view, _) -> Objects.requireNonNull(rowsByView.get(view));
+        },
+        executor);
+  }
+
+  private Stage getStage(int feed) {
+    return topology.stages().get(topology.feeds().get(feed).stage());
+  }
+
+  private static SpanRows evaluate(FeedEvaluator evaluator, EntrySpan entries) {
+    List<byte[]> batches = entries.getBatches();
+    if (batches.isEmpty()) {
+      return (_, _) -> ViewRows.EMPTY;
+    }
+    FeedEvaluator.Evaluation evaluation = evaluator.evaluate(batches);
+    return (view, countsRows) -> {
+      FeedEvaluator.ShardRows rows = evaluation.getRows(view.feed(), view.shard());
+      if (rows.rowCount() == 0) {
+        return ViewRows.EMPTY;
+      }
+      int[] inputRows = countsRows ? rows.inputRows().get() : null;
+      return new ViewRows(
+          rows.batch(),
+          inputRows == null ? null : entries.countRowsByEntry(inputRows, rows.rowCount()));
+    };
+  }
+}

@@ -1,0 +1,57 @@
+package io.sealflow.storage.feed;
+
+import io.sealflow.protocol.feed.FeedView;
+import io.sealflow.storage.feed.StreamGroup.Member;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The streams of an origin by their {@linkplain SpanEvaluator#normalizeView view}. */
+final class SpanViews {
+  private final SpanEvaluator evaluator;
+  private final List<Member> members;
+  private final Map<FeedView.Rows, List<Member>> membersByView = new LinkedHashMap<>();
+
+  SpanViews(SpanEvaluator evaluator, List<Member> members) {
+    this.evaluator = evaluator;
+    this.members = members;
+    for (Member member : members) {
+      FeedView.Rows view = evaluator.normalizeView((FeedView.Rows) member.getStream().getView());
+      membersByView.computeIfAbsent(view, _ -> new ArrayList<>(1)).add(member);
+    }
+  }
+
+  SpanEvaluator getEvaluator() {
+    return evaluator;
+  }
+
+  List<Member> getMembers() {
+    return members;
+  }
+
+  List<Member> getMembers(FeedView.Rows view) {
+    return membersByView.getOrDefault(view, List.of());
+  }
+
+  /**
+   * Returns the views with a stream that has yet to read an entry of {@code span}.
+   *
+   * @param includesUnopened whether to add the views without a stream, whose shards may be starting
+   */
+  List<FeedView.Rows> selectViews(Span span, boolean includesUnopened) {
+    List<FeedView.Rows> selected = new ArrayList<>();
+    membersByView.forEach(
+        (view, readers) -> {
+          if (readers.stream().anyMatch(member -> member.cursor.hasUnreadEntry(span))) {
+            selected.add(view);
+          }
+        });
+    if (includesUnopened) {
+      evaluator.getViews().stream()
+          .filter(view -> !membersByView.containsKey(view))
+          .forEach(selected::add);
+    }
+    return selected;
+  }
+}
