@@ -64,6 +64,12 @@ abstract class FeedFixture {
 
   long chunkCount;
 
+  /** The part of {@link #chunkCount} that is for shard 0. */
+  long firstShardChunkCount;
+
+  /** Whether the rows of an unordered stage do not tell the entry that they stem from. */
+  boolean combinesRows;
+
   /** A log that node 0 knows to be committed, and does not hold. */
   int missingLogIndex = -1;
 
@@ -218,6 +224,7 @@ abstract class FeedFixture {
       simulation.getNode(nodeId).consumeCpu(nanosPerRow * input.rowCount());
       return (_, shard) -> {
         chunkCount++;
+        firstShardChunkCount += shard == 0 ? 1 : 0;
         busyNanos += nanosPerChunk;
         int[] rows =
             IntStream.range(0, input.rowCount())
@@ -229,7 +236,7 @@ abstract class FeedFixture {
               Column.ofStrings(new long[rows.length], new String[] {"x".repeat(paddingLength)});
           selected = Batch.of(rows.length, selected.getColumn(0), padding);
         }
-        return new ShardRows(rows.length, BatchCodec.encode(selected), () -> rows);
+        return new ShardRows(rows.length, BatchCodec.encode(selected), () -> combinesRows ? null : rows);
       };
     }
   }

@@ -33,7 +33,7 @@ class FeedSharingTest extends FeedFixture {
   }
 
   @Test
-  void mergesNearbyStreamsThatShareABacklog() {
+  void evaluatesABacklogOnceForStreamsOfOneView() {
     Feeds feeds = startCluster(1, Principal.Role.NODE);
     int entryCount = 40_000;
     Arrays.fill(committedOffsets, entryCount);
@@ -49,11 +49,11 @@ class FeedSharingTest extends FeedFixture {
     }
     simulation.runUntil(
         () -> Arrays.stream(endOffsets).allMatch(offset -> offset == entryCount), TIMEOUT);
-    assertThat(evaluatedRowCount).isLessThan(2 * entryCount * ROW_COUNT);
+    assertThat(evaluatedRowCount).isEqualTo(entryCount * ROW_COUNT);
   }
 
   @Test
-  void evaluatesABacklogAboutTwiceForAnyNumberOfScatteredReaders() {
+  void evaluatesABacklogOnceForAnyNumberOfScatteredReaders() {
     shardCount = 272;
     startCluster(1, Principal.Role.NODE);
     int entryCount = 60_000;
@@ -65,7 +65,7 @@ class FeedSharingTest extends FeedFixture {
     }
     simulation.runUntil(
         () -> Arrays.stream(endOffsets).allMatch(offset -> offset == entryCount), TIMEOUT);
-    assertThat(evaluatedRowCount).isLessThan(3L * entryCount * ROW_COUNT);
+    assertThat(evaluatedRowCount).isLessThanOrEqualTo((long) entryCount * ROW_COUNT);
   }
 
   @Test
@@ -99,7 +99,7 @@ class FeedSharingTest extends FeedFixture {
         TIMEOUT);
     int serverCount = 2;
     long logRowCount = (long) serverCount * logCount * ROW_COUNT;
-    assertThat(evaluatedRowCount).isLessThan(3 * entryCount * logRowCount);
+    assertThat(evaluatedRowCount).isLessThanOrEqualTo(entryCount * logRowCount);
 
     evaluatedRowCount = 0;
     Arrays.fill(committedOffsets, entryCount + 100);

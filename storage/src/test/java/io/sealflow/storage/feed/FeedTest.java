@@ -85,13 +85,13 @@ class FeedTest extends FeedFixture {
     subscription.setPaused(true);
     Arrays.fill(committedOffsets, 2);
     simulation.runFor(Duration.ofSeconds(2));
-    assertThat(chunkCount).isEqualTo(1);
+    assertThat(firstShardChunkCount).isEqualTo(1);
 
     paddingLength = 0;
     subscription.setPaused(false);
     simulation.runUntil(() -> endOffsets.size() == 2, TIMEOUT);
     assertThat(endOffsets).containsExactly(1L, 2L);
-    assertThat(chunkCount).isEqualTo(2);
+    assertThat(firstShardChunkCount).isEqualTo(2);
   }
 
   @Test
