@@ -48,6 +48,8 @@ final class FaultInjector {
   /** The other producers of card events that have not been lost. */
   private final List<ProducerDriver> drivers;
 
+  private int faultIndex;
+
   FaultInjector(
       FaultPlan plan,
       BenchCluster cluster,
@@ -66,13 +68,16 @@ final class FaultInjector {
 
   /** Injects faults until too little of the load is left for another; returns them. */
   List<PartialReport.InjectedFault> injectFaults() throws InterruptedException {
-    long lastStartNanos = context.getSettings().getEndNanos() - plan.outage().toNanos();
     long startNanos = context.getSettings().getWarmUpNanos() + SECOND_NANOS;
     List<FaultKind> remainingKinds = new ArrayList<>();
-    while (startNanos < lastStartNanos) {
+    for (; startNanos + getOutage().toNanos() < context.getSettings().getEndNanos(); faultIndex++) {
       if (remainingKinds.isEmpty()) {
         remainingKinds.addAll(plan.kinds());
-        Collections.shuffle(remainingKinds, random);
+        if (plan.outages().size() == 1) {
+          Collections.shuffle(remainingKinds, random);
+        } else {
+          Collections.reverse(remainingKinds);
+        }
       }
       // The seeded offset varies the phase relative to the marks.
       context.clock().sleepUntil(startNanos + random.nextLong(SECOND_NANOS));
@@ -93,6 +98,10 @@ final class FaultInjector {
   List<PartialReport.InjectedFault> injectOneFault() throws InterruptedException {
     injectFault(plan.kinds().getFirst());
     return injectedFaults;
+  }
+
+  private Duration getOutage() {
+    return plan.getOutage(faultIndex);
   }
 
   private void waitUntilCaughtUp(long nanos) throws InterruptedException {
@@ -173,7 +182,7 @@ final class FaultInjector {
     FaultKind.Action action = kind.getAction();
     if (action == FaultKind.Action.ROLLBACK) {
       nodes.forEach(node -> processes.saveSnapshot(node.id()));
-      Thread.sleep(plan.outage());
+      Thread.sleep(getOutage());
     }
     nodes.parallelStream().forEach(node -> applyAction(action, node.id()));
     // Only a worker that has stopped can be replaced before it returns.
@@ -181,7 +190,7 @@ final class FaultInjector {
         kind.getRole() == NodeRole.WORKER && action != FaultKind.Action.SLOW
             ? measureRepair(fault, placements)
             : null;
-    Thread.sleep(plan.outage());
+    Thread.sleep(getOutage());
     long returnNanos = context.clock().getNanos();
     boolean isRunning = action == FaultKind.Action.PAUSE || action == FaultKind.Action.SLOW;
     nodes.stream().map(NodeSpec::id).forEach(isRunning ? processes::resume : processes::restart);
@@ -236,13 +245,13 @@ final class FaultInjector {
       return;
     }
     boolean isPermanent = kind == FaultKind.PRODUCER_LOSS;
-    recordDeparture(driver, isPermanent ? REMOVAL_TIME : plan.outage());
+    recordDeparture(driver, isPermanent ? REMOVAL_TIME : getOutage());
     client.getLoop().execute(() -> driver.abortSession(isPermanent));
     if (isPermanent) {
       drivers.remove(driver);
       sleepDuringLoad(REMOVAL_TIME);
     } else {
-      Thread.sleep(plan.outage());
+      Thread.sleep(getOutage());
       driver.callOnLoop(ProducerDriver::openSession).join();
     }
   }

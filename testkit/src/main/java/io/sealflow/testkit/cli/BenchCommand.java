@@ -69,8 +69,9 @@ final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--outage",
       paramLabel = "SECONDS",
-      description = "How long a fault lasts. Default: 3.")
-  private double outageSeconds = 3;
+      split = ",",
+      description = "How long a fault lasts. With several values, the faults take them in rotation and keep the order of --fault. Default: 3.")
+  private List<Double> outageSeconds = List.of(3.0);
 
   @Option(
       names = "--recovery",
@@ -192,7 +193,7 @@ final class BenchCommand implements Callable<Integer> {
     }
     return new FaultPlan(
         kinds,
-        BenchLoadOptions.convertSeconds(outageSeconds),
+        outageSeconds.stream().map(BenchLoadOptions::convertSeconds).toList(),
         BenchLoadOptions.convertSeconds(recoverySeconds),
         sparesLeader,
         replacesPipeline);
