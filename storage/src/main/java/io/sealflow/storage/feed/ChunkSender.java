@@ -132,6 +132,9 @@ final class ChunkSender {
       return null;
     }
     readCount++;
+    if (entries.isFull()) {
+      member.getStream().recordFullSpan();
+    }
     return group.isEvaluated()
         ? evaluateSpan(member, entries, null)
         : new EntryDelivery(entries, group.getMembers());
@@ -169,7 +172,7 @@ final class ChunkSender {
       selected.removeIf(known::hasView);
     }
     evaluatedRowCount += entries.getRowCount();
-    if (!isLagging) {
+    if (!isLagging || !canEvaluateInBackground()) {
       return new RowDelivery(entries, evaluator.evaluate(entries), views, selected, cache, known);
     }
     CachedSpan cached = known != null ? known : cache.addSpan(span);

@@ -170,7 +170,7 @@ final class EntrySpan {
   }
 
   /** Returns whether a limit was reached, so that more entries may be waiting. */
-  private boolean isFull() {
+  boolean isFull() {
     return rowCount >= maxRowCount
         || byteCount >= MAX_BYTES * sizeFactor
         || items.size() >= MAX_ENTRY_COUNT;

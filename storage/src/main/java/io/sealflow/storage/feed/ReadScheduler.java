@@ -101,7 +101,7 @@ final class ReadScheduler {
     if (current != null && !current.deliverNext(this::onSent)) {
       delivery = null;
       for (Member member : current.getMembers()) {
-        if (!(member.getStream().isLagging() && evaluationQueue.contains(member))) {
+        if (!(usesBackground(member) && evaluationQueue.contains(member))) {
           enqueue(member);
         }
       }
@@ -143,15 +143,22 @@ final class ReadScheduler {
         return true;
       }
       if (read != null) {
-        boolean usesBackground = member.getStream().isLagging() && member.group.isEvaluated();
-        if (!usesBackground || queue == evaluationQueue) {
+        if (!usesBackground(member) || queue == evaluationQueue) {
           delivery = sender.beginRead(member, read);
         }
-        (usesBackground ? evaluationQueue : queue).add(member);
+        if (usesBackground(member)) {
+          evaluationQueue.add(member);
+        } else {
+          enqueue(member);
+        }
         return true;
       }
     }
     return false;
+  }
+
+  private static boolean usesBackground(Member member) {
+    return member.getStream().isLagging() && member.group.isEvaluated();
   }
 
   /** Streams that share a span share its turn, so each offset gets an equal share of the reads. */

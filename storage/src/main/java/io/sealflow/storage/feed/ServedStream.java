@@ -29,7 +29,7 @@ final class ServedStream {
   /** Bounds what a client can ask for. */
   private static final int MAX_WINDOW_BYTES = 64 << 20;
 
-  /** A stream lags if it has not reached the end of its logs for this long, or never. */
+  /** A stream lags if it has not reached the end of its logs for this long. */
   private static final long MIN_LAG_MILLIS = 1_000;
 
   /** A chunk that is sent in fragments. */
@@ -47,6 +47,7 @@ final class ServedStream {
   private Backlog backlog = Backlog.NONE;
   private @Nullable LargeChunk largeChunk;
   private long backlogAgeMillis;
+  private boolean hasReachedEnd;
   private long sentCount;
   private long sentEntryCount;
   private long unconsumedBytes;
@@ -59,7 +60,8 @@ final class ServedStream {
       boolean isDeferred) {
     this.isDeferred = isDeferred;
     this.session = session;
-    backlogAgeMillis = predecessor == null ? MIN_LAG_MILLIS : predecessor.backlogAgeMillis;
+    hasReachedEnd = predecessor != null && predecessor.hasReachedEnd;
+    backlogAgeMillis = predecessor == null ? 0 : predecessor.backlogAgeMillis;
     id = open.streamId();
     demand = new Demand(id, 0, 0, List.of(), false);
     view = open.view();
@@ -96,7 +98,14 @@ final class ServedStream {
   /** Records the end of a period; {@code hasBacklog} tells whether entries of it remain. */
   void recordPeriod(long periodMillis, boolean hasBacklog, Backlog newBacklog) {
     backlogAgeMillis = hasBacklog ? backlogAgeMillis + periodMillis : 0;
+    hasReachedEnd |= !hasBacklog;
     backlog = newBacklog;
+  }
+
+  /** A stream that starts with more than a span to read lags at once. */
+  void recordFullSpan() {
+    backlogAgeMillis =
+        hasReachedEnd ? backlogAgeMillis : Math.max(backlogAgeMillis, MIN_LAG_MILLIS);
   }
 
   StreamStatus getStatus() {

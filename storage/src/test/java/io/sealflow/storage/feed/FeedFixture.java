@@ -236,7 +236,8 @@ abstract class FeedFixture {
               Column.ofStrings(new long[rows.length], new String[] {"x".repeat(paddingLength)});
           selected = Batch.of(rows.length, selected.getColumn(0), padding);
         }
-        return new ShardRows(rows.length, BatchCodec.encode(selected), () -> combinesRows ? null : rows);
+        return new ShardRows(
+            rows.length, BatchCodec.encode(selected), () -> combinesRows ? null : rows);
       };
     }
   }

@@ -56,7 +56,8 @@ class SpanCacheTest extends FeedFixture {
     void requestRandomRange() {
       Arrays.setAll(
           requestedOffsets,
-          log -> Math.min(ENTRY_COUNT, requestedOffsets[log] + simulation.getRandom().nextInt(300)));
+          log ->
+              Math.min(ENTRY_COUNT, requestedOffsets[log] + simulation.getRandom().nextInt(300)));
       reader.setReadAhead(false);
       reader.requestRange(requestedOffsets);
     }
@@ -192,7 +193,8 @@ class SpanCacheTest extends FeedFixture {
     int serverCount = 2;
     if (condition == Condition.NORMAL) {
       // A span is evaluated again for a shard whose only stream had passed it.
-      assertThat(evaluatedRowCount).isLessThan(serverCount * ENTRY_COUNT * LOG_COUNT * ROW_COUNT * 3 / 2);
+      assertThat(evaluatedRowCount)
+          .isLessThan(serverCount * ENTRY_COUNT * LOG_COUNT * ROW_COUNT * 3 / 2);
     } else if (condition == Condition.SMALL_DISK) {
       assertThat(getDisk().getUsedBytes()).isLessThanOrEqualTo(100_000 / 4);
     } else if (condition == Condition.FULL_DISK) {

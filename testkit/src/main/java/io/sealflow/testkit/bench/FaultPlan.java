@@ -4,8 +4,8 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * The faults of a run. They are injected one at a time, in seeded permutations of {@code kinds},
- * or in their order if there are several {@code outages}.
+ * The faults of a run. They are injected one at a time, in seeded permutations of {@code kinds}, or
+ * in their order if there are several {@code outages}.
  *
  * @param outages how long a target stays down; the faults take these in rotation
  * @param recovery the least time from a target's return to the next fault

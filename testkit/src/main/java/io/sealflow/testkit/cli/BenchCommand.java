@@ -70,7 +70,8 @@ final class BenchCommand implements Callable<Integer> {
       names = "--outage",
       paramLabel = "SECONDS",
       split = ",",
-      description = "How long a fault lasts. With several values, the faults take them in rotation and keep the order of --fault. Default: 3.")
+      description =
+          "How long a fault lasts. With several values, the faults take them in rotation and keep the order of --fault. Default: 3.")
   private List<Double> outageSeconds = List.of(3.0);
 
   @Option(
