@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 public final class SharedTable {
   private final StateLayout layout = new StateLayout();
   private final List<StateLayout.Flag> presenceFlags = new ArrayList<>();
+  private boolean isAllStateExpiring = true;
+  private int endedCount;
   private @Nullable PartitionTable table;
   private BiConsumer<Slots, Rows> fold = (_, _) -> {};
 
@@ -41,15 +43,32 @@ public final class SharedTable {
     return table != null;
   }
 
-  /**
-   * Adds a custom component, whose layout is complete, to the empty table. Returns a live list of
-   * the presence flags of all.
-   */
-  public List<StateLayout.Flag> join(PartitionTable emptyTable, StateLayout componentLayout) {
+  /** Adds a custom component, whose layout is complete, to the empty table. */
+  public void join(PartitionTable emptyTable, StateLayout componentLayout, boolean hasExpiry) {
     table = emptyTable;
     emptyTable.applyLayout(componentLayout);
     presenceFlags.add(Objects.requireNonNull(componentLayout.getPresenceFlag()));
-    return presenceFlags;
+    isAllStateExpiring &= hasExpiry;
+  }
+
+  /** Returns whether any custom component has a partition in the slot of {@code row}. */
+  public boolean isSlotUsed(Slots slots, int row) {
+    for (StateLayout.Flag flag : presenceFlags) {
+      if (flag.isSet(slots.getWords(row), slots.getOffset(row))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether no custom component has state after the end of the stream. */
+  public boolean isAllStateExpiring() {
+    return isAllStateExpiring;
+  }
+
+  /** Records the end of the stream for one custom component; returns true for the last one. */
+  public boolean recordEndOfStream() {
+    return ++endedCount == presenceFlags.size();
   }
 
   public PartitionTable getTable() {

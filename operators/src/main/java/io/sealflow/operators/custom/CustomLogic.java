@@ -1,4 +1,8 @@
 package io.sealflow.operators.custom;
+import io.sealflow.operators.row.PartitionSelector;
+import io.sealflow.operators.state.PartitionCloser;
+import io.sealflow.operators.state.TableSweep;
+import java.util.function.BooleanSupplier;
 
 import io.sealflow.api.Component;
 import io.sealflow.api.MergeableComponent;
@@ -42,8 +46,11 @@ final class CustomLogic implements OperatorLogic {
   private final PartitionTable table;
   private final boolean isBorrower;
 
-  /** The flag {@code hasState} of each component in the table. */
-  private final List<StateLayout.Flag> presenceFlags;
+  private final SharedTable sharing;
+  private final TableSweep sweep;
+
+  /** The rest of the sweep that {@link #advanceTime} has begun. */
+  private @Nullable BooleanSupplier pendingSweep;
 
   CustomLogic(
       ComponentBinding binding,
@@ -70,8 +77,9 @@ final class CustomLogic implements OperatorLogic {
             ? context.createTable(binding.layout, hasFinalPath ? this::closePartitions : null)
             : sharedTable.getTable();
     isBorrower = sharedTable != null && sharedTable.hasTable();
-    presenceFlags =
-        sharedTable == null ? List.of(hasState) : sharedTable.join(table, binding.layout);
+    sharing = sharedTable == null ? new SharedTable() : sharedTable;
+    sharing.join(table, binding.layout, binding.getTimeToLiveMillis() > 0);
+    sweep = new TableSweep(table);
   }
 
   @Override
@@ -105,8 +113,7 @@ final class CustomLogic implements OperatorLogic {
     for (int count = 0; count < TIMERS_PER_SLICE; count++) {
       TimeState.Entry entry = time.pollEntry(timeMillis);
       if (entry == null) {
-        sweepExpiredPartitions(timeMillis);
-        return true;
+        return continueSweep(timeMillis);
       }
       processQueueEntry(entry, timeMillis == Long.MAX_VALUE);
     }
@@ -135,12 +142,27 @@ final class CustomLogic implements OperatorLogic {
     flushOutputs(false);
   }
 
-  private void sweepExpiredPartitions(long timeMillis) {
-    time.advanceSweep(
-        timeMillis,
-        (from, to) ->
-            table.visitPartitions(
-                from, to, (slots, _) -> removeExpiredPartitions(slots, timeMillis)));
+  private boolean continueSweep(long timeMillis) {
+    if (pendingSweep == null) {
+      pendingSweep = beginSweep(timeMillis);
+    }
+    boolean isComplete = pendingSweep.getAsBoolean();
+    pendingSweep = isComplete ? null : pendingSweep;
+    return isComplete;
+  }
+
+  private BooleanSupplier beginSweep(long timeMillis) {
+    double share = time.advanceSweep(timeMillis);
+    if (share == 0) {
+      return () -> true;
+    }
+    if (timeMillis < Long.MAX_VALUE || !sharing.isAllStateExpiring()) {
+      return sweep.advance(share, slots -> removeExpiredPartitions(slots, timeMillis));
+    }
+    // Freeing the whole table costs nothing for each key.
+    return sharing.recordEndOfStream()
+        ? new PartitionCloser(table, 0, null, PartitionSelector.ALL, false)::continueClose
+        : () -> true;
   }
 
   @Override
@@ -313,20 +335,7 @@ final class CustomLogic implements OperatorLogic {
     for (int row = 0; row < slots.getCount(); row++) {
       if (!hasState.isSet(slots.getWords(row), slots.getOffset(row))
           && slots.isPresent(row)
-          && !isUsedByAny(slots, row)) {
-        slots.removePartition(row);
-      }
-    }
-  }
-
-  private boolean isUsedByAny(Slots slots, int row) {
-    for (StateLayout.Flag flag : presenceFlags) {
-      if (flag.isSet(slots.getWords(row), slots.getOffset(row))) {
-        return true;
-      }
-    }
-    return false;
-  }
+          && !sharing.isSlotUsed(slots, row)) { slots.removePartition(row); } } }
 
   @Override
   public List<NamedTable> getBorrowedTables() {
@@ -339,7 +348,7 @@ final class CustomLogic implements OperatorLogic {
     state.bindSlots(slots);
     for (int row = 0; row < slots.getCount(); row++) {
       state.bindRow(row, true);
-      if (clearIfExpired(timeMillis) && !isUsedByAny(slots, row)) {
+      if (clearIfExpired(timeMillis) && !sharing.isSlotUsed(slots, row)) {
         slots.removePartition(row);
       }
     }

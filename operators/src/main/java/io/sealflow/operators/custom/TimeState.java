@@ -35,13 +35,7 @@ final class TimeState {
   private long sweptMillis = Long.MIN_VALUE;
   private boolean isSweepResumed;
 
-  /** The fraction of the slots that the current round of the sweep has visited. */
-  private double sweptFraction;
-
-  /** Removes the expired partitions between two fractions of the slots. */
-  interface Sweeper {
-    void sweepRange(double fromFraction, double toFraction);
-  }
+  
 
   /** The partition {@code key} may have a timer at {@code timeMillis}. */
   record Entry(long timeMillis, Batch key) {}
@@ -123,24 +117,18 @@ final class TimeState {
   }
 
   /**
-   * Sweeps a share of the slots that is proportional to the elapsed time, so that a round takes
-   * half the time to live. Sweeps only free memory; they never change output.
+   * Returns the share of the slots to sweep at {@code timeMillis}. It is proportional to the elapsed
+   * time, so that a round takes half the time to live. Sweeps only free memory; they never change
+   * output.
    */
-  void advanceSweep(long timeMillis, Sweeper sweeper) {
+  double advanceSweep(long timeMillis) {
     if (lastRecord == null || timeMillis <= sweptMillis) {
-      return;
+      return 0;
     }
     double elapsedMillis = isSweepResumed ? 0 : (double) timeMillis - (double) sweptMillis;
-    double share = timeMillis == Long.MAX_VALUE ? 1 : 2 * elapsedMillis / (double) timeToLiveMillis;
     sweptMillis = timeMillis;
     isSweepResumed = false;
-    double from = share >= 1 ? 0 : sweptFraction;
-    double to = from + Math.min(1, share);
-    sweeper.sweepRange(from, Math.min(1, to));
-    if (to > 1) {
-      sweeper.sweepRange(0, to - 1);
-    }
-    sweptFraction = to % 1;
+    return timeMillis == Long.MAX_VALUE ? 1 : 2 * elapsedMillis / (double) timeToLiveMillis;
   }
 
   /** Adds a queue entry if the partition's timer is earlier than its queued time. */

@@ -24,7 +24,7 @@ public final class TableSweep {
     double sliceShare = PartitionTable.SLOTS_PER_SLICE / (table.getPartitionCount() + 1.0);
     position = share >= 1 ? 0 : position;
     return new BooleanSupplier() {
-      private double remaining = share >= 1 ? Double.POSITIVE_INFINITY : share;
+      private double remaining = Math.min(1, share);
 
       @Override
       public boolean getAsBoolean() {
@@ -32,9 +32,8 @@ public final class TableSweep {
         double to = Math.min(1, from + Math.min(remaining, sliceShare));
         table.visitPartitions(from, to, (slots, _) -> visitor.accept(slots));
         position = to % 1;
-        remaining -= sliceShare;
-        // A round ends its share, so that it is not repeated.
-        return to == 1 || remaining <= 0;
+        remaining -= to == 1 ? 1 - from : sliceShare;
+return remaining <= 0 || (to == 1 && share >= 1);
       }
     };
   }
