@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.engine.buffer.LaneBuffer;
+import io.sealflow.operators.expression.Bitmaps;
 import io.sealflow.operators.state.Lanes;
 import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
@@ -43,7 +44,7 @@ class LaneBufferTest {
       long[] lanes = buffer.computeLanes(batch, ArrayArena.HEAP);
       Arrays.stream(rows)
           .forEach(row -> expectedLanes.get((int) lanes[row]).add(batch.getRow(row)));
-      buffer.addRows(batch, rows);
+      buffer.addRows(batch.gather(rows, 0, rows.length));
       if (random.nextBoolean()) {
         checkAndRemoveRows(random, new double[] {0, 0.02, 0.6, 1}[random.nextInt(4)]);
       }
@@ -66,12 +67,9 @@ class LaneBufferTest {
                 .toArray();
         expected.clear();
         Arrays.stream(kept).mapToObj(rows::getRow).forEach(expected::add);
-        buffer.removeRows(
-            lane,
-            IntStream.range(0, rows.rowCount())
-                .filter(row -> Arrays.binarySearch(kept, row) < 0)
-                .toArray(),
-            kept);
+        long[] removed = Bitmaps.createFull(rows.rowCount());
+        Arrays.stream(kept).forEach(row -> Bitmaps.clearBit(removed, row));
+        buffer.removeRows(lane, removed);
       }
     }
     buffer.trimMemory();

@@ -52,7 +52,14 @@ class ReleaseTest {
     assertThat(test.drainAndRead("holds")).containsExactly(createRow(1, 0, 900));
     assertThat(test.drainAndRead("totals")).containsExactly(createRow(1, 0, 110));
     assertThat(test.drainAndRead("counts")).containsExactly(createRow(0, 1));
-    assertThat(test.pipeline.getPartitionCount()).as("the total of the open hour").isEqualTo(1);
+    assertThat(test.pipeline.getPartitionCount())
+        .as("the row of the open hour is not folded yet")
+        .isZero();
+
+    test.pipeline.finish();
+
+    assertThat(test.drainAndRead("totals"))
+        .containsExactly(createRow(1, 0, 110), createRow(1, HOUR, 5));
   }
 
   @Test

@@ -29,7 +29,7 @@ final class HeapPrefaulter {
   /** A node with less state promotes too little to need the memory. */
   private static final long MIN_USED_BYTES = 32 << 20;
 
-  private static final long MAX_HEADROOM_BYTES = 128 << 20;
+  private static final long MAX_HEADROOM_BYTES = 64 << 20;
   private static final long BLOCK_BYTES = 2 << 20;
   private static final Duration BLOCK_INTERVAL = Duration.ofMillis(15);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);

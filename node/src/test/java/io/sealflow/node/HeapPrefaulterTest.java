@@ -17,9 +17,9 @@ class HeapPrefaulterTest {
     assertThat(takeBlockMebibytes(31)).isEmpty();
     assertThat(takeBlockMebibytes(41)).hasSize(21).startsWith(40L).endsWith(80L);
     assertThat(takeBlockMebibytes(42)).containsExactly(82L);
-    assertThat(takeBlockMebibytes(400)).hasSize(64).startsWith(400L);
+    assertThat(takeBlockMebibytes(400)).hasSize(32).startsWith(400L);
     assertThat(takeBlockMebibytes(100)).isEmpty();
-    assertThat(takeBlockMebibytes(900)).endsWith(998L);
+    assertThat(takeBlockMebibytes(950)).endsWith(998L);
   }
 
   private List<Long> takeBlockMebibytes(long usedMebibytes) {

@@ -2,7 +2,7 @@ package io.sealflow.engine.buffer;
 
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
-import io.sealflow.engine.batch.Batches;
+import io.sealflow.operators.expression.Bitmaps;
 import io.sealflow.operators.state.Lanes;
 import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
@@ -65,13 +65,9 @@ public final class LaneBuffer implements AutoCloseable {
     return lanes;
   }
 
-  /** Copies {@code batchRows} of {@code batch}, which ascend. */
-  public void addRows(Batch batch, int[] batchRows) {
-    if (batchRows.length == 0) {
-      return;
-    }
-    if (batchRows.length < batch.rowCount() / 2) {
-      addRows(Batches.select(batch, batchRows), Batches.getRange(0, batchRows.length));
+  /** Copies the rows of {@code batch}. */
+  public void addRows(Batch batch) {
+    if (batch.rowCount() == 0) {
       return;
     }
     ArrayArena arena = WRITE_ARENA.get();
@@ -86,9 +82,10 @@ public final class LaneBuffer implements AutoCloseable {
               : column);
       integers.add(encodeNulls(column.nulls(), batch.rowCount(), arena));
     }
-    packed.appendRows(new Batch(batch.rowCount(), integers), lanes, batchRows);
+    packed.appendRows(new Batch(batch.rowCount(), integers), lanes);
     strings.forEach(
-        (index, column) -> column.addReferences(batch.getColumn(index), batchRows, lanes, rows));
+        (index, column) ->
+            column.addReferences(batch.getColumn(index), batch.rowCount(), lanes, rows));
     reportMemory();
   }
 
@@ -164,19 +161,17 @@ public final class LaneBuffer implements AutoCloseable {
     return nulls;
   }
 
-  /**
-   * Removes {@code removedRows} from {@code lane}, whose other rows are {@code keptRows}. Both
-   * ascend.
-   */
-  public void removeRows(int lane, int[] removedRows, int[] keptRows) {
+  /** Removes the rows in the bitmap {@code removed} from {@code lane}. */
+  public void removeRows(int lane, long[] removed) {
+    int rowCount = rows.getRowCount(lane);
+    int keptCount = rowCount - Bitmaps.countRows(removed, rowCount);
     // The last kept rows fill the gaps before the new end, so the others do not move.
-    int position = Arrays.binarySearch(removedRows, keptRows.length);
-    int gapCount = position < 0 ? -position - 1 : position;
+    int[] gaps =
+        Bitmaps.toIndexes(Arrays.copyOf(removed, Math.ceilDiv(keptCount, Long.SIZE)), keptCount);
+    int[] keptRows =
+        Bitmaps.toIndexes(Bitmaps.subtract(Bitmaps.createFull(rowCount), removed), rowCount);
     retainRows(
-        lane,
-        keptRows.length,
-        Arrays.copyOfRange(keptRows, keptRows.length - gapCount, keptRows.length),
-        Arrays.copyOf(removedRows, gapCount));
+        lane, keptCount, Arrays.copyOfRange(keptRows, keptCount - gaps.length, keptCount), gaps);
   }
 
   public void clearLane(int lane) {

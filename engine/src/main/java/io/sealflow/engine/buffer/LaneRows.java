@@ -25,9 +25,7 @@ final class LaneRows {
   private int rowCount;
   private long capacity;
 
-  /** The lane, and the index in it, of each row of the last {@link #appendRows}. */
-  private int[] appendedLanes = {};
-
+  /** The index in its lane of each row of the last {@link #appendRows}. */
   private int[] appendedRows = {};
 
   /** Consumes the loads that only fetch rows into the cache, so that the compiler keeps them. */
@@ -45,23 +43,27 @@ final class LaneRows {
     return Long.BYTES * capacity;
   }
 
-  /** Appends a row to {@code lanes[row]} for each of {@code rows}; its words are undefined. */
-  void appendRows(long[] lanes, int[] rows) {
-    if (appendedLanes.length < rows.length) {
-      appendedLanes = new int[rows.length + rows.length / 4];
-      appendedRows = new int[appendedLanes.length];
+  /**
+   * Appends {@code count} rows, each to {@code lanes[row]}; {@code columns} has an array for each
+   * word.
+   */
+  void appendRows(long[] lanes, int count, long[][] columns) {
+    if (appendedRows.length < count) {
+      appendedRows = new int[count + count / 4];
     }
     int[] oldRowCounts = rowCounts.clone();
-    for (int index = 0; index < rows.length; index++) {
-      int lane = (int) lanes[rows[index]];
-      appendedLanes[index] = lane;
-      appendedRows[index] = rowCounts[lane]++;
+    for (int row = 0; row < count; row++) {
+      appendedRows[row] = rowCounts[(int) lanes[row] & (Lanes.COUNT - 1)]++;
     }
-    rowCount += rows.length;
+    rowCount += count;
     for (int lane = 0; lane < Lanes.COUNT; lane++) {
       reserveWords(lane, rowCounts[lane] * stride);
     }
     prefetchRows(oldRowCounts);
+    for (int word = 0; word < stride; word += 2) {
+      int next = Math.min(word + 1, stride - 1);
+      setWords(lanes, count, word, columns[word], next, columns[next]);
+    }
   }
 
   /** The processor overlaps the cache misses of loads, but hardly those of stores. */
@@ -77,13 +79,21 @@ final class LaneRows {
     prefetchSink = sum;
   }
 
-  /** Sets {@code word} of the rows just appended to {@code values} at the same {@code rows}. */
-  void setWords(int word, long[] values, int[] rows) {
-    int[] lanes = appendedLanes;
+  /** Sets two words, which may be the same, of the rows just appended. */
+  private void setWords(
+      long[] lanes,
+      int count,
+      int firstWord,
+      long[] firstValues,
+      int secondWord,
+      long[] secondValues) {
     int[] laneRows = appendedRows;
     int wordCount = stride;
-    for (int index = 0; index < rows.length; index++) {
-      words[lanes[index]][laneRows[index] * wordCount + word] = values[rows[index]];
+    for (int row = 0; row < count; row++) {
+      long[] laneWords = words[(int) lanes[row]];
+      int offset = laneRows[row] * wordCount;
+      laneWords[offset + firstWord] = firstValues[row];
+      laneWords[offset + secondWord] = secondValues[row];
     }
   }
 
@@ -161,7 +171,9 @@ final class LaneRows {
   private void reserveWords(int lane, int wordCount) {
     peakWordCounts[lane] = Math.max(peakWordCounts[lane], wordCount);
     if (wordCount > words[lane].length) {
-      resizeLane(lane, wordCount + wordCount / 4 + MIN_CAPACITY);
+      // Outgrown arrays are mostly garbage of the old generation, so smaller steps take more
+      // memory.
+      resizeLane(lane, Math.max(wordCount + MIN_CAPACITY, 2 * words[lane].length));
     }
   }
 

@@ -87,10 +87,10 @@ final class LaneStrings {
   }
 
   /**
-   * Stores the strings of {@code sourceRows}, which have just been appended to {@code rows}, unless
-   * they have codes.
+   * Stores the first {@code rowCount} strings of {@code source}, whose rows have just been appended
+   * to {@code rows}, unless they have codes.
    */
-  void addReferences(Column source, int[] sourceRows, long[] lanes, LaneRows rows) {
+  void addReferences(Column source, int rowCount, long[] lanes, LaneRows rows) {
     @Nullable String[][] strings = references;
     if (strings == null) {
       return;
@@ -101,9 +101,9 @@ final class LaneStrings {
       }
     }
     int[] laneRows = rows.getAppendedRows();
-    for (int index = 0; index < sourceRows.length; index++) {
-      String string = source.getString(sourceRows[index]);
-      strings[(int) lanes[sourceRows[index]]][laneRows[index]] = string;
+    for (int row = 0; row < rowCount; row++) {
+      String string = source.getString(row);
+      strings[(int) lanes[row]][laneRows[row]] = string;
       countString(string);
     }
   }
@@ -170,12 +170,14 @@ final class LaneStrings {
   }
 
   private long getOrAddCode(String string) {
-    return codes.computeIfAbsent(
-        string,
-        _ -> {
-          countString(string);
-          return codes.size();
-        });
+    Integer code = codes.get(string);
+    if (code == null) {
+      code = codes.size();
+      // The strings of state and of literals are interned too, so equal ones compare by reference.
+      codes.put(string.length() > MAX_STRING_LENGTH ? string : string.intern(), code);
+      countString(string);
+    }
+    return code;
   }
 
   private void countString(String string) {

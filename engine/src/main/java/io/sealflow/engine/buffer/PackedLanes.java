@@ -41,11 +41,8 @@ final class PackedLanes {
     fields = Collections.nCopies(columnCount, PackedField.ofRange(0, 0, 0));
   }
 
-  /**
-   * Appends {@code batchRows} of {@code batch}, whose columns have no nulls, each to {@code
-   * lanes[row]}.
-   */
-  void appendRows(Batch batch, long[] lanes, int[] batchRows) {
+  /** Appends the rows of {@code batch}, whose columns have no nulls, each to {@code lanes[row]}. */
+  void appendRows(Batch batch, long[] lanes) {
     ArrayArena arena = WRITE_ARENA.get();
     arena.reset();
     BitSet misfits = new BitSet();
@@ -56,10 +53,7 @@ final class PackedLanes {
       repackRows(chooseFields(batch, arena), arena);
       words = pack(fields, batch, arena, misfits);
     }
-    rows.appendRows(lanes, batchRows);
-    for (int word = 0; word < words.length; word++) {
-      rows.setWords(word, words[word], batchRows);
-    }
+    rows.appendRows(lanes, batch.rowCount(), words);
   }
 
   /** Returns the rows of a lane that is not empty, as int64 columns in arrays of {@code arena}. */

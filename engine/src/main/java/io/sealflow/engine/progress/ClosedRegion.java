@@ -1,6 +1,7 @@
 package io.sealflow.engine.progress;
 
 import io.sealflow.engine.batch.Batches;
+import io.sealflow.operators.expression.Bitmaps;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.seal.SealMap;
@@ -186,6 +187,23 @@ public record ClosedRegion(List<Part> parts) {
             "the row " + batch.getRow(closedRows[0]) + " arrived after " + this + " was closed");
       }
     }
+  }
+
+  /** Returns the bitmap of the closed rows. */
+  public long[] findClosedRows(Batch batch) {
+    int rowCount = batch.rowCount();
+    int column =
+        parts.isEmpty() || parts.stream().anyMatch(part -> part.bounds().size() != 1)
+            ? NO_COLUMN
+            : parts.getFirst().bounds().getFirst().timeColumn();
+    if (column == NO_COLUMN || !isPrefixOf(column) || batch.getColumn(column).nulls() != null) {
+      return Bitmaps.fromFlags(findClosed(batch), rowCount);
+    }
+    long closedTime = getClosedTime(column);
+    return closedTime == SealMap.CLOSED
+        ? Bitmaps.createFull(rowCount)
+        : Bitmaps.findRowsOutside(
+            batch.getColumn(column).values(), closedTime, Long.MAX_VALUE, rowCount);
   }
 
   /** Returns for each row whether it is closed. */

@@ -20,7 +20,6 @@ import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.seal.SealMap;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -164,16 +163,14 @@ final class BufferedInput {
       front.acceptRows(shuffled);
       return;
     }
-    int[] rows = columns.findRows(shuffled);
-    Batch batch = columns.project(shuffled);
+    Batch rows = columns.selectRows(shuffled);
     if (first.input().handling() != Task.Handling.UNSEALED_READ) {
-      buffer.add(batch, rows);
+      buffer.add(rows);
       return;
     }
-    Batch reads = Batches.select(batch, rows);
-    boolean[] closed = buffer.getRegion().findClosed(reads);
-    getPort().deliver(Batches.select(reads, Batches.findRows(closed, true)));
-    buffer.add(Batches.select(reads, Batches.findRows(closed, false)));
+    boolean[] closed = buffer.getRegion().findClosed(rows);
+    getPort().deliver(Batches.select(rows, Batches.findRows(closed, true)));
+    buffer.add(Batches.select(rows, Batches.findRows(closed, false)));
   }
 
   /** Returns the work that must precede the release of what {@code sources} close. */
@@ -195,12 +192,13 @@ final class BufferedInput {
     int[] rows = slice.rows();
     int partRowCount = hasOwnOrders ? rows.length : PART_ROW_COUNT;
     for (int from = 0; from < rows.length; from += partRowCount) {
-      int[] part = Arrays.copyOfRange(rows, from, Math.min(rows.length, from + partRowCount));
       for (Reader reader : readers) {
         if (hasOwnOrders) {
-          new RadixSorter().sort(slice.batch(), part, reader.order());
+          new RadixSorter().sort(slice.batch(), rows, reader.order());
         }
-        reader.port().deliver(slice.batch(), part);
+        reader
+            .port()
+            .deliver(slice.batch(), rows, from, Math.min(rows.length, from + partRowCount));
       }
     }
   }

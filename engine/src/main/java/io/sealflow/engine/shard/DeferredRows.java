@@ -86,7 +86,8 @@ final class DeferredRows implements AutoCloseable {
       return Work.DONE;
     }
     SortedRows rows = buffer.release(next.limitTimes(unsorted.getMinTime()));
-    return Work.forEachSlice(rows, slice -> port.deliver(slice.batch(), slice.rows()));
+    return Work.forEachSlice(
+        rows, slice -> port.deliver(slice.batch(), slice.rows(), 0, slice.rows().length));
   }
 
   List<Supplier<Batch>> getBatches() {

@@ -1,14 +1,20 @@
 package io.sealflow.engine.shard;
 
 import io.sealflow.api.Schema;
+import io.sealflow.operators.expression.Bitmaps;
 import io.sealflow.operators.row.Rows;
 import io.sealflow.plan.Task;
+import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
 import java.util.BitSet;
 import java.util.List;
 
 /** Delivers batches of one layout to one input of a task. */
 final class InputPort {
+  /** Holds the indexes of the rows of one delivery. */
+  private static final ThreadLocal<ArrayArena> INDEX_ARENA =
+      ThreadLocal.withInitial(ArrayArena::new);
+
   private final TaskRunner runner;
   private final Task.Input input;
   private final Layout layout;
@@ -36,13 +42,33 @@ final class InputPort {
 
   /** Returns the rows of {@code batch} that belong to the input, with the input's schema. */
   Rows selectRows(Batch batch) {
-    return maskBits == 0 ? getRows(batch) : getRows(batch).filter(layout.findRows(batch, maskBits));
+    return selectRows(batch, ArrayArena.HEAP);
   }
 
-  /** Delivers those of {@code rows} that belong to the input, in that order, as a copy. */
-  void deliver(Batch batch, int[] rows) {
-    int[] indexes = layout.retainRows(batch, rows, maskBits);
-    deliver(getRows(batch).select(indexes, indexes.length));
+  private Rows selectRows(Batch batch, ArrayArena arena) {
+    long[] rows = layout.findRows(batch, maskBits);
+    int rowCount = batch.rowCount();
+    return rows == null
+        ? getRows(batch)
+        : getRows(batch)
+            .filter(Bitmaps.toIndexes(rows, rowCount, arena), Bitmaps.countRows(rows, rowCount));
+  }
+
+  /**
+   * Delivers those of {@code rows[from]} to {@code rows[to - 1]} that belong to the input, in that
+   * order.
+   */
+  void deliver(Batch batch, int[] rows, int from, int to) {
+    int[] indexes = resetArena().allocateInts(to - from);
+    deliver(
+        getRows(batch)
+            .select(indexes, layout.retainRows(batch, rows, from, to, maskBits, indexes)));
+  }
+
+  private static ArrayArena resetArena() {
+    ArrayArena arena = INDEX_ARENA.get();
+    arena.reset();
+    return arena;
   }
 
   private Rows getRows(Batch batch) {
@@ -56,6 +82,6 @@ final class InputPort {
   }
 
   void deliver(Batch batch) {
-    deliver(selectRows(batch));
+    deliver(selectRows(batch, resetArena()));
   }
 }

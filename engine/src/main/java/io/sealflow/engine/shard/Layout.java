@@ -2,6 +2,7 @@ package io.sealflow.engine.shard;
 
 import io.sealflow.api.FieldType;
 import io.sealflow.engine.batch.Batches;
+import io.sealflow.operators.expression.Bitmaps;
 import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
@@ -9,6 +10,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The columns of shuffled rows: {@code fields}, then a mask if there are {@code subsets}. */
 record Layout(List<String> fields, List<String> subsets) {
@@ -42,28 +44,55 @@ record Layout(List<String> fields, List<String> subsets) {
     return bits;
   }
 
-  /** Returns the rows that have one of {@code maskBits}, or all rows if those are 0. */
-  int[] findRows(Batch batch, long maskBits) {
-    return retainRows(batch, Batches.getRange(0, batch.rowCount()), maskBits);
+  /**
+   * Returns the bitmap of the rows that have one of {@code maskBits}, or null if that is 0 or all
+   * have.
+   */
+  long @Nullable [] findRows(Batch batch, long maskBits) {
+    if (includesAllRows(batch, maskBits)) {
+      return null;
+    }
+    return Bitmaps.findRowsWithBits(
+        batch.getColumn(fields.size()).values(), maskBits, batch.rowCount());
   }
 
-  /** As {@link #findRows}, but only among {@code rows}, and in their order. */
-  int[] retainRows(Batch batch, int[] rows, long maskBits) {
-    if (maskBits == 0) {
-      return rows;
+  /**
+   * Returns the rows of {@code source}, a batch in this layout or its projection, that have one of
+   * {@code maskBits} in {@code batch}.
+   */
+  Batch selectRows(Batch source, Batch batch, long maskBits) {
+    long[] rows = findRows(batch, maskBits);
+    return rows == null
+        ? source
+        : Batches.select(source, Bitmaps.toIndexes(rows, batch.rowCount()));
+  }
+
+  /**
+   * Copies to {@code retained} those of {@code rows[from]} to {@code rows[to - 1]} that have one of
+   * {@code maskBits}, or all if that is 0. Returns their number.
+   */
+  int retainRows(Batch batch, int[] rows, int from, int to, long maskBits, int[] retained) {
+    if (includesAllRows(batch, maskBits)) {
+      System.arraycopy(rows, from, retained, 0, to - from);
+      return to - from;
     }
     long[] masks = batch.getColumn(fields.size()).values();
-    if (batch.getColumn(fields.size()).isConstant()) {
-      return (masks[0] & maskBits) == 0 ? new int[0] : rows;
-    }
-    int[] retained = new int[rows.length];
     int count = 0;
-    for (int row : rows) {
+    for (int index = from; index < to; index++) {
+      int row = rows[index];
       retained[count] = row;
       long bits = masks[row] & maskBits;
       count += (int) ((bits | -bits) >>> (Long.SIZE - 1));
     }
-    return Arrays.copyOf(retained, count);
+    return count;
+  }
+
+  private boolean includesAllRows(Batch batch, long maskBits) {
+    if (maskBits == 0) {
+      return true;
+    }
+    Column masks = batch.getColumn(fields.size());
+    return masks.isConstant() && (masks.values()[0] & maskBits) != 0;
   }
 
   /**

@@ -218,11 +218,11 @@ final class SectionRestorer implements SnapshotFormat.SnapshotReader {
               Batches.appendColumn(
                   converter.convertFields(stored),
                   storedLayout.convertMask(stored, targetBits, maskBits, ArrayArena.HEAP));
-          int[] ownRows =
-              layout.retainRows(
-                  rows, findOwnRows(members.getFirst().runner(), rows, layout.fields()), -1);
           rows =
-              Batches.select(members.size() == 1 ? Batches.removeLastColumn(rows) : rows, ownRows);
+              Batches.select(rows, findOwnRows(members.getFirst().runner(), rows, layout.fields()));
+          rows =
+              layout.selectRows(
+                  members.size() == 1 ? Batches.removeLastColumn(rows) : rows, rows, -1);
           passRows(rows, isSpilled ? released : null, consumer);
         });
   }

@@ -175,7 +175,7 @@ public final class ShardEngine implements StageEngine {
     }
     // Output that is released by prefix does not wait for the close of a large window.
     addAction(outputs::flush);
-    inputs.getFoldedLanes().forEach(lanes -> phases.add(lanes::applyRows));
+    inputs.getFoldedLanes().forEach(lanes -> phases.add(() -> lanes.applyRows(sources)));
     getPostponedFolds().forEach(fold -> phases.add(() -> fold.release(sources)));
     getHeldOutputs().forEach(held -> phases.add(() -> held.release(sources)));
     runners.forEach(runner -> phases.add(runner::finishPartitions));

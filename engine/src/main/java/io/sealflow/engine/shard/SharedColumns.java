@@ -63,14 +63,16 @@ final class SharedColumns {
     return new Section.WaitingRows(readers, layout.fields(), isApplied, spill);
   }
 
-  int[] findRows(Batch shuffled) {
-    return shuffleLayout.findRows(shuffled, anyShuffleBits);
-  }
-
-  /** Returns all rows of {@code shuffled} in the layout, valid until the next call. */
-  Batch project(Batch shuffled) {
+  /**
+   * Returns the rows of {@code shuffled} that any member takes, in the layout. Valid until the next
+   * call.
+   */
+  Batch selectRows(Batch shuffled) {
     Batch fields = shuffled.project(fieldColumns);
-    return members.size() == 1 ? fields : Batches.appendColumn(fields, createMask(shuffled));
+    return shuffleLayout.selectRows(
+        members.size() == 1 ? fields : Batches.appendColumn(fields, createMask(shuffled)),
+        shuffled,
+        anyShuffleBits);
   }
 
   private long getMaskBits(int member) {

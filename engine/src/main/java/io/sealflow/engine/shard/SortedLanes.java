@@ -6,6 +6,7 @@ import io.sealflow.engine.buffer.LaneBuffer;
 import io.sealflow.engine.buffer.RowBuffer;
 import io.sealflow.engine.buffer.SortedRows;
 import io.sealflow.engine.progress.ClosedRegion;
+import io.sealflow.operators.expression.Bitmaps;
 import io.sealflow.operators.expression.RadixSorter;
 import io.sealflow.operators.expression.RowOrder;
 import io.sealflow.operators.state.Lanes;
@@ -62,21 +63,18 @@ final class SortedLanes implements SortFront {
 
   @Override
   public void acceptRows(Batch shuffled) {
-    acceptRows(columns.project(shuffled), columns.findRows(shuffled));
+    addRows(columns.selectRows(shuffled));
   }
 
-  private void acceptRows(Batch batch, int[] rows) {
+  private void addRows(Batch batch) {
     if (!budget.allowsMoreRows()) {
       moveAllRows();
-      buffer.add(Batches.appendColumn(batch, lanes.computeLanes(batch, ArrayArena.HEAP)), rows);
+      buffer.add(Batches.appendColumn(batch, lanes.computeLanes(batch, ArrayArena.HEAP)));
       return;
     }
     ClosedRegion region = buffer.getRegion();
-    if (region.mayContain(region.getMinimums(batch))) {
-      Batch selected = Batches.select(batch, rows);
-      region.requireOpen(selected, region.getMinimums(selected));
-    }
-    lanes.addRows(batch, rows);
+    region.requireOpen(batch, region.getMinimums(batch));
+    lanes.addRows(batch);
     if (lanes.hasLongStrings()) {
       moveAllRows();
     }
@@ -112,9 +110,9 @@ final class SortedLanes implements SortFront {
 
   private void releaseLane(int lane, ClosedRegion next, boolean isMerged) {
     Batch batch = lanes.getLane(lane);
-    boolean[] isClosed = next.findClosed(batch);
-    int[] closedRows = Batches.findRows(isClosed, true);
-    lanes.removeRows(lane, closedRows, Batches.findRows(isClosed, false));
+    long[] closed = next.findClosedRows(batch);
+    int[] closedRows = Bitmaps.toIndexes(closed, batch.rowCount());
+    lanes.removeRows(lane, closed);
     if (isMerged) {
       moveRows(lane, batch, closedRows);
     } else if (closedRows.length > 0) {
@@ -161,7 +159,7 @@ final class SortedLanes implements SortFront {
 
   @Override
   public void restoreRows(Batch rows) {
-    acceptRows(rows, Batches.getRange(0, rows.rowCount()));
+    addRows(rows);
   }
 
   @Override

@@ -68,10 +68,7 @@ final class SpeculativeInput implements SortFront {
 
   @Override
   public void acceptRows(Batch shuffled) {
-    Batch offered = shuffled.project(offeredColumns);
-    if (maskBits != 0) {
-      offered = Batches.select(offered, shuffleLayout.findRows(shuffled, maskBits));
-    }
+    Batch offered = shuffleLayout.selectRows(shuffled.project(offeredColumns), shuffled, maskBits);
     Batch rows = offered.project(bufferedColumns);
     ClosedRegion region = buffer.getRegion();
     long[] minimums = region.getMinimums(rows);

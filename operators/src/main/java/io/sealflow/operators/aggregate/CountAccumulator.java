@@ -3,6 +3,7 @@ package io.sealflow.operators.aggregate;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.operators.expression.Bitmaps;
+import io.sealflow.operators.expression.ValueVector;
 import io.sealflow.operators.expression.VectorBuilder;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.protocol.batch.Column;
@@ -33,6 +34,13 @@ record CountAccumulator(int word) implements WordAccumulator {
     for (int row : Bitmaps.toIndexes(mask, slots.getCount())) {
       slots.getWords(row)[slots.getOffset(row) + word]--;
     }
+  }
+
+  @Override
+  public ValueVector readValues(Slots slots, FieldType type) {
+    VectorBuilder counts = new VectorBuilder(type, slots.getCount());
+    slots.gatherWord(word, counts.getValues());
+    return counts.build();
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.sealflow.operators.aggregate;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.operators.expression.Bitmaps;
+import io.sealflow.operators.expression.ValueVector;
 import io.sealflow.operators.expression.VectorBuilder;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;
@@ -66,6 +67,23 @@ record IntegerSumAccumulator(
       addValue(slots, row, ~argument.values()[row]);
       addValue(slots, row, 1);
     }
+  }
+
+  @Override
+  public ValueVector readValues(Slots slots, FieldType type) {
+    VectorBuilder sums = new VectorBuilder(type, slots.getCount());
+    slots.gatherWord(lowWord, sums.getValues());
+    long[] unusualRows = slots.findRowsWith(hasCarry);
+    if (hasValue != null) {
+      unusualRows =
+          Bitmaps.unite(
+              unusualRows,
+              Bitmaps.subtract(Bitmaps.createFull(slots.getCount()), slots.findRowsWith(hasValue)));
+    }
+    for (int row : Bitmaps.toIndexes(unusualRows, slots.getCount())) {
+      writeUnusualValue(slots, row, sums);
+    }
+    return sums.build();
   }
 
   @Override

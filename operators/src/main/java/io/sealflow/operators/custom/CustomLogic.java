@@ -1,8 +1,4 @@
 package io.sealflow.operators.custom;
-import io.sealflow.operators.row.PartitionSelector;
-import io.sealflow.operators.state.PartitionCloser;
-import io.sealflow.operators.state.TableSweep;
-import java.util.function.BooleanSupplier;
 
 import io.sealflow.api.Component;
 import io.sealflow.api.MergeableComponent;
@@ -13,16 +9,20 @@ import io.sealflow.operators.expression.Failures;
 import io.sealflow.operators.keyed.OperatorContext;
 import io.sealflow.operators.keyed.OperatorLogic;
 import io.sealflow.operators.row.ErrorCode;
+import io.sealflow.operators.row.PartitionSelector;
 import io.sealflow.operators.row.Rows;
 import io.sealflow.operators.state.NamedTable;
+import io.sealflow.operators.state.PartitionCloser;
 import io.sealflow.operators.state.PartitionTable;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;
+import io.sealflow.operators.state.TableSweep;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.engine.CallbackPolicy;
 import io.sealflow.protocol.engine.SlicedIo;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -99,6 +99,7 @@ final class CustomLogic implements OperatorLogic {
       invocation.callback = Invocation.Callback.RECORD;
       for (int row = 0; row < slots.getCount(); row++) {
         invocation.row = row;
+
         state.bindRow(row, isWritable);
         failures.add(row, invokeCallback());
       }
@@ -226,6 +227,7 @@ final class CustomLogic implements OperatorLogic {
     for (int row = 0; row < slots.getCount(); row++) {
       long timeMillis = times.isNull(row) ? Long.MIN_VALUE : times.values()[row];
       invocation.row = row;
+
       state.bindRow(row, true);
       while (hasTimers && time.getTimer(state) < timeMillis) {
         fireTimer();
@@ -286,6 +288,7 @@ final class CustomLogic implements OperatorLogic {
     Failures failures = new Failures(keys.rowCount());
     for (int row = 0; row < keys.rowCount(); row++) {
       invocation.row = row;
+
       state.bindRow(row, true);
       failures.add(row, invokeCallback());
     }
@@ -296,6 +299,7 @@ final class CustomLogic implements OperatorLogic {
   /** Returns the error of the callback, or null if it succeeded. */
   private @Nullable ErrorCode invokeCallback() {
     if (!guard.beginCallback()) {
+      state.rollBackChanges();
       return ErrorCode.POISON_RECORD;
     }
     try {
@@ -332,10 +336,14 @@ final class CustomLogic implements OperatorLogic {
   }
 
   private void removeEmptyPartitions(Slots slots) {
-    for (int row = 0; row < slots.getCount(); row++) {
+    for (int row = 0; state.mayHaveEmptyPartitions() && row < slots.getCount(); row++) {
       if (!hasState.isSet(slots.getWords(row), slots.getOffset(row))
           && slots.isPresent(row)
-          && !sharing.isSlotUsed(slots, row)) { slots.removePartition(row); } } }
+          && !sharing.isSlotUsed(slots, row)) {
+        slots.removePartition(row);
+      }
+    }
+  }
 
   @Override
   public List<NamedTable> getBorrowedTables() {

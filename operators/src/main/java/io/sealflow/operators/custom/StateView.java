@@ -45,6 +45,7 @@ final class StateView implements State {
   private int offset;
   private boolean isWritable;
   private boolean isCleared;
+  private boolean mayHaveEmptyPartitions;
 
   /** Bit n is set if an inline array was used in the nth cache line of the state. */
   private long usedLines;
@@ -75,6 +76,7 @@ final class StateView implements State {
   /** Selects the chunk to which {@link #bindRow} refers. */
   void bindSlots(Slots newSlots) {
     slots = newSlots;
+    mayHaveEmptyPartitions = false;
   }
 
   /** Loads the objects of the chunk, and the array words that the last chunk used. */
@@ -122,6 +124,12 @@ final class StateView implements State {
       }
     }
     resetUndoLog();
+    mayHaveEmptyPartitions = true;
+  }
+
+  /** Returns false if no state has been cleared or rolled back since {@link #bindSlots}. */
+  boolean mayHaveEmptyPartitions() {
+    return mayHaveEmptyPartitions;
   }
 
   long getWord(int word) {
@@ -263,6 +271,7 @@ final class StateView implements State {
       }
     }
     isCleared = true;
+    mayHaveEmptyPartitions = true;
   }
 
   private void setWord(int word, long value) {

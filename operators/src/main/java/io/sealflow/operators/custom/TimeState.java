@@ -35,8 +35,6 @@ final class TimeState {
   private long sweptMillis = Long.MIN_VALUE;
   private boolean isSweepResumed;
 
-  
-
   /** The partition {@code key} may have a timer at {@code timeMillis}. */
   record Entry(long timeMillis, Batch key) {}
 
@@ -117,9 +115,9 @@ final class TimeState {
   }
 
   /**
-   * Returns the share of the slots to sweep at {@code timeMillis}. It is proportional to the elapsed
-   * time, so that a round takes half the time to live. Sweeps only free memory; they never change
-   * output.
+   * Returns the share of the slots to sweep at {@code timeMillis}. It is proportional to the
+   * elapsed time, so that a round takes half the time to live. Sweeps only free memory; they never
+   * change output.
    */
   double advanceSweep(long timeMillis) {
     if (lastRecord == null || timeMillis <= sweptMillis) {

@@ -53,7 +53,7 @@ public final class Bitmaps {
   }
 
   /** Returns the rows whose value is below {@code min} or above {@code max}, which is not less. */
-  static long[] findRowsOutside(long[] values, long min, long max, int rowCount) {
+  public static long[] findRowsOutside(long[] values, long min, long max, int rowCount) {
     long[] bits = createEmpty(rowCount);
     long range = max - min;
     int fullWordCount = rowCount >>> 6;
@@ -66,6 +66,23 @@ public final class Bitmaps {
     }
     for (int row = fullWordCount << 6; row < rowCount; row++) {
       bits[fullWordCount] |= getExcessMask(values[row] - min, range) & (1L << row);
+    }
+    return bits;
+  }
+
+  /** Returns the rows whose value has one of {@code valueBits}. */
+  public static long[] findRowsWithBits(long[] values, long valueBits, int rowCount) {
+    long[] bits = createEmpty(rowCount);
+    int fullWordCount = rowCount >>> 6;
+    for (int word = 0; word < fullWordCount; word++) {
+      long result = 0;
+      for (int bit = 0; bit < Long.SIZE; bit++) {
+        result |= getExcessMask(values[(word << 6) + bit] & valueBits, 0) & BITS[bit];
+      }
+      bits[word] = result;
+    }
+    for (int row = fullWordCount << 6; row < rowCount; row++) {
+      bits[fullWordCount] |= getExcessMask(values[row] & valueBits, 0) & (1L << row);
     }
     return bits;
   }

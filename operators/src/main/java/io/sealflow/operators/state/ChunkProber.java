@@ -1,5 +1,6 @@
 package io.sealflow.operators.state;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,13 @@ final class ChunkProber {
   /** For each row, 0 if its candidate has its key. */
   private long[] differences = {};
 
+  /**
+   * The page of each row while keys are compared; otherwise null, so that freed pages can be
+   * collected.
+   */
+  private long[][] rowPages = {};
+
+  private int[] mismatchedRows = {};
   private @Nullable KeyIndex currentLane;
   private int laneRowCount;
   private boolean areSlotsLoaded;
@@ -56,6 +64,8 @@ final class ChunkProber {
       int[] offsets) {
     if (differences.length < rowCount) {
       differences = new long[rowCount];
+      rowPages = new long[rowCount][];
+      mismatchedRows = new int[rowCount];
     }
     boolean isCompared = false;
     if (windows.length > 1) {
@@ -74,12 +84,49 @@ final class ChunkProber {
     if (!isCompared) {
       compareKeys(keys, rowCount, slots, offsets);
     }
-    for (int row = hasMismatch(rowCount) ? findMismatch(0, rowCount) : rowCount;
-        row < rowCount;
-        row = findMismatch(row + 1, rowCount)) {
+    if (hasMismatch(rowCount)) {
+      resolveMismatches(windows, keys, rowCount, isInserting, slots, offsets);
+    }
+  }
+
+  /** Searches, and perhaps inserts, the keys whose candidate was wrong or absent. */
+  private void resolveMismatches(
+      WindowTable[] windows,
+      EncodedKeys keys,
+      int rowCount,
+      boolean isInserting,
+      int[] slots,
+      int[] offsets) {
+    int[] rows = mismatchedRows;
+    int count = 0;
+    for (int row = 0; row < rowCount; row++) {
+      rows[count] = row;
+      count += (int) ((differences[row] | -differences[row]) >>> (Long.SIZE - 1));
+    }
+    if (windows[0].denseKeys.isEnabled()) {
+      prefetchBuckets(windows, keys, count);
+    }
+    for (int index = 0; index < count; index++) {
+      int row = rows[index];
       slots[row] = windows[windows.length > 1 ? row : 0].findSlot(keys, row, isInserting);
       offsets[row] = store.getOffset(slots[row]) + keyWordCount;
     }
+  }
+
+  /**
+   * Loads the buckets of the mismatched rows, which a lookup in the array of dense keys has not
+   * read.
+   */
+  private void prefetchBuckets(WindowTable[] windows, EncodedKeys keys, int count) {
+    long sum = 0;
+    for (int index = 0; index < count; index++) {
+      int row = mismatchedRows[index];
+      long hash = keys.computeHash(row);
+      KeyIndex lane = windows[windows.length > 1 ? row : 0].getIndex(hash);
+      int bucket = KeyIndex.getHomeBucket(hash, lane.bucketCount);
+      sum += lane.buckets[bucket] + lane.buckets[bucket + KeyIndex.BUCKET_WORD_COUNT - 1];
+    }
+    prefetchSink = sum;
   }
 
   /** Returns true if it has also set {@link #differences}, and the slots are in the cache. */
@@ -244,17 +291,22 @@ final class ChunkProber {
   /** The fewer instructions the loop that misses has, the more of its misses overlap. */
   private void compareFirstWords(long[] words, int rowCount, int[] slots, int[] offsets) {
     long[][] pages = store.pages;
+    long[][] slotPages = rowPages;
     long[] result = differences;
     int pageShift = store.pageShift;
     int firstWord = -keyWordCount;
     int secondWord = prefetchedWord - keyWordCount;
+    for (int row = 0; row < rowCount; row++) {
+      slotPages[row] = pages[slots[row] >>> pageShift];
+    }
     long sum = 0;
     for (int row = 0; row < rowCount; row++) {
-      long[] page = pages[slots[row] >>> pageShift];
+      long[] page = slotPages[row];
       result[row] = page[offsets[row] + firstWord];
       sum += page[offsets[row] + secondWord];
     }
     prefetchSink = sum;
+    Arrays.fill(slotPages, 0, rowCount, null);
     for (int row = 0; row < rowCount; row++) {
       result[row] = (result[row] ^ words[row]) | ((slots[row] - 1) >>> (Integer.SIZE - 1));
     }
@@ -267,13 +319,5 @@ final class ChunkProber {
       any |= values[row];
     }
     return any != 0;
-  }
-
-  private int findMismatch(int from, int to) {
-    int row = from;
-    while (row < to && differences[row] == 0) {
-      row++;
-    }
-    return row;
   }
 }

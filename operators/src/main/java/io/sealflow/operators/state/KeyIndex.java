@@ -17,6 +17,7 @@ final class KeyIndex {
   private static final long LOW_BITS = 0x0101010101010101L;
   private static final long HIGH_BITS = 0x8080808080808080L;
   private static final int TAG_SHIFT = 18;
+  private static final int EXPECTED_GROWTH_FACTOR = 16;
 
   long[] buckets = new long[BUCKET_WORD_COUNT];
   int bucketCount = 1;
@@ -34,12 +35,22 @@ final class KeyIndex {
   private int usedCount;
 
   private int liveCount;
+  private int expectedCapacity;
 
   /** Returns an empty index that takes half as many again as {@code keyCount} without a rebuild. */
   static KeyIndex createFor(int keyCount) {
     KeyIndex index = new KeyIndex();
     index.bucketCount = (keyCount + keyCount / 2) / MAX_ENTRIES_PER_BUCKET + 1;
     index.buckets = new long[BUCKET_WORD_COUNT * index.bucketCount];
+    return index;
+  }
+
+  /**
+   * Returns a small index that grows in large steps until it has room for {@code keyCount} keys.
+   */
+  static KeyIndex createExpecting(int keyCount) {
+    KeyIndex index = new KeyIndex();
+    index.expectedCapacity = keyCount + keyCount / 4;
     return index;
   }
 
@@ -148,7 +159,18 @@ final class KeyIndex {
     return bucket + BUCKET_WORD_COUNT == buckets.length ? 0 : bucket + BUCKET_WORD_COUNT;
   }
 
-  /** Makes room for as many keys again. */
+  /**
+   * Returns at least twice {@code keyCount}, on a series of steps that ends at the expected
+   * capacity.
+   */
+  private int chooseCapacity(int keyCount) {
+    int capacity = expectedCapacity;
+    while (capacity / EXPECTED_GROWTH_FACTOR > 2 * keyCount) {
+      capacity /= EXPECTED_GROWTH_FACTOR;
+    }
+    return Math.max(2 * keyCount, capacity);
+  }
+
   private void rebuild(SlotStore store) {
     int[] liveSlots = new int[liveCount + 1];
     int count = 0;
@@ -159,7 +181,7 @@ final class KeyIndex {
       }
     }
     long[] hashes = store.computeHashes(Arrays.copyOf(liveSlots, count));
-    bucketCount = 2 * count / MAX_ENTRIES_PER_BUCKET + 1;
+    bucketCount = chooseCapacity(count) / MAX_ENTRIES_PER_BUCKET + 1;
     buckets = new long[BUCKET_WORD_COUNT * bucketCount];
     usedCount = 0;
     liveCount = 0;

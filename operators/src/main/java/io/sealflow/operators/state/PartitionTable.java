@@ -7,6 +7,7 @@ import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -281,12 +282,21 @@ public final class PartitionTable {
     return rowWindows;
   }
 
+  /** A newest window probably gets as many keys as the one before it. */
+  private void predictSize(WindowTable window) {
+    Map.Entry<Batch, WindowTable> previous = windows.lowerEntry(window.windowValues);
+    if (previous != null && windows.higherKey(window.windowValues) == null) {
+      window.expectPartitions(previous.getValue().getLiveCount());
+    }
+  }
+
   private WindowTable getWindow(Batch values, int row, boolean isInserting) {
     Batch windowValues = values.gather(new int[] {row}, 0, 1);
     WindowTable window = windows.get(windowValues);
     if (window == null && isInserting) {
       window = new WindowTable(windowValues, store);
       windows.put(windowValues, window);
+      predictSize(window);
     }
     return window == null ? absentWindow : window;
   }

@@ -119,7 +119,7 @@ public final class Slots {
   }
 
   /** Copies the state word {@code word} of each row to {@code values}. */
-  void gatherWord(int word, long[] values) {
+  public void gatherWord(int word, long[] values) {
     for (int row = 0; row < count; row++) {
       values[row] = getWords(row)[getOffset(row) + word];
     }

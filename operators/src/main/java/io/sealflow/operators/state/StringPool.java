@@ -31,8 +31,8 @@ public final class StringPool {
     if (strings.size() + 1 == 1 << CODE_BITS) {
       return NO_CODE;
     }
-    strings.add(string);
-    codes.put(string, strings.size());
+    strings.add(string.intern());
+    codes.put(strings.getLast(), strings.size());
     return strings.size();
   }
 

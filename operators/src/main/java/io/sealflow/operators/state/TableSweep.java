@@ -33,7 +33,7 @@ public final class TableSweep {
         table.visitPartitions(from, to, (slots, _) -> visitor.accept(slots));
         position = to % 1;
         remaining -= to == 1 ? 1 - from : sliceShare;
-return remaining <= 0 || (to == 1 && share >= 1);
+        return remaining <= 0 || (to == 1 && share >= 1);
       }
     };
   }

@@ -2,6 +2,7 @@ package io.sealflow.operators.state;
 
 import io.sealflow.protocol.batch.Batch;
 import java.util.Arrays;
+import java.util.function.IntFunction;
 
 /**
  * The partitions of one window. A small window has one {@link KeyIndex}. A large one has an index
@@ -179,11 +180,22 @@ final class WindowTable {
 
   /** Sizes the indexes of a window that has no partition yet for {@code partitionCount} of them. */
   void reservePartitions(int partitionCount) {
-    if (pageCount == 0 && indexes.length == 1) {
-      boolean isLarge = partitionCount > MAX_UNDIVIDED_PAGE_COUNT << store.pageShift;
-      indexes = new KeyIndex[isLarge ? Lanes.COUNT : 1];
-      Arrays.setAll(indexes, _ -> KeyIndex.createFor(partitionCount / indexes.length));
+    if (pageCount == 0) {
+      createIndexes(partitionCount, KeyIndex::createFor);
     }
+  }
+
+  /**
+   * Makes the indexes of a new window grow toward {@code partitionCount} partitions in few steps.
+   */
+  void expectPartitions(int partitionCount) {
+    createIndexes(partitionCount, KeyIndex::createExpecting);
+  }
+
+  private void createIndexes(int partitionCount, IntFunction<KeyIndex> factory) {
+    boolean isLarge = partitionCount > MAX_UNDIVIDED_PAGE_COUNT << store.pageShift;
+    indexes = new KeyIndex[isLarge ? Lanes.COUNT : 1];
+    Arrays.setAll(indexes, _ -> factory.apply(partitionCount / indexes.length));
   }
 
   /**

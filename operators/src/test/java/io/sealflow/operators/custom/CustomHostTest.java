@@ -22,6 +22,7 @@ import io.sealflow.model.load.PipelineLoader;
 import io.sealflow.operators.Fixtures;
 import io.sealflow.operators.InvalidComponentException;
 import io.sealflow.operators.OperatorOptions;
+import io.sealflow.operators.state.PartitionTable;
 import io.sealflow.operators.testing.ComponentHarness;
 import io.sealflow.protocol.batch.BatchSizes;
 import java.io.ByteArrayOutputStream;
@@ -141,6 +142,17 @@ public class CustomHostTest {
     public void onTimer(long timeMillis, State state) {
       out.setLong(out.getField("value"), state.getLong(count)).emit();
     }
+  }
+
+  /** Has state that expires, and no timer. */
+  public static class Expiring implements Component {
+    @Override
+    public void configure(Configuration configuration) {
+      configuration.setStateExpiry(Duration.ofSeconds(1));
+    }
+
+    @Override
+    public void onRecord(Row row, State state) {}
   }
 
   /** Declares everything on the class. */
@@ -338,6 +350,31 @@ public class CustomHostTest {
       previousCount = partitionCount;
     }
     assertThat(previousCount).isZero();
+  }
+
+  @Test
+  void sweepAfterATimeJumpRunsInSlices() {
+    ComponentHarness harness = createExpiringState(3 * PartitionTable.SLOTS_PER_SLICE);
+    assertThat(harness.getOperator().advanceTime(5000)).isFalse();
+    assertThat(harness.getOperator().getPartitionCount())
+        .isGreaterThan(PartitionTable.SLOTS_PER_SLICE);
+    assertThat(harness.advanceTime(5000).getOperator().getPartitionCount()).isZero();
+  }
+
+  @Test
+  void endOfStreamFreesExpiringStateAsAWhole() {
+    ComponentHarness harness = createExpiringState(3 * PartitionTable.SLOTS_PER_SLICE);
+    harness.getOperator().advanceTime(Long.MAX_VALUE);
+    assertThat(harness.getOperator().getPartitionCount()).isZero();
+  }
+
+  private static ComponentHarness createExpiringState(int keyCount) {
+    ComponentHarness harness = createHarness(Expiring.class, PREFIX_PATH);
+    for (int key = 0; key < keyCount; key++) {
+      harness.sendRecord("events", Map.of("key", key, "time", 0));
+    }
+    assertThat(harness.getOperator().getPartitionCount()).isEqualTo(keyCount);
+    return harness;
   }
 
   @ParameterizedTest
