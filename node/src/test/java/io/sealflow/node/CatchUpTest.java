@@ -18,6 +18,7 @@ import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.topology.Bundle;
+import io.sealflow.protocol.topology.Stage;
 import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.Simulation;
 import io.sealflow.storage.journal.JournalSettings;
@@ -57,6 +58,13 @@ class CatchUpTest {
         1,
         NUMBERED,
         "counts: {type: map, input: numbered, select: {count: 1, number: sequence_number}}"),
+    // The workers also evaluate the feed of the second stage, at the cost of two stages.
+    INHERITED_ORDER(
+        4,
+        NUMBERED,
+        "records: {type: map, input: numbered, select: {key: key, id: id}}",
+        "versions: {type: sequence, input: records, by: [key]}",
+        "counts: {type: map, input: versions, select: {count: 1, number: sequence_number}}"),
     ALERTS(
         1,
         "alerts: {type: threshold, input: events, by: [key, id, second], when: count(*) >= 1, select: {one: 1}}",
@@ -123,8 +131,37 @@ class CatchUpTest {
     assertThat(getDeliveredCount() - startCount).isGreaterThan(10L * CAPACITY * 8 / 10);
     runLoad(CAPACITY / 2, 14);
     assertCurrent();
-    // Streams that have been current do not wait for each other in the first seconds of the burst.
-    assertEvaluationCountBelow(1.5);
+    // A standby that begins to follow its writer reads its unconsumed chunks again.
+    assertEvaluationCountBelow(job == Job.SEAL || job == Job.ORDER ? 1.01 : 1.35);
+  }
+
+  @Test
+  void hasAJobForEachStageMode() {
+    for (Stage.Mode mode : Stage.Mode.values()) {
+      Bundle bundle = createBundle(Job.valueOf(mode.name()));
+      assertThat(new PipelineCompiler().compile(bundle).getTopology().stages())
+          .anyMatch(stage -> stage.mode() == mode);
+    }
+  }
+
+  @Test
+  void workersThatRestartAtNineOffsetsShareOneReplay() {
+    layout = new ClusterLayout(3, 3, 9);
+    startJob(Job.ALL_MODES);
+    for (SimulatedNode worker : getNodes(NodeRole.WORKER)) {
+      runLoad(CAPACITY / 2, 1);
+      worker.losePower();
+    }
+    for (SimulatedNode worker : getNodes(NodeRole.WORKER).reversed()) {
+      runLoad(CAPACITY / 2, 1);
+      worker.restart();
+    }
+
+    runLoad(CAPACITY / 2, 8);
+
+    assertCurrent();
+    // Current readers do not store rows for shards that are down, which need a second evaluation.
+    assertEvaluationCountBelow(2.3);
   }
 
   @Test
@@ -144,8 +181,8 @@ class CatchUpTest {
     runLoad(CAPACITY / 2, 16);
 
     assertCurrent();
-    // Readers change servers at different times, and share no evaluation meanwhile.
-    assertEvaluationCountBelow(2.5);
+    // A reader that has moved to another replica needs an evaluation there too.
+    assertEvaluationCountBelow(1.8);
   }
 
   @Test
@@ -159,7 +196,7 @@ class CatchUpTest {
     runLoad(CAPACITY / 3, 15);
 
     assertCurrent();
-    assertEvaluationCountBelow(1.3);
+    assertEvaluationCountBelow(1.2);
   }
 
   @ParameterizedTest
@@ -227,14 +264,7 @@ class CatchUpTest {
                             SECOND_NANOS / CAPACITY / job.fullRateStageCount))
             .connect(simulation.addClient());
     admin = client.getAdminClient();
-    Bundle bundle =
-        Bundles.create(
-            PIPELINE.formatted(PRODUCER_COUNT, job.components, job.getSinks()),
-            Map.of(
-                PlannerOptions.COMBINE,
-                "false",
-                PlannerOptions.SHARDS,
-                String.valueOf(layout.workerCount() / 3)));
+    Bundle bundle = createBundle(job);
     await(admin.deploy(bundle, compiler.compile(bundle).getTopology()));
     for (String sink : job.getSinks()) {
       deliveredCounts.put(await(client.openConsumer(ConsumerOptions.of(sink))), 0L);
@@ -242,6 +272,16 @@ class CatchUpTest {
     for (int index = 0; index < PRODUCER_COUNT; index++) {
       producers.add(await(client.openProducer(ProducerOptions.of("events", "" + index))));
     }
+  }
+
+  private Bundle createBundle(Job job) {
+    return Bundles.create(
+        PIPELINE.formatted(PRODUCER_COUNT, job.components, job.getSinks()),
+        Map.of(
+            PlannerOptions.COMBINE,
+            "false",
+            PlannerOptions.SHARDS,
+            String.valueOf(layout.workerCount() / 3)));
   }
 
   private void runLoad(int eventsPerSecond, int seconds) {

@@ -163,16 +163,20 @@ final class ChunkSender {
 
   private @Nullable Delivery evaluateSpan(
       Member member, EntrySpan entries, @Nullable CachedSpan known) {
+    boolean isLagging = member.getStream().isLagging();
+    if (isLagging && !canEvaluateInBackground()) {
+      // This read has shown that the stream lags, so it is repeated in the stream's new queue.
+      return null;
+    }
     Span span = entries.getSpan();
     SpanEvaluator evaluator = getEvaluator(span.getGroup());
     SpanViews views = new SpanViews(evaluator, member.group.getMembers());
-    boolean isLagging = member.getStream().isLagging();
     List<FeedView.Rows> selected = views.selectViews(span, isLagging && cache.hasDiskBudget());
     if (known != null) {
       selected.removeIf(known::hasView);
     }
     evaluatedRowCount += entries.getRowCount();
-    if (!isLagging || !canEvaluateInBackground()) {
+    if (!isLagging) {
       return new RowDelivery(entries, evaluator.evaluate(entries), views, selected, cache, known);
     }
     CachedSpan cached = known != null ? known : cache.addSpan(span);

@@ -73,7 +73,7 @@ final class ReadScheduler {
       group.getMembers().forEach(this::enqueue);
     }
     dueSpanCount = sender.getBackgroundSpanCount();
-    cache.expireSpans(nowMillis, this::hasUnreadEntry);
+    cache.expireSpans(nowMillis, this::isNeeded);
   }
 
   /** Returns whether the new demand allows one of {@code streams} to be read. */
@@ -184,8 +184,8 @@ final class ReadScheduler {
     return group == null ? List.of() : group.getMembers();
   }
 
-  private boolean hasUnreadEntry(Span span) {
+  private boolean isNeeded(Span span) {
     StreamGroup group = groups.get(StreamGroup.Key.ofRows(span.getGroup()));
-    return group != null && group.hasUnreadEntry(span);
+    return group != null && group.isNeeded(span);
   }
 }

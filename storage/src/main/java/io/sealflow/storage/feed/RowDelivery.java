@@ -74,7 +74,7 @@ final class RowDelivery implements Delivery {
       if (member.cursor.isReady() && member.cursor.canTake(span)) {
         recipients.add(member);
       } else {
-        isNeededLater = isNeededLater || member.cursor.hasUnreadEntry(span);
+        isNeededLater = isNeededLater || member.cursor.mayNeed(span);
       }
     }
     SpanCache target = cache != null && isNeededLater && cache.hasDiskBudget() ? cache : null;

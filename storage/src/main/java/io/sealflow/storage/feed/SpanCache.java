@@ -124,8 +124,8 @@ final class SpanCache {
     List.copyOf(spans.keySet()).forEach(this::removeSpan);
   }
 
-  /** Adapts to the free disk space, and removes the old spans that {@code isUnread} rejects. */
-  void expireSpans(long timeMillis, Predicate<Span> isUnread) {
+  /** Adapts to the free disk space, and removes the old spans that {@code isNeeded} rejects. */
+  void expireSpans(long timeMillis, Predicate<Span> isNeeded) {
     if (timeMillis < nowMillis + EXPIRY_INTERVAL_MILLIS) {
       return;
     }
@@ -134,7 +134,7 @@ final class SpanCache {
     evictSpans();
     spans.keySet().stream()
         .takeWhile(cached -> cached.getCreationMillis() + RETENTION_MILLIS <= nowMillis)
-        .filter(cached -> !isUnread.test(cached.getSpan()))
+        .filter(cached -> !isNeeded.test(cached.getSpan()))
         .toList()
         .forEach(this::removeSpan);
   }

@@ -35,7 +35,7 @@ final class SpanViews {
   }
 
   /**
-   * Returns the views with a stream that has yet to read an entry of {@code span}.
+   * Returns the views with a stream that may need an entry of {@code span}.
    *
    * @param includesUnopened whether to add the views without a stream, whose shards may be starting
    */
@@ -43,7 +43,7 @@ final class SpanViews {
     List<FeedView.Rows> selected = new ArrayList<>();
     membersByView.forEach(
         (view, readers) -> {
-          if (readers.stream().anyMatch(member -> member.cursor.hasUnreadEntry(span))) {
+          if (readers.stream().anyMatch(member -> member.cursor.mayNeed(span))) {
             selected.add(view);
           }
         });

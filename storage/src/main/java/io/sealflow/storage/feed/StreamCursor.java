@@ -72,11 +72,14 @@ final class StreamCursor {
     return true;
   }
 
-  /** Returns whether the stream has yet to be sent an entry of {@code span}. */
-  boolean hasUnreadEntry(Span span) {
+  /**
+   * Returns whether the stream has yet to be sent an entry of {@code span}. A lagging reader may
+   * still be reading an earlier segment of a log on another server, and so needs that log too.
+   */
+  boolean mayNeed(Span span) {
     for (Range range : span.getLogRanges()) {
       int slot = findSlot(range.logIndex());
-      if (slot >= 0 && offsets[slot] < range.toOffset()) {
+      if (slot < 0 ? stream.isLagging() : offsets[slot] < range.toOffset()) {
         return true;
       }
     }

@@ -106,8 +106,8 @@ final class StreamGroup {
     return maxShard + 1;
   }
 
-  boolean hasUnreadEntry(Span span) {
-    return members.stream().anyMatch(member -> member.cursor.hasUnreadEntry(span));
+  boolean isNeeded(Span span) {
+    return members.stream().anyMatch(member -> member.cursor.mayNeed(span));
   }
 
   /**
