@@ -16,6 +16,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -107,7 +108,12 @@ final class FileDisk implements Disk {
   /** Bounds the native buffer through which the JDK copies a heap buffer, and then retains. */
   private static final int MAX_TRANSFER_BYTES = 1 << 20;
 
-  private static final long MIN_BACKGROUND_DELETE_BYTES = 16 << 20;
+  private static final long RELEASE_STEP_BYTES = 2 << 20;
+
+  /** After each step of freeing a file, the disk is left alone for this many times its duration. */
+  private static final int RELEASE_IDLE_FACTOR = 2;
+
+  private static final Object RELEASE_LOCK = new Object();
 
   private final Path directory;
   private final Executor loop;
@@ -184,29 +190,49 @@ final class FileDisk implements Disk {
   @Override
   public void delete(String name) {
     Path path = directory.resolve(name);
-    if (path.toFile().length() < MIN_BACKGROUND_DELETE_BYTES) {
+    if (path.toFile().length() <= RELEASE_STEP_BYTES || hasOtherLinks(path)) {
       DirectoryTrees.delete(path);
       return;
     }
-    // The kernel frees the blocks and the cached pages at the last close, which is in the
-    // background.
-    DiskFile file = openFile(name);
-    try (file) {
-      DirectoryTrees.delete(path);
+    FileChannel channel = callUnchecked(() -> FileChannel.open(path, StandardOpenOption.WRITE));
+    DirectoryTrees.delete(path);
+    new BackgroundQueue().submit(() -> releaseBlocks(channel), null);
+  }
+
+  private static boolean hasOtherLinks(Path path) {
+    return Files.isSymbolicLink(path)
+        || (int) callUnchecked(() -> Files.getAttribute(path, "unix:nlink")) > 1;
+  }
+
+  /**
+   * Frees a deleted file in steps. A file system that discards freed blocks would otherwise delay
+   * the syncs of the journals on the same disk (journal/replacement.md).
+   */
+  private void releaseBlocks(FileChannel deleted) throws IOException {
+    try (deleted) {
+      // After a power loss, the name must not return with a shortened file.
+      syncNames();
+      synchronized (RELEASE_LOCK) {
+        for (long size = deleted.size(); size > RELEASE_STEP_BYTES; size -= RELEASE_STEP_BYTES) {
+          long startNanos = System.nanoTime();
+          deleted.truncate(size - RELEASE_STEP_BYTES);
+          LockSupport.parkNanos(RELEASE_IDLE_FACTOR * (System.nanoTime() - startNanos));
+        }
+      }
+    }
+  }
+
+  private void syncNames() throws IOException {
+    try {
+      DurableFiles.syncPath(directory);
+    } catch (NoSuchFileException deleted) {
+      // A directory that was deleted after the request has no names left to sync.
     }
   }
 
   @Override
   public void syncDirectory(Runnable onDurable) {
-    directoryQueue.submit(
-        () -> {
-          try {
-            DurableFiles.syncPath(directory);
-          } catch (NoSuchFileException deleted) {
-            // A directory that was deleted after the request has no names left to sync.
-          }
-        },
-        onDurable);
+    directoryQueue.submit(this::syncNames, onDurable);
   }
 
   @Override

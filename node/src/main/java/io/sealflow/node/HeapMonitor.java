@@ -23,6 +23,9 @@ final class HeapMonitor {
   /** State grows without leaving garbage, so the JVM's own first full collection comes too late. */
   private static final double COLLECTION_RATIO = 0.9;
 
+  /** Less than this fits the pages that {@link HeapPrefaulter} has mapped in advance. */
+  private static final long MIN_DROPPED_BYTES = 128 << 20;
+
   // Of the heap's pools, only the old generation supports a usage threshold.
   private final List<MemoryPoolMXBean> oldPools =
       ManagementFactory.getMemoryPoolMXBeans().stream()
@@ -44,15 +47,33 @@ final class HeapMonitor {
         .reduce(0, Math::max);
   }
 
+  /**
+   * Collects now, when little is live, so that a restore reuses the pages of the state that it
+   * replaces. New pages would double the resident memory, and their faults would slow the restore.
+   */
+  void collectDroppedState() {
+    if (getUsedBytes() >= MIN_DROPPED_BYTES) {
+      collectGarbage();
+    }
+  }
+
+  private long getUsedBytes() {
+    return oldPools.stream().mapToLong(pool -> pool.getUsage().getUsed()).sum();
+  }
+
+  private void collectGarbage() {
+    ManagementFactory.getMemoryMXBean().gc();
+    schedule.recordCollection(System.nanoTime());
+  }
+
   void checkUsage() {
-    long usedBytes = oldPools.stream().mapToLong(pool -> pool.getUsage().getUsed()).sum();
     boolean isFillingUp =
         getLiveRatio() < WARNING_RATIO
             && getUsedRatio(MemoryPoolMXBean::getUsage) >= COLLECTION_RATIO;
-    if (isFillingUp || schedule.isCollectionDue(usedBytes, System.nanoTime())) {
-      ManagementFactory.getMemoryMXBean().gc();
-      schedule.recordCollection(System.nanoTime());
+    if (isFillingUp || schedule.isCollectionDue(getUsedBytes(), System.nanoTime())) {
+      collectGarbage();
     }
+
     double ratio = getLiveRatio();
     if (ratio >= WARNING_RATIO && !hasWarned) {
       LOGGER.warn(

@@ -34,20 +34,28 @@ final class HeapPrefaulter {
   private static final Duration BLOCK_INTERVAL = Duration.ofMillis(15);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
   private static final int MADV_POPULATE_WRITE = 23;
-  private static final Pattern OLD_GENERATION = Pattern.compile("Tenured .*\\[0x(\\p{XDigit}+),");
+
+  /** The committed addresses of a generation. */
+  private record Range(long start, long end) {}
 
   private final Supplier<MemoryUsage> oldUsage;
+  private final long expectedBytes;
   private long mappedBytes;
 
-  HeapPrefaulter(Supplier<MemoryUsage> oldUsage) {
+  HeapPrefaulter(Supplier<MemoryUsage> oldUsage, long expectedBytes) {
     this.oldUsage = oldUsage;
+    this.expectedBytes = expectedBytes;
   }
 
-  /** Starts the thread, if the JVM runs the serial collector on Linux. */
-  static void startThread() {
+  /**
+   * Starts the thread, if the JVM runs the serial collector on Linux.
+   *
+   * @param expectedBytes the heap that a restore is about to fill, which is mapped without delay
+   */
+  static void startThread(long expectedBytes) {
     for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
       if (pool.getName().equals("Tenured Gen") && System.getProperty("os.name").equals("Linux")) {
-        HeapPrefaulter prefaulter = new HeapPrefaulter(pool::getUsage);
+        HeapPrefaulter prefaulter = new HeapPrefaulter(pool::getUsage, expectedBytes);
         Thread.ofPlatform().daemon().name("prefaulter").start(prefaulter::mapBlocks);
       }
     }
@@ -58,17 +66,21 @@ final class HeapPrefaulter {
     MemoryUsage usage = oldUsage.get();
     long usedBytes = usage.getUsed();
     long offset = Math.max(mappedBytes, usedBytes / BLOCK_BYTES * BLOCK_BYTES);
+    long neededBytes = Math.max(usedBytes, expectedBytes);
     long endBytes =
-        Math.min(usage.getCommitted(), usedBytes + Math.min(usedBytes, MAX_HEADROOM_BYTES));
-    if (usedBytes < MIN_USED_BYTES || offset + BLOCK_BYTES > endBytes) {
+        Math.min(usage.getCommitted(), neededBytes + Math.min(neededBytes, MAX_HEADROOM_BYTES));
+    if (neededBytes < MIN_USED_BYTES || offset + BLOCK_BYTES > endBytes) {
       return -1;
     }
+
     mappedBytes = offset + BLOCK_BYTES;
     return offset;
   }
 
   private long waitForBlock() throws InterruptedException {
-    Thread.sleep(BLOCK_INTERVAL);
+    if (mappedBytes >= expectedBytes) {
+      Thread.sleep(BLOCK_INTERVAL);
+    }
     long offset = takeBlock();
     while (offset < 0) {
       Thread.sleep(POLL_INTERVAL);
@@ -80,11 +92,20 @@ final class HeapPrefaulter {
   private void mapBlocks() {
     try {
       long offset = waitForBlock();
-      long address = findOldGenerationAddress();
+      String heapInfo = readHeapInfo();
       MethodHandle madvise = linkMadvise();
+      // The survivor spaces are first filled by a burst, which can least afford their page faults.
+      Range young = findRange(heapInfo, "DefNew");
+      int result = 0;
+      for (long start = young.start; result == 0 && start < young.end; start += BLOCK_BYTES) {
+        long length = Math.min(BLOCK_BYTES, young.end - start);
+        result = (int) madvise.invokeExact(start, length, MADV_POPULATE_WRITE);
+      }
+      long address = findRange(heapInfo, "Tenured").start;
       while ((int) madvise.invokeExact(address + offset, BLOCK_BYTES, MADV_POPULATE_WRITE) == 0) {
         offset = waitForBlock();
       }
+
       LOGGER.info("Heap pages are mapped on first use: MADV_POPULATE_WRITE (Linux 5.14) failed");
     } catch (Throwable failure) {
       LOGGER.warn("Heap pages are mapped on first use: {}", failure.toString());
@@ -99,18 +120,23 @@ final class HeapPrefaulter {
         FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
   }
 
-  private static long findOldGenerationAddress() throws JMException {
-    Object heapInfo =
+  private static String readHeapInfo() throws JMException {
+    return String.valueOf(
         ManagementFactory.getPlatformMBeanServer()
             .invoke(
                 new ObjectName("com.sun.management:type=DiagnosticCommand"),
                 "gcHeapInfo",
                 null,
-                null);
-    Matcher matcher = OLD_GENERATION.matcher(String.valueOf(heapInfo));
+                null));
+  }
+
+  private static Range findRange(String heapInfo, String generation) {
+    Matcher matcher =
+        Pattern.compile(generation + " .*\\[0x(\\p{XDigit}+), 0x(\\p{XDigit}+),").matcher(heapInfo);
     if (!matcher.find()) {
-      throw new IllegalStateException("GC.heap_info names no old generation: " + heapInfo);
+      throw new IllegalStateException("GC.heap_info lacks " + generation + ": " + heapInfo);
     }
-    return Long.parseUnsignedLong(matcher.group(1), 16);
+    return new Range(
+        Long.parseUnsignedLong(matcher.group(1), 16), Long.parseUnsignedLong(matcher.group(2), 16));
   }
 }

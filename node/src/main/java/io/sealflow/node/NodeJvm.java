@@ -116,7 +116,10 @@ public final class NodeJvm {
         "-XX:MetaspaceSize=128m",
         "-Xmx" + heapBytes,
         // HeapPrefaulter maps only committed pages. Those that are never used take no memory.
-        "-Xms" + (node.roles().contains(NodeRole.WORKER) ? heapBytes : 2 * youngBytes),
+        "-Xms"
+            + (node.roles().contains(NodeRole.WORKER) || node.roles().contains(NodeRole.INGEST)
+                ? heapBytes
+                : 2 * youngBytes),
         "-Xmn" + youngBytes);
     // A worker survives the error in a component's callback, and halts by itself on any other.
     if (!node.roles().contains(NodeRole.WORKER)) {

@@ -15,6 +15,7 @@ import io.sealflow.protocol.env.Metrics;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
+import io.sealflow.protocol.metadata.Handover;
 import io.sealflow.protocol.metadata.MetadataChange;
 import io.sealflow.protocol.metadata.NodeRecord;
 import io.sealflow.storage.feed.FeedServer;
@@ -104,6 +105,9 @@ public final class NodeServer {
   private void start() throws IOException {
     Credential credential = Credential.read(cluster.getCredentialFile("node"));
     directory.claim(credential.getClusterId(), node.id());
+    if (node.roles().contains(NodeRole.WORKER) || node.roles().contains(NodeRole.INGEST)) {
+      HeapPrefaulter.startThread(RestoreEstimate.estimateHeapBytes(directory.getPath()));
+    }
     CredentialGuard guard = new CredentialGuard(credential, directory.getPath());
     NettyNetwork network =
         NettyNetwork.listen(loop, cluster, node, credential, guard.getRevocations());
@@ -142,9 +146,7 @@ public final class NodeServer {
               bundle -> Bundles.analyze(ReleasedBundles.addMissingPlan(bundle)),
               guard::findRefusal));
     }
-    if (node.roles().contains(NodeRole.WORKER)) {
-      HeapPrefaulter.startThread();
-    }
+
     loop.execute(
         () -> {
           assembly = new NodeAssembly(context, configuration);
@@ -158,6 +160,10 @@ public final class NodeServer {
   private void handleMetadataChange(MetadataChange change, NettyNetwork network) {
     for (NodeRecord record : change.getUpdated(NodeRecord.class)) {
       network.addNode(record.spec());
+    }
+    // The worker role, which listens first, has dropped the state of the replaced version.
+    if (node.roles().contains(NodeRole.WORKER) && !change.getUpdated(Handover.class).isEmpty()) {
+      heapMonitor.collectDroppedState();
     }
   }
 

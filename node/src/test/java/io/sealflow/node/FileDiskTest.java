@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.DiskFile;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +17,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -88,5 +91,21 @@ class FileDiskTest {
     disk.delete("child");
     disk.delete("child");
     assertThat(disk.listNames()).isEmpty();
+  }
+
+  @Test
+  void deletingALargeFileKeepsTheContentsOfItsOtherLinks(@TempDir Path directory)
+      throws IOException {
+    int size = 5 << 20;
+    Files.write(directory.resolve("alone"), new byte[size]);
+    Files.write(directory.resolve("linked"), new byte[size]);
+    Files.createLink(directory.resolve("backup"), directory.resolve("linked"));
+    Disk synchronous = new FileDisk(directory, Runnable::run, Runnable::run, Assertions::fail);
+
+    synchronous.delete("alone");
+    synchronous.delete("linked");
+
+    assertThat(synchronous.listNames()).containsExactly("backup");
+    assertThat(Files.size(directory.resolve("backup"))).isEqualTo(size);
   }
 }

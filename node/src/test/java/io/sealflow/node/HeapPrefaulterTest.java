@@ -9,8 +9,7 @@ import org.junit.jupiter.api.Test;
 
 class HeapPrefaulterTest {
   private long usedBytes;
-  private final HeapPrefaulter prefaulter =
-      new HeapPrefaulter(() -> new MemoryUsage(0, usedBytes, 1000L << 20, 2000L << 20));
+  private HeapPrefaulter prefaulter = createPrefaulter(0);
 
   @Test
   void mapsABoundedHeadroomOnceAndWithinTheCommittedHeap() {
@@ -20,6 +19,17 @@ class HeapPrefaulterTest {
     assertThat(takeBlockMebibytes(400)).hasSize(32).startsWith(400L);
     assertThat(takeBlockMebibytes(100)).isEmpty();
     assertThat(takeBlockMebibytes(950)).endsWith(998L);
+  }
+
+  @Test
+  void mapsTheHeapOfARestoreBeforeItIsUsed() {
+    prefaulter = createPrefaulter(300L << 20);
+    assertThat(takeBlockMebibytes(4)).startsWith(4L).endsWith(426L);
+  }
+
+  private HeapPrefaulter createPrefaulter(long expectedBytes) {
+    return new HeapPrefaulter(
+        () -> new MemoryUsage(0, usedBytes, 1000L << 20, 2000L << 20), expectedBytes);
   }
 
   private List<Long> takeBlockMebibytes(long usedMebibytes) {

@@ -19,7 +19,10 @@ public interface Disk {
   /** Renames a file atomically, replacing {@code newName}. */
   void rename(String oldName, String newName);
 
-  /** Deletes a file, or a subdirectory with its contents, if it exists. */
+  /**
+   * Deletes a file, or a subdirectory with its contents, if it exists. An open file loses its
+   * contents too.
+   */
   void delete(String name);
 
   /** Makes this directory's names durable, then runs {@code onDurable} on the event loop. */
