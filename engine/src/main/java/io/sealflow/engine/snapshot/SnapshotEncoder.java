@@ -78,18 +78,19 @@ public final class SnapshotEncoder implements SnapshotWriter {
       sharersByTable.computeIfAbsent(table.named.table(), _ -> new ArrayList<>()).add(table);
     }
     for (List<OwnedTable> sharers : sharersByTable.values()) {
-      StoredTable stored = new StoredTable(sharers.stream().map(this::describeMember).toList());
-      Batches.writeBytes(SnapshotFormat.TABLE_CODEC.encode(stored), output);
+      List<NamedTable> named = sharers.stream().map(OwnedTable::named).toList();
+      List<StoredTable.Member> members = new ArrayList<>();
+      for (NamedTable.Description description : NamedTable.describeSharers(named)) {
+        OwnedTable sharer = sharers.get(members.size());
+        members.add(new StoredTable.Member(sharer.owner, sharer.named.name(), description));
+      }
+      Batches.writeBytes(SnapshotFormat.TABLE_CODEC.encode(new StoredTable(members)), output);
       int tableIndex = tableSnapshots.size();
-      tableSnapshots.add(
-          sharers.getFirst().named.startSnapshot(block -> writeBlock(tableIndex, block)));
+      tableSnapshots.add(new TableSnapshot(named, block -> writeBlock(tableIndex, block)));
     }
+
     output.writeInt(END);
     isBlocking = false;
-  }
-
-  private StoredTable.Member describeMember(OwnedTable table) {
-    return new StoredTable.Member(table.owner, table.named.name(), table.named.describe());
   }
 
   private void writeBlock(int tableIndex, byte[] block) throws IOException {

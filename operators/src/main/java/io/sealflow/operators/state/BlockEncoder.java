@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes slots of a table. Each word is a column, so it is packed into the bits that its range
@@ -32,17 +33,19 @@ final class BlockEncoder {
 
   private final PartitionTable table;
   private final SlotStore store;
-  private final int wordCount;
+  private final List<StoredWords> components;
+  private final int wordColumnCount;
   private final List<Codec<Object>> codecs;
   private final BatchEncoder encoder = new BatchEncoder(0);
   private long[] values = {};
+  private long[] presence = {};
 
-  /** Creates an encoder for the fields of all components that share the slots of {@code named}. */
-  BlockEncoder(NamedTable named) {
-    table = named.table();
+  BlockEncoder(List<NamedTable> sharers) {
+    table = sharers.getFirst().table();
     store = table.getStore();
-    wordCount = named.layout().getWordCount();
-    codecs = named.layout().getCodecs();
+    components = StoredWords.assignColumns(sharers);
+    wordColumnCount = components.stream().mapToInt(words -> words.getMasks().size()).sum();
+    codecs = sharers.getFirst().layout().getCodecs();
   }
 
   /** Encodes at least one of {@code slots}, which are live and belong to {@code window}. */
@@ -86,15 +89,56 @@ final class BlockEncoder {
   private byte[] encodeKeysAndWords(WindowTable window, int[] slots) {
     if (values.length < slots.length) {
       values = new long[slots.length];
+      presence = new long[slots.length];
     }
     Batch keys = table.readKeys(window, slots);
-    encoder.beginBatch(slots.length, keys.columns().size() + wordCount);
+    encoder.beginBatch(slots.length, keys.columns().size() + wordColumnCount);
     keys.columns().forEach(column -> encoder.writeColumn(column, null, 0));
     Slots located = new Slots(store, slots);
-    for (int word = 0; word < wordCount; word++) {
-      located.gatherWord(word, values);
-      encoder.writeColumn(Column.of(FieldType.INT64, values), null, 0);
-    }
+    components.forEach(component -> writeColumns(component, located));
     return encoder.endBatch();
+  }
+
+  /**
+   * A row in which the component has no partition repeats the values of one in which it has, except
+   * for the presence flag. Its zeros would widen every column of times to 41 bits.
+   */
+  private void writeColumns(StoredWords component, Slots slots) {
+    int rowCount = slots.getCount();
+    StateLayout.Flag flag = component.getPresenceFlag();
+    int presentRow = findPresence(flag, slots);
+    component
+        .getMasks()
+        .forEach(
+            (word, mask) -> {
+              slots.gatherWord(word, values);
+              long flagMask = flag != null && flag.word() == word ? flag.mask() : 0;
+              long filler = values[presentRow] & mask & ~flagMask;
+              selectValues(values, mask, presence, filler, rowCount);
+              encoder.writeColumn(Column.of(FieldType.INT64, values), null, 0);
+            });
+  }
+
+  /** Sets {@link #presence} to -1 or 0 for each row. Returns a row with -1, if there is one. */
+  private int findPresence(StateLayout.@Nullable Flag flag, Slots slots) {
+    int rowCount = slots.getCount();
+    if (flag == null) {
+      Arrays.fill(presence, 0, rowCount, -1);
+      return 0;
+    }
+    slots.gatherWord(flag.word(), presence);
+    flag.computeMasks(presence, presence, rowCount);
+    int row = 0;
+    while (row < rowCount - 1 && presence[row] == 0) {
+      row++;
+    }
+    return row;
+  }
+
+  private static void selectValues(
+      long[] values, long mask, long[] presence, long filler, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      values[row] = (values[row] & mask & presence[row]) | (filler & ~presence[row]);
+    }
   }
 }

@@ -172,12 +172,9 @@ public final class FieldCopier {
     if (flag == null) {
       return arena.getConstant(-1, rowCount);
     }
-    long[] words = block.words().getColumn(flag.word()).values();
-    int shift = Long.numberOfLeadingZeros(flag.mask());
     long[] masks = arena.allocateLongs(rowCount);
-    for (int row = 0; row < rowCount; row++) {
-      masks[row] = (words[row] << shift) >> (Long.SIZE - 1);
-    }
+    flag.computeMasks(block.words().getColumn(flag.word()).values(), masks, rowCount);
+
     return masks;
   }
 

@@ -1,6 +1,5 @@
 package io.sealflow.operators.state;
 
-import io.sealflow.api.Field;
 import io.sealflow.protocol.batch.Batch;
 import java.io.IOException;
 import java.util.List;
@@ -32,26 +31,19 @@ public record NamedTable(String name, PartitionTable table, StateLayout layout) 
     int @Nullable [] findRows(Batch keys);
   }
 
-  /** Returns the description of the blocks of a snapshot that starts now. */
-  public Description describe() {
-    return new Description(
-        table.getFields().stream().map(Field::name).toList(),
-        layout.getFields().stream()
-            .map(
-                field ->
-                    field.kind() == StateField.Kind.STRING_CODE
-                        ? field.withLabels(layout.getStringPool().getStrings())
-                        : field)
-            .toList(),
-        layout.getPresenceFlag());
+  /** Describes each of {@code sharers} in the blocks of a {@link TableSnapshot} that starts now. */
+  public static List<Description> describeSharers(List<NamedTable> sharers) {
+    return StoredWords.assignColumns(sharers).stream().map(StoredWords::describe).toList();
   }
 
-  /**
-   * Starts a snapshot of the whole table, with the state of all components that share it. An
-   * earlier snapshot must be complete or closed.
-   */
+  /** Returns the description of the blocks of {@link #startSnapshot}. */
+  public Description describe() {
+    return describeSharers(List.of(this)).getFirst();
+  }
+
+  /** Starts a snapshot of this component's state alone. */
   public TableSnapshot startSnapshot(TableSnapshot.BlockSink sink) {
-    return new TableSnapshot(this, sink);
+    return new TableSnapshot(List.of(this), sink);
   }
 
   /** Returns a reader of all partitions of blocks with the description {@code stored}. */

@@ -24,6 +24,10 @@ public record StateField(
     OBJECT
   }
 
+  StateField withIndex(int newIndex) {
+    return new StateField(name, kind, newIndex, shift, size, labels);
+  }
+
   StateField withLabels(List<String> newLabels) {
     return new StateField(name, kind, index, shift, size, newLabels);
   }

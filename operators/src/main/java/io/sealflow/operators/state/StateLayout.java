@@ -66,6 +66,14 @@ public final class StateLayout {
       return (words[offset + word] & mask) != 0;
     }
 
+    /** Writes -1 to {@code masks} for each of {@code words} that has the flag, and 0 for others. */
+    void computeMasks(long[] words, long[] masks, int count) {
+      int shift = Long.numberOfLeadingZeros(mask);
+      for (int row = 0; row < count; row++) {
+        masks[row] = (words[row] << shift) >> (Long.SIZE - 1);
+      }
+    }
+
     /** Sets the flag and returns whether it was clear. */
     public boolean setIfClear(long[] words, int offset) {
       long previous = words[offset + word];

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -44,15 +45,17 @@ public final class TableSnapshot implements AutoCloseable {
   /** The first failure of a write that an access to the table has caused. */
   private @Nullable Exception failure;
 
-  TableSnapshot(NamedTable named, BlockSink sink) {
+  /** Starts a snapshot of {@code sharers}, whose one table must have no other snapshot open. */
+  public TableSnapshot(List<NamedTable> sharers, BlockSink sink) {
+    PartitionTable table = sharers.getFirst().table();
     this.sink = sink;
-    store = named.table().getStore();
-    encoder = new BlockEncoder(named);
+    store = table.getStore();
+    encoder = new BlockEncoder(sharers);
     blockSlotCount = Math.max(Slots.CHUNK_ROW_COUNT, MAX_BLOCK_WORD_COUNT / store.stride);
     pendingBits = new long[Math.ceilDiv(store.getSlotNumberLimit(), Long.SIZE)];
     Arrays.fill(pendingBits, -1);
     excludeSlot(SlotStore.NO_SLOT);
-    for (WindowTable window : named.table().getWindows()) {
+    for (WindowTable window : table.getWindows()) {
       scans.put(window, new WindowScan(window.getPagesByLane()));
     }
     store.snapshot = this;
