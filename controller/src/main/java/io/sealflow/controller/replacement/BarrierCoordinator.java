@@ -41,7 +41,7 @@ public final class BarrierCoordinator {
   private static final Duration MIN_CHECK_INTERVAL = Duration.ofMillis(10);
   private static final Duration COMPILE_TIMEOUT = Duration.ofMinutes(2);
 
-  /** The wait for a third replica, which otherwise might lie beyond the barrier. */
+  /** The wait for a third replica, which otherwise has to copy its state. */
   private static final Duration THIRD_REPLICA_TIMEOUT = Duration.ofMillis(400);
 
   private final LeaderContext context;
@@ -57,6 +57,9 @@ public final class BarrierCoordinator {
 
   /** Whether an earlier leader began the pause, so that only the wall clock knows its length. */
   private boolean isPauseInherited;
+
+  /** The time into the pause at which two replicas of every shard had their checkpoints. */
+  private @Nullable Duration quorumCheckpointTime;
 
   private boolean isCommitting;
 
@@ -102,6 +105,7 @@ public final class BarrierCoordinator {
     if (replacement.phase() == Phase.COMPILING || replacement.phase() == Phase.PAUSING) {
       startNanos = context.getLoop().getMonotonicNanos();
       isPauseInherited = false;
+      quorumCheckpointTime = null;
     }
   }
 
@@ -208,15 +212,24 @@ public final class BarrierCoordinator {
         return null;
       }
     }
-    String awaited =
-        new BarrierDrain(metadata, reports, replacement)
-            .findAwaited(BarrierStatus.State.CHECKPOINTED);
+    BarrierDrain drain = new BarrierDrain(metadata, reports, replacement);
+    String awaited = drain.findAwaited(BarrierStatus.State.CHECKPOINTED);
     awaited = awaited == null ? findUnreportedLog(replacement.barrier()) : awaited;
-    if (awaited == null) {
+    if (awaited == null && !shouldAwaitThirdCheckpoints(drain)) {
+
       writtenLogs.forEach(log -> transaction.require(RecordKey.ofWrittenLog(log)));
       activator.activateVersion(replacement, transaction);
     }
     return awaited;
+  }
+
+  /** A node whose checkpoint misses the activation has to download a peer's, which takes longer. */
+  private boolean shouldAwaitThirdCheckpoints(BarrierDrain drain) {
+    if (quorumCheckpointTime == null) {
+      quorumCheckpointTime = getElapsed();
+    }
+    return drain.hasPendingCheckpoint()
+        && getElapsed().minus(quorumCheckpointTime).compareTo(THIRD_REPLICA_TIMEOUT) < 0;
   }
 
   /** The first complete windows follow from the times of all events before the barrier. */

@@ -65,6 +65,13 @@ final class BarrierDrain {
     return List.copyOf(ends.values());
   }
 
+  /** Returns whether a replica has drained, but has yet to finish its checkpoint. */
+  boolean hasPendingCheckpoint() {
+    return metadata.getActivePlacements().stream()
+        .flatMap(placement -> reports.getStatuses(placement).stream())
+        .anyMatch(status -> status.state() == BarrierStatus.State.DRAINED && isAtEnds(status));
+  }
+
   /** Returns a shard that lacks two replicas in {@code state} at the ends of all logs, or null. */
   @Nullable String findAwaited(BarrierStatus.State state) {
     for (ShardPlacement placement : metadata.getActivePlacements()) {
