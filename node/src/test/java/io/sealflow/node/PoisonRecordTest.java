@@ -7,10 +7,12 @@ import static java.lang.constant.ConstantDescs.MTD_void;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sealflow.api.Codec;
 import io.sealflow.api.Component;
 import io.sealflow.api.Configuration;
 import io.sealflow.api.InputField;
 import io.sealflow.api.LongSlot;
+import io.sealflow.api.ObjectSlot;
 import io.sealflow.api.Output;
 import io.sealflow.api.Row;
 import io.sealflow.api.State;
@@ -35,6 +37,8 @@ import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.Simulation;
 import java.io.ByteArrayOutputStream;
+import java.io.DataInput;
+import java.io.DataOutput;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.classfile.ClassFile;
@@ -53,10 +57,12 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A record on which a callback exceeds its limits stops one shard, until an operator acts. */
 class PoisonRecordTest {
@@ -64,6 +70,8 @@ class PoisonRecordTest {
   private static final long POISON_ID = 13;
   private static final int LOAD_EVENT_COUNT = 300;
   private static final int CORRECTED_RELEASE = 3;
+  private static final int UNREADABLE_RELEASE = 4;
+  private static final int UNWRITABLE_RELEASE = 5;
   private static final String PIPELINE =
       """
       pipeline: poison
@@ -109,6 +117,7 @@ class PoisonRecordTest {
     private final int release;
     private InputField id;
     private LongSlot count;
+    private ObjectSlot<Long> lastId;
     private Output out;
     private Placement placement;
 
@@ -122,6 +131,7 @@ class PoisonRecordTest {
       id = configuration.getInput("events").getField("id");
       placement = Placement.valueOf((String) configuration.getParameters().get("placement"));
       count = placement == Placement.NONE ? null : configuration.declareLong();
+      lastId = count == null ? null : configuration.declareObject(new IdCodec(release));
       out = configuration.getOutput("out");
     }
 
@@ -134,6 +144,7 @@ class PoisonRecordTest {
       }
       if (count != null) {
         state.setLong(count, state.getLong(count) + 1);
+        state.setObject(lastId, row.getLong(id));
       }
       if (placement != Placement.FOLD) {
         emitRow(row.getLong(id), state);
@@ -146,9 +157,27 @@ class PoisonRecordTest {
     }
 
     private void emitRow(long rowId, State state) {
-      out.setLong(out.getField("release"), release);
+      out.setLong(out.getField("release"), Math.min(release, CORRECTED_RELEASE));
       out.setLong(out.getField("id"), rowId);
       out.setLong(out.getField("number"), count == null ? 0 : state.getLong(count)).emit();
+    }
+  }
+
+  private record IdCodec(int release) implements Codec<Long> {
+    @Override
+    public void write(Long value, DataOutput output) throws IOException {
+      if (release == UNWRITABLE_RELEASE) {
+        throw new IllegalStateException("cannot write an id");
+      }
+      output.writeLong(value);
+    }
+
+    @Override
+    public Long read(DataInput input) throws IOException {
+      if (release == UNREADABLE_RELEASE) {
+        throw new IOException("cannot read an id");
+      }
+      return input.readLong();
     }
   }
 
@@ -212,6 +241,41 @@ class PoisonRecordTest {
         .hasSize(10);
   }
 
+  @Test
+  void correctedJarResumesAVersionThatCannotRestoreItsPredecessor() {
+    deployPipeline(Placement.ORDER, 0, 1, CORRECTED_RELEASE);
+    producer = await(client.openProducer(ProducerOptions.of("events", "0")));
+    sendHour(0);
+    replacePipeline(Placement.ORDER, UNREADABLE_RELEASE);
+    assertThatThrownBy(() -> await(admin.waitUntilRestored(Duration.ofMinutes(1))))
+        .hasMessageContainingAll("cannot read an id", "corrected jar");
+    sendHour(1);
+    getWorkers().forEach(SimulatedNode::restart);
+    simulation.runFor(Duration.ofMinutes(2));
+
+    replacePipeline(Placement.ORDER, CORRECTED_RELEASE);
+    sendHour(2);
+
+    assertResults(Placement.ORDER, false);
+    assertThat(readColumn("totals", "event_count")).hasSize(30);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {UNREADABLE_RELEASE, UNWRITABLE_RELEASE})
+  void correctedJarResumesAShardWhoseCodecFailsOnItsOwnState(int release) {
+    deployPipeline(Placement.ORDER, 0, 1, release);
+    producer = await(client.openProducer(ProducerOptions.of("events", "0")));
+    sendHour(0);
+    getWorkers().forEach(SimulatedNode::restart);
+    sendHour(1);
+    assertThat(getAlarms()).hasSize(3).allMatch(alarm -> alarm.contains("an id"));
+
+    replacePipeline(Placement.ORDER, CORRECTED_RELEASE);
+    sendHour(2);
+
+    assertResults(Placement.ORDER, false);
+  }
+
   private void replacePipeline(Placement placement, int release) {
     ReplacementClient replacements = new ReplacementClient(client);
     VersionStatus status = await(replacements.getStatus());
@@ -266,7 +330,7 @@ class PoisonRecordTest {
   @MethodSource("getLoadCases")
   void twoRecordsAreResolvedUnderLoadAndRestarts(Placement placement, boolean isSkipped, int seed) {
     producerCount = 3;
-    deployPipeline(placement, Integer.MAX_VALUE, seed);
+    deployPipeline(placement, Integer.MAX_VALUE, seed, 1);
     List<Producer> producers =
         IntStream.range(0, producerCount)
             .mapToObj(index -> await(client.openProducer(ProducerOptions.of("events", "" + index))))
@@ -322,18 +386,18 @@ class PoisonRecordTest {
   }
 
   private void startPipeline(Placement placement, int failureCount) {
-    deployPipeline(placement, failureCount, 1);
+    deployPipeline(placement, failureCount, 1, 1);
     producer = await(client.openProducer(ProducerOptions.of("events", "0")));
     sendHour(0);
     sendHour(1);
   }
 
-  private void deployPipeline(Placement placement, int failureCount, long seed) {
+  private void deployPipeline(Placement placement, int failureCount, long seed, int release) {
     simulation = new Simulation(seed);
     client = new AssembledCluster(simulation, nodes).connect(simulation.addClient());
     admin = client.getAdminClient();
     REMAINING_FAILURES.set(failureCount);
-    Bundle bundle = createBundle(placement, 1);
+    Bundle bundle = createBundle(placement, release);
     await(admin.deploy(bundle, new PipelineCompiler().compile(bundle).getTopology()));
   }
 

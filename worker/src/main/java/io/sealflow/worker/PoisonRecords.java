@@ -3,6 +3,7 @@ package io.sealflow.worker;
 import io.sealflow.protocol.control.ShardStatus.PoisonStop;
 import io.sealflow.protocol.engine.CallbackPolicy;
 import io.sealflow.protocol.engine.PoisonRecordException;
+import io.sealflow.protocol.id.PoisonRecord;
 import io.sealflow.protocol.metadata.PoisonDecisions.Decision;
 import io.sealflow.protocol.metadata.PoisonDecisions.InputPoint;
 import io.sealflow.protocol.wire.RecordCodec;
@@ -116,13 +117,25 @@ final class PoisonRecords {
   }
 
   /**
-   * Returns what a stopped replica offers for a decision, or null. If it has stopped for another
-   * reason after a correction, a further correction can start from its checkpoint.
+   * Returns what a replica that an exception has stopped offers for a decision. The failed jars may
+   * be unable even to read the state, so corrected ones take over from any checkpoint.
+   */
+  PoisonStop getFailureStop() {
+    return new PoisonStop(
+        new PoisonRecord(context.getStage().name(), 0, "an exception outside of callbacks"),
+        decisions.size(),
+        context.getInitialFrontier().toInputPoint());
+  }
+
+  /**
+   * Returns what another stopped replica offers for a decision, or null. If it has diverged after a
+   * correction, a further correction can start from its checkpoint.
    */
   @Nullable PoisonStop getStop(boolean isAtMarker) {
     if (isAtMarker) {
       return Objects.requireNonNull(marker).isFirstAttempt ? marker.stop : null;
     }
+
     Manifest manifest = store.getManifest();
     return manifest == null || decisions.isEmpty() || decisions.getLast().correction() == null
         ? null

@@ -43,7 +43,7 @@ final class Restoration {
     try {
       return slices.proceed();
     } catch (IOException e) {
-      throw new IllegalStateException("the checkpoint's state file is invalid", e);
+      throw new IllegalStateException("the state file cannot be decoded: " + e, e);
     }
   }
 

@@ -11,6 +11,7 @@ import io.sealflow.worker.ShardState.Restoring;
 import io.sealflow.worker.ShardState.Running;
 import io.sealflow.worker.ShardState.Stopped;
 import io.sealflow.worker.checkpoint.CheckpointDownload;
+import io.sealflow.worker.checkpoint.CheckpointSchedule;
 import io.sealflow.worker.checkpoint.CheckpointStore;
 import io.sealflow.worker.checkpoint.Checkpointer;
 import io.sealflow.worker.checkpoint.Manifest;
@@ -37,6 +38,9 @@ import org.slf4j.LoggerFactory;
 final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardHost.class);
 
+  /** Restoring state takes about this many times as long as writing it. */
+  private static final int RESTORE_COST_FACTOR = 3;
+
   private final ShardContext context;
   private final WorkerResources resources;
   private final CompiledPipeline pipeline;
@@ -53,6 +57,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   /** Whether the uncommitted local output may include that of a poison record. */
   private boolean hasVoidOutput;
 
+  private long runStartBusyNanos;
   private boolean isClosed;
 
   ShardHost(
@@ -150,7 +155,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
       return;
     }
     running.checkpointer().onTick(nodeCheckpointNanos, isDiskShort);
-    CheckpointDownload download = transfer.updateDownload(running);
+    CheckpointDownload download = transfer.updateDownload(running, task.isBacklogged());
     if (download != running.download()) {
       state = new Running(replica, running.checkpointer(), running.limit(), download);
     }
@@ -225,6 +230,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   }
 
   private void startReplica() {
+    runStartBusyNanos = task.getBusyNanos();
     Manifest manifest = store.getManifest();
     ShardProgram selected = ShardProgram.select(context, pipeline, manifest);
     hasVoidOutput = selected == null;
@@ -253,7 +259,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   private void startWithoutCheckpoint() {
     store.deleteCheckpoint();
     if (context.getVersion().number() == 1) {
-      startRunning(createInitialReplica());
+      startRunning(createInitialReplica(), 0);
     } else if (context.metadata().getHandover() != null) {
       state = new Inheriting(new Predecessors(context, pipeline, finalCheckpoints));
     } else {
@@ -303,13 +309,15 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
 
   private boolean restoreSlice(Restoration restoration) {
     if (restoration.restoreSlice() && state instanceof Restoring) {
-      startRunning(Objects.requireNonNull(restoration.getReplica()));
+      startRunning(
+          Objects.requireNonNull(restoration.getReplica()),
+          task.getBusyNanos() - runStartBusyNanos);
     }
     report.recordRebuildWork();
     return true;
   }
 
-  private void startRunning(ShardReplica replica) {
+  private void startRunning(ShardReplica replica, long restoreNanos) {
     Checkpointer checkpointer =
         new Checkpointer(
             context,
@@ -317,7 +325,10 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
             transfer.getServer(),
             replica,
             program.fingerprint(),
-            resources.settings().checkpointInterval());
+            new CheckpointSchedule(
+                context.node().loop(),
+                resources.settings().checkpointInterval(),
+                restoreNanos / RESTORE_COST_FACTOR));
     InputLimit limit =
         new InputLimit(
             context, replica, checkpointer, program.switchPoint(), poisonRecords.getBoundary());
@@ -373,9 +384,16 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
       onPoisonRecord(e);
       return false;
     } catch (RuntimeException | LinkageError | AssertionError | StackOverflowError e) {
-      stopReplica(e.toString(), e, false);
+      stopReplica(describeFailure(e), e, false);
       return false;
     }
+  }
+
+  private String describeFailure(Throwable failure) {
+    return state instanceof Restoring
+        ? "it cannot restore its state: %s. The state and the input are kept; if a custom component is the cause, deploy a corrected jar with --replace"
+            .formatted(failure)
+        : failure.toString();
   }
 
   private void stopReplica(String reason, @Nullable Throwable cause, boolean isPoisoned) {
@@ -387,7 +405,12 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     LOGGER.error("{}", alarm, cause);
     store.cancelOperations();
     cancelDownload();
-    state = new Stopped(replica, alarm, isPoisoned, poisonRecords.getStop(isPoisoned));
+    state =
+        new Stopped(
+            replica,
+            alarm,
+            isPoisoned,
+            cause == null ? poisonRecords.getStop(isPoisoned) : poisonRecords.getFailureStop());
     // The engine may be on the call stack.
     if (replica != null) {
       context.node().loop().execute(() -> runGuarded(replica::stop));

@@ -32,11 +32,12 @@ record ShardProgram(String fingerprint, CompiledPipeline pipeline, @Nullable Fro
         .allMatch(decision -> decision.stoppedNodes().contains(context.node().node().id()))) {
       return null;
     }
+    Frontier start = manifest == null ? context.getInitialFrontier() : manifest.frontier();
     Frontier switchPoint = null;
     for (; count < decisions.size(); count++) {
       Correction correction = decisions.get(count).correction();
       Frontier point = correction == null ? null : context.toFrontier(correction.switchPoint());
-      if (point != null && (manifest == null || !context.hasReached(manifest.frontier(), point))) {
+      if (point != null && !context.hasReached(start, point)) {
         switchPoint = point;
         break;
       }

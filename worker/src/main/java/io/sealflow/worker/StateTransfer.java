@@ -114,7 +114,7 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
   }
 
   /** Returns the download that is to run beside the replay of {@code running}, or null. */
-  @Nullable CheckpointDownload updateDownload(Running running) {
+  @Nullable CheckpointDownload updateDownload(Running running, boolean isBusy) {
     CheckpointDownload download = running.download();
     if (owner.awaitsSwitch()) {
       // Peers that have switched no longer vote for the offsets of the switch point.
@@ -125,7 +125,7 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
     if (!running.replica().isOutputComplete()) {
       return download;
     }
-    boolean isCopyDue = lag.update(getPosition(), getNowNanos());
+    boolean isCopyDue = lag.update(getPosition(), isBusy, getNowNanos());
     if (download == null) {
       return isCopyDue ? startDownload("that is faster than replaying its backlog") : null;
     }
@@ -203,6 +203,7 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
 
   @Override
   public void onDownloaded(Manifest manifest) {
+    lag.recordCopy(InputPosition.of(manifest.frontier()), getNowNanos());
     owner.onDownloaded(manifest);
   }
 

@@ -7,15 +7,12 @@ import java.time.Duration;
  * Decides when a replica takes a checkpoint. Writing one costs CPU time, and postponing one keeps
  * input on disk, so the interval follows both the cost and the amount of input.
  */
-final class CheckpointSchedule {
-  /** A busy node spends about 1/300 of its time on checkpoints, within the limits below. */
-  private static final int TARGET_COST_FACTOR = 300;
+public final class CheckpointSchedule {
+  /** A busy node spends about 1/30 of its time on checkpoints, within the limits below. */
+  private static final int TARGET_COST_FACTOR = 30;
 
   /** However urgent they are, a node spends at most 1/10 of its time on checkpoints. */
   private static final int MIN_COST_FACTOR = 10;
-
-  /** Requests of a peer add checkpoints only up to 1/30 of the time of a replica. */
-  private static final int REQUEST_COST_FACTOR = 30;
 
   private static final int MAX_INTERVAL_FACTOR = 6;
   private static final int URGENT_INTERVAL_DIVISOR = 5;
@@ -28,10 +25,11 @@ final class CheckpointSchedule {
   private long lastReceivedBytes;
   private double jitter;
 
-  CheckpointSchedule(EventLoop loop, Duration interval) {
+  /** Starts with {@code expectedCostNanos} in place of the cost of a last checkpoint. */
+  public CheckpointSchedule(EventLoop loop, Duration interval, long expectedCostNanos) {
     this.loop = loop;
     intervalNanos = interval.toNanos();
-    recordCheckpoint(0, 0);
+    recordCheckpoint(expectedCostNanos, 0);
   }
 
   long getCostNanos() {
@@ -42,7 +40,7 @@ final class CheckpointSchedule {
     lastNanos = loop.getMonotonicNanos();
     costNanos = durationNanos;
     lastReceivedBytes = receivedBytes;
-    // Replicas that pause at different times do not delay the commit of their output.
+    // Replicas that write at different times neither share a disk's bandwidth nor pause together.
     jitter = loop.getRandom().nextDouble(0.75, 1.25);
   }
 
@@ -68,7 +66,7 @@ final class CheckpointSchedule {
   long getRequestDelayNanos() {
     long periodNanos =
         Math.clamp(
-            costNanos * REQUEST_COST_FACTOR,
+            costNanos * TARGET_COST_FACTOR,
             intervalNanos / URGENT_INTERVAL_DIVISOR,
             Math.max(intervalNanos * MAX_INTERVAL_FACTOR, costNanos * MIN_COST_FACTOR));
     return Math.max(0, lastNanos + periodNanos - loop.getMonotonicNanos());

@@ -7,7 +7,6 @@ import io.sealflow.worker.shard.OutputPosition;
 import io.sealflow.worker.shard.ShardContext;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -89,13 +88,13 @@ public final class Checkpointer {
       CheckpointServer server,
       Target target,
       String fingerprint,
-      Duration interval) {
+      CheckpointSchedule schedule) {
     this.server = server;
     this.context = context;
     this.store = store;
     this.target = target;
     this.fingerprint = fingerprint;
-    schedule = new CheckpointSchedule(context.node().loop(), interval);
+    this.schedule = schedule;
     checkpointedFrontier = target.getFrontier();
     checkpointedOutputs = target.getOutputPositions();
   }

@@ -17,6 +17,7 @@ final class FileScan {
   private final List<String> names;
   private final List<StoredFile> files = new ArrayList<>();
   private final CRC32C checksum = new CRC32C();
+  private ByteBuffer block = ByteBuffer.allocate(0);
   private long position;
 
   FileScan(Disk directory, List<String> names) {
@@ -38,7 +39,8 @@ final class FileScan {
 
   private void scanBlock(String name) {
     try (DiskFile file = directory.openFile(name)) {
-      ByteBuffer block = ByteBuffer.allocate((int) Math.min(BLOCK_BYTES, file.getSize()));
+      int blockBytes = (int) Math.min(BLOCK_BYTES, file.getSize());
+      block = block.capacity() < blockBytes ? ByteBuffer.allocate(blockBytes) : block.clear();
       file.read(position, block);
       position += block.position();
       checksum.update(block.flip());

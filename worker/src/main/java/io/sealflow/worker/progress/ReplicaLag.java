@@ -3,7 +3,9 @@ package io.sealflow.worker.progress;
 import io.sealflow.worker.progress.ProgressMessages.CheckpointOffer;
 import io.sealflow.worker.progress.ProgressMessages.ReplicaProgress;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,6 +32,15 @@ public final class ReplicaLag {
 
   /** A peer that does not advance for this long may be waiting for this replica's checkpoint. */
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(3);
+
+  /** A replica whose own work limits it replays a shorter lag, as while its code is compiled. */
+  private static final Duration MIN_BUSY_LAG = Duration.ofSeconds(4);
+
+  /** A replica that waits for its input would wait again after a copy, so that is a last resort. */
+  private static final Duration MIN_STARVED_LAG = Duration.ofSeconds(15);
+
+  /** For this long after a copy, a pause of the input is no reason for another. */
+  private static final Duration COPY_BACKOFF = Duration.ofMinutes(1);
 
   /** The part of a copy that does not depend on its size: round trips, syncs and subscriptions. */
   private static final double COPY_SETUP_SECONDS = 2;
@@ -67,7 +78,16 @@ public final class ReplicaLag {
   private record Sample(InputPosition position, @Nullable InputPosition quorum, long nanos) {}
 
   private final Map<Integer, PeerProgress> peers = new TreeMap<>();
+
+  /** Positions of the peers that this replica has yet to reach, the oldest first. */
+  private final Deque<Sample> unreached = new ArrayDeque<>();
+
   private @Nullable Sample sample;
+  private @Nullable Sample copy;
+
+  /** Since {@link #sample}, the updates at which the replica had work, less those at which not. */
+  private int busyBalance;
+
   private boolean isSuspended;
   private long suspensionNanos;
 
@@ -131,8 +151,13 @@ public final class ReplicaLag {
         .orElse(null);
   }
 
-  /** Suspends or resumes the replay, and returns whether to copy a checkpoint now. */
-  public boolean update(InputPosition position, long nowNanos) {
+  /**
+   * Suspends or resumes the replay, and returns whether to copy a checkpoint now.
+   *
+   * @param isBusy whether the replica has input that waits for CPU time
+   */
+  public boolean update(InputPosition position, boolean isBusy, long nowNanos) {
+    long lagNanos = measureLag(position, nowNanos);
     if (isSuspended) {
       if (isNeededForQuorum(position)
           || nowNanos - suspensionNanos > MAX_SUSPENSION.toNanos()
@@ -141,15 +166,38 @@ public final class ReplicaLag {
       }
       return isSuspended && hasFreshSource(position, nowNanos);
     }
+    busyBalance += isBusy ? 1 : -1;
     Sample start = sample;
     if (start != null && nowNanos - start.nanos < SAMPLE_DURATION.toNanos()) {
       return false;
     }
     Sample end = new Sample(position, findQuorumPosition(position), nowNanos);
     sample = end.quorum == null && findSources(position).isEmpty() ? null : end;
-    if (start == null) {
-      return false;
+    Duration minLag = getMinLag(start, end);
+    busyBalance = 0;
+    return start != null && lagNanos >= minLag.toNanos() && compareRates(start, end);
+  }
+
+  /**
+   * A replica that gets no input at all may be cut off from its servers, and copies at once. If
+   * input arrives after that copy, the servers were only slow.
+   */
+  private Duration getMinLag(@Nullable Sample start, Sample end) {
+    if (busyBalance > 0) {
+      return MIN_BUSY_LAG;
     }
+    boolean isStalled = start != null && start.position.equals(end.position);
+    boolean wasCopyInVain =
+        copy != null
+            && end.nanos - copy.nanos < COPY_BACKOFF.toNanos()
+            && !end.position.equals(copy.position);
+    return isStalled && !wasCopyInVain ? Duration.ZERO : MIN_STARVED_LAG;
+  }
+
+  /** Suspends the replay if a fresh copy is worth waiting for; returns whether to copy now. */
+  private boolean compareRates(Sample start, Sample end) {
+    InputPosition position = end.position;
+    long nowNanos = end.nanos;
     double seconds = (double) (nowNanos - start.nanos) / 1e9;
     double replayRate = (double) position.getDistanceFrom(start.position) / seconds;
     if (start.quorum == null || end.quorum == null || end.quorum.equals(start.quorum)) {
@@ -167,15 +215,37 @@ public final class ReplicaLag {
     double gapAfterCopy = freshCopySeconds * quorumRate;
     double replayedMeanwhile = (waitSeconds + freshCopySeconds) * (replayRate - quorumRate);
     isSuspended =
-        (double) end.quorum.getDistanceFrom(position) > Math.max(gapAfterCopy, replayedMeanwhile);
+        hasPeer(peer -> peer.last.isCurrent())
+            && (double) end.quorum.getDistanceFrom(position)
+                > Math.max(gapAfterCopy, replayedMeanwhile);
     suspensionNanos = nowNanos;
     return false;
+  }
+
+  /** Notes that the replica continues from a peer's checkpoint at {@code position}. */
+  public void recordCopy(InputPosition position, long nowNanos) {
+    copy = new Sample(position, null, nowNanos);
   }
 
   /** Resumes the replay, and discards the measurement. */
   public void reset() {
     sample = null;
     isSuspended = false;
+  }
+
+  /** Returns for how long a peer has been seen beyond {@code position}. */
+  private long measureLag(InputPosition position, long nowNanos) {
+    unreached.removeIf(old -> !old.position.isAheadOf(position));
+    boolean isSampleDue =
+        unreached.isEmpty() || nowNanos - unreached.getLast().nanos >= REPORT_TIMEOUT.toNanos();
+    if (isSampleDue && unreached.size() <= MIN_STARVED_LAG.dividedBy(REPORT_TIMEOUT)) {
+      peers.values().stream()
+          .map(peer -> peer.last.position())
+          .filter(ahead -> ahead.isAheadOf(position))
+          .max(Comparator.naturalOrder())
+          .ifPresent(ahead -> unreached.add(new Sample(ahead, null, nowNanos)));
+    }
+    return unreached.isEmpty() ? 0 : nowNanos - unreached.getFirst().nanos;
   }
 
   private boolean isCopyFaster(InputPosition position, double replayRate) {

@@ -44,6 +44,7 @@ public final class ShardScheduler {
     private long sequence;
     private boolean isQueued;
     private boolean isRunRequested;
+    private boolean isBacklogged;
 
     private Task(BooleanSupplier turn) {
       this.turn = turn;
@@ -78,6 +79,11 @@ public final class ShardScheduler {
 
     public boolean isBackground() {
       return queue == background;
+    }
+
+    /** Returns whether the task's last run left work, which now waits for CPU time. */
+    public boolean isBacklogged() {
+      return isBacklogged;
     }
 
     /** Returns the total duration of the task's turns. */
@@ -137,6 +143,7 @@ public final class ShardScheduler {
       backgroundCreditNanos += Math.max(1, turnNanos) * (isBackgroundTurn ? -FOREGROUND_WEIGHT : 1);
     }
     task.isQueued = false;
+    task.isBacklogged = hasMoreWork;
     if (hasMoreWork || task.isRunRequested) {
       task.schedule();
     }

@@ -28,8 +28,10 @@ class ReplicaLagTest {
   void neededReplicaCopiesFromACurrentPeerByReplayRateAndSize(
       long entriesPerSecond, long sizeBytes, boolean isCurrent, boolean expectedIsCopied) {
     addProgress(1, 200_000, new CheckpointOffer(createPosition(200_000), sizeBytes), isCurrent, 0);
-    assertThat(lag.update(createPosition(0), 0)).isFalse();
-    assertThat(lag.update(createPosition(2 * entriesPerSecond), 2 * SECOND))
+    observeEarlierLag();
+
+    assertThat(lag.update(createPosition(0), true, 0)).isFalse();
+    assertThat(lag.update(createPosition(2 * entriesPerSecond), true, 2 * SECOND))
         .isEqualTo(expectedIsCopied);
     assertThat(lag.isSuspended()).isFalse();
   }
@@ -46,9 +48,10 @@ class ReplicaLagTest {
       long gap, long entriesPerSecond, int waitSeconds, boolean expectedIsSuspended) {
     requestDelayNanos = waitSeconds * SECOND;
     advancePeers(gap, 0, 1, true);
-    lag.update(createPosition(0), 0);
+    observeEarlierLag();
+    lag.update(createPosition(0), true, 0);
     advancePeers(gap, 2, 1, true);
-    assertThat(lag.update(createPosition(Math.min(gap, 2 * entriesPerSecond)), 2 * SECOND))
+    assertThat(lag.update(createPosition(Math.min(gap, 2 * entriesPerSecond)), true, 2 * SECOND))
         .isFalse();
     assertThat(lag.isSuspended()).isEqualTo(expectedIsSuspended);
   }
@@ -57,13 +60,13 @@ class ReplicaLagTest {
   void suspendedReplicaCopiesOnlyANewCheckpointOfACurrentPeer() {
     suspendReplica();
     advancePeers(30_000, 3, 20_000, false);
-    assertThat(lag.update(createPosition(0), 3 * SECOND)).isFalse();
+    assertThat(lag.update(createPosition(0), true, 3 * SECOND)).isFalse();
     assertThat(lag.findAwaitedNode()).isNull();
     advancePeers(30_000, 5, 20_000, true);
-    assertThat(lag.update(createPosition(0), 5 * SECOND)).isFalse();
+    assertThat(lag.update(createPosition(0), true, 5 * SECOND)).isFalse();
     assertThat(lag.findAwaitedNode()).isEqualTo(1);
     advancePeers(30_000, 6, 35_000, true);
-    assertThat(lag.update(createPosition(0), 6 * SECOND)).isTrue();
+    assertThat(lag.update(createPosition(0), true, 6 * SECOND)).isTrue();
   }
 
   @Test
@@ -71,7 +74,7 @@ class ReplicaLagTest {
     suspendReplica();
     addProgress(1, 40_000, null, true, 4 * SECOND);
     lag.removeStalePeers(List.of(1, 2), 4 * SECOND);
-    lag.update(createPosition(0), 4 * SECOND);
+    lag.update(createPosition(0), true, 4 * SECOND);
     assertThat(lag.isSuspended()).isFalse();
   }
 
@@ -86,10 +89,41 @@ class ReplicaLagTest {
     assertThat(lag.findSourceNodes(createPosition(0))).containsExactly(2, 1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, 1, 4", "false, 1, 16", "false, 0, 2"})
+  void replicaCopiesAgainOnlyAfterALagUnlessItIsCutOff(
+      boolean isBusy, long entriesSinceCopy, int expectedSecond) {
+    lag.recordCopy(createPosition(0), 0);
+    addProgress(1, 200, new CheckpointOffer(createPosition(200), 0), true, 0);
+
+    int second = 0;
+    while (second < 60 && !lag.update(createPosition(entriesSinceCopy), isBusy, second * SECOND)) {
+      second += 2;
+    }
+    assertThat(second).isEqualTo(expectedSecond);
+  }
+
+  @Test
+  void replicaIsNotSuspendedWhileNoPeerIsCurrent() {
+    for (int second = 0; second <= 20; second += 2) {
+      advancePeers(30_000, second, 1, false);
+      lag.update(createPosition(0), true, second * SECOND);
+      assertThat(lag.isSuspended()).isFalse();
+    }
+  }
+
+  /** Lets the replica have seen the peers' present positions 4 s before the time 0. */
+  private void observeEarlierLag() {
+    lag.update(createPosition(0), true, -4 * SECOND);
+    lag.reset();
+  }
+
   private void suspendReplica() {
+    advancePeers(30_000, 0, 1, true);
+    observeEarlierLag();
     for (int second = 0; second <= 2; second += 2) {
       advancePeers(30_000, second, 1, true);
-      lag.update(createPosition(0), second * SECOND);
+      lag.update(createPosition(0), true, second * SECOND);
     }
     assertThat(lag.isSuspended()).isTrue();
   }
