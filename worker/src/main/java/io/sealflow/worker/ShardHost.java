@@ -72,7 +72,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     this.pipeline = pipeline;
     context = contextFactory.apply(this);
     program = new ShardProgram(context.getFingerprint(), pipeline, null);
-    task = resources.scheduler().createTask(() -> callGuarded(this::runTurn));
+    task = resources.scheduler().createTask(() -> callGuarded(this::runQuantum));
     checkpointTask = resources.scheduler().createTask(() -> callGuarded(this::continueCheckpoint));
     checkpointTask.setBackground(true);
     poisonRecords = new PoisonRecords(context, store, resources.settings().callbackTimeout());
@@ -201,7 +201,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   }
 
   /** Does a bounded amount of work; returns whether there may be more. */
-  private boolean runTurn() {
+  private boolean runQuantum() {
     return switch (state) {
       case Inheriting inheriting -> inheritState(inheriting.predecessors());
       case Restoring restoring -> restoreSlice(restoring.restoration());
@@ -217,7 +217,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     if (running.checkpointer().isWritingConcurrently()) {
       checkpointTask.schedule();
     }
-    report.onTurn(running, hasWorked);
+    report.onQuantum(running, hasWorked);
     return hasWorked;
   }
 
@@ -225,7 +225,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     if (!(state instanceof Running running) || !running.checkpointer().isWritingConcurrently()) {
       return false;
     }
-    report.onTurn(running, true);
+    report.onQuantum(running, true);
     return running.checkpointer().continueSnapshot();
   }
 

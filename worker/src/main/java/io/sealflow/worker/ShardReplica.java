@@ -5,7 +5,7 @@ import io.sealflow.protocol.batch.BatchSizes;
 import io.sealflow.protocol.control.ShardStatus.GroupOffsets;
 import io.sealflow.protocol.engine.CallbackPolicy;
 import io.sealflow.protocol.engine.CompiledPipeline;
-import io.sealflow.protocol.engine.Handover;
+import io.sealflow.protocol.engine.InheritedState;
 import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.SnapshotWriter;
@@ -162,7 +162,9 @@ final class ShardReplica implements BarrierParticipant.Target {
     return !steps.isRunning() && driver.isAtBoundary();
   }
 
-  /** Returns whether the last turn could take no rows, for lack of both memory and disk space. */
+  /**
+   * Returns whether the last quantum could take no rows, for lack of both memory and disk space.
+   */
   boolean isOutOfSpillSpace() {
     return isOutOfSpillSpace;
   }
@@ -266,8 +268,8 @@ final class ShardReplica implements BarrierParticipant.Target {
   }
 
   /** Starts with the state of the previous pipeline version instead of a checkpoint. */
-  SlicedIo inheritState(Handover handover) throws IOException {
-    return engine.restoreSections(handover);
+  SlicedIo inheritState(InheritedState inherited) throws IOException {
+    return engine.restoreSections(inherited);
   }
 
   @Override

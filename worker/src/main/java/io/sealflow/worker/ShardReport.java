@@ -37,7 +37,7 @@ final class ShardReport {
   private boolean hasWarnedOfStateMemory;
   private long downloadCount;
 
-  /** Counts the copied chunks and the turns of a rebuild; 0 if there is no rebuild. */
+  /** Counts the copied chunks and the quanta of a rebuild; 0 if there is no rebuild. */
   private long rebuildWorkCount;
 
   /** While there is no replica, the offsets below which the local output is committed. */
@@ -74,7 +74,7 @@ final class ShardReport {
   }
 
   /** Advances a rebuild, which ends with the replica's first checkpoint of its own. */
-  void onTurn(Running running, boolean hasWorked) {
+  void onQuantum(Running running, boolean hasWorked) {
     if (rebuildWorkCount == 0 || running.download() != null) {
       return;
     }

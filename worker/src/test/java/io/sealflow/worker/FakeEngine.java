@@ -3,7 +3,7 @@ package io.sealflow.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.protocol.batch.Batch;
-import io.sealflow.protocol.engine.Handover;
+import io.sealflow.protocol.engine.InheritedState;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.SnapshotWriter;
 import io.sealflow.protocol.engine.StageEngine;
@@ -156,7 +156,7 @@ final class FakeEngine implements StageEngine {
   }
 
   @Override
-  public SlicedIo restoreSections(Handover handover) {
+  public SlicedIo restoreSections(InheritedState inherited) {
     return SlicedIo.DONE;
   }
 

@@ -3,7 +3,7 @@ package io.sealflow.engine.local;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchCodec;
 import io.sealflow.protocol.engine.CompiledPipeline;
-import io.sealflow.protocol.engine.Handover;
+import io.sealflow.protocol.engine.InheritedState;
 import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.engine.ShardRange;
 import io.sealflow.protocol.env.Disk;
@@ -142,7 +142,7 @@ public final class LocalPipeline {
     successor.closedSources.putAll(closedSources);
     for (Shard shard : successor.shards) {
       for (LocalReplica replica : shard.replicas()) {
-        List<Handover.Snapshot> snapshots = new ArrayList<>();
+        List<InheritedState.Snapshot> snapshots = new ArrayList<>();
         for (Shard old : shards) {
           if (!Collections.disjoint(old.stage().components(), shard.stage().components())
               && old.keys().overlaps(shard.keys())) {
@@ -153,7 +153,7 @@ public final class LocalPipeline {
         Collections.shuffle(snapshots, random);
         replica
             .getEngine()
-            .restoreSections(new Handover(snapshots, restoredComponents, closedSources))
+            .restoreSections(new InheritedState(snapshots, restoredComponents, closedSources))
             .complete();
       }
     }

@@ -5,7 +5,7 @@ import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchCodec;
 import io.sealflow.protocol.batch.BatchDecoder;
 import io.sealflow.protocol.engine.CompiledPipeline;
-import io.sealflow.protocol.engine.Handover;
+import io.sealflow.protocol.engine.InheritedState;
 import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.engine.SnapshotWriter;
 import io.sealflow.protocol.engine.StageEngine;
@@ -102,13 +102,13 @@ final class LocalReplica {
     }
   }
 
-  Handover.Snapshot writeSnapshot() throws IOException {
+  InheritedState.Snapshot writeSnapshot() throws IOException {
     if (pendingRestart != null) {
       finishRestart(pendingRestart, false);
     }
     ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
     engine.writeSnapshot(new DataOutputStream(snapshot)).complete();
-    return new Handover.Snapshot(openInput(snapshot), directory);
+    return new InheritedState.Snapshot(openInput(snapshot), directory);
   }
 
   /**

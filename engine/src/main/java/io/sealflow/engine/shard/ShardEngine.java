@@ -11,7 +11,7 @@ import io.sealflow.plan.Speculations;
 import io.sealflow.plan.StagePlan;
 import io.sealflow.plan.Task;
 import io.sealflow.protocol.batch.Batch;
-import io.sealflow.protocol.engine.Handover;
+import io.sealflow.protocol.engine.InheritedState;
 import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.engine.ShardRange;
 import io.sealflow.protocol.engine.SlicedIo;
@@ -263,8 +263,8 @@ public final class ShardEngine implements StageEngine {
   }
 
   @Override
-  public SlicedIo restoreSections(Handover handover) {
-    return reportDuring(snapshots.restoreSections(handover));
+  public SlicedIo restoreSections(InheritedState inherited) {
+    return reportDuring(snapshots.restoreSections(inherited));
   }
 
   private SlicedIo reportDuring(SlicedIo restore) {

@@ -6,7 +6,7 @@ import io.sealflow.engine.snapshot.SnapshotEncoder;
 import io.sealflow.engine.snapshot.SnapshotFormat;
 import io.sealflow.operators.state.NamedTable;
 import io.sealflow.plan.StagePlan;
-import io.sealflow.protocol.engine.Handover;
+import io.sealflow.protocol.engine.InheritedState;
 import io.sealflow.protocol.engine.ShardRange;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.SnapshotWriter;
@@ -78,10 +78,10 @@ final class ShardSnapshots {
     return SnapshotFormat.readContents(input, restorer).andThen(this::finishRestore);
   }
 
-  SlicedIo restoreSections(Handover handover) {
-    restoreSources(handover.closedSources());
+  SlicedIo restoreSections(InheritedState inherited) {
+    restoreSources(inherited.closedSources());
     return SlicedIo.forEach(
-            handover.snapshots(),
+            inherited.snapshots(),
             snapshot -> {
               SnapshotFormat.requireVersion(snapshot.input().readInt());
               ShardRange oldKeys = SnapshotFormat.readHeader(snapshot.input()).keys();
@@ -90,7 +90,7 @@ final class ShardSnapshots {
                       oldKeys,
                       snapshot.spillDirectory(),
                       false,
-                      handover.restoredComponents()::contains);
+                      inherited.restoredComponents()::contains);
               return SnapshotFormat.readContents(snapshot.input(), createRestorer(origin));
             })
         .andThen(this::finishRestore);

@@ -1,7 +1,7 @@
 package io.sealflow.node.pipeline;
 
 import io.sealflow.protocol.batch.Batch;
-import io.sealflow.protocol.engine.Handover;
+import io.sealflow.protocol.engine.InheritedState;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.SnapshotWriter;
 import io.sealflow.protocol.engine.StageEngine;
@@ -63,8 +63,8 @@ final class VersionedEngine implements StageEngine {
   }
 
   @Override
-  public SlicedIo restoreSections(Handover handover) throws IOException {
-    return engine.restoreSections(handover);
+  public SlicedIo restoreSections(InheritedState inherited) throws IOException {
+    return engine.restoreSections(inherited);
   }
 
   @Override

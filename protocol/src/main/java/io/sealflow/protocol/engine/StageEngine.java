@@ -83,7 +83,7 @@ public interface StageEngine extends AutoCloseable {
    * sections of its own components, and of those its own keys. It copies spilled rows, so it does
    * not refer to the old files afterwards.
    */
-  SlicedIo restoreSections(Handover handover) throws IOException;
+  SlicedIo restoreSections(InheritedState inherited) throws IOException;
 
   /** Returns the names of the spill files that the current state refers to. */
   List<String> getSpillFiles();

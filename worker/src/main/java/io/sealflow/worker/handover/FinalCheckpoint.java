@@ -1,6 +1,6 @@
 package io.sealflow.worker.handover;
 
-import io.sealflow.protocol.engine.Handover;
+import io.sealflow.protocol.engine.InheritedState;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.metadata.PipelineVersion;
 import io.sealflow.worker.arrival.OutputDifference;
@@ -55,7 +55,7 @@ public final class FinalCheckpoint implements CheckpointEndpoint, CheckpointDown
   }
 
   /** Returns the slices that verify the state file and then pass on the engine's snapshot. */
-  SlicedIo openSnapshot(Consumer<Handover.Snapshot> consumer) {
+  SlicedIo openSnapshot(Consumer<InheritedState.Snapshot> consumer) {
     return store.readStateFile(
         Objects.requireNonNull(store.getManifest()).getStateFile(),
         input -> {
@@ -64,7 +64,7 @@ public final class FinalCheckpoint implements CheckpointEndpoint, CheckpointDown
               OutputDifference.skipState(input);
             }
           }
-          consumer.accept(new Handover.Snapshot(input, store.getDirectory()));
+          consumer.accept(new InheritedState.Snapshot(input, store.getDirectory()));
           return SlicedIo.DONE;
         });
   }

@@ -1,7 +1,7 @@
 package io.sealflow.worker.handover;
 
 import io.sealflow.protocol.engine.CompiledPipeline;
-import io.sealflow.protocol.engine.Handover;
+import io.sealflow.protocol.engine.InheritedState;
 import io.sealflow.protocol.engine.ShardRange;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.metadata.ComponentStart;
@@ -63,9 +63,10 @@ public final class Predecessors {
   }
 
   /** Returns the slices that open all checkpoints, and then start and run {@code restorer}. */
-  public SlicedIo readCheckpoints(SlicedIo.ItemPart<Handover> restorer) {
-    List<Handover.Snapshot> snapshots = new ArrayList<>();
+  public SlicedIo readCheckpoints(SlicedIo.ItemPart<InheritedState> restorer) {
+    List<InheritedState.Snapshot> snapshots = new ArrayList<>();
     return SlicedIo.forEach(checkpoints, checkpoint -> checkpoint.openSnapshot(snapshots::add))
-        .andThen(() -> restorer.start(new Handover(snapshots, restoredComponents, closedSources)));
+        .andThen(
+            () -> restorer.start(new InheritedState(snapshots, restoredComponents, closedSources)));
   }
 }

@@ -12,14 +12,14 @@ import java.util.function.BooleanSupplier;
  *
  * <p>Foreground tasks do work that a quorum needs. Background tasks get the remaining time, and
  * together a small share of a saturated node. Within each class, the task that has used the least
- * time runs next. Equal numbers of turns would let shards with long turns starve one that needs
+ * time runs next. Equal numbers of quanta would let shards with long quanta starve one that needs
  * many short ones, such as one for each cut.
  */
 public final class ShardScheduler {
   private static final long SLICE_NANOS = Duration.ofMillis(4).toNanos();
 
-  /** Bounds the turns of a slice under a simulated clock, which stands still during a task. */
-  private static final int MAX_TURNS_PER_SLICE = 4096;
+  /** Bounds the quanta of a slice under a simulated clock, which stands still during a task. */
+  private static final int MAX_QUANTA_PER_SLICE = 4096;
 
   private static final Duration YIELD_DELAY = Duration.ofNanos(20_000);
 
@@ -37,7 +37,7 @@ public final class ShardScheduler {
 
   /** An entry in the scheduler. */
   public final class Task {
-    private final BooleanSupplier turn;
+    private final BooleanSupplier quantum;
     private RunQueue queue = foreground;
     private long virtualNanos;
     private long busyNanos;
@@ -46,11 +46,11 @@ public final class ShardScheduler {
     private boolean isRunRequested;
     private boolean isBacklogged;
 
-    private Task(BooleanSupplier turn) {
-      this.turn = turn;
+    private Task(BooleanSupplier quantum) {
+      this.quantum = quantum;
     }
 
-    /** Runs turns until one returns false. Time spent idle earns no credit. */
+    /** Runs quanta until one returns false. Time spent idle earns no credit. */
     public void schedule() {
       isRunRequested = true;
       if (!isQueued) {
@@ -86,7 +86,7 @@ public final class ShardScheduler {
       return isBacklogged;
     }
 
-    /** Returns the total duration of the task's turns. */
+    /** Returns the total duration of the task's quanta. */
     public long getBusyNanos() {
       return busyNanos;
     }
@@ -106,41 +106,44 @@ public final class ShardScheduler {
     this.loop = loop;
   }
 
-  /** Returns a task for {@code turn}, which does bounded work and returns whether there is more. */
-  public Task createTask(BooleanSupplier turn) {
-    return new Task(turn);
+  /**
+   * Returns a task for {@code quantum}, which does bounded work and returns whether there is more.
+   */
+  public Task createTask(BooleanSupplier quantum) {
+    return new Task(quantum);
   }
 
   private void runSlice() {
     long nowNanos = loop.getMonotonicNanos();
     long startNanos = nowNanos;
-    for (int turnCount = 0;
+    for (int quantumCount = 0;
         !foreground.tasks.isEmpty() || !background.tasks.isEmpty();
-        turnCount++) {
-      if (turnCount == MAX_TURNS_PER_SLICE || nowNanos - startNanos > SLICE_NANOS) {
+        quantumCount++) {
+      if (quantumCount == MAX_QUANTA_PER_SLICE || nowNanos - startNanos > SLICE_NANOS) {
         loop.schedule(YIELD_DELAY, this::runSlice);
         return;
       }
-      nowNanos = runTurn(nowNanos);
+      nowNanos = runQuantum(nowNanos);
     }
     isScheduled = false;
   }
 
-  /** Returns the time at which the turn ended. */
-  private long runTurn(long startNanos) {
+  /** Returns the time at which the quantum ended. */
+  private long runQuantum(long startNanos) {
     boolean isContended = !foreground.tasks.isEmpty() && !background.tasks.isEmpty();
-    boolean isBackgroundTurn = isContended ? backgroundCreditNanos > 0 : foreground.tasks.isEmpty();
-    RunQueue queue = isBackgroundTurn ? background : foreground;
+    boolean isBackgroundNext = isContended ? backgroundCreditNanos > 0 : foreground.tasks.isEmpty();
+    RunQueue queue = isBackgroundNext ? background : foreground;
     Task task = queue.tasks.remove();
     queue.virtualNanos = task.virtualNanos;
     task.isRunRequested = false;
-    boolean hasMoreWork = task.turn.getAsBoolean();
+    boolean hasMoreWork = task.quantum.getAsBoolean();
     long endNanos = loop.getMonotonicNanos();
-    long turnNanos = endNanos - startNanos;
-    task.virtualNanos += turnNanos;
-    task.busyNanos += turnNanos;
+    long quantumNanos = endNanos - startNanos;
+    task.virtualNanos += quantumNanos;
+    task.busyNanos += quantumNanos;
     if (isContended) {
-      backgroundCreditNanos += Math.max(1, turnNanos) * (isBackgroundTurn ? -FOREGROUND_WEIGHT : 1);
+      backgroundCreditNanos +=
+          Math.max(1, quantumNanos) * (isBackgroundNext ? -FOREGROUND_WEIGHT : 1);
     }
     task.isQueued = false;
     task.isBacklogged = hasMoreWork;

@@ -16,7 +16,7 @@ import java.util.Set;
  *     rows
  * @param closedSources by source name, what is closed at the barrier
  */
-public record Handover(
+public record InheritedState(
     List<Snapshot> snapshots, Set<String> restoredComponents, Map<String, SealMap> closedSources) {
   /**
    * The result of {@link StageEngine#writeSnapshot} of an old shard, and the directory with its
