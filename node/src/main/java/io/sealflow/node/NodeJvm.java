@@ -30,7 +30,11 @@ public final class NodeJvm {
 
   /** A controller's code runs too rarely to repay profiling, or to leave the interpreter soon. */
   private static final List<String> CONTROLLER_COMPILER_OPTIONS =
-      List.of("-XX:TieredStopAtLevel=1", "-XX:CompileThresholdScaling=0.1");
+      List.of(
+          "-XX:TieredStopAtLevel=1",
+          "-XX:CompileThresholdScaling=0.1",
+          // C1 alone gets 48 MiB, and the JVM starts full collections as they fill.
+          "-XX:ReservedCodeCacheSize=240m");
 
   /**
    * The time goes into loops over columns. Deep inlining of the code around them gains nothing and

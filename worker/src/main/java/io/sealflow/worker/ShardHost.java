@@ -41,6 +41,12 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   /** Restoring state takes about this many times as long as writing it. */
   private static final int RESTORE_COST_FACTOR = 3;
 
+  /**
+   * The largest state would otherwise be restored last, beside all other shards' replays, and delay
+   * its outputs the longest.
+   */
+  private static final int RESTORE_WEIGHT = 16;
+
   private final ShardContext context;
   private final WorkerResources resources;
   private final CompiledPipeline pipeline;
@@ -202,6 +208,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
 
   /** Does a bounded amount of work; returns whether there may be more. */
   private boolean runQuantum() {
+    task.setWeight(state instanceof Restoring ? RESTORE_WEIGHT : 1);
     return switch (state) {
       case Inheriting inheriting -> inheritState(inheriting.predecessors());
       case Restoring restoring -> restoreSlice(restoring.restoration());

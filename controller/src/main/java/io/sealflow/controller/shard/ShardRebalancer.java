@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,9 +60,8 @@ final class ShardRebalancer {
       if (move != null) {
         moves.moveReplica(move.placement(), nodeId, move.targetId(), loads, transaction);
         unmoved.remove(move.placement());
-        long nanos = context.getLoop().getMonotonicNanos() + NodeLoads.CATCH_UP_PERIOD.toNanos();
-        settledNanos.put(nodeId, nanos);
-        settledNanos.put(move.targetId(), nanos);
+        unsettleHost(nodeId, loads);
+        unsettleHost(move.targetId(), loads);
       }
     }
     targets.removeIf(node -> !isSettled(node.spec().id()));
@@ -69,6 +69,15 @@ final class ShardRebalancer {
         targets.stream().mapToInt(node -> loads.getTotalCount(node.spec().id())).min().orElse(0);
     unmoved.forEach(placement -> balanceCounts(placement, targets, minCount, loads, transaction));
     previousStep = context.getMetadata().getLastStep();
+  }
+
+  /** The workers of one host share its processors, so a move changes the load of them all. */
+  private void unsettleHost(int nodeId, WorkerLoads loads) {
+    String host = Objects.requireNonNull(context.getMetadata().getNode(nodeId)).spec().host();
+    long nanos = context.getLoop().getMonotonicNanos() + NodeLoads.CATCH_UP_PERIOD.toNanos();
+    loads.getEligibleWorkers().stream()
+        .filter(worker -> worker.spec().host().equals(host))
+        .forEach(worker -> settledNanos.put(worker.spec().id(), nanos));
   }
 
   private record Move(ShardPlacement placement, int targetId) {}

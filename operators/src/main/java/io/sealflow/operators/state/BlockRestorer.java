@@ -67,8 +67,7 @@ public final class BlockRestorer {
     if (block.keys().rowCount() == 0) {
       return;
     }
-    table.reserveWindow(block.keys(), expectedWindowSize);
-    Slots slots = table.findOrInsert(block.keys());
+    Slots slots = table.insertRestoredKeys(block.keys(), expectedWindowSize);
     for (FieldCopier copier : copiers) {
       copier.copyFields(block, slots, arena);
     }

@@ -164,9 +164,24 @@ public final class PartitionTable {
     return store;
   }
 
-  /** Creates the window of the first of {@code keys}, if it is absent, for a size in advance. */
-  void reserveWindow(Batch keys, int partitionCount) {
-    getWindow(keys.project(windowColumns), 0, true).reservePartitions(partitionCount);
+  /**
+   * As {@link #findOrInsert}, for keys of one window that are mostly absent, for which the search
+   * for candidates would be in vain.
+   *
+   * @param expectedWindowSize the partitions to reserve if the window is new
+   */
+  Slots insertRestoredKeys(Batch keys, int expectedWindowSize) {
+    int rowCount = keys.rowCount();
+    reserveRows(rowCount);
+    WindowTable window = getWindow(keys.project(windowColumns), 0, true);
+    window.reservePartitions(expectedWindowSize);
+    EncodedKeys encoded =
+        EncodedKeys.encode(store.format.keyFields(), keys.project(keyColumns), hashes);
+    encoded.computeHashes(rowCount);
+    for (int row = 0; row < rowCount; row++) {
+      slots[row] = window.findSlot(encoded, row, hashes[row], true);
+    }
+    return new Slots(store, Arrays.copyOf(slots, rowCount));
   }
 
   public void clear() {
@@ -200,13 +215,17 @@ public final class PartitionTable {
     return Batch.of(windowSlots.length, columns);
   }
 
-  private Slots probeKeys(Batch keys, boolean isInserting) {
-    int rowCount = keys.rowCount();
+  private void reserveRows(int rowCount) {
     if (hashes.length < rowCount) {
       slots = new int[rowCount];
       offsets = new int[rowCount];
       hashes = new long[rowCount];
     }
+  }
+
+  private Slots probeKeys(Batch keys, boolean isInserting) {
+    int rowCount = keys.rowCount();
+    reserveRows(rowCount);
     WindowTable[] rowWindows = resolveWindows(keys.project(windowColumns), isInserting);
     Batch keyValues = keys.project(keyColumns);
     if (rowWindows.length == 1 && hasSmallDictionary(keyValues)) {

@@ -9,8 +9,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Some partitions of a snapshot. The positions in {@code words} and {@code objects} are those of
- * the stored {@link StateField}s.
+ * Some partitions of one window of a snapshot. The positions in {@code words} and {@code objects}
+ * are those of the stored {@link StateField}s.
  *
  * @param keys the columns of {@link PartitionTable#getFields}
  * @param words a column for each word

@@ -52,7 +52,10 @@ final class WindowTable {
    * to be inserted.
    */
   int findSlot(EncodedKeys keys, int row, boolean isInserting) {
-    long hash = keys.computeHash(row);
+    return findSlot(keys, row, keys.computeHash(row), isInserting);
+  }
+
+  int findSlot(EncodedKeys keys, int row, long hash, boolean isInserting) {
     int slot = getIndex(hash).findSlot(store, keys, row, hash);
     if (slot == SlotStore.NO_SLOT && isInserting) {
       slot = addSlot(hash);

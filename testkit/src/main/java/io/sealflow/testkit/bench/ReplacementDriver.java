@@ -69,8 +69,11 @@ final class ReplacementDriver implements AutoCloseable {
     long intervalNanos = (context.getSettings().getEndNanos() - warmUpNanos) / (SWITCH_COUNT + 1);
     for (int number = 1; number <= SWITCH_COUNT; number++) {
       int newCount = number == 2 ? 2 * shardCount : shardCount;
+      long switchNanos = warmUpNanos + number * intervalNanos;
+      // Planning competes with the producers of this process, so it avoids the previous switch.
+      context.clock().sleepUntil(switchNanos - intervalNanos / 4);
       ReplacementClient.Change checked = checkChange(newCount);
-      context.clock().sleepUntil(warmUpNanos + number * intervalNanos);
+      context.clock().sleepUntil(switchNanos);
       if (number == 1) {
         earlierTime =
             client

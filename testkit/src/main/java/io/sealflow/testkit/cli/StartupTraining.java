@@ -26,7 +26,7 @@ public final class StartupTraining {
 
   private StartupTraining() {}
 
-  /** Takes an empty directory and a pipeline file. */
+  /** Takes an empty directory and the pipeline file of one of the examples. */
   public static void main(String[] arguments) throws IOException, InterruptedException {
     Path path = Path.of(arguments[0], ClusterFile.DEFAULT_NAME).toAbsolutePath();
     List<NodeSpec> nodes = ClusterLayout.DEFAULT.withSharedNodes().createNodes();
@@ -40,7 +40,12 @@ public final class StartupTraining {
     runCommand("--help");
     Thread.ofPlatform()
         .daemon()
-        .start(() -> runLoad(Path.of(arguments[0]), clusterOption))
+        .start(
+            () ->
+                runLoad(
+                    Path.of(arguments[0]),
+                    Path.of(arguments[1]).resolveSibling(".."),
+                    clusterOption))
         .join(TIMEOUT);
     System.exit(ExitStatus.SUCCESS);
   }
@@ -64,7 +69,7 @@ public final class StartupTraining {
         .waitFor();
   }
 
-  private static void runLoad(Path directory, String clusterOption) {
+  private static void runLoad(Path directory, Path examples, String clusterOption) {
     // The first attempt can come before the nodes listen.
     if (runCommand("cluster status", clusterOption) != ExitStatus.SUCCESS) {
       runCommand("cluster status", clusterOption);
@@ -81,6 +86,9 @@ public final class StartupTraining {
           "--rejected=" + directory.resolve("rejected"));
     }
     runCommand("consume hourly_totals --limit=1", clusterOption);
+    // A switch would otherwise load and link its code on all ingest nodes at the same moment.
+    Path pipeline = examples.resolve("merchant-risk/pipeline.yaml");
+    runCommand("deploy --replace --shards=2", pipeline.toString(), clusterOption);
   }
 
   /** Splits {@code words} at spaces, and passes {@code arguments} as they are. */

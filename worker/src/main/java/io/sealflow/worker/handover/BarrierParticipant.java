@@ -76,7 +76,7 @@ public final class BarrierParticipant {
 
   /** Advances the checkpoint of the barrier if it is due. Called often during a replacement. */
   public void advanceCheckpoint() {
-    if (current != null && hasEnded(current, target.getFrontier())) {
+    if (current != null && hasAllInput(current, target.getFrontier())) {
       checkpointer.expediteCheckpoint();
       context.listener().onReady();
     }
@@ -107,6 +107,14 @@ public final class BarrierParticipant {
         context.getInputOffsets(frontier),
         frontier.step(),
         ends);
+  }
+
+  /** A shard that reads only sources need not wait until the other shards have drained. */
+  private boolean hasAllInput(Replacement replacement, Frontier frontier) {
+    boolean readsOnlySources =
+        !context.getStage().mode().readsCuts()
+            && frontier.feeds().stream().allMatch(BarrierPosition::isSource);
+    return readsOnlySources ? isDrained(replacement, frontier) : hasEnded(replacement, frontier);
   }
 
   private boolean isDrained(Replacement replacement, Frontier frontier) {

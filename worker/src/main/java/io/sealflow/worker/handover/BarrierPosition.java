@@ -32,7 +32,7 @@ public record BarrierPosition(Barrier barrier, Stage stage, int shard) {
             .allMatch(feed -> outputEnds.stream().allMatch(end -> hasReadToEnd(feed, end)));
   }
 
-  private static boolean isSource(GroupPosition feed) {
+  static boolean isSource(GroupPosition feed) {
     return feed.group().kind() == LogGroup.Kind.SOURCE;
   }
 

@@ -40,6 +40,7 @@ public final class ShardScheduler {
     private final BooleanSupplier quantum;
     private RunQueue queue = foreground;
     private long virtualNanos;
+    private int weight = 1;
     private long busyNanos;
     private long sequence;
     private boolean isQueued;
@@ -75,6 +76,11 @@ public final class ShardScheduler {
           target.tasks.add(this);
         }
       }
+    }
+
+    /** Gives the task {@code newWeight} times the time of an ordinary task of its class. */
+    public void setWeight(int newWeight) {
+      weight = newWeight;
     }
 
     public boolean isBackground() {
@@ -139,7 +145,7 @@ public final class ShardScheduler {
     boolean hasMoreWork = task.quantum.getAsBoolean();
     long endNanos = loop.getMonotonicNanos();
     long quantumNanos = endNanos - startNanos;
-    task.virtualNanos += quantumNanos;
+    task.virtualNanos += quantumNanos / task.weight;
     task.busyNanos += quantumNanos;
     if (isContended) {
       backgroundCreditNanos +=

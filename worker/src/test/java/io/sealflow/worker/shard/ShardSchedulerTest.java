@@ -17,16 +17,16 @@ class ShardSchedulerTest {
   private final ShardScheduler scheduler = new ShardScheduler(loop);
 
   @Test
-  void busyShardsGetEqualTimeWhateverTheLengthOfTheirTurns() {
-    long[] turnNanos = {10_000, 3_000_000, 20_000_000};
-    long[] usedNanos = new long[turnNanos.length];
-    for (int index = 0; index < turnNanos.length; index++) {
+  void busyShardsGetEqualTimeWhateverTheLengthOfTheirQuanta() {
+    long[] quantumNanos = {10_000, 3_000_000, 20_000_000};
+    long[] usedNanos = new long[quantumNanos.length];
+    for (int index = 0; index < quantumNanos.length; index++) {
       int shard = index;
       scheduler
           .createTask(
               () -> {
-                loop.nowNanos += turnNanos[shard];
-                usedNanos[shard] += turnNanos[shard];
+                loop.nowNanos += quantumNanos[shard];
+                usedNanos[shard] += quantumNanos[shard];
                 return true;
               })
           .schedule();
