@@ -190,7 +190,7 @@ public final class ReplicaLag {
     boolean wasCopyInVain =
         copy != null
             && end.nanos - copy.nanos < COPY_BACKOFF.toNanos()
-            && !end.position.equals(copy.position);
+            && end.position.entryCount() != copy.position.entryCount();
     return isStalled && !wasCopyInVain ? Duration.ZERO : MIN_STARVED_LAG;
   }
 
