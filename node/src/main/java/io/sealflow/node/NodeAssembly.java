@@ -38,8 +38,8 @@ public final class NodeAssembly {
    * What differs between a real and a simulated node, besides the {@link NodeContext}.
    *
    * @param nodes the nodes of the cluster file
-   * @param backgroundExecutor compiles the pipeline and evaluates backlogs; in a simulation, the
-   *     event loop
+   * @param backgroundExecutor compiles the pipeline, evaluates backlogs and restores tables; in a
+   *     simulation, the event loop
    * @param peersPerTick see {@link FeedServer#DEFAULT_PEERS_PER_TICK}
    */
   public record Configuration(
@@ -154,7 +154,15 @@ public final class NodeAssembly {
     }
     WorkerSettings settings = configuration.workerSettings();
     WorkerRole role =
-        new WorkerRole(context, metadata, feeds, journal, writers, this::getPipeline, settings);
+        new WorkerRole(
+            context,
+            metadata,
+            feeds,
+            journal,
+            writers,
+            this::getPipeline,
+            settings,
+            configuration.backgroundExecutor());
     agent.setWorkerStatusSource(role);
     return role;
   }

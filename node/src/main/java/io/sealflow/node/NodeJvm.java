@@ -133,6 +133,12 @@ public final class NodeJvm {
       options.add("-XX:+UseTransparentHugePages");
     }
     options.addAll(isControllerOnly ? CONTROLLER_COMPILER_OPTIONS : DATA_NODE_COMPILER_OPTIONS);
+    if (node.roles().contains(NodeRole.INGEST)) {
+      // The JVM would generate a class for each field's accessor on its 128th call. A new plan
+      // makes
+      // all ingest nodes do that at once, which delays acknowledgements by 40 ms.
+      options.add("-Djava.lang.invoke.MethodHandle.CUSTOMIZE_THRESHOLD=-1");
+    }
     options.addAll(settings.javaOptions());
     return options;
   }

@@ -1,22 +1,44 @@
 package io.sealflow.worker;
 
 import io.sealflow.protocol.engine.SlicedIo;
+import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.worker.checkpoint.CheckpointStore;
 import io.sealflow.worker.checkpoint.Manifest;
 import io.sealflow.worker.handover.Predecessors;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Reads state into a new replica in slices. It creates the replica once the files are verified. */
+/**
+ * Reads state into a new replica in slices. It creates the replica once the files are verified.
+ * Slices that allow it may run on another thread, so that the shards of a node restore in parallel.
+ */
 final class Restoration {
+  /** Bounds a run on another thread to a fraction of a second, so that its progress is reported. */
+  private static final int MAX_DETACHED_SLICE_COUNT = 1024;
+
+  private final EventLoop loop;
   private final Supplier<ShardReplica> replicaFactory;
   private final SlicedIo slices;
   private final boolean isInheriting;
   private @Nullable ShardReplica replica;
 
+  /** Whether another thread runs slices. It alone then uses the following three fields. */
+  private boolean isDetached;
+
+  private boolean isComplete;
+  private @Nullable Throwable failure;
+  private long busyNanos;
+
   /** Restores {@code manifest}, the checkpoint of {@code store}. */
-  Restoration(CheckpointStore store, Manifest manifest, Supplier<ShardReplica> replicaFactory) {
+  Restoration(
+      EventLoop loop,
+      CheckpointStore store,
+      Manifest manifest,
+      Supplier<ShardReplica> replicaFactory) {
+    this.loop = loop;
     this.replicaFactory = replicaFactory;
     slices =
         store.readStateFile(manifest.getStateFile(), input -> createReplica().readState(input));
@@ -24,9 +46,10 @@ final class Restoration {
   }
 
   /** Restores the final checkpoints of {@code predecessors}, which must be on this node. */
-  Restoration(Predecessors predecessors, Supplier<ShardReplica> replicaFactory) {
+  Restoration(EventLoop loop, Predecessors predecessors, Supplier<ShardReplica> replicaFactory) {
+    this.loop = loop;
     this.replicaFactory = replicaFactory;
-    slices = predecessors.readCheckpoints(handover -> createReplica().inheritState(handover));
+    slices = predecessors.readCheckpoints(inherited -> createReplica().inheritState(inherited));
     isInheriting = true;
   }
 
@@ -38,13 +61,66 @@ final class Restoration {
     return replica;
   }
 
-  /** Returns true after the last slice. */
+  /** Returns whether another thread runs slices. No method below may be called meanwhile. */
+  boolean isDetached() {
+    return isDetached;
+  }
+
+  /** Returns the total duration of the slices. */
+  long getBusyNanos() {
+    return busyNanos;
+  }
+
+  /** Runs a slice, unless the last one has run, and returns whether it has. */
   boolean restoreSlice() {
+    if (failure instanceof Error error) {
+      throw error;
+    } else if (failure instanceof RuntimeException exception) {
+      throw exception;
+    }
+    if (!isComplete) {
+      runSlice();
+    }
+    return isComplete;
+  }
+
+  /**
+   * Runs the next slices on {@code executor}, if they allow it, and then {@code onReturn} on the
+   * event loop. The next {@link #restoreSlice} throws what they have thrown.
+   */
+  void detach(Executor executor, Runnable onReturn) {
+    if (isComplete || !slices.isDetachable()) {
+      return;
+    }
+    isDetached = true;
+    var unused =
+        CompletableFuture.runAsync(this::runDetachedSlices, executor)
+            .whenComplete(
+                (_, thrown) ->
+                    loop.execute(
+                        () -> {
+                          failure = thrown == null ? null : thrown.getCause();
+                          isDetached = false;
+                          onReturn.run();
+                        }));
+  }
+
+  private void runDetachedSlices() {
+    for (int count = 0;
+        count < MAX_DETACHED_SLICE_COUNT && !isComplete && slices.isDetachable();
+        count++) {
+      runSlice();
+    }
+  }
+
+  private void runSlice() {
+    long startNanos = loop.getMonotonicNanos();
     try {
-      return slices.proceed();
+      isComplete = slices.proceed();
     } catch (IOException e) {
       throw new IllegalStateException("the state file cannot be decoded: " + e, e);
     }
+    busyNanos += loop.getMonotonicNanos() - startNanos;
   }
 
   private ShardReplica createReplica() {

@@ -63,7 +63,6 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   /** Whether the uncommitted local output may include that of a poison record. */
   private boolean hasVoidOutput;
 
-  private long runStartBusyNanos;
   private boolean isClosed;
 
   ShardHost(
@@ -237,7 +236,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   }
 
   private void startReplica() {
-    runStartBusyNanos = task.getBusyNanos();
+
     Manifest manifest = store.getManifest();
     ShardProgram selected = ShardProgram.select(context, pipeline, manifest);
     hasVoidOutput = selected == null;
@@ -258,7 +257,12 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     } else {
       store.deleteUnusedFiles(List.of());
       state =
-          new Restoring(new Restoration(store, manifest, () -> createReplica(frontier, positions)));
+          new Restoring(
+              new Restoration(
+                  context.node().loop(),
+                  store,
+                  manifest,
+                  () -> createReplica(frontier, positions)));
     }
     onReady();
   }
@@ -278,7 +282,9 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     if (!predecessors.requestCheckpoints()) {
       return false;
     }
-    state = new Restoring(new Restoration(predecessors, this::createInitialReplica));
+    state =
+        new Restoring(
+            new Restoration(context.node().loop(), predecessors, this::createInitialReplica));
     return true;
   }
 
@@ -315,10 +321,14 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   }
 
   private boolean restoreSlice(Restoration restoration) {
+    if (restoration.isDetached()) {
+      return false;
+    }
     if (restoration.restoreSlice() && state instanceof Restoring) {
-      startRunning(
-          Objects.requireNonNull(restoration.getReplica()),
-          task.getBusyNanos() - runStartBusyNanos);
+      startRunning(Objects.requireNonNull(restoration.getReplica()), restoration.getBusyNanos());
+    } else if (!task.isBackground()) {
+      // On one processor, a thread would take more than the background's share.
+      restoration.detach(resources.backgroundExecutor(), task::schedule);
     }
     report.recordRebuildWork();
     return true;

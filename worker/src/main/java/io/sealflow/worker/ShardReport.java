@@ -166,7 +166,8 @@ final class ShardReport {
             ? (double) running.checkpointer().getPauseNanos() / 1e9
             : 0);
     values.put("checkpoint_state_bytes", getStateBytes());
-    values.put("partitions", replica == null ? 0 : replica.getPartitionCount());
+    values.put(
+        "partitions", state instanceof Running running ? running.replica().getPartitionCount() : 0);
     values.put("input_bytes_total", replica == null ? 0 : replica.getReceivedBytes());
     values.put("output_rows_total", replica == null ? 0 : replica.getEmittedRowCount());
     Map<String, String> labels =

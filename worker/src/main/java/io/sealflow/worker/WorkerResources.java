@@ -5,6 +5,7 @@ import io.sealflow.storage.journal.Journal;
 import io.sealflow.worker.arrival.ArrivalLogs;
 import io.sealflow.worker.computed.ComputedLogs;
 import io.sealflow.worker.shard.ShardScheduler;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -19,4 +20,5 @@ record WorkerResources(
     ArrivalLogs arrivalLogs,
     MemoryBudget memoryBudget,
     BooleanSupplier hasSpillSpace,
-    ShardScheduler scheduler) {}
+    ShardScheduler scheduler,
+    Executor backgroundExecutor) {}

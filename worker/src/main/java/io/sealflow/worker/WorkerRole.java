@@ -28,6 +28,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,7 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
    * Starts the role.
    *
    * @param pipelineSupplier returns the active version, or null while none is compiled
+   * @param backgroundExecutor restores tables; in a simulation, the event loop
    */
   public WorkerRole(
       NodeContext node,
@@ -63,7 +65,8 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
       Journal journal,
       LogWriter.Factory writers,
       Supplier<@Nullable CompiledPipeline> pipelineSupplier,
-      WorkerSettings settings) {
+      WorkerSettings settings,
+      Executor backgroundExecutor) {
     this.node = node;
     this.metadata = metadata;
     this.pipelineSupplier = pipelineSupplier;
@@ -76,7 +79,8 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
             new ArrivalLogs(node, metadata, writers, settings.maxPendingRows()),
             new MemoryBudget(settings.memoryBudgetBytes(), this::getSpillSpaceBytes),
             () -> hasSpillSpace,
-            new ShardScheduler(node.loop()));
+            new ShardScheduler(node.loop()),
+            backgroundExecutor);
     shards = new LocalShards(node, metadata, feeds, resources, shardsDirectory);
     node.metrics().addCollector(this::collectMetrics);
     metadata.addListener(this::onMetadataChange);

@@ -324,7 +324,8 @@ final class WorkerCluster {
             FileJournal.open(node.loop(), node.disk(), JournalSettings.SMALL),
             writtenLogs.createFactory(node),
             () -> pipeline,
-            SETTINGS);
+            SETTINGS,
+            node.loop());
     new FeedServer(
         node, role, () -> pipeline, metadata, FeedServer.DEFAULT_PEERS_PER_TICK, node.loop());
     Map<LogId, Integer> earlierOffsets = new HashMap<>();

@@ -126,6 +126,13 @@ final class SectionRestorer implements SnapshotFormat.SnapshotReader {
     };
   }
 
+  @Override
+  public boolean runsUserCode() {
+    return runners.stream()
+        .flatMap(runner -> runner.getTables().stream())
+        .anyMatch(table -> table.layout().hasUserCodec());
+  }
+
   private NamedTable.KeyFilter createKeyFilter(TaskRunner runner) {
     List<String> gateFields = runner.getGateFields();
     return origin.isOwnShard() || keys.shardCount() == 1

@@ -268,9 +268,19 @@ public final class ShardEngine implements StageEngine {
   }
 
   private SlicedIo reportDuring(SlicedIo restore) {
-    return () -> {
-      reportWindowState();
-      return restore.proceed();
+    return new SlicedIo() {
+      @Override
+      public boolean proceed() throws IOException {
+        if (!isDetachable()) {
+          reportWindowState();
+        }
+        return restore.proceed();
+      }
+
+      @Override
+      public boolean isDetachable() {
+        return restore.isDetachable();
+      }
     };
   }
 

@@ -70,6 +70,9 @@ public final class SnapshotFormat {
   public interface SnapshotReader extends SectionReader {
     /** Returns the receiver of the blocks of {@code table}. */
     TableSnapshot.BlockSink openTable(StoredTable table);
+
+    /** Returns whether a table may call a component's codec, which expects only one thread. */
+    boolean runsUserCode();
   }
 
   private record PendingSection(Section section, Queue<byte[]> blocks) {}
@@ -130,13 +133,15 @@ public final class SnapshotFormat {
     for (byte[] bytes = readUnlessEnd(input); bytes != null; bytes = readUnlessEnd(input)) {
       tables.add(reader.openTable(TABLE_CODEC.decode(bytes)));
     }
-    return () -> {
-      int tableIndex = input.readInt();
-      if (tableIndex != END) {
-        tables.get(tableIndex).writeBlock(Batches.readBytes(input));
-      }
-      return tableIndex == END;
-    };
+    SlicedIo blocks =
+        () -> {
+          int tableIndex = input.readInt();
+          if (tableIndex != END) {
+            tables.get(tableIndex).writeBlock(Batches.readBytes(input));
+          }
+          return tableIndex == END;
+        };
+    return reader.runsUserCode() ? blocks : blocks.asDetachable();
   }
 
   private static byte @Nullable [] readUnlessEnd(DataInput input) throws IOException {

@@ -192,6 +192,7 @@ final class ComponentBinding implements Configuration {
 
   private <T> ObjectSlot<T> addObject(@Nullable String name, Codec<T> codec) {
     if (!codec.equals(Codec.STRING)) {
+      layout.declareUserCodec();
       return new ObjectSlot<>(
           addPlainObject(nameField("declareObject", name, "object"), codec), codec);
     }

@@ -59,6 +59,7 @@ public final class StateLayout {
   private final Set<String> flagsSetIfMissing = new HashSet<>();
   private final StringPool stringPool = new StringPool();
   private @Nullable Flag presenceFlag;
+  private boolean hasUserCodec;
 
   /** One bit of the word at {@code word}. */
   public record Flag(int word, long mask) {
@@ -178,6 +179,15 @@ public final class StateLayout {
             addBits(codeName, StateField.Kind.STRING_CODE, StringPool.CODE_BITS), object);
     pooledStrings.put(codeName, string);
     return string;
+  }
+
+  /** Declares that a codec of an object is the code of a custom component. */
+  public void declareUserCodec() {
+    hasUserCodec = true;
+  }
+
+  public boolean hasUserCodec() {
+    return hasUserCodec;
   }
 
   public int getWordCount() {

@@ -3,6 +3,7 @@ package io.sealflow.operators.state;
 import io.sealflow.api.Field;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +48,7 @@ final class StoredWords {
   }
 
   /** Returns the bits of each column, by word of the slot. */
-  TreeMap<Integer, Long> getMasks() {
+  SortedMap<Integer, Long> getMasks() {
     return masks;
   }
 

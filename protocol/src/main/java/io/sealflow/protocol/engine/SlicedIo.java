@@ -30,6 +30,29 @@ public interface SlicedIo {
   /** Runs one slice; returns true when none remains, after which it must not be called. */
   boolean proceed() throws IOException;
 
+  /**
+   * Returns whether the next slice may run on another thread, because it uses only its stream and
+   * objects that nothing else uses until this is complete.
+   */
+  default boolean isDetachable() {
+    return false;
+  }
+
+  /** Returns these slices, declared as {@link #isDetachable detachable}. */
+  default SlicedIo asDetachable() {
+    return new SlicedIo() {
+      @Override
+      public boolean proceed() throws IOException {
+        return SlicedIo.this.proceed();
+      }
+
+      @Override
+      public boolean isDetachable() {
+        return true;
+      }
+    };
+  }
+
   /** Runs all remaining slices. */
   default void complete() throws IOException {
     boolean isComplete = false;
@@ -70,6 +93,11 @@ public interface SlicedIo {
         }
         isCurrentComplete = current.proceed();
         return isCurrentComplete && !remaining.hasNext();
+      }
+
+      @Override
+      public boolean isDetachable() {
+        return !isCurrentComplete && current.isDetachable();
       }
     };
   }

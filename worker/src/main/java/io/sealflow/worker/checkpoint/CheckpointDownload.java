@@ -127,7 +127,7 @@ public final class CheckpointDownload {
       return;
     }
     try (DiskFile file = store.openStagedFile(reply.file())) {
-      CheckpointWrites.writeBytes(file, receivedPosition, ByteBuffer.wrap(reply.bytes()));
+      CheckpointWrites.writeBytes(file, receivedPosition, ByteBuffer.wrap(reply.bytes()), _ -> {});
     }
     receivedPosition += reply.bytes().length;
     otherReplyCount = 0;

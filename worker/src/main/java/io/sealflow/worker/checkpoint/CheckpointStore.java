@@ -170,9 +170,9 @@ public final class CheckpointStore {
     directory.delete(MARKER_NAME);
   }
 
-  StateFileWriter createStateFile(StateFileWriter.Encoder encoder) {
+  StateFileWriter createStateFile(StateFileWriter.Encoder encoder, Runnable onSynced) {
     String name = "state-" + Long.toHexString(loop.getRandom().nextLong());
-    return new StateFileWriter(directory, name, this::getUsableBytes, encoder);
+    return new StateFileWriter(directory, name, this::getUsableBytes, encoder, onSynced);
   }
 
   /** Computes sizes and checksums, a few megabytes for each task of the event loop. */

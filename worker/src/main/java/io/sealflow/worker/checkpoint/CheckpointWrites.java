@@ -2,22 +2,28 @@ package io.sealflow.worker.checkpoint;
 
 import io.sealflow.protocol.env.DiskFile;
 import java.nio.ByteBuffer;
+import java.util.function.LongConsumer;
 
 /**
  * Writes checkpoint files and syncs them piece by piece. One sync of a whole file would delay those
  * of the journals on the same disk (journal/replacement.md).
  */
 final class CheckpointWrites {
-  private static final long SYNC_INTERVAL_BYTES = 2 << 20;
+  static final long SYNC_INTERVAL_BYTES = 2 << 20;
 
   private CheckpointWrites() {}
 
-  /** Writes {@code bytes} at {@code position}. The file still needs a sync at its end. */
-  static void writeBytes(DiskFile file, long position, ByteBuffer bytes) {
+  /**
+   * Writes {@code bytes} at {@code position}. The file still needs a sync at its end.
+   *
+   * @param onSynced receives the end of each piece that has become durable
+   */
+  static void writeBytes(DiskFile file, long position, ByteBuffer bytes, LongConsumer onSynced) {
+
     long end = position + bytes.remaining();
     file.write(position, bytes);
     if (end / SYNC_INTERVAL_BYTES > position / SYNC_INTERVAL_BYTES) {
-      file.sync(() -> {});
+      file.sync(() -> onSynced.accept(end));
     }
   }
 }

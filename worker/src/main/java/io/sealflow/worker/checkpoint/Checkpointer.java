@@ -153,7 +153,7 @@ public final class Checkpointer {
       isDue = false;
       snapshot =
           new Snapshot(
-              store.createStateFile(target::writeState),
+              store.createStateFile(target::writeState, context.listener()::onReady),
               target.getFrontier(),
               target.getOutputPositions(),
               target.createCommitBarrier());
@@ -170,7 +170,7 @@ public final class Checkpointer {
 
   /** Returns whether {@link #continueSnapshot} has work. */
   public boolean isWritingConcurrently() {
-    return snapshot != null && snapshotSpillNames != null;
+    return snapshot != null && snapshotSpillNames != null && !snapshot.writer.awaitsSync();
   }
 
   /**

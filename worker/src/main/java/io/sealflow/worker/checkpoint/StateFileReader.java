@@ -41,7 +41,7 @@ final class StateFileReader extends InputStream {
       Disk directory, StoredFile stateFile, SlicedIo.ItemPart<DataInput> decoder) {
     StateFileReader reader = new StateFileReader(directory, stateFile);
     SlicedIo verification = reader::verifyBlock;
-    return verification.andThen(() -> decoder.start(new DataInputStream(reader)));
+    return verification.asDetachable().andThen(() -> decoder.start(new DataInputStream(reader)));
   }
 
   private boolean verifyBlock() {

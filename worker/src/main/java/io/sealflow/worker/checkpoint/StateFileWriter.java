@@ -34,11 +34,18 @@ final class StateFileWriter {
   private final CRC32C checksum = new CRC32C();
   private final SlicedIo slices;
   private @Nullable SnapshotWriter snapshot;
+  private final Runnable onSynced;
   private long sizeBytes;
+  private long syncedBytes;
   private boolean isDiskFull;
 
-  /** Creates a writer that starts {@code encoder} in its first slice. */
-  StateFileWriter(Disk directory, String name, LongSupplier usableBytes, Encoder encoder) {
+  /**
+   * Creates a writer that starts {@code encoder} in its first slice, and runs {@code onSynced}
+   * whenever {@link #awaitsSync} may have become false.
+   */
+  StateFileWriter(
+      Disk directory, String name, LongSupplier usableBytes, Encoder encoder, Runnable onSynced) {
+    this.onSynced = onSynced;
     this.directory = directory;
     this.name = name;
     this.usableBytes = usableBytes;
@@ -51,6 +58,11 @@ final class StateFileWriter {
   /** Returns whether the state must not change before the next slice. */
   boolean isBlocking() {
     return snapshot == null || snapshot.isBlocking();
+  }
+
+  /** Returns whether further slices would queue up at the disk, ahead of the journals' syncs. */
+  boolean awaitsSync() {
+    return sizeBytes - syncedBytes >= 2 * CheckpointWrites.SYNC_INTERVAL_BYTES;
   }
 
   String getName() {
@@ -87,7 +99,14 @@ final class StateFileWriter {
         throw new DiskFullException();
       }
       try (DiskFile file = directory.openFile(name)) {
-        CheckpointWrites.writeBytes(file, sizeBytes, ByteBuffer.wrap(bytes, offset, length));
+        CheckpointWrites.writeBytes(
+            file,
+            sizeBytes,
+            ByteBuffer.wrap(bytes, offset, length),
+            end -> {
+              syncedBytes = Math.max(syncedBytes, end);
+              onSynced.run();
+            });
       }
       checksum.update(bytes, offset, length);
       sizeBytes += length;

@@ -83,7 +83,8 @@ class StateFileTest {
                   public boolean proceed() throws IOException {
                     return slices.proceed();
                   }
-                });
+                },
+            () -> {});
     boolean isComplete = false;
     while (!isComplete) {
       isComplete = writer.writeSlice();
