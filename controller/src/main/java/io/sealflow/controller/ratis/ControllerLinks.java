@@ -17,6 +17,8 @@ import java.util.TreeMap;
 final class ControllerLinks {
   private static final Duration PING_PERIOD = Duration.ofMillis(250);
 
+  private static final Duration CONNECT_PERIOD = Duration.ofMillis(50);
+
   /** The round trip up to which the unscaled timeouts apply. */
   private static final Duration NOMINAL_ROUND_TRIP = Duration.ofMillis(120);
 
@@ -49,6 +51,7 @@ final class ControllerLinks {
   private final Map<Integer, Link> links = new TreeMap<>();
   private double stallNanos;
   private volatile double scale = 1;
+  private volatile List<Integer> endedNodeIds = List.of();
 
   ControllerLinks(NodeContext context, List<Integer> controllerIds) {
     this.context = context;
@@ -61,6 +64,7 @@ final class ControllerLinks {
     context.network().setHandler(Ping.class, (peer, ping) -> peer.send(new Pong(ping.sentNanos())));
     context.network().setHandler(Pong.class, this::handlePong);
     context.loop().scheduleRepeating(PING_PERIOD, this::sendPings);
+    context.loop().scheduleRepeating(CONNECT_PERIOD, this::checkConnections);
   }
 
   /**
@@ -68,6 +72,11 @@ final class ControllerLinks {
    */
   Duration scaleTimeout(Duration timeout) {
     return Duration.ofNanos((long) ((double) timeout.toNanos() * scale));
+  }
+
+  /** Returns whether the controller's host refuses connections. May be called on any thread. */
+  boolean hasEnded(int nodeId) {
+    return endedNodeIds.contains(nodeId);
   }
 
   /**
@@ -90,6 +99,14 @@ final class ControllerLinks {
     if (link != null) {
       link.unansweredCount = Math.min(link.unansweredCount, MAX_STALL_PING_COUNT);
     }
+  }
+
+  private void checkConnections() {
+    links.keySet().forEach(nodeId -> context.network().getPeer(nodeId).connect());
+    endedNodeIds =
+        links.keySet().stream()
+            .filter(nodeId -> context.network().getPeer(nodeId).isRefused())
+            .toList();
   }
 
   private void sendPings() {

@@ -66,6 +66,18 @@ class ControllerLinksTest {
     assertThat(links.get(0).isGone(2)).isFalse();
   }
 
+  @Test
+  void tellsAnEndedProcessFromASilentOneAtOnce() {
+    simulation.getNode(1).crash();
+    simulation.getNetwork().isolate(2);
+    simulation.runFor(Duration.ofMillis(60));
+    assertThat(links.get(0).hasEnded(1)).isTrue();
+    assertThat(links.get(0).hasEnded(2)).isFalse();
+    simulation.getNode(1).restart();
+    simulation.runFor(Duration.ofMillis(60));
+    assertThat(links.get(0).hasEnded(1)).isFalse();
+  }
+
   private void pauseNode(Duration duration) {
     simulation.getNode(1).pause();
     simulation.runFor(duration);
