@@ -94,7 +94,10 @@ public final class SequencerRole {
     sequencerNodes =
         metadata.getNodes().stream()
             .filter(record -> record.hasRole(NodeRole.SEQUENCER))
-            .sorted(Comparator.comparing(NodeRecord::draining))
+            .sorted(
+                // A process that has just started would take over several times as slowly.
+                Comparator.comparing(NodeRecord::draining)
+                    .thenComparingLong(record -> metadata.getRecordVersion(record.getKey())))
             .map(record -> record.spec().id())
             .toList();
   }
