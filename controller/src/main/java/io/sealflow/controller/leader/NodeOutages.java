@@ -23,6 +23,9 @@ public final class NodeOutages {
   /** The time in which a restarted node takes the backlog of its writers. */
   private static final Duration RESTART_PERIOD = Duration.ofSeconds(15);
 
+  /** Four periods of a node's heartbeats. */
+  private static final Duration SILENCE_PERIOD = Duration.ofSeconds(1);
+
   private final EventLoop loop;
   private final Map<Integer, Long> deadSinceNanos = new HashMap<>();
 
@@ -34,7 +37,8 @@ public final class NodeOutages {
 
   private final Map<Integer, Long> incarnations = new HashMap<>();
   private final Set<Integer> restartedNodes = new HashSet<>();
-  private final Set<Integer> reportingNodes = new HashSet<>();
+  private final Set<Integer> returnedNodes = new HashSet<>();
+  private final Map<Integer, Long> reportNanos = new HashMap<>();
 
   NodeOutages(EventLoop loop) {
     this.loop = loop;
@@ -51,17 +55,32 @@ public final class NodeOutages {
         deadSinceNanos.putIfAbsent(node.spec().id(), loop.getMonotonicNanos());
       } else if (deadSinceNanos.remove(node.spec().id()) != null) {
         returnNanos.put(node.spec().zone(), loop.getMonotonicNanos());
+        returnedNodes.add(node.spec().id());
       }
     }
   }
 
   public void recordReport(int nodeId) {
-    reportingNodes.add(nodeId);
+    reportNanos.put(nodeId, loop.getMonotonicNanos());
+  }
+
+  /** Returns whether the node's reports have stopped, although it may not count as down yet. */
+  public boolean isSilent(int nodeId) {
+    Long nanos = reportNanos.get(nodeId);
+    return nanos != null && loop.getMonotonicNanos() - nanos >= SILENCE_PERIOD.toNanos();
+  }
+
+  /**
+   * Returns whether the node has restarted, or returned from an outage, within {@code duration}.
+   */
+  public boolean hasReturnedWithin(int nodeId, Duration duration) {
+    return (restartedNodes.contains(nodeId) || returnedNodes.contains(nodeId))
+        && !isUpFor(nodeId, duration);
   }
 
   /** Returns whether the node has just restarted, or has not reported to this leader yet. */
   public boolean mayBeRestarting(int nodeId) {
-    return !reportingNodes.contains(nodeId)
+    return !reportNanos.containsKey(nodeId)
         || (restartedNodes.contains(nodeId) && !isUpFor(nodeId, RESTART_PERIOD));
   }
 

@@ -81,6 +81,8 @@ final class LogBalancer {
     List<NodeRecord> nodes =
         zoneNodes.stream()
             .filter(node -> isSettled(node) && !hasReturnedRecently(node))
+            .filter(
+                node -> context.getOutages().isUpFor(node.spec().id(), ReplicaSelector.LOAD_WINDOW))
             .sorted(Comparator.comparingDouble(this::getLoad))
             .toList();
     if (nodes.size() < 2
@@ -101,10 +103,7 @@ final class LogBalancer {
     return true;
   }
 
-  /**
-   * Returns the traffic whose move makes both loads equal, or brings the target's to {@link
-   * NodeLoads#HIGH_LOAD}.
-   */
+  /** Returns the traffic whose move makes both loads equal. */
   private double getMovableBytes(NodeRecord source, NodeRecord target) {
     double sourceLoadPerByte = Math.min(1, getLoad(source)) / Math.max(1, sumBytes(source));
     double targetBytes = sumBytes(target);
@@ -112,11 +111,9 @@ final class LogBalancer {
         targetBytes == 0
             ? sourceLoadPerByte
             : Math.min(sourceLoadPerByte, getLoad(target) / targetBytes);
-    return Math.min(
-        TRAFFIC_FACTOR
-            * (getLoad(source) - getLoad(target))
-            / (sourceLoadPerByte + targetLoadPerByte),
-        (NodeLoads.HIGH_LOAD - getLoad(target)) / targetLoadPerByte);
+    return TRAFFIC_FACTOR
+        * (getLoad(source) - getLoad(target))
+        / (sourceLoadPerByte + targetLoadPerByte);
   }
 
   /** Moves the busiest logs that fit into {@code maxBytes}; returns whether there was one. */
@@ -174,7 +171,7 @@ final class LogBalancer {
 
   /** Returns whether the node's load may still be that of a backlog. */
   private boolean hasReturnedRecently(NodeRecord node) {
-    return !context.getOutages().isUpFor(node.spec().id(), NodeLoads.CATCH_UP_PERIOD);
+    return context.getOutages().hasReturnedWithin(node.spec().id(), NodeLoads.CATCH_UP_PERIOD);
   }
 
   private boolean isSettled(NodeRecord node) {

@@ -127,7 +127,14 @@ final class ReplicaSelector {
   }
 
   List<NodeRecord> getAvailableNodes() {
-    return ingestNodes.stream().filter(node -> node.isEligibleFor(NodeRole.INGEST)).toList();
+    return ingestNodes.stream()
+        .filter(node -> node.isEligibleFor(NodeRole.INGEST) && !isSilent(node))
+        .toList();
+  }
+
+  /** Writers leave a failed node before it counts as down, so it has the fewest open segments. */
+  private boolean isSilent(NodeRecord node) {
+    return node.live() && outages.isSilent(node.spec().id());
   }
 
   int getOpenSegmentCount(NodeRecord node) {
@@ -170,7 +177,10 @@ final class ReplicaSelector {
                 .thenComparing(NodeRecord::draining)
                 .thenComparingInt(node -> Collections.frequency(usedZones, node.spec().zone()))
                 .thenComparing(node -> !node.live() && !outages.isZoneReturning(node))
-                .thenComparing(node -> avoidedNodes.contains(node.spec().id()))
+                .thenComparing(
+                    node ->
+                        avoidedNodes.contains(node.spec().id())
+                            || (isSilent(node) && !presentNodes.contains(node.spec().id())))
                 .thenComparing(node -> !presentNodes.contains(node.spec().id()))
                 .thenComparing(node -> overloadedNodes.contains(node.spec().id()))
                 .thenComparingInt(this::getOpenSegmentCount))

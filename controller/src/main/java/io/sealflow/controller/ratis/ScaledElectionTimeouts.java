@@ -25,8 +25,8 @@ final class ScaledElectionTimeouts implements DivisionProperties {
       ThreadLocal.withInitial(() -> TimeDuration.ZERO);
 
   private ScaledElectionTimeouts(RaftServer.Division division, ControllerLinks links) {
- configured = division.properties();
- info = division.getInfo();
+    configured = division.properties();
+    info = division.getInfo();
     this.links = links;
   }
 

@@ -119,6 +119,27 @@ class LogPlacementTest {
   }
 
   @Test
+  void relievesASaturatedNodeSoonAfterTheFirstStartAlthoughTheOthersAreBusy() {
+    cluster.busyShare = nodeId -> countOpenSegments(nodeId) * (nodeId == 0 ? 0.25 : 0.15);
+    cluster.runFor(30_000);
+    assertThat(countOpenSegments(0)).isEqualTo(3);
+  }
+
+  @Test
+  void rollsOntoNoNodeThatHasFailedButIsNotDownYet() {
+    cluster.simulation.getNode(3).crash();
+    cluster.runFor(300);
+    cluster.simulation.getNode(0).crash();
+    for (int tick = 0; tick < 60; tick++) {
+      cluster.runFor(100);
+      assertThat(getSegments())
+          .filteredOn(segment -> segment.number() > 1)
+          .allMatch(segment -> segment.indexOfNode(6) >= 0 || segment.indexOfNode(3) < 0);
+    }
+    assertThat(countOpenSegments(6)).isEqualTo(12);
+  }
+
+  @Test
   void movesNothingForASmallDifferenceOfLoads() {
     cluster.runFor(90_000);
     List<Segment> segments = getSegments();
