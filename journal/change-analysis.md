@@ -31,6 +31,11 @@ A threshold's feed drops rows below the bound of `max(x) >= c`, so its state dep
 | The engine drops output of partial windows | Needs the window in every output, keeps useless state, and the bound must survive in snapshots |
 | A filter in the feed (chosen) | No engine code. The bound is plan data, and a later plan inherits it |
 
+The first design let one event dated 2099 silence every later new component until that year, with only the dry run's date as a hint; the audit
+objected. Skipping just the windows of such events would need a set of ranges in every producer's state, and their overlap rules for sliding and downstream
+windows. The change is now refused, and `--accept` starts the component in the present. The leader applies that limit at the barrier, and only to the sources
+that the operator has seen in the refusal, so an event that arrives after the check never makes a window partial in another source.
+
 The bound is known only at the barrier, after the nodes have compiled the plan, so the plan holds the rule and `startAfter` the value. It must cover
 the sealed time as well as the events, because a timer emits up to the seal. A component downstream of one that skips an hour must skip that
 hour too, even if its own windows are seconds.

@@ -45,6 +45,7 @@ public final class ReplacementClient {
       Bundle bundle,
       Topology topology,
       Map<String, ComponentStart> components,
+      List<String> futureDatedSources,
       @Nullable Map<String, String> jarIncompatibilities) {}
 
   private final EventLoop loop;
@@ -89,7 +90,12 @@ public final class ReplacementClient {
         id ->
             startReplacement(
                 new StartReplacement(
-                    id, change.activeVersion, planned, change.components, timeout.toMillis())));
+                    id,
+                    change.activeVersion,
+                    planned,
+                    change.components,
+                    change.futureDatedSources,
+                    timeout.toMillis())));
   }
 
   /**

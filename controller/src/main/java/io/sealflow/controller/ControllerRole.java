@@ -126,7 +126,7 @@ public final class ControllerRole implements AutoCloseable {
 
     new PoisonRecordService(leader, shardReports);
     ShardPlacer placer = new ShardPlacer(leader, shardReports, declaredNodes);
-    VersionActivator activator = new VersionActivator(leader.getMetadata(), placer, progress);
+    VersionActivator activator = new VersionActivator(leader, placer, progress);
     new ReplacementService(leader, deployer, shardReports, activator);
     new BarrierCoordinator(leader, progress, membership.getLogCloser(), activator);
     new VersionRetirer(leader, shardReports);

@@ -107,7 +107,7 @@ class CompleteWindowsTest {
   private static Bundle replace(Bundle running, Map<String, Long> lastEventTimes, String text) {
     ChangeReport report =
         ChangeAnalyzer.analyze(
-            new ChangeAnalyzer.Running(running, lastEventTimes),
+            new ChangeAnalyzer.Running(running, lastEventTimes, Map.of()),
             createBundle(text),
             Set.of(),
             Set.of());

@@ -40,6 +40,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
@@ -143,6 +144,44 @@ class ReplacementTest {
 
     assertThat(readAmounts(ConsumerOptions.of("added"))).containsExactly(32L);
     assertThat(readAmounts(ConsumerOptions.of("totals"))).containsExactly(5L, 26L, 32L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {4_000_000_000_000L, Long.MAX_VALUE / 2})
+  void futureDatedEventSilencesNoAddedComponent(long futureTime) {
+    long now = client.getLoop().getWallClockMillis() / MINUTE * MINUTE;
+    send(now, 0, 1);
+    send(futureTime, 0, 2);
+    waitFor(admin.waitUntilDrained(TIMEOUT));
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(check(PIPELINE, 2).refusals()).isEmpty();
+    assertThat(check(ADDED, 1).refusals())
+        .singleElement()
+        .asString()
+        .contains("added: ", "'events' has an event dated", "--accept added");
+
+    CheckedChange accepted =
+        check(ADDED, 1, new CheckedChange.Overrides(Set.of("added"), Set.of()));
+    assertThat(accepted.refusals()).isEmpty();
+    waitFor(replacements.replace(accepted.change(), TIMEOUT));
+    send(now, 0, 4);
+    send(now + 10 * MINUTE, 0, 8);
+    waitFor(producer.seal(now + 11 * MINUTE));
+
+    assertThat(readAmounts(ConsumerOptions.of("added"))).containsExactly(8L);
+    assertThat(readAmounts(ConsumerOptions.of("totals"))).containsExactly(5L, 8L);
+  }
+
+  @Test
+  void eventOfTheNextHoursOnlyDelaysAnAddedComponent() {
+    long later = client.getLoop().getWallClockMillis() / MINUTE * MINUTE + 600 * MINUTE;
+    send(later, 0, 1);
+    replace(ADDED, 1);
+    send(later, 0, 2);
+    send(later + MINUTE, 0, 4);
+    waitFor(producer.sealAll());
+
+    assertThat(readAmounts(ConsumerOptions.of("added"))).containsExactly(4L);
   }
 
   @Test
@@ -390,12 +429,16 @@ class ReplacementTest {
   }
 
   private CheckedChange check(String text, int shardCount) {
+    return check(text, shardCount, CheckedChange.Overrides.NONE);
+  }
+
+  private CheckedChange check(String text, int shardCount, CheckedChange.Overrides overrides) {
     VersionStatus status = waitFor(replacements.getStatus());
     return CheckedChange.check(
         status,
         waitFor(admin.downloadBundle(status.deployment())),
         Bundles.create(text, Map.of(PlannerOptions.SHARDS, String.valueOf(shardCount))),
-        CheckedChange.Overrides.NONE);
+        overrides);
   }
 
   private void replace(String text, int shardCount) {

@@ -77,7 +77,8 @@ public final class ReplacementService {
         deployment,
         metadata.getVersions().versions(),
         ReplacementStatus.of(metadata.getReplacement()),
-        activator.getLastEventTimes());
+        activator.getLastEventTimes(),
+        activator.getPresentTimes());
   }
 
   private Done storeChunk(BundleChunk chunk, Transaction transaction) {
@@ -132,6 +133,7 @@ public final class ReplacementService {
             new Deployment(next.topology(), planned.fingerprint(), planned.chunkCount()),
             next.version(),
             request.components(),
+            request.futureDatedSources(),
             Barrier.ORIGIN,
             List.of(),
             ""));

@@ -1,18 +1,22 @@
 package io.sealflow.controller.replacement;
 
 import io.sealflow.controller.cluster.Deployer;
+import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.seal.SealProgress;
 import io.sealflow.controller.shard.ShardPlacer;
 import io.sealflow.controller.store.BundleStore;
 import io.sealflow.controller.store.Transaction;
+import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.Handover;
 import io.sealflow.protocol.metadata.PipelineVersion;
 import io.sealflow.protocol.metadata.PipelineVersions;
 import io.sealflow.protocol.metadata.Replacement;
 import io.sealflow.protocol.seal.SealMap;
+import io.sealflow.protocol.topology.SealSpec;
 import io.sealflow.protocol.topology.Source;
 import io.sealflow.protocol.topology.Topology;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,12 +24,20 @@ import java.util.TreeMap;
 
 /** Writes the metadata changes by which a {@link Replacement} takes effect. */
 public final class VersionActivator {
+  /** Covers the events of producers whose clocks are ahead of the leader's. */
+  private static final long CLOCK_TOLERANCE_MILLIS = Duration.ofMinutes(5).toMillis();
+
+  /** An event that is further ahead of the present counts as future-dated. */
+  private static final long MAX_EVENT_LEAD_MILLIS = Duration.ofDays(1).toMillis();
+
+  private final EventLoop loop;
   private final ClusterMetadata metadata;
   private final ShardPlacer placer;
   private final SealProgress progress;
 
-  public VersionActivator(ClusterMetadata metadata, ShardPlacer placer, SealProgress progress) {
-    this.metadata = metadata;
+  public VersionActivator(LeaderContext context, ShardPlacer placer, SealProgress progress) {
+    loop = context.getLoop();
+    metadata = context.getMetadata();
     this.placer = placer;
     this.progress = progress;
   }
@@ -34,14 +46,14 @@ public final class VersionActivator {
     PipelineVersions versions = metadata.getVersions();
     Topology topology = replacement.deployment().topology();
     Map<String, Long> eventTimes = getLastEventTimes();
+    Map<String, Long> presentTimes = getPresentTimes();
+    presentTimes.keySet().retainAll(replacement.futureDatedSources());
+    eventTimes.putAll(presentTimes);
     PipelineVersion version = replacement.version().withStart(replacement.barrier(), eventTimes);
-    Map<String, Handover.SourceStart> sources = new TreeMap<>();
+    Map<String, SealMap> closedSources = new TreeMap<>();
     for (int source : version.sources()) {
-      String name = topology.sources().get(source).name();
-      sources.put(
-          name,
-          new Handover.SourceStart(
-              metadata.getClosure(source).region(), eventTimes.getOrDefault(name, Long.MIN_VALUE)));
+      closedSources.put(
+          topology.sources().get(source).name(), metadata.getClosure(source).region());
       if (source >= versions.topology().sources().size()) {
         Deployer.addProducerSet(source, topology.sources().get(source), transaction);
       }
@@ -57,7 +69,7 @@ public final class VersionActivator {
                 .getActive()
                 .withState(PipelineVersion.State.HANDOVER, replacement.outputEnds()))
         .put(version)
-        .put(new Handover(sources, replacement.components()));
+        .put(new Handover(closedSources, replacement.components()));
     // A move would leave a barrier checkpoint on a node that is no longer asked for it.
     metadata.getActivePlacements().forEach(placement -> transaction.require(placement.getKey()));
     placer.placeVersion(topology, version, transaction);
@@ -72,16 +84,37 @@ public final class VersionActivator {
     List<Source> sources = metadata.getVersions().topology().sources();
     Map<String, Long> times = new TreeMap<>();
     for (int source = 0; source < sources.size(); source++) {
-      long time = progress.getMaxEventTime(source);
-
-      long closedTime = metadata.getClosure(source).region().getMinTime();
-      if (closedTime != SealMap.OPEN && closedTime != SealMap.CLOSED) {
-        time = Math.max(time, closedTime - 1);
-      }
+      long time = Math.max(progress.getMaxEventTime(source), getLastClosedTime(source));
       if (time != Long.MIN_VALUE) {
         times.put(sources.get(source).name(), time);
       }
     }
     return times;
+  }
+
+  /** Returns the present, by the clock or the seals, of each source with a future-dated event. */
+  Map<String, Long> getPresentTimes() {
+    List<Source> sources = metadata.getVersions().topology().sources();
+    Map<String, Long> times = new TreeMap<>();
+    for (int source = 0; source < sources.size(); source++) {
+      long present =
+          Math.max(loop.getWallClockMillis() + CLOCK_TOLERANCE_MILLIS, getLastClosedTime(source));
+      SealSpec seal = sources.get(source).seal();
+      long eventTime = progress.getMaxEventTime(source);
+      // The event time is rounded up to the seal's granularity.
+      if (seal != null
+          && eventTime > present
+          && eventTime - present - seal.granularityMillis() > MAX_EVENT_LEAD_MILLIS) {
+        times.put(sources.get(source).name(), present);
+      }
+    }
+    return times;
+  }
+
+  private long getLastClosedTime(int source) {
+    long closedTime = metadata.getClosure(source).region().getMinTime();
+    return closedTime == SealMap.OPEN || closedTime == SealMap.CLOSED
+        ? Long.MIN_VALUE
+        : closedTime - 1;
   }
 }

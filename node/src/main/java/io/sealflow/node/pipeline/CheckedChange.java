@@ -14,7 +14,9 @@ import io.sealflow.protocol.topology.Sink;
 import io.sealflow.protocol.topology.Source;
 import io.sealflow.protocol.topology.Topology;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -41,10 +43,14 @@ public record CheckedChange(
       VersionStatus status, Bundle activeBundle, Bundle bundle, Overrides overrides) {
     PipelineVersions versions = status.getVersions();
     PipelineVersion active = versions.getActive();
+    Map<String, Long> futureEventTimes = new HashMap<>(status.lastEventTimes());
+    futureEventTimes.keySet().retainAll(status.presentTimes().keySet());
     ChangeReport report =
         ChangeAnalyzer.analyze(
             new ChangeAnalyzer.Running(
-                ReleasedBundles.addMissingPlan(activeBundle), active.lastEventTimes()),
+                ReleasedBundles.addMissingPlan(activeBundle),
+                active.lastEventTimes(),
+                futureEventTimes),
             bundle,
             overrides.accepted,
             overrides.reset);
@@ -59,8 +65,10 @@ public record CheckedChange(
       refusals.add(String.valueOf(refusal.getMessage()));
       lines.add("REFUSED: " + refusal.getMessage());
     }
+    Map<String, Long> startTimes = new HashMap<>(status.lastEventTimes());
+    startTimes.putAll(status.presentTimes());
     String description =
-        report.render(status.lastEventTimes())
+        report.render(startTimes)
             + lines.stream().map(line -> line + "\n").collect(Collectors.joining());
     return new CheckedChange(
         new ReplacementClient.Change(
@@ -68,6 +76,7 @@ public record CheckedChange(
             report.bundle(),
             topology,
             report.getStarts(),
+            report.futureDatedSources(),
             JarCompatibility.findIncompatibilities(
                 ReleasedBundles.addMissingPlan(activeBundle), report)),
         refusals,

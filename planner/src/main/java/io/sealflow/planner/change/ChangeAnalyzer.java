@@ -14,6 +14,7 @@ import io.sealflow.planner.plan.Planner;
 import io.sealflow.planner.plan.PlannerOptions;
 import io.sealflow.protocol.metadata.ComponentStart;
 import io.sealflow.protocol.topology.Bundle;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -36,12 +37,15 @@ public final class ChangeAnalyzer {
    * @param bundle has a plan
    * @param lastEventTimes those of the barrier at which it started; see {@link
    *     StreamGraph#startAfter}
+   * @param futureEventTimes the last event time of each source that has an event far in the future
    */
-  public record Running(Bundle bundle, Map<String, Long> lastEventTimes) {}
+  public record Running(
+      Bundle bundle, Map<String, Long> lastEventTimes, Map<String, Long> futureEventTimes) {}
 
   private final PlannedVersion before;
   private final PlannedVersion after;
   private final StreamGraph runningGraph;
+  private final Map<String, Long> futureEventTimes;
   private final Set<String> acceptedNames;
   private final Set<String> resetNames;
   private final ChangeDetails details;
@@ -49,6 +53,7 @@ public final class ChangeAnalyzer {
 
   private ChangeAnalyzer(
       Running running, Bundle bundle, Set<String> acceptedNames, Set<String> resetNames) {
+    futureEventTimes = running.futureEventTimes();
     this.acceptedNames = acceptedNames;
     this.resetNames = resetNames;
     Map<Object, Integer> definitionIds = new HashMap<>();
@@ -82,6 +87,9 @@ public final class ChangeAnalyzer {
     for (String name : after.analysis().components().keySet()) {
       changes.put(name, before.hasComponent(name) ? analyzeExisting(name) : analyzeNew(name));
     }
+    List<String> futureDatedSources =
+        changes.values().stream().flatMap(this::findFutureDatedSources).distinct().toList();
+    changes.replaceAll((_, change) -> addFutureEventRisk(change));
     for (String name : before.analysis().components().keySet()) {
       changes.computeIfAbsent(name, this::analyzeDropped);
     }
@@ -104,7 +112,40 @@ public final class ChangeAnalyzer {
                     .map(ComponentChange::name)
                     .toList());
     return new ChangeReport(
-        List.copyOf(changes.values()), StoredPlans.attach(after.bundle(), plan), plan.graph());
+        List.copyOf(changes.values()),
+        StoredPlans.attach(after.bundle(), plan),
+        plan.graph(),
+        futureDatedSources);
+  }
+
+  /** Returns the sources whose future events would delay the first window of {@code change}. */
+  private Stream<String> findFutureDatedSources(ComponentChange change) {
+    return change.start() == ComponentStart.COMPLETE_WINDOWS
+        ? after.analysis().getComponent(change.name()).partitionTerms().stream()
+            .map(SealTerm::source)
+            .distinct()
+            .filter(futureEventTimes::containsKey)
+        : Stream.empty();
+  }
+
+  private ComponentChange addFutureEventRisk(ComponentChange change) {
+    List<String> events =
+        findFutureDatedSources(change)
+            .map(
+                source ->
+                    "'%s' has an event dated about %s"
+                        .formatted(
+                            source,
+                            Instant.ofEpochMilli(
+                                Objects.requireNonNull(futureEventTimes.get(source)))))
+            .toList();
+    return events.isEmpty()
+        ? change
+        : change.addRisk(
+            new Risk(
+                "a later window would lack its events from before the switch, because the source "
+                    + String.join(" and ", events),
+                "--accept " + change.name() + " emits such windows without those events"));
   }
 
   private boolean keepsSharding(ComponentChange change) {

@@ -34,6 +34,15 @@ public record ComponentChange(
    */
   public record Risk(String reason, String remedy) {}
 
+  /** Returns this change with {@code added} after any risk that it has. */
+  ComponentChange addRisk(Risk added) {
+    Risk combined =
+        risk == null
+            ? added
+            : new Risk(risk.reason + "; and " + added.reason, risk.remedy + "; " + added.remedy);
+    return new ComponentChange(name, kind, start, details, combined, isAccepted);
+  }
+
   public boolean isRefused() {
     return risk != null && !isAccepted;
   }

@@ -168,7 +168,7 @@ class ChangeAnalyzerTest {
                 + "}");
     ChangeReport report =
         ChangeAnalyzer.analyze(
-            new ChangeAnalyzer.Running(Bundles.create(text, Map.of()), Map.of()),
+            new ChangeAnalyzer.Running(Bundles.create(text, Map.of()), Map.of(), Map.of()),
             Bundles.create(text.replace(from, to), Map.of()),
             Set.of(),
             Set.of());
@@ -239,7 +239,7 @@ class ChangeAnalyzerTest {
 
     ChangeReport report =
         ChangeAnalyzer.analyze(
-            new ChangeAnalyzer.Running(released, Map.of()), bundle, Set.of(), Set.of());
+            new ChangeAnalyzer.Running(released, Map.of(), Map.of()), bundle, Set.of(), Set.of());
 
     assertThat(report.getRefusals()).isEmpty();
     assertThat(findNames(report, Kind.CHANGED))
@@ -264,7 +264,7 @@ class ChangeAnalyzerTest {
 
     ChangeReport report =
         ChangeAnalyzer.analyze(
-            new ChangeAnalyzer.Running(createBundle.apply(1), Map.of()),
+            new ChangeAnalyzer.Running(createBundle.apply(1), Map.of(), Map.of()),
             createBundle.apply(slotCount),
             Set.of(),
             Set.of());
@@ -290,7 +290,7 @@ class ChangeAnalyzerTest {
   }
 
   private static ChangeAnalyzer.Running createRunning() {
-    return new ChangeAnalyzer.Running(Bundles.create(PIPELINE, Map.of()), Map.of());
+    return new ChangeAnalyzer.Running(Bundles.create(PIPELINE, Map.of()), Map.of(), Map.of());
   }
 
   private static List<String> findNames(ChangeReport report, Kind kind) {

@@ -43,6 +43,7 @@ public final class ReplacementMessages implements MessageCatalog {
       int activeVersion,
       Deployment planned,
       Map<String, ComponentStart> components,
+      List<String> futureDatedSources,
       long timeoutMillis)
       implements ControlRequest<Done> {
     @Override
@@ -64,12 +65,15 @@ public final class ReplacementMessages implements MessageCatalog {
    * The answer to {@link GetVersionStatus}.
    *
    * @param lastEventTimes what {@link PipelineVersion#lastEventTimes} would be for a barrier now
+   * @param presentTimes for each source with an event far in the future, the time that would
+   *     replace its last event time if it is one of {@link Replacement#futureDatedSources}
    */
   public record VersionStatus(
       Deployment deployment,
       List<PipelineVersion> versions,
       @Nullable ReplacementStatus replacement,
-      Map<String, Long> lastEventTimes) {
+      Map<String, Long> lastEventTimes,
+      Map<String, Long> presentTimes) {
     public PipelineVersions getVersions() {
       return new PipelineVersions(deployment.topology(), versions);
     }

@@ -10,6 +10,8 @@ import java.util.Map;
  * @param deployment the cluster's deployment after the activation
  * @param version the version to activate
  * @param components by name, how the components of {@code version} start
+ * @param futureDatedSources the sources whose events of the far future do not delay the first
+ *     complete windows, as the operator has accepted
  * @param barrier {@link Barrier#ORIGIN} before the phase DRAINING
  * @param outputEnds the end of each output log of the active version; empty before the phase
  *     CHECKPOINTING
@@ -22,6 +24,7 @@ public record Replacement(
     Deployment deployment,
     PipelineVersion version,
     Map<String, ComponentStart> components,
+    List<String> futureDatedSources,
     Barrier barrier,
     List<LogEnd> outputEnds,
     String cancelReason)
@@ -72,6 +75,7 @@ public record Replacement(
         deployment,
         version,
         components,
+        futureDatedSources,
         barrier,
         outputEnds,
         cancelReason);
@@ -79,7 +83,16 @@ public record Replacement(
 
   public Replacement withPhase(Phase newPhase) {
     return new Replacement(
-        id, newPhase, timeout, deployment, version, components, barrier, outputEnds, cancelReason);
+        id,
+        newPhase,
+        timeout,
+        deployment,
+        version,
+        components,
+        futureDatedSources,
+        barrier,
+        outputEnds,
+        cancelReason);
   }
 
   public Replacement withBarrier(Barrier newBarrier) {
@@ -90,6 +103,7 @@ public record Replacement(
         deployment,
         version,
         components,
+        futureDatedSources,
         newBarrier,
         outputEnds,
         cancelReason);
@@ -103,6 +117,7 @@ public record Replacement(
         deployment,
         version,
         components,
+        futureDatedSources,
         barrier,
         ends,
         cancelReason);
@@ -110,6 +125,15 @@ public record Replacement(
 
   public Replacement withCancelReason(String reason) {
     return new Replacement(
-        id, Phase.CANCELLED, timeout, deployment, version, components, barrier, outputEnds, reason);
+        id,
+        Phase.CANCELLED,
+        timeout,
+        deployment,
+        version,
+        components,
+        futureDatedSources,
+        barrier,
+        outputEnds,
+        reason);
   }
 }

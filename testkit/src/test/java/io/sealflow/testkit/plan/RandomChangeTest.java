@@ -183,7 +183,10 @@ class RandomChangeTest {
     while (true) {
       ChangeReport report =
           ChangeAnalyzer.analyze(
-              new ChangeAnalyzer.Running(before.bundle, Map.of()), after.bundle, accepted, reset);
+              new ChangeAnalyzer.Running(before.bundle, Map.of(), Map.of()),
+              after.bundle,
+              accepted,
+              reset);
       if (report.getRefusals().isEmpty()) {
         return report;
       }

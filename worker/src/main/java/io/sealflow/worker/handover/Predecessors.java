@@ -32,7 +32,7 @@ public final class Predecessors {
       CompiledPipeline pipeline,
       Function<ShardId, FinalCheckpoint> finalCheckpoints) {
     var handover = Objects.requireNonNull(context.metadata().getHandover());
-    handover.sources().forEach((name, start) -> closedSources.put(name, start.closed()));
+    closedSources.putAll(handover.closedSources());
     restoredComponents =
         context.getStage().components().stream()
             .filter(name -> handover.components().get(name) == ComponentStart.RESTORED)
