@@ -63,10 +63,13 @@ final class FakePipeline implements CompiledPipeline {
       public Evaluation evaluate(List<byte[]> batches) {
         Batch input = BatchBuilder.concatenate(batches.stream().map(BatchCodec::decode).toList());
         return (feed, shard) -> {
-          int shardCount = getShardCount(TOPOLOGY.feeds().get(feed).stage());
+          int stage = TOPOLOGY.feeds().get(feed).stage();
+          int shardCount = getShardCount(stage);
+          boolean takesAllRows = TOPOLOGY.stages().get(stage).mode().readsOneLog();
           int[] rows =
               IntStream.range(0, input.rowCount())
-                  .filter(row -> input.getColumn(0).values()[row] % shardCount == shard)
+                  .filter(
+                      row -> takesAllRows || input.getColumn(0).values()[row] % shardCount == shard)
                   .toArray();
           return new ShardRows(
               rows.length, BatchCodec.encode(input.gather(rows, 0, rows.length)), () -> rows);

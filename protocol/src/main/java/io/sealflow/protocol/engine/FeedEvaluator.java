@@ -15,6 +15,7 @@ public interface FeedEvaluator {
 
   /** Computes a feed when it is first requested. Valid until the next {@link #evaluate}. */
   interface Evaluation {
+    /** Every shard of a stage in mode INHERITED_ORDER gets all rows, as it reads only one log. */
     ShardRows getRows(int feed, int shard);
   }
 
