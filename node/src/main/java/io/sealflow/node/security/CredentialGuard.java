@@ -8,7 +8,7 @@ import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.Revocations;
-import io.sealflow.protocol.wire.RecordCodec;
+import io.sealflow.protocol.wire.RecordFileFormat;
 import io.sealflow.transport.Credential;
 import io.sealflow.transport.CredentialPolicy;
 import io.sealflow.transport.NettyNetwork;
@@ -22,19 +22,21 @@ import java.util.List;
 import java.util.Map;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Enforces revocations on one node. It keeps them in a file, because a node that restarts answers
  * before it has the metadata.
  */
 public final class CredentialGuard {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CredentialGuard.class);
   private static final String FILE_NAME = "revocations";
   private static final int FORMAT_VERSION = 1;
   private static final Duration EXPIRY_CHECK_PERIOD = Duration.ofSeconds(5);
   private static final String EXPIRY_METRIC = "sealflow_credential_expiry_timestamp_seconds";
-  private static final RecordCodec<Stored> CODEC = RecordCodec.of(Stored.class);
-
-  private record Stored(int version, Revocations revocations) {}
+  private static final RecordFileFormat<Revocations> FORMAT =
+      new RecordFileFormat<>(Revocations.class, FORMAT_VERSION);
 
   private final Credential credential;
   private final Path file;
@@ -44,11 +46,12 @@ public final class CredentialGuard {
     this.credential = credential;
     file = dataDirectory.resolve(FILE_NAME);
     if (Files.exists(file)) {
-      Stored stored = CODEC.decode(Files.readAllBytes(file));
-      if (stored.version != FORMAT_VERSION) {
-        throw new IOException(file + " has the unknown format version " + stored.version);
+      Revocations stored = FORMAT.decode(Files.readAllBytes(file), file.toString());
+      if (stored == null) {
+        LOGGER.warn("{} has a wrong checksum; the controllers' list will replace it", file);
+      } else {
+        revocations = stored;
       }
-      revocations = stored.revocations;
     }
   }
 
@@ -84,7 +87,7 @@ public final class CredentialGuard {
     revocations = revocations.union(added);
     network.setRevocations(revocations);
     try {
-      DurableFiles.replaceFile(file, CODEC.encode(new Stored(FORMAT_VERSION, revocations)));
+      DurableFiles.replaceFile(file, FORMAT.encode(revocations));
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

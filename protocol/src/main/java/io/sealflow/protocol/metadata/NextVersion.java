@@ -8,6 +8,7 @@ import io.sealflow.protocol.topology.Source;
 import io.sealflow.protocol.topology.SourceEvolution;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
+import io.sealflow.protocol.wire.RecordCodec;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,10 +22,14 @@ import java.util.stream.Stream;
  * @param topology the cluster's topology once {@code version} is active
  */
 public record NextVersion(Topology topology, PipelineVersion version) {
+  /** An activation commits the topology twice, in one metadata change of at most 16 MiB. */
+  private static final int MAX_TOPOLOGY_BYTES = 7 << 20;
+
   /**
    * Appends {@code planned} to {@code current}.
    *
-   * @throws IllegalArgumentException if a source cannot continue; see {@link SourceEvolution}
+   * @throws IllegalArgumentException if a source cannot continue (see {@link SourceEvolution}), or
+   *     the topology becomes too large
    */
   public static NextVersion allocateIds(
       PipelineVersions current, Topology planned, String fingerprint) {
@@ -66,6 +71,12 @@ public record NextVersion(Topology topology, PipelineVersion version) {
             append(
                 deployed.outputs(), planned.outputs(), output -> translateOutput(output, version)),
             mergeSinks(deployed.sinks(), version));
+    int sizeBytes = RecordCodec.of(Topology.class).encode(topology).length;
+    if (sizeBytes > MAX_TOPOLOGY_BYTES) {
+      throw new IllegalArgumentException(
+          "the topologies of the %d versions have %d bytes, but the limit is %d"
+              .formatted(version.number(), sizeBytes, MAX_TOPOLOGY_BYTES));
+    }
     return new NextVersion(topology, version);
   }
 
