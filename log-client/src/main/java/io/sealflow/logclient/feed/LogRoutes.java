@@ -59,10 +59,10 @@ final class LogRoutes {
   /** By log index, or only the route of {@code onlyLogIndex}. */
   private final List<Route> routes = new ArrayList<>();
 
-  /** The routes whose server is no replica of the log's last segment. */
+  /** The routes whose replicas differ from those of the log's last segment. */
   private List<Route> leavingRoutes = List.of();
 
-  /** The locator's version for which {@link #leavingRoutes} is valid, or -1. */
+  /** The locator's version for which {@link #leavingRoutes} is valid. */
   private long placementVersion = -1;
 
   LogRoutes(
@@ -149,13 +149,12 @@ final class LogRoutes {
       }
       route.hasProgressed = false;
     }
-    placementVersion = hasChanged ? -1 : placementVersion;
     return hasChanged;
   }
 
   /**
-   * Makes {@link #chooseServers} review each log whose next entry has moved off its server, as
-   * after a roll. Returns whether there is one. Its cost is that of all logs only after a change.
+   * Makes {@link #chooseServers} review each log whose next entry has other replicas, as after a
+   * roll. Returns whether there is one. Its cost is that of all logs only after a change.
    */
   boolean markMovedLogs() {
     if (placementVersion != locator.getPlacementVersion()) {
@@ -234,7 +233,7 @@ final class LogRoutes {
 
   private boolean hasMoved(Route route, long offset) {
     List<Integer> replicas = locator.getReplicaNodes(route.log, offset);
-    return !replicas.isEmpty() && !replicas.containsAll(route.server);
+    return !replicas.isEmpty() && !replicas.equals(route.replicas);
   }
 
   private Route getRoute(FeedChunk.Range range) {
@@ -258,6 +257,7 @@ final class LogRoutes {
     List<Integer> replicas = locator.getReplicaNodes(route.log, route.offset);
     if (!replicas.equals(route.replicas)) {
       route.replicas = replicas;
+      placementVersion = -1;
       route.latestOffsets = new long[replicas.size()];
       Arrays.fill(route.latestOffsets, FeedMessages.UNAVAILABLE);
       route.previousOffsets = route.latestOffsets.clone();

@@ -1,11 +1,14 @@
 package io.sealflow.storage.feed;
 
+import static io.sealflow.storage.feed.FrameIntervals.TICK_MILLIS;
+
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.feed.FeedMessages.Poll;
 import io.sealflow.protocol.feed.FeedMessages.Probe;
+import io.sealflow.protocol.feed.FeedView;
 import io.sealflow.protocol.id.TimelineId;
 import io.sealflow.protocol.log.CommittedLogs;
 import io.sealflow.protocol.metadata.ClusterMetadata;
@@ -30,8 +33,6 @@ import org.jspecify.annotations.Nullable;
 public final class FeedServer {
   /** A node with more peers exchanges frames with each less often; see {@link FrameIntervals}. */
   public static final int DEFAULT_PEERS_PER_TICK = 20;
-
-  private static final int TICK_MILLIS = 40;
 
   private static final int MAX_FRAMES_PER_SLICE = 20;
 
@@ -61,7 +62,7 @@ public final class FeedServer {
   private final Queue<ReaderSession> unflushedSessions = new ArrayDeque<>();
   private @Nullable CompiledPipeline servedPipeline;
   private long tick;
-  private long passTick;
+  private long promptTick;
   private long periodTick;
   private long yieldNanos;
   private FrameIntervals intervals = new FrameIntervals(1, 1);
@@ -71,6 +72,7 @@ public final class FeedServer {
   private long flushedPassCount;
   private boolean hasUnflushedChunks;
   private boolean hasStreamChanges;
+  private boolean hasCopiedStream;
   private boolean isPassDue;
   private boolean isPassRunning;
   private boolean isSliceScheduled;
@@ -122,7 +124,7 @@ public final class FeedServer {
                 new ReaderSession(
                     reader, timelineSupplier, peersPerTick, bytes -> sentBytes += bytes));
     hasStreamChanges |= session.onPoll(poll, pipelineSupplier.get(), loop.getMonotonicNanos());
-    session.announcePeriod(getPeriodMillis());
+    session.announcePeriod(intervals.getPeriodMillis());
     if (scheduler.onDemandChanged(session.getStreams())) {
       resumePass();
     }
@@ -148,19 +150,17 @@ public final class FeedServer {
       requestPass(PassKind.EARLY);
     } else if (tick - periodTick >= intervals.deferredTicks()) {
       requestPass(PassKind.PERIODIC);
-    } else if (tick - passTick >= intervals.promptTicks()) {
+    } else if (tick - promptTick >= intervals.promptTicks()) {
       requestPass(PassKind.PROMPT);
+    } else if (hasCopiedStream && !isPassRunning) {
+      requestPass(PassKind.TICK);
     }
   }
 
-  private int getPeriodMillis() {
-    return TICK_MILLIS * intervals.deferredTicks();
-  }
-
   private void requestPass(PassKind kind) {
-    passKind = isPassDue && passKind.compareTo(kind) > 0 ? passKind : kind;
-    passTick = tick;
-    periodTick = kind == PassKind.PROMPT ? periodTick : tick;
+    passKind = isPassDue && passKind.includes(kind) ? passKind : kind;
+    promptTick = kind.includes(PassKind.PROMPT) ? tick : promptTick;
+    periodTick = kind.includes(PassKind.PERIODIC) ? tick : periodTick;
     passCount++;
     long nowNanos = loop.getMonotonicNanos();
     hasStreamChanges |= sessions.values().removeIf(session -> session.isExpired(nowNanos));
@@ -180,9 +180,20 @@ public final class FeedServer {
     sessions.values().forEach(session -> streams.addAll(session.getStreams()));
     scheduler.setStreams(streams);
     releases.setStreams(streams);
-    int readerCount = (int) sessions.values().stream().filter(ReaderSession::hasStreams).count();
-    intervals = FrameIntervals.of(readerCount, peersPerTick);
+    hasCopiedStream =
+        streams.stream().anyMatch(stream -> !(stream.getView() instanceof FeedView.Rows));
     hasStreamChanges = false;
+  }
+
+  private void updateIntervals() {
+    int readerCount = 0;
+    int periodTicks = 1;
+    for (ReaderSession session : sessions.values()) {
+      readerCount += session.hasStreams() ? 1 : 0;
+      periodTicks = Math.max(periodTicks, session.getMinPeriodTicks());
+    }
+    FrameIntervals own = FrameIntervals.of(readerCount, peersPerTick);
+    intervals = new FrameIntervals(Math.max(periodTicks, own.deferredTicks()), own.promptTicks());
   }
 
   private void requestFlush() {
@@ -217,7 +228,7 @@ public final class FeedServer {
       }
       ReaderSession session = unflushedSessions.remove();
       long queuedBytes = session.getQueuedBytes();
-      if (session.flush(tick, getPeriodMillis(), passKind)) {
+      if (session.flush(tick, intervals, passKind)) {
         frameCount++;
         byteCount += queuedBytes;
       }
@@ -264,8 +275,9 @@ public final class FeedServer {
       if (hasStreamChanges) {
         updateStreams();
       }
-      if (passKind != PassKind.PROMPT) {
+      if (passKind.includes(PassKind.PERIODIC)) {
         releases.recordPass();
+        updateIntervals();
       }
       scheduler.beginPeriod(tick * TICK_MILLIS, passKind);
     }

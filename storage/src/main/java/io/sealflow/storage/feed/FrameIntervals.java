@@ -9,6 +9,8 @@ package io.sealflow.storage.feed;
  *     the frame rate (journal/width.md).
  */
 record FrameIntervals(int deferredTicks, int promptTicks) {
+  static final int TICK_MILLIS = 40;
+
   /**
    * Returns the intervals for {@code peerCount} peers, if one tick is enough for {@code
    * peersPerTick}.
@@ -16,5 +18,9 @@ record FrameIntervals(int deferredTicks, int promptTicks) {
   static FrameIntervals of(int peerCount, int peersPerTick) {
     int deferredTicks = Math.max(1, peerCount / peersPerTick);
     return new FrameIntervals(deferredTicks, (int) Math.ceil(Math.sqrt(deferredTicks)));
+  }
+
+  int getPeriodMillis() {
+    return TICK_MILLIS * deferredTicks;
   }
 }

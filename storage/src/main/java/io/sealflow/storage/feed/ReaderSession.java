@@ -42,6 +42,7 @@ final class ReaderSession {
   private @Nullable Poll unansweredPoll;
   private long lastPollNanos;
   private long queuedBytes;
+  private long answerTick;
   private int serverCount;
   private int announcedPeriodMillis;
 
@@ -131,24 +132,41 @@ final class ReaderSession {
   }
 
   /**
-   * Sends the queued chunks and the answer to the last poll; returns whether it sent a frame. In a
-   * prompt pass, an answer gets no frame of its own.
+   * Sends the queued chunks and the answer to the last poll; returns whether it sent a frame. An
+   * answer gets a frame of its own only once in a period.
    */
-  boolean flush(long tick, int periodMillis, PassKind kind) {
-    if (queuedData.isEmpty() && (unansweredPoll == null || kind == PassKind.PROMPT)) {
+  boolean flush(long tick, FrameIntervals intervals, PassKind kind) {
+    if (queuedData.isEmpty()
+        && (unansweredPoll == null || (tick < answerTick && !kind.includes(PassKind.PERIODIC)))) {
       return false;
     }
-    FrameIntervals intervals = FrameIntervals.of(serverCount, peersPerTick);
-    boolean isDeferred = streams.values().stream().allMatch(ServedStream::isDeferred);
-    int intervalTicks = isDeferred ? intervals.deferredTicks() : intervals.promptTicks();
-    if (intervalTicks > 1
-        && kind != PassKind.EARLY
-        && !frameBudget.tryAcquire(tick, intervalTicks)) {
+    int intervalTicks =
+        Math.max(
+            kind == PassKind.TICK ? intervals.promptTicks() : 1,
+            FrameIntervals.of(serverCount, peersPerTick).promptTicks());
+    boolean isLimited = intervalTicks > 1 && kind != PassKind.EARLY && !isDeferred();
+    if (isLimited && !frameBudget.tryAcquire(tick, intervalTicks)) {
       return false;
     }
     sendQueuedData();
-    answerPoll(periodMillis);
+    answerPoll(intervals.getPeriodMillis());
+    answerTick = tick + intervals.deferredTicks();
     return true;
+  }
+
+  /**
+   * Returns the least period for this reader, which may have many servers. Deferred rows are
+   * limited by the period and not at the flush, because a step may need all that a pass has
+   * covered.
+   */
+  int getMinPeriodTicks() {
+    return hasStreams() && isDeferred()
+        ? FrameIntervals.of(serverCount, peersPerTick).deferredTicks()
+        : 1;
+  }
+
+  private boolean isDeferred() {
+    return streams.values().stream().allMatch(ServedStream::isDeferred);
   }
 
   private void sendQueuedData() {

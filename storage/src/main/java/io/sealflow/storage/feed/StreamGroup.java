@@ -48,12 +48,16 @@ final class StreamGroup {
   private final List<LogId> logIds;
   private final List<Member> members = new ArrayList<>();
   private final boolean isEvaluated;
-  private final boolean isDeferred;
+  private final PassKind passKind;
   private long nextPeriodMillis;
 
   StreamGroup(Key key, List<ServedStream> streams, SpanCache cache) {
     isEvaluated = key.viewType == FeedView.Rows.class;
-    isDeferred = streams.stream().allMatch(ServedStream::isDeferred);
+    if (streams.stream().allMatch(ServedStream::isDeferred)) {
+      passKind = PassKind.PERIODIC;
+    } else {
+      passKind = isEvaluated ? PassKind.PROMPT : PassKind.TICK;
+    }
     int[] logIndexes =
         streams.stream().flatMapToInt(StreamGroup::getLogs).distinct().sorted().toArray();
     logIds = Arrays.stream(logIndexes).mapToObj(key.logGroup::getLog).toList();
@@ -115,8 +119,7 @@ final class StreamGroup {
    * skips some calls, so that it gets fewer and larger chunks.
    */
   void beginPeriod(CommittedLogs logs, long nowMillis, PassKind kind) {
-    if ((kind == PassKind.PROMPT && isDeferred)
-        || (kind != PassKind.EARLY && nowMillis < nextPeriodMillis)) {
+    if (!kind.includes(passKind) || (kind != PassKind.EARLY && nowMillis < nextPeriodMillis)) {
       return;
     }
     long[] endOffsets = logIds.stream().mapToLong(logs::getCommittedOffset).toArray();
