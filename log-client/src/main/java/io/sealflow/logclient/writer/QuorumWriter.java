@@ -384,6 +384,7 @@ public final class QuorumWriter implements LogWriter {
 
   private void reportProgress(boolean committedOffsetAdvanced) {
     if (committedOffsetAdvanced) {
+      channels.forEach(ReplicaChannel::handleCommit);
       writers.scheduleCommitNotification();
       listener.onCommitted(getCommittedOffset());
     }

@@ -46,6 +46,9 @@ final class ReplicaChannel {
   /** False if the segment lists no incarnation of the node, or an earlier one. */
   private boolean isVoter;
 
+  /** Whether the other two replicas made the last commit, and so probably make the next. */
+  private boolean isOutsideQuorum;
+
   ReplicaChannel(
       LogWriters writers, WrittenLog.Replica replica, Session session, WriteWindow window) {
     this.writers = writers;
@@ -78,12 +81,19 @@ final class ReplicaChannel {
     }
     List<LogEntry> entries = new ArrayList<>(1);
     long byteCount = 0;
+    boolean canDefer = isOutsideQuorum;
     while (sentOffset < window.getNextOffset() && byteCount < MAX_APPEND_BYTES) {
       LogEntry entry = window.getEntry(sentOffset++);
       entries.add(entry);
       byteCount += EntrySizes.estimateBytes(entry);
+      canDefer &= entry instanceof LogEntry.Events;
     }
-    sendAppend(entries, byteCount, true, nowNanos);
+    lastSendNanos = nowNanos;
+    if (canDefer) {
+      queue.deferrer.deferAppend(createAppend(entries, true), byteCount, window, nowNanos);
+    } else {
+      queue.deferrer.sendAppend(createAppend(entries, true), byteCount, nowNanos);
+    }
     // The entries of one flush, such as events and a mark, count as one append.
     if (nowNanos - lastEntryNanos >= MIN_ENTRY_INTERVAL_NANOS) {
       entryIntervalNanos = nowNanos - lastEntryNanos;
@@ -107,7 +117,8 @@ final class ReplicaChannel {
     }
     sendEntries(nowNanos);
     if (nowNanos - lastSendNanos >= HEARTBEAT_NANOS) {
-      sendAppend(List.of(), 0, true, nowNanos);
+      lastSendNanos = nowNanos;
+      queue.deferrer.sendAppend(createAppend(List.of(), true), 0, nowNanos);
     }
   }
 
@@ -127,7 +138,8 @@ final class ReplicaChannel {
 
   void sendCommittedOffset() {
     if (sentCommittedOffset < window.getCommittedOffset()) {
-      sendAppend(List.of(), 0, false, lastSendNanos);
+      queue.deferrer.sendAppend(
+          createAppend(List.of(), false), 0, writers.loop.getMonotonicNanos());
     }
   }
 
@@ -146,6 +158,12 @@ final class ReplicaChannel {
     } else if (wasSilent) {
       retransmissionNanos = MIN_RETRANSMISSION_NANOS;
     }
+  }
+
+  /** Called when the committed offset has advanced. */
+  void handleCommit() {
+    isOutsideQuorum = durableOffset < window.getCommittedOffset();
+    queue.deferrer.handleCommit();
   }
 
   long getDurableOffset() {
@@ -169,21 +187,15 @@ final class ReplicaChannel {
     return sentOffset < window.getNextOffset() && isVoter;
   }
 
-  private void sendAppend(
-      List<LogEntry> entries, long byteCount, boolean acknowledgementRequested, long nowNanos) {
-    lastSendNanos = nowNanos;
+  private Append createAppend(List<LogEntry> entries, boolean acknowledgementRequested) {
     sentCommittedOffset = window.getCommittedOffset();
-    long firstOffset = sentOffset - entries.size();
-    writers.outbox.add(
-        queue.peer,
-        new Append(
-            session.log(),
-            session.writerId(),
-            session.segmentNumber(),
-            sentCommittedOffset,
-            firstOffset,
-            entries,
-            acknowledgementRequested),
-        byteCount);
+    return new Append(
+        session.log(),
+        session.writerId(),
+        session.segmentNumber(),
+        sentCommittedOffset,
+        sentOffset - entries.size(),
+        entries,
+        acknowledgementRequested);
   }
 }

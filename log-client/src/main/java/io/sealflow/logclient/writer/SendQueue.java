@@ -10,10 +10,12 @@ import java.util.Set;
  * otherwise those that get acknowledgements would refill the connection and starve the others.
  */
 final class SendQueue {
-  final Peer peer;
+  final AppendDeferrer deferrer;
+  private final Peer peer;
   private final Set<ReplicaChannel> channels = new LinkedHashSet<>();
 
-  SendQueue(Peer peer) {
+  SendQueue(Peer peer, AppendDeferrer deferrer) {
+    this.deferrer = deferrer;
     this.peer = peer;
   }
 
