@@ -26,7 +26,7 @@ public final class LogWriters implements LogWriter.Factory {
   final EventLoop loop;
   private final Network network;
   final ControllerClient controller;
-  private final PeerOutbox<Append> outbox;
+  final PeerOutbox<Append> outbox;
   private final Map<Long, QuorumWriter> writersById = new LinkedHashMap<>();
   private final Map<Integer, SendQueue> sendQueues = new HashMap<>();
   private EventLoop.@Nullable Timer ticker;
@@ -53,12 +53,7 @@ public final class LogWriters implements LogWriter.Factory {
   }
 
   SendQueue getSendQueue(int nodeId) {
-    return sendQueues.computeIfAbsent(
-        nodeId,
-        id -> {
-          Peer peer = network.getPeer(id);
-          return new SendQueue(peer, new AppendDeferrer(loop, peer, outbox));
-        });
+    return sendQueues.computeIfAbsent(nodeId, id -> new SendQueue(network.getPeer(id)));
   }
 
   void addWriter(QuorumWriter writer) {

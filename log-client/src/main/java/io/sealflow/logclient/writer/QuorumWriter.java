@@ -384,7 +384,6 @@ public final class QuorumWriter implements LogWriter {
 
   private void reportProgress(boolean committedOffsetAdvanced) {
     if (committedOffsetAdvanced) {
-      channels.forEach(ReplicaChannel::handleCommit);
       writers.scheduleCommitNotification();
       listener.onCommitted(getCommittedOffset());
     }

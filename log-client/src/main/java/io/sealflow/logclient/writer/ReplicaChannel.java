@@ -46,9 +46,6 @@ final class ReplicaChannel {
   /** False if the segment lists no incarnation of the node, or an earlier one. */
   private boolean isVoter;
 
-  /** Whether the other two replicas made the last commit, and so probably make the next. */
-  private boolean isOutsideQuorum;
-
   ReplicaChannel(
       LogWriters writers, WrittenLog.Replica replica, Session session, WriteWindow window) {
     this.writers = writers;
@@ -81,19 +78,12 @@ final class ReplicaChannel {
     }
     List<LogEntry> entries = new ArrayList<>(1);
     long byteCount = 0;
-    boolean canDefer = isOutsideQuorum;
     while (sentOffset < window.getNextOffset() && byteCount < MAX_APPEND_BYTES) {
       LogEntry entry = window.getEntry(sentOffset++);
       entries.add(entry);
       byteCount += EntrySizes.estimateBytes(entry);
-      canDefer &= entry instanceof LogEntry.Events;
     }
-    lastSendNanos = nowNanos;
-    if (canDefer) {
-      queue.deferrer.deferAppend(createAppend(entries, true), byteCount, window, nowNanos);
-    } else {
-      queue.deferrer.sendAppend(createAppend(entries, true), byteCount, nowNanos);
-    }
+    sendAppend(entries, byteCount, true, nowNanos);
     // The entries of one flush, such as events and a mark, count as one append.
     if (nowNanos - lastEntryNanos >= MIN_ENTRY_INTERVAL_NANOS) {
       entryIntervalNanos = nowNanos - lastEntryNanos;
@@ -117,8 +107,7 @@ final class ReplicaChannel {
     }
     sendEntries(nowNanos);
     if (nowNanos - lastSendNanos >= HEARTBEAT_NANOS) {
-      lastSendNanos = nowNanos;
-      queue.deferrer.sendAppend(createAppend(List.of(), true), 0, nowNanos);
+      sendAppend(List.of(), 0, true, nowNanos);
     }
   }
 
@@ -138,8 +127,7 @@ final class ReplicaChannel {
 
   void sendCommittedOffset() {
     if (sentCommittedOffset < window.getCommittedOffset()) {
-      queue.deferrer.sendAppend(
-          createAppend(List.of(), false), 0, writers.loop.getMonotonicNanos());
+      sendAppend(List.of(), 0, false, lastSendNanos);
     }
   }
 
@@ -158,12 +146,6 @@ final class ReplicaChannel {
     } else if (wasSilent) {
       retransmissionNanos = MIN_RETRANSMISSION_NANOS;
     }
-  }
-
-  /** Called when the committed offset has advanced. */
-  void handleCommit() {
-    isOutsideQuorum = durableOffset < window.getCommittedOffset();
-    queue.deferrer.handleCommit();
   }
 
   long getDurableOffset() {
@@ -187,15 +169,21 @@ final class ReplicaChannel {
     return sentOffset < window.getNextOffset() && isVoter;
   }
 
-  private Append createAppend(List<LogEntry> entries, boolean acknowledgementRequested) {
+  private void sendAppend(
+      List<LogEntry> entries, long byteCount, boolean acknowledgementRequested, long nowNanos) {
+    lastSendNanos = nowNanos;
     sentCommittedOffset = window.getCommittedOffset();
-    return new Append(
-        session.log(),
-        session.writerId(),
-        session.segmentNumber(),
-        sentCommittedOffset,
-        sentOffset - entries.size(),
-        entries,
-        acknowledgementRequested);
+    long firstOffset = sentOffset - entries.size();
+    writers.outbox.add(
+        queue.peer,
+        new Append(
+            session.log(),
+            session.writerId(),
+            session.segmentNumber(),
+            sentCommittedOffset,
+            firstOffset,
+            entries,
+            acknowledgementRequested),
+        byteCount);
   }
 }

@@ -10,12 +10,10 @@ import java.util.Set;
  * otherwise those that get acknowledgements would refill the connection and starve the others.
  */
 final class SendQueue {
-  final AppendDeferrer deferrer;
-  private final Peer peer;
+  final Peer peer;
   private final Set<ReplicaChannel> channels = new LinkedHashSet<>();
 
-  SendQueue(Peer peer, AppendDeferrer deferrer) {
-    this.deferrer = deferrer;
+  SendQueue(Peer peer) {
     this.peer = peer;
   }
 
