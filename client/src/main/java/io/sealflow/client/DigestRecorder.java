@@ -30,13 +30,27 @@ final class DigestRecorder {
     }
   }
 
-  void addEvent(long sequence, long digest) {
+  /** Adds the rows {@code fromRow} to {@code toRow - 1}, whose digests are {@code rowDigests}. */
+  void addEvents(EventsRequest request, long[] rowDigests, int fromRow, int toRow) {
     if (undigestedSequence != ProducerState.NO_SEQUENCE) {
       addPoint(undigestedSequence);
       undigestedSequence = ProducerState.NO_SEQUENCE;
     }
-    sum += digest;
-    addPoint(sequence);
+    for (int row = fromRow; row < toRow; ) {
+      if (count == sequences.length) {
+        makeRoom();
+      }
+      int addedCount = Math.min(toRow - row, sequences.length - count);
+      long runningSum = sum;
+      for (int index = 0; index < addedCount; index++) {
+        runningSum += rowDigests[row + index];
+        sequences[count + index] = request.getSequence(row + index);
+        sums[count + index] = runningSum;
+      }
+      sum = runningSum;
+      count += addedCount;
+      row += addedCount;
+    }
   }
 
   int size() {

@@ -161,9 +161,7 @@ final class EntryAssembler {
   private Batch selectAcceptedRows(EventsRequest request, int fromRow, int toRow) {
     long[] rowDigests = request.getDigests(source.schema());
     if (isAcceptable(request.batch, fromRow, toRow)) {
-      for (int row = fromRow; row < toRow; row++) {
-        digests.addEvent(request.getSequence(row), rowDigests[row]);
-      }
+      digests.addEvents(request, rowDigests, fromRow, toRow);
       return request.batch.slice(fromRow, toRow);
     }
     int[] acceptedRows = new int[toRow - fromRow];
@@ -176,7 +174,7 @@ final class EntryAssembler {
         refusedSequences.add(request.getSequence(row));
       } else {
         acceptedRows[acceptedCount++] = row;
-        digests.addEvent(request.getSequence(row), rowDigests[row]);
+        digests.addEvents(request, rowDigests, row, row + 1);
       }
     }
     return request.batch.gather(acceptedRows, 0, acceptedCount);

@@ -14,8 +14,6 @@ final class RowDigests {
   private static final long MULTIPLIER = 0x9fb21c651e98df25L;
   private static final long HASH_MASK = -1L << Integer.SIZE;
 
-  private static final int STRING_CACHE_SIZE = 32;
-
   private RowDigests() {}
 
   /** Returns a digest for each row: a hash in the high half, and the count 1 in the low half. */
@@ -24,9 +22,12 @@ final class RowDigests {
     long[] digests = new long[batch.rowCount()];
     for (int index = 0; index < schema.size(); index++) {
       Column column = batch.getColumn(index);
-      long[] values =
-          column.type() == FieldType.STRING ? hashStrings(column, digests.length) : column.values();
-      addColumn(values, column.nulls(), hashString(schema.getField(index).name()), digests);
+      long seed = hashString(schema.getField(index).name());
+      if (column.type() == FieldType.STRING) {
+        addStrings(column, seed, digests);
+      } else {
+        addNumbers(column.values(), column.nulls(), seed, digests);
+      }
     }
     for (int row = 0; row < digests.length; row++) {
       digests[row] = (mixBits(digests[row] + request.getSequence(row)) & HASH_MASK) | 1;
@@ -34,7 +35,7 @@ final class RowDigests {
     return digests;
   }
 
-  private static void addColumn(
+  private static void addNumbers(
       long[] values, boolean @Nullable [] nulls, long seed, long[] digests) {
     for (int row = 0; row < digests.length; row++) {
       digests[row] += mixBits(values[row] + seed);
@@ -44,22 +45,22 @@ final class RowDigests {
     }
   }
 
-  /** Most rows repeat a few strings, so their hashes are kept in a direct-mapped cache. */
-  private static long[] hashStrings(Column column, int rowCount) {
-    long[] hashes = new long[rowCount];
-    int[] cachedIndexesPlusOne = new int[STRING_CACHE_SIZE];
-    long[] cachedHashes = new long[STRING_CACHE_SIZE];
+  private static void addStrings(Column column, long seed, long[] digests) {
+    String[] dictionary = column.dictionary();
     long[] indexes = column.values();
-    for (int row = 0; row < rowCount; row++) {
-      int index = (int) indexes[row];
-      int slot = index & (STRING_CACHE_SIZE - 1);
-      if (cachedIndexesPlusOne[slot] != index + 1) {
-        cachedIndexesPlusOne[slot] = index + 1;
-        cachedHashes[slot] = hashString(column.dictionary()[index]);
+    if (dictionary.length > digests.length) {
+      for (int row = 0; row < digests.length; row++) {
+        digests[row] += column.isNull(row) ? 0 : mixBits(hashString(column.getString(row)) + seed);
       }
-      hashes[row] = cachedHashes[slot];
+      return;
     }
-    return hashes;
+    long[] entryDigests = new long[dictionary.length];
+    for (int index = 0; index < dictionary.length; index++) {
+      entryDigests[index] = mixBits(hashString(dictionary[index]) + seed);
+    }
+    for (int row = 0; row < digests.length; row++) {
+      digests[row] += column.isNull(row) ? 0 : entryDigests[(int) indexes[row]];
+    }
   }
 
   private static long hashString(String text) {

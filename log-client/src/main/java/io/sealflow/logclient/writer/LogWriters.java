@@ -30,7 +30,8 @@ public final class LogWriters implements LogWriter.Factory {
   private final Map<Long, QuorumWriter> writersById = new LinkedHashMap<>();
   private final Map<Integer, SendQueue> sendQueues = new HashMap<>();
   private EventLoop.@Nullable Timer ticker;
-  private boolean notificationScheduled;
+  private EventLoop.@Nullable Timer notificationTimer;
+  private int pendingNotificationCount;
 
   /** Takes over the acknowledgements of {@code network}, so there is one for each network. */
   public LogWriters(EventLoop loop, Network network, ControllerClient controller) {
@@ -74,17 +75,31 @@ public final class LogWriters implements LogWriter.Factory {
     }
   }
 
-  void scheduleCommitNotification() {
-    if (!notificationScheduled) {
-      notificationScheduled = true;
-      loop.schedule(COMMIT_NOTIFICATION_DELAY, this::notifyCommits);
+  /** Counts a writer whose replicas have not been sent its committed offset. */
+  void addPendingNotification() {
+    pendingNotificationCount++;
+    scheduleNotifications();
+  }
+
+  /** Cancels the timer once appends have carried every offset, so that it causes no wake-up. */
+  void removePendingNotification() {
+    if (--pendingNotificationCount == 0 && notificationTimer != null) {
+      notificationTimer.cancel();
+      notificationTimer = null;
+    }
+  }
+
+  private void scheduleNotifications() {
+    if (notificationTimer == null && pendingNotificationCount > 0) {
+      notificationTimer = loop.schedule(COMMIT_NOTIFICATION_DELAY, this::notifyCommits);
     }
   }
 
   private void notifyCommits() {
-    notificationScheduled = false;
+    notificationTimer = null;
     long nowNanos = loop.getMonotonicNanos();
     writersById.values().forEach(writer -> writer.notifyCommit(nowNanos));
+    scheduleNotifications();
   }
 
   private void handleAcknowledgements(Peer peer, LogMessages.Acknowledgements message) {

@@ -73,6 +73,7 @@ public final class QuorumWriter implements LogWriter {
   private LogRequests.@Nullable RollLog keepingRoll;
 
   private boolean sendScheduled;
+  private boolean isNotificationPending;
   private boolean creditReported = true;
 
   /** When the replicas were last healthy, or a roll was last considered. */
@@ -152,6 +153,7 @@ public final class QuorumWriter implements LogWriter {
     }
     channels.forEach(ReplicaChannel::close);
     channels = List.of();
+    updatePendingNotification();
     phase = Phase.CLOSED;
     if (marks != null) {
       marks.close();
@@ -209,6 +211,20 @@ public final class QuorumWriter implements LogWriter {
     for (ReplicaChannel channel : channels) {
       channel.notifyCommit(nowNanos);
     }
+    updatePendingNotification();
+  }
+
+  private void updatePendingNotification() {
+    boolean isPending = false;
+    for (ReplicaChannel channel : channels) {
+      isPending |= channel.hasUnsentCommit();
+    }
+    if (isPending && !isNotificationPending) {
+      writers.addPendingNotification();
+    } else if (!isPending && isNotificationPending) {
+      writers.removePendingNotification();
+    }
+    isNotificationPending = isPending;
   }
 
   /** A replica without credit is outvoted only by two that still answer. */
@@ -355,6 +371,7 @@ public final class QuorumWriter implements LogWriter {
     for (ReplicaChannel channel : channels) {
       channel.sendEntries(nowNanos);
     }
+    updatePendingNotification();
   }
 
   private boolean isCommitting() {
@@ -384,7 +401,7 @@ public final class QuorumWriter implements LogWriter {
 
   private void reportProgress(boolean committedOffsetAdvanced) {
     if (committedOffsetAdvanced) {
-      writers.scheduleCommitNotification();
+      updatePendingNotification();
       listener.onCommitted(getCommittedOffset());
     }
     if (!creditReported && hasCredit()) {

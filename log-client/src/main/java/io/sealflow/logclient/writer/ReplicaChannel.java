@@ -120,13 +120,15 @@ final class ReplicaChannel {
                 && idleNanos < entryIntervalNanos * 3 / 2);
     if (!isAppendExpected) {
       sendCommittedOffset();
-    } else if (sentCommittedOffset < window.getCommittedOffset()) {
-      writers.scheduleCommitNotification();
     }
   }
 
+  boolean hasUnsentCommit() {
+    return sentCommittedOffset < window.getCommittedOffset();
+  }
+
   void sendCommittedOffset() {
-    if (sentCommittedOffset < window.getCommittedOffset()) {
+    if (hasUnsentCommit()) {
       sendAppend(List.of(), 0, false, lastSendNanos);
     }
   }

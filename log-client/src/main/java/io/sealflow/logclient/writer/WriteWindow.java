@@ -48,6 +48,7 @@ final class WriteWindow {
       committedState = committedState.apply(entry);
       byteCount -= EntrySizes.estimateBytes(entry);
     }
+    committedState = committedState.addEventTimes(eventTimes);
     committed.clear();
     committedOffset = offset;
     return true;
@@ -71,7 +72,7 @@ final class WriteWindow {
   }
 
   ProducerState getCommittedState() {
-    return committedState.addEventTimes(eventTimes);
+    return committedState;
   }
 
   long getNextOffset() {

@@ -17,8 +17,6 @@ import java.util.function.IntFunction;
 
 /** The conditions on a source's events. The producer applies them, and ingest enforces them. */
 public final class EventRules {
-  private static final int STRING_CACHE_SIZE = 32;
-
   private EventRules() {}
 
   /** Returns whether {@code field} has a minimum or a maximum. */
@@ -131,20 +129,11 @@ public final class EventRules {
         && isUnicodeText(dictionary)) {
       return toRow;
     }
-    // A direct-mapped cache of dictionary indexes, plus 1, since most rows repeat a few strings.
-    long[] validIndexes = new long[toRow - fromRow > 1 ? STRING_CACHE_SIZE : 1];
     for (int row = fromRow; row < toRow; row++) {
-      long index = column.values()[row];
-      int slot = (int) index & (validIndexes.length - 1);
-      if (column.isNull(row)) {
-        if (!field.optional()) {
-          return row;
-        }
-      } else if (validIndexes[slot] != index + 1) {
-        if (CanonicalValues.hasUnpairedSurrogate(dictionary[(int) index])) {
-          return row;
-        }
-        validIndexes[slot] = index + 1;
+      if (column.isNull(row)
+          ? !field.optional()
+          : CanonicalValues.hasUnpairedSurrogate(column.getString(row))) {
+        return row;
       }
     }
     return toRow;

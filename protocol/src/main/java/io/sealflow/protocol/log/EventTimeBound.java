@@ -38,8 +38,12 @@ public record EventTimeBound(long maxTime, boolean isComplete) {
     return rounded > maxTime ? new EventTimeBound(rounded, isComplete) : this;
   }
 
+  boolean covers(EventTimeBound other) {
+    return other.maxTime <= maxTime && (other.isComplete || !isComplete);
+  }
+
   public EventTimeBound union(EventTimeBound other) {
-    return other.maxTime <= maxTime && (other.isComplete || !isComplete)
+    return covers(other)
         ? this
         : new EventTimeBound(Math.max(maxTime, other.maxTime), isComplete && other.isComplete);
   }

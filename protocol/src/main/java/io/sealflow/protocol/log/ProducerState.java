@@ -82,10 +82,10 @@ public record ProducerState(
 
   /** Returns this state with event times that also cover {@code bound}. */
   public ProducerState addEventTimes(EventTimeBound bound) {
-    EventTimeBound union = eventTimes.union(bound);
-    return union.equals(eventTimes)
+    return eventTimes.covers(bound)
         ? this
-        : new ProducerState(lastSequence, marks, refused, skipped, digests, union);
+        : new ProducerState(
+            lastSequence, marks, refused, skipped, digests, eventTimes.union(bound));
   }
 
   /** Returns what is kept of a name that no longer has a log. */
