@@ -24,6 +24,11 @@ public final class BatchDecoder {
     return concatenateBatches(List.of(bytes), null, arena);
   }
 
+  /** Concatenates at least one batch; all have the same column types. */
+  public static Batch decodeAll(List<byte[]> batches, ArrayArena arena) {
+    return concatenateBatches(batches, null, arena);
+  }
+
   /** Concatenates {@code columns} of at least one batch; all have the same column types. */
   public static Batch decodeAll(List<byte[]> batches, BitSet columns, ArrayArena arena) {
     prefetchBatches(batches);

@@ -4,6 +4,7 @@ import io.sealflow.protocol.feed.FeedView;
 import io.sealflow.protocol.wire.RecordCodec;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A span in the {@link SpanCache}, with the rows of the views that have been stored. */
@@ -12,7 +13,7 @@ final class CachedSpan {
 
   private final Span span;
   private final long sequenceNumber;
-  private final long creationMillis;
+  private long lastNeededMillis;
   private final ScratchFiles files;
 
   /** Null for a view without rows. */
@@ -24,7 +25,7 @@ final class CachedSpan {
   CachedSpan(Span span, long sequenceNumber, long creationMillis, ScratchFiles files) {
     this.span = span;
     this.sequenceNumber = sequenceNumber;
-    this.creationMillis = creationMillis;
+    lastNeededMillis = creationMillis;
     this.files = files;
   }
 
@@ -37,8 +38,12 @@ final class CachedSpan {
     return other == null || sequenceNumber < other.sequenceNumber;
   }
 
-  long getCreationMillis() {
-    return creationMillis;
+  long getLastNeededMillis() {
+    return lastNeededMillis;
+  }
+
+  void setLastNeededMillis(long nowMillis) {
+    lastNeededMillis = nowMillis;
   }
 
   /** Returns whether an evaluation of the span has begun and not been delivered. */
@@ -54,8 +59,8 @@ final class CachedSpan {
     return isRemoved;
   }
 
-  boolean hasAnyView() {
-    return !locations.isEmpty();
+  Set<FeedView.Rows> getViews() {
+    return locations.keySet();
   }
 
   boolean hasView(FeedView.Rows view) {

@@ -91,26 +91,25 @@ final class ChunkSender {
    * Reads the entries that {@code member} needs. Returns null if this node lacks them, or if they
    * are evaluated in the background.
    */
-  @Nullable Delivery beginRead(Member member, Read read) {
+  @Nullable Delivery beginRead(Member member, Read read, Function<LogGroup, SpanViews> findViews) {
     return switch (read) {
-      case Read.Uncached uncached -> readUncachedSpan(member, uncached);
-      case Read.Cached(CachedSpan cached) -> readCachedSpan(member, cached);
+      case Read.Uncached uncached -> readUncachedSpan(member, uncached, findViews);
+      case Read.Cached(CachedSpan cached) -> readCachedSpan(member, cached, findViews);
     };
   }
 
   /**
    * Returns the delivery of the next span that the background has evaluated, or null.
    *
-   * @param findMembers returns the streams that read the rows of a group of logs
+   * @param findViews returns the streams that read the rows of an origin
    */
-  @Nullable Delivery pollBackgroundSpan(Function<LogGroup, List<Member>> findMembers) {
+  @Nullable Delivery pollBackgroundSpan(Function<LogGroup, SpanViews> findViews) {
     BackgroundSpan next = backgroundSpans.peek();
     if (next == null || !next.rows.isDone()) {
       return null;
     }
     backgroundSpans.remove();
-    LogGroup origin = next.cached.getSpan().getGroup();
-    SpanViews views = new SpanViews(getEvaluator(origin), findMembers.apply(origin));
+    SpanViews views = findViews.apply(next.cached.getSpan().getGroup());
     return new RowDelivery(next.entries, next.rows.join(), views, next.views, cache, next.cached);
   }
 
@@ -118,7 +117,8 @@ final class ChunkSender {
     samples.add("sealflow_feed_evaluated_rows_total", Map.of(), (double) evaluatedRowCount);
   }
 
-  private @Nullable Delivery readUncachedSpan(Member member, Read.Uncached read) {
+  private @Nullable Delivery readUncachedSpan(
+      Member member, Read.Uncached read, Function<LogGroup, SpanViews> findViews) {
     StreamGroup group = member.group;
     long rowLimit =
         group.isEvaluated()
@@ -136,12 +136,13 @@ final class ChunkSender {
       member.getStream().recordFullSpan();
     }
     return group.isEvaluated()
-        ? evaluateSpan(member, entries, null)
+        ? evaluateSpan(member, entries, findViews.apply(read.start().group()), null)
         : new EntryDelivery(entries, group.getMembers());
   }
 
   /** Evaluates a span again for the views that it lacks, or a part of it for one view. */
-  private @Nullable Delivery readCachedSpan(Member member, CachedSpan cached) {
+  private @Nullable Delivery readCachedSpan(
+      Member member, CachedSpan cached, Function<LogGroup, SpanViews> findViews) {
     Span span = cached.getSpan();
     boolean isWhole = member.cursor.canTake(span);
     List<Range> ranges = (isWhole ? span : member.cursor.sliceSpan(span).span()).getLogRanges();
@@ -152,7 +153,7 @@ final class ChunkSender {
       return null;
     }
     if (isWhole) {
-      return evaluateSpan(member, entries, cached);
+      return evaluateSpan(member, entries, findViews.apply(span.getGroup()), cached);
     }
     SpanEvaluator evaluator = getEvaluator(span.getGroup());
     SpanViews views = new SpanViews(evaluator, List.of(member));
@@ -162,15 +163,14 @@ final class ChunkSender {
   }
 
   private @Nullable Delivery evaluateSpan(
-      Member member, EntrySpan entries, @Nullable CachedSpan known) {
+      Member member, EntrySpan entries, SpanViews views, @Nullable CachedSpan known) {
     boolean isLagging = member.getStream().isLagging();
     if (isLagging && !canEvaluateInBackground()) {
       // This read has shown that the stream lags, so it is repeated in the stream's new queue.
       return null;
     }
     Span span = entries.getSpan();
-    SpanEvaluator evaluator = getEvaluator(span.getGroup());
-    SpanViews views = new SpanViews(evaluator, member.group.getMembers());
+    SpanEvaluator evaluator = views.getEvaluator();
     List<FeedView.Rows> selected = views.selectViews(span, isLagging && cache.hasDiskBudget());
     if (known != null) {
       selected.removeIf(known::hasView);
@@ -188,7 +188,7 @@ final class ChunkSender {
     return null;
   }
 
-  private SpanEvaluator getEvaluator(LogGroup origin) {
+  SpanEvaluator getEvaluator(LogGroup origin) {
     return evaluators.computeIfAbsent(
         origin, _ -> new SpanEvaluator(Objects.requireNonNull(pipeline), origin));
   }

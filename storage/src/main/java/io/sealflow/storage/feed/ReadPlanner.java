@@ -1,8 +1,7 @@
 package io.sealflow.storage.feed;
 
 import io.sealflow.protocol.feed.FeedMessages.Positions;
-import io.sealflow.storage.feed.SpanCache.Extent;
-import io.sealflow.storage.feed.SpanCache.LogExtents;
+import io.sealflow.storage.feed.LogExtents.Extent;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -67,11 +66,7 @@ final class ReadPlanner {
   private boolean updateExtents() {
     boolean hasPendingSpan = false;
     for (int slot = 0; slot < logs.size(); slot++) {
-      long offset = cursor.getOffsets()[slot];
-      Extent extent = nextExtents[slot];
-      if (extent == null || !covers(extent, offset) || extent.cached().isRemoved()) {
-        nextExtents[slot] = logs.get(slot).findExtent(offset);
-      }
+      nextExtents[slot] = logs.get(slot).findExtent(cursor.getOffsets()[slot], nextExtents[slot]);
       CachedSpan span = findSpan(slot, null);
       hasPendingSpan |= span != null && span.isPending();
     }
@@ -87,9 +82,9 @@ final class ReadPlanner {
     Extent extent = nextExtents[slot];
     long offset = cursor.getOffsets()[slot];
     return extent != null
-            && covers(extent, offset)
+            && extent.contains(offset)
             && offset < (rangeEnd == null ? cursor.getLimit(slot) : rangeEnd[slot])
-        ? extent.cached()
+        ? extent.cached
         : null;
   }
 
@@ -124,9 +119,9 @@ final class ReadPlanner {
     @Nullable Extent[] extents = nextExtents.clone();
     for (int slot = 0; slot < logs.size(); slot++) {
       Extent extent = extents[slot];
-      while (extent != null && covers(extent, startOffsets[slot]) && extent.cached().isPending()) {
-        startOffsets[slot] = extent.endOffset();
-        extent = logs.get(slot).findExtent(extent.endOffset());
+      while (extent != null && extent.contains(startOffsets[slot]) && extent.cached.isPending()) {
+        startOffsets[slot] = extent.endOffset;
+        extent = logs.get(slot).findExtent(extent.endOffset, extent);
       }
       extents[slot] = extent;
     }
@@ -144,7 +139,7 @@ final class ReadPlanner {
     long maxEntryCount = 0;
     for (int slot = 0; slot < limits.length; slot++) {
       Extent extent = extents[slot];
-      limits[slot] = Math.min(rangeEnd[slot], extent == null ? NO_OFFSET : extent.startOffset());
+      limits[slot] = Math.min(rangeEnd[slot], extent == null ? NO_OFFSET : extent.startOffset);
       if (limits[slot] - startOffsets[slot] > maxEntryCount) {
         maxEntryCount = limits[slot] - startOffsets[slot];
         readerSet = readerSets[slot];
@@ -164,9 +159,5 @@ final class ReadPlanner {
             Arrays.stream(slots).map(slot -> positions.logIndexes()[slot]).toArray(),
             Arrays.stream(slots).mapToLong(slot -> startOffsets[slot]).toArray()),
         Arrays.stream(slots).mapToLong(slot -> limits[slot]).toArray());
-  }
-
-  private static boolean covers(Extent extent, long offset) {
-    return extent.startOffset() <= offset && offset < extent.endOffset();
   }
 }

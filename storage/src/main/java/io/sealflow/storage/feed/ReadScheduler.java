@@ -28,6 +28,7 @@ final class ReadScheduler {
   private final SpanCache cache;
   private final ChunkSender sender;
   private final Map<StreamGroup.Key, StreamGroup> groups = new LinkedHashMap<>();
+  private final Map<LogGroup, SpanViews> viewsByOrigin = new HashMap<>();
   private final Map<ServedStream, Member> membersByStream = new HashMap<>();
 
   // The streams that may be ready, in the order of their turns.
@@ -56,6 +57,7 @@ final class ReadScheduler {
     }
     List.of(currentQueue, copyQueue, evaluationQueue).forEach(Collection::clear);
     groups.clear();
+    viewsByOrigin.clear();
     membersByStream.clear();
     Set<LogId> readLogs = new HashSet<>();
     streamsByKey.forEach((key, members) -> groups.put(key, new StreamGroup(key, members, cache)));
@@ -73,7 +75,7 @@ final class ReadScheduler {
       group.getMembers().forEach(this::enqueue);
     }
     dueSpanCount = sender.getBackgroundSpanCount();
-    cache.expireSpans(nowMillis, this::isNeeded);
+    cache.expireSpans(nowMillis, this::isNeeded, this::hasUnopenedView);
   }
 
   /** Returns whether the new demand allows one of {@code streams} to be read. */
@@ -127,7 +129,7 @@ final class ReadScheduler {
   }
 
   private boolean beginBackgroundDelivery() {
-    delivery = sender.pollBackgroundSpan(this::findRowReaders);
+    delivery = sender.pollBackgroundSpan(this::findViews);
     dueSpanCount -= delivery == null ? 0 : 1;
     return delivery != null;
   }
@@ -144,7 +146,7 @@ final class ReadScheduler {
       }
       if (read != null) {
         if (!usesBackground(member) || queue == evaluationQueue) {
-          delivery = sender.beginRead(member, read);
+          delivery = sender.beginRead(member, read, this::findViews);
         }
         if (usesBackground(member)) {
           evaluationQueue.add(member);
@@ -179,13 +181,21 @@ final class ReadScheduler {
     return isReady;
   }
 
-  private List<Member> findRowReaders(LogGroup origin) {
-    StreamGroup group = groups.get(StreamGroup.Key.ofRows(origin));
-    return group == null ? List.of() : group.getMembers();
+  private SpanViews findViews(LogGroup origin) {
+    return viewsByOrigin.computeIfAbsent(
+        origin,
+        _ -> {
+          StreamGroup group = groups.get(StreamGroup.Key.ofRows(origin));
+          return new SpanViews(
+              sender.getEvaluator(origin), group == null ? List.of() : group.getMembers());
+        });
   }
 
-  private boolean isNeeded(Span span) {
-    StreamGroup group = groups.get(StreamGroup.Key.ofRows(span.getGroup()));
-    return group != null && group.isNeeded(span);
+  private boolean isNeeded(CachedSpan cached) {
+    return findViews(cached.getSpan().getGroup()).isNeeded(cached.getSpan());
+  }
+
+  private boolean hasUnopenedView(CachedSpan cached) {
+    return !cached.getViews().stream().allMatch(findViews(cached.getSpan().getGroup())::hasMember);
   }
 }

@@ -59,7 +59,7 @@ final class RowDelivery implements Delivery {
     }
     if (cache != null && cached != null) {
       cached.setPending(false);
-      if (!cached.hasAnyView()) {
+      if (cached.getViews().isEmpty()) {
         cache.removeSpan(cached);
       }
     }

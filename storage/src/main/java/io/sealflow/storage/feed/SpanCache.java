@@ -5,16 +5,15 @@ import io.sealflow.protocol.env.Metrics;
 import io.sealflow.protocol.feed.FeedChunk.Range;
 import io.sealflow.protocol.feed.FeedView;
 import io.sealflow.protocol.id.LogId;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.SequencedMap;
-import java.util.TreeMap;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The evaluated spans that some reader has yet to take. No two overlap, so an entry is evaluated
@@ -28,30 +27,13 @@ final class SpanCache {
   /** The cache takes a quarter of the free space above this, which exceeds every other reserve. */
   private static final long RESERVED_DISK_BYTES = 1L << 30;
 
-  /** Shards that restart together open their streams within this time. */
+  /** How long rows wait for a shard that is starting, or is replacing its stream. */
   private static final long RETENTION_MILLIS = 20_000;
 
-  private static final long EXPIRY_INTERVAL_MILLIS = 1_000;
+  private static final long BUDGET_INTERVAL_MILLIS = 1_000;
 
-  /** The range of one log in a cached span. */
-  record Extent(long startOffset, long endOffset, CachedSpan cached) {}
-
-  /** The extents of one log. */
-  static final class LogExtents {
-    private final NavigableMap<Long, Extent> extentsByEnd = new TreeMap<>();
-    private long maxEndOffset;
-
-    /** Returns the first extent that ends after {@code offset}, or null. */
-    @Nullable Extent findExtent(long offset) {
-      Map.Entry<Long, Extent> entry =
-          offset < maxEndOffset ? extentsByEnd.higherEntry(offset) : null;
-      return entry == null ? null : entry.getValue();
-    }
-
-    private boolean isEmpty() {
-      return extentsByEnd.isEmpty();
-    }
-  }
+  /** Bounds the work of one pass. */
+  private static final int MAX_EXAMINED_SPAN_COUNT = 128;
 
   private final Disk disk;
   private final ScratchFiles files;
@@ -60,6 +42,7 @@ final class SpanCache {
   /** In the order of their creation, with the heap size that has been counted for each. */
   private final SequencedMap<CachedSpan, Long> spans = new LinkedHashMap<>();
 
+  private final Queue<CachedSpan> unexaminedSpans = new ArrayDeque<>();
   private long spanCount;
   private long heapBytes;
   private long budgetBytes;
@@ -90,10 +73,8 @@ final class SpanCache {
     CachedSpan cached = new CachedSpan(span, spanCount++, nowMillis, files);
     spans.put(cached, 0L);
     for (Range range : span.getLogRanges()) {
-      LogExtents extents = getExtents(span.getGroup().getLog(range.logIndex()));
-      extents.extentsByEnd.put(
-          range.toOffset(), new Extent(range.fromOffset(), range.toOffset(), cached));
-      extents.maxEndOffset = Math.max(extents.maxEndOffset, range.toOffset());
+      getExtents(span.getGroup().getLog(range.logIndex()))
+          .add(range.fromOffset(), range.toOffset(), cached);
     }
     return cached;
   }
@@ -114,7 +95,7 @@ final class SpanCache {
       heapBytes -= sizeBytes;
       Span span = cached.getSpan();
       for (Range range : span.getLogRanges()) {
-        getExtents(span.getGroup().getLog(range.logIndex())).extentsByEnd.remove(range.toOffset());
+        getExtents(span.getGroup().getLog(range.logIndex())).remove(range.toOffset());
       }
       cached.releaseRows();
     }
@@ -124,19 +105,31 @@ final class SpanCache {
     List.copyOf(spans.keySet()).forEach(this::removeSpan);
   }
 
-  /** Adapts to the free disk space, and removes the old spans that {@code isNeeded} rejects. */
-  void expireSpans(long timeMillis, Predicate<Span> isNeeded) {
-    if (timeMillis < nowMillis + EXPIRY_INTERVAL_MILLIS) {
-      return;
+  /**
+   * Adapts to the free disk space, and examines some spans for removal.
+   *
+   * @param isNeeded tests whether an open stream may need a span
+   * @param hasUnopenedView tests whether a span has rows for a view without a stream
+   */
+  void expireSpans(
+      long timeMillis, Predicate<CachedSpan> isNeeded, Predicate<CachedSpan> hasUnopenedView) {
+    if (timeMillis / BUDGET_INTERVAL_MILLIS != nowMillis / BUDGET_INTERVAL_MILLIS) {
+      updateBudget();
+      evictSpans();
     }
     nowMillis = timeMillis;
-    updateBudget();
-    evictSpans();
-    spans.keySet().stream()
-        .takeWhile(cached -> cached.getCreationMillis() + RETENTION_MILLIS <= nowMillis)
-        .filter(cached -> !isNeeded.test(cached.getSpan()))
-        .toList()
-        .forEach(this::removeSpan);
+    if (unexaminedSpans.isEmpty()) {
+      unexaminedSpans.addAll(spans.keySet());
+    }
+    for (int count = 0; count < MAX_EXAMINED_SPAN_COUNT && !unexaminedSpans.isEmpty(); count++) {
+      CachedSpan cached = unexaminedSpans.remove();
+      if (cached.isPending() || cached.isRemoved() || isNeeded.test(cached)) {
+        cached.setLastNeededMillis(nowMillis);
+      } else if (nowMillis >= cached.getLastNeededMillis() + RETENTION_MILLIS
+          || !hasUnopenedView.test(cached)) {
+        removeSpan(cached);
+      }
+    }
   }
 
   void collectMetrics(Metrics.Samples samples) {

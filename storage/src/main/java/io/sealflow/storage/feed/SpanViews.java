@@ -34,6 +34,14 @@ final class SpanViews {
     return membersByView.getOrDefault(view, List.of());
   }
 
+  boolean hasMember(FeedView.Rows view) {
+    return membersByView.containsKey(view);
+  }
+
+  boolean isNeeded(Span span) {
+    return isNeededBy(members, span);
+  }
+
   /**
    * Returns the views with a stream that may need an entry of {@code span}.
    *
@@ -43,15 +51,22 @@ final class SpanViews {
     List<FeedView.Rows> selected = new ArrayList<>();
     membersByView.forEach(
         (view, readers) -> {
-          if (readers.stream().anyMatch(member -> member.cursor.mayNeed(span))) {
+          if (isNeededBy(readers, span)) {
             selected.add(view);
           }
         });
     if (includesUnopened) {
-      evaluator.getViews().stream()
-          .filter(view -> !membersByView.containsKey(view))
-          .forEach(selected::add);
+      evaluator.getViews().stream().filter(view -> !hasMember(view)).forEach(selected::add);
     }
     return selected;
+  }
+
+  private static boolean isNeededBy(List<Member> readers, Span span) {
+    for (Member member : readers) {
+      if (member.cursor.mayNeed(span)) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -110,10 +110,6 @@ final class StreamGroup {
     return maxShard + 1;
   }
 
-  boolean isNeeded(Span span) {
-    return members.stream().anyMatch(member -> member.cursor.mayNeed(span));
-  }
-
   /**
    * Adds the newly committed entries to the backlog of every stream. A group with many streams
    * skips some calls, so that it gets fewer and larger chunks.

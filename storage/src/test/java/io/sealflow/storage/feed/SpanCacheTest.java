@@ -136,7 +136,7 @@ class SpanCacheTest extends FeedFixture {
 
     stopped.reader.setReadAhead(true);
     simulation.runUntil(stopped::readChunks, TIMEOUT);
-    simulation.runFor(Duration.ofSeconds(2));
+    simulation.runFor(Duration.ofSeconds(21));
 
     assertThat(evaluatedRowCount).isEqualTo(ENTRY_COUNT * LOG_COUNT * ROW_COUNT);
     assertThat(simulation.getNode(0).getMetric(CACHE_BYTES)).isZero();

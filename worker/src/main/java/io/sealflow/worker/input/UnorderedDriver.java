@@ -1,7 +1,6 @@
 package io.sealflow.worker.input;
 
-import io.sealflow.protocol.batch.ArrayArena;
-import io.sealflow.protocol.batch.BatchDecoder;
+import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.control.ShardStatus.GroupOffsets;
 import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.engine.StageEngine;
@@ -23,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 public final class UnorderedDriver implements InputDriver {
   /** No step frees memory before a barrier, so this much of the input before it is always taken. */
   private static final long BARRIER_ADMISSION_BYTES = 64 << 20;
-
-  private static final ThreadLocal<ArrayArena> DECODING_ARENA =
-      ThreadLocal.withInitial(ArrayArena::new);
 
   private record Input(int feed, boolean isAwaited, FeedInput chunks) {
     InputTracker getTracker() {
@@ -99,7 +95,7 @@ public final class UnorderedDriver implements InputDriver {
               ? pollChunk(input)
               : pollChunkBelow(input, limit.feeds().get(index).offsets());
       if (chunk != null) {
-        processChunk(input, chunk);
+        processChunks(input, chunk, limit == null);
         return true;
       }
     }
@@ -231,15 +227,27 @@ public final class UnorderedDriver implements InputDriver {
         : input.chunks.pollChunkBelow(endOffsets);
   }
 
-  private void processChunk(Input input, FeedChunk chunk) {
-    if (chunk.batch().length > 0) {
-      ArrayArena arena = DECODING_ARENA.get();
-      arena.reset();
-      engine.acceptRows(input.feed, BatchDecoder.decode(chunk.batch(), arena));
+  /** Applies {@code first}, and if {@code mayMerge} the small chunks that wait behind it. */
+  private void processChunks(Input input, FeedChunk first, boolean mayMerge) {
+    MergedChunks merged = new MergedChunks(first);
+    for (FeedChunk next; mayMerge && merged.hasSpace() && (next = pollChunk(input)) != null; ) {
+      if (!merged.tryAdd(next)) {
+        applyChunks(input, merged);
+        merged = new MergedChunks(next);
+        break;
+      }
+    }
+    applyChunks(input, merged);
+  }
+
+  private void applyChunks(Input input, MergedChunks merged) {
+    Batch rows = merged.decodeRows();
+    if (rows != null) {
+      engine.acceptRows(input.feed, rows);
       if (!isSealed) {
         engine.flush();
       }
     }
-    input.getTracker().advance(chunk);
+    merged.getChunks().forEach(input.getTracker()::advance);
   }
 }
