@@ -25,8 +25,11 @@ final class LogBalancer {
   /** Smaller differences between two loads are within their noise. */
   private static final double MIN_LOAD_DIFFERENCE = 0.15;
 
-  /** A difference must last for this many rounds, because the nodes report at different times. */
-  private static final int MIN_UNEQUAL_ROUND_COUNT = 4;
+  /** A difference must last for this many rounds, so that a burst on one node moves nothing. */
+  private static final int MIN_UNEQUAL_ROUND_COUNT = 8;
+
+  /** Bounds the cost of a load that the node's logs do not cause. */
+  private static final double MAX_MOVED_SHARE = 0.25;
 
   /** Part of a load does not depend on the traffic, so more must move than its share suggests. */
   private static final double TRAFFIC_FACTOR = 1.25;
@@ -86,7 +89,9 @@ final class LogBalancer {
             .sorted(Comparator.comparingDouble(this::getLoad))
             .toList();
     if (nodes.size() < 2
-        || getLoad(nodes.getLast()) <= MIN_SOURCE_LOAD
+        // If most nodes of a zone are busy, the cause is a backlog or cold code.
+ || getLoad(nodes.get((nodes.size() - 1) / 2)) > NodeLoads.HIGH_LOAD
+ || getLoad(nodes.getLast()) <= MIN_SOURCE_LOAD
         || getLoad(nodes.getLast()) - getLoad(nodes.getFirst()) <= MIN_LOAD_DIFFERENCE) {
       unequalRoundCounts.remove(zone);
       return false;
@@ -126,7 +131,7 @@ final class LogBalancer {
     double minLogBytes = sumBytes(source) / (2.0 * logs.size());
     long movedBytes = 0;
     for (NodeLoad.LogTraffic traffic : logs) {
-      if ((double) traffic.byteCount() >= minLogBytes
+      if ((movedBytes == 0 || (double) (movedBytes + traffic.byteCount()) <= MAX_MOVED_SHARE * sumBytes(source)) && (double) traffic.byteCount() >= minLogBytes
           && (double) (movedBytes + traffic.byteCount()) <= maxBytes
           && planMove(traffic.log(), source, target)) {
         movedBytes += traffic.byteCount();

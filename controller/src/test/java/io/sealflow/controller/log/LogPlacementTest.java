@@ -111,7 +111,7 @@ class LogPlacementTest {
   void evensOutLoadsThatAreNotHighAndThenLeavesTheCountsUnequal() {
     cluster.runFor(90_000);
     cluster.busyShare = nodeId -> countOpenSegments(nodeId) * (nodeId == 0 ? 0.15 : 0.04);
-    cluster.runFor(20_000);
+    cluster.runFor(40_000);
     assertThat(countOpenSegments(0)).isEqualTo(2);
     List<Segment> segments = getSegments();
     cluster.runFor(120_000);
