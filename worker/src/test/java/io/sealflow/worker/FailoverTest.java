@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.protocol.feed.FeedMessages;
 import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.log.LogEntry;
+import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.Simulation;
 import io.sealflow.worker.arrival.ArrivalMessages;
@@ -84,6 +86,25 @@ class FailoverTest {
     simulation.runFor(SECOND);
 
     assertThat(cluster.getRows(FakePipeline.RELAY)).hasSameSizeAs(cluster.getEvents());
+  }
+
+  @Test
+  void standbyTakesOverFromAWriterThatWithholdsOnlyStepMarkers() {
+    LogId log = FakePipeline.getOutput(FakePipeline.RELAY).getLog(0);
+    cluster.runLoad(SECOND);
+    simulation.runFor(SECOND);
+    int writerNode = cluster.writtenLogs.getWriterNode(log);
+    WorkerCluster.INGEST_NODES.forEach(nodeId -> simulation.getNetwork().cut(nodeId, writerNode));
+    long offset = cluster.writtenLogs.getCommittedOffset(log);
+    cluster
+        .writtenLogs
+        .getEntries(FakePipeline.SOURCE.getLog(0))
+        .add(new LogEntry.Mark(SealMap.EMPTY));
+    cluster.sealTime(1);
+    simulation.runFor(Duration.ofMillis(1500));
+
+    assertThat(cluster.writtenLogs.getWriterNode(log)).isNotEqualTo(writerNode);
+    assertThat(cluster.writtenLogs.getCommittedOffset(log)).isEqualTo(offset + 1);
   }
 
   @Test

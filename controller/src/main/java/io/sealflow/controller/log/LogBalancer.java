@@ -90,8 +90,8 @@ final class LogBalancer {
             .toList();
     if (nodes.size() < 2
         // If most nodes of a zone are busy, the cause is a backlog or cold code.
- || getLoad(nodes.get((nodes.size() - 1) / 2)) > NodeLoads.HIGH_LOAD
- || getLoad(nodes.getLast()) <= MIN_SOURCE_LOAD
+        || getLoad(nodes.get((nodes.size() - 1) / 2)) > NodeLoads.HIGH_LOAD
+        || getLoad(nodes.getLast()) <= MIN_SOURCE_LOAD
         || getLoad(nodes.getLast()) - getLoad(nodes.getFirst()) <= MIN_LOAD_DIFFERENCE) {
       unequalRoundCounts.remove(zone);
       return false;
@@ -131,7 +131,9 @@ final class LogBalancer {
     double minLogBytes = sumBytes(source) / (2.0 * logs.size());
     long movedBytes = 0;
     for (NodeLoad.LogTraffic traffic : logs) {
-      if ((movedBytes == 0 || (double) (movedBytes + traffic.byteCount()) <= MAX_MOVED_SHARE * sumBytes(source)) && (double) traffic.byteCount() >= minLogBytes
+      if ((movedBytes == 0
+              || (double) (movedBytes + traffic.byteCount()) <= MAX_MOVED_SHARE * sumBytes(source))
+          && (double) traffic.byteCount() >= minLogBytes
           && (double) (movedBytes + traffic.byteCount()) <= maxBytes
           && planMove(traffic.log(), source, target)) {
         movedBytes += traffic.byteCount();

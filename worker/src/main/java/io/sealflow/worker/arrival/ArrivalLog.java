@@ -11,6 +11,7 @@ import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.worker.arrival.ArrivalMessages.Confirmation;
 import io.sealflow.worker.arrival.ArrivalMessages.ConfirmationRequest;
+import io.sealflow.worker.arrival.ArrivalMessages.MarkerQuery;
 import io.sealflow.worker.arrival.ArrivalMessages.RowMissing;
 import io.sealflow.worker.arrival.ArrivalMessages.RowQuery;
 import io.sealflow.worker.arrival.ArrivalMessages.WriterBehind;
@@ -62,6 +63,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   private @Nullable LogWriter writer;
   private int writerNode = NO_NODE;
   private @Nullable Frontier requiredFrontier;
+  private long producedStep;
   private boolean isStopped;
 
   ArrivalLog(
@@ -99,6 +101,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
 
   @Override
   public void appendMarker(long step) {
+    producedStep = step;
     difference.addOutput(PendingOutput.ofMarker(step));
     advanceLog();
   }
@@ -278,9 +281,16 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
     }
   }
 
-  /** A writer that is alive but slow must not delay the rows that both other replicas have. */
+  void onMarkerQuery(int nodeId, MarkerQuery query) {
+    if (writer != null && writer.hasCredit() && producedStep < query.step()) {
+      context.sendMessage(nodeId, new WriterBehind(log, query.queryId()));
+    }
+  }
+
+  /** A writer that is alive but slow must not delay the output that both other replicas have. */
   void onWriterBehind(WriterBehind reply) {
-    if (!isStopped && audit.isCurrentQuery(reply.queryId())) {
+    if (!isStopped
+        && (audit.isCurrentQuery(reply.queryId()) || audit.isLatestMarkerQuery(reply.queryId()))) {
       election.takeOver();
     }
   }

@@ -8,6 +8,7 @@ import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.worker.arrival.ArrivalMessages.Confirmation;
 import io.sealflow.worker.arrival.ArrivalMessages.ConfirmationRequest;
+import io.sealflow.worker.arrival.ArrivalMessages.MarkerQuery;
 import io.sealflow.worker.arrival.ArrivalMessages.RowMissing;
 import io.sealflow.worker.arrival.ArrivalMessages.RowQuery;
 import io.sealflow.worker.arrival.ArrivalMessages.WriterBehind;
@@ -48,6 +49,7 @@ public final class ArrivalLogs {
         WriterFrontier.class,
         WriterFrontier::log,
         (log, _, message) -> log.onWriterFrontier(message));
+    setHandler(MarkerQuery.class, MarkerQuery::log, ArrivalLog::onMarkerQuery);
     setHandler(RowMissing.class, RowMissing::log, ArrivalLog::onRowMissing);
     setHandler(WriterBehind.class, WriterBehind::log, (log, _, reply) -> log.onWriterBehind(reply));
     node.loop()

@@ -52,8 +52,13 @@ public final class ArrivalMessages implements MessageCatalog {
   @MessageType(id = 416)
   public record WriterFrontier(LogId log, @Nullable Frontier frontier) implements Message {}
 
+  /** Asks about a step marker that the sender has produced and that does not reach the log. */
+  @MessageType(id = 417)
+  public record MarkerQuery(LogId log, long queryId, long step) implements Message {}
+
   /**
-   * States that the sender is the writer, could write, and has not reached the query's frontier.
+   * States that the sender is the writer, could write, and has not reached the query's frontier or
+   * step.
    */
   @MessageType(id = 415)
   public record WriterBehind(LogId log, long queryId) implements Message {}

@@ -1,6 +1,7 @@
 package io.sealflow.worker.arrival;
 
 import io.sealflow.protocol.id.LogId;
+import io.sealflow.worker.arrival.ArrivalMessages.MarkerQuery;
 import io.sealflow.worker.arrival.ArrivalMessages.RowMissing;
 import io.sealflow.worker.arrival.ArrivalMessages.RowQuery;
 import io.sealflow.worker.shard.Frontier;
@@ -30,6 +31,7 @@ final class RowAudit {
   private final Map<Integer, Long> missingOffsets = new TreeMap<>();
 
   private @Nullable RowQuery query;
+  private @Nullable MarkerQuery markerQuery;
   private long headVersion;
   private int stalledTickCount;
 
@@ -61,7 +63,16 @@ final class RowAudit {
         isWriter && stalledTickCount > 0 && stalledTickCount % WRITER_PERIOD_TICKS == 0;
     if (head != null && !head.isMarker() && (isStandbyQueryDue || isWriterQueryDue)) {
       sendQuery(head, isWriter);
+    } else if (head != null && isStandbyQueryDue) {
+      sendMarkerQuery(head.step());
     }
+  }
+
+  /** An output without rows still holds later stages back by its markers. */
+  private void sendMarkerQuery(long step) {
+    MarkerQuery message = new MarkerQuery(log, context.node().loop().getRandom().nextLong(), step);
+    markerQuery = message;
+    context.getPeerNodes().forEach(nodeId -> context.sendMessage(nodeId, message));
   }
 
   /** Returns true once in each period while the output of a period ago is not yet in the log. */
@@ -96,6 +107,10 @@ final class RowAudit {
 
   boolean isCurrentQuery(long queryId) {
     return query != null && query.queryId() == queryId;
+  }
+
+  boolean isLatestMarkerQuery(long queryId) {
+    return markerQuery != null && markerQuery.queryId() == queryId;
   }
 
   void onRowMissing(int nodeId, RowMissing reply) {
