@@ -7,8 +7,10 @@ import io.sealflow.gateway.http.GatewayHandler;
 import io.sealflow.logclient.writer.FailoverWarmUp;
 import io.sealflow.migration.ReleasedBundles;
 import io.sealflow.migration.ReleasedSnapshots;
+import io.sealflow.node.pipeline.ReplacementWarmUp;
 import io.sealflow.node.security.CredentialGuard;
 import io.sealflow.planner.Bundles;
+import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Metrics;
@@ -18,6 +20,7 @@ import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.metadata.Handover;
 import io.sealflow.protocol.metadata.MetadataChange;
 import io.sealflow.protocol.metadata.NodeRecord;
+import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.storage.feed.FeedServer;
 import io.sealflow.storage.journal.JournalSettings;
 import io.sealflow.transport.ClusterFile;
@@ -128,9 +131,7 @@ public final class NodeServer {
                     context,
                     cluster.getNodeIds(NodeRole.CONTROLLER),
                     directory.getPath().resolve("raft")),
-            bundle ->
-                new PipelineCompiler(new ReleasedSnapshots())
-                    .compile(ReleasedBundles.addMissingPlan(bundle)),
+            this::compilePipeline,
             backgroundThreads,
             JournalSettings.DEFAULT.withBudgetBytes(settings.diskBudgetBytes()),
             WorkerSettings.DEFAULT.withCallbackTimeout(settings.callbackTimeout()),
@@ -155,6 +156,21 @@ public final class NodeServer {
           pollReadiness(loop);
           loop.scheduleRepeating(HEAP_CHECK_PERIOD, heapMonitor::checkUsage);
         });
+  }
+
+  private CompiledPipeline compilePipeline(Bundle bundle) {
+    CompiledPipeline compiled =
+        new PipelineCompiler(new ReleasedSnapshots())
+            .compile(ReleasedBundles.addMissingPlan(bundle));
+    if (node.roles().contains(NodeRole.INGEST)) {
+      try {
+        ReplacementWarmUp.linkReplacementCode(compiled);
+      } catch (RuntimeException failure) {
+        LoggerFactory.getLogger(NodeServer.class).warn("Cannot rehearse a replacement", failure);
+      }
+    }
+
+    return compiled;
   }
 
   private void handleMetadataChange(MetadataChange change, NettyNetwork network) {

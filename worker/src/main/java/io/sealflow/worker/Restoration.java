@@ -25,12 +25,11 @@ final class Restoration {
   private final boolean isInheriting;
   private @Nullable ShardReplica replica;
 
-  /** Whether another thread runs slices. It alone then uses the following three fields. */
+  /** Whether another thread runs slices. It alone then uses the following two fields. */
   private boolean isDetached;
 
   private boolean isComplete;
   private @Nullable Throwable failure;
-  private long busyNanos;
 
   /** Restores {@code manifest}, the checkpoint of {@code store}. */
   Restoration(
@@ -61,14 +60,9 @@ final class Restoration {
     return replica;
   }
 
-  /** Returns whether another thread runs slices. No method below may be called meanwhile. */
+  /** Returns whether another thread runs slices. Neither method below may be called meanwhile. */
   boolean isDetached() {
     return isDetached;
-  }
-
-  /** Returns the total duration of the slices. */
-  long getBusyNanos() {
-    return busyNanos;
   }
 
   /** Runs a slice, unless the last one has run, and returns whether it has. */
@@ -114,13 +108,12 @@ final class Restoration {
   }
 
   private void runSlice() {
-    long startNanos = loop.getMonotonicNanos();
+
     try {
       isComplete = slices.proceed();
     } catch (IOException e) {
       throw new IllegalStateException("the state file cannot be decoded: " + e, e);
     }
-    busyNanos += loop.getMonotonicNanos() - startNanos;
   }
 
   private ShardReplica createReplica() {

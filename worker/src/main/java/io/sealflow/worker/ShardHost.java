@@ -11,7 +11,6 @@ import io.sealflow.worker.ShardState.Restoring;
 import io.sealflow.worker.ShardState.Running;
 import io.sealflow.worker.ShardState.Stopped;
 import io.sealflow.worker.checkpoint.CheckpointDownload;
-import io.sealflow.worker.checkpoint.CheckpointSchedule;
 import io.sealflow.worker.checkpoint.CheckpointStore;
 import io.sealflow.worker.checkpoint.Checkpointer;
 import io.sealflow.worker.checkpoint.Manifest;
@@ -37,9 +36,6 @@ import org.slf4j.LoggerFactory;
 /** Moves one shard replica on this node through the states of {@link ShardState}. */
 final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardHost.class);
-
-  /** Restoring state takes about this many times as long as writing it. */
-  private static final int RESTORE_COST_FACTOR = 3;
 
   /**
    * The largest state would otherwise be restored last, beside all other shards' replays, and delay
@@ -270,7 +266,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   private void startWithoutCheckpoint() {
     store.deleteCheckpoint();
     if (context.getVersion().number() == 1) {
-      startRunning(createInitialReplica(), 0);
+      startRunning(createInitialReplica());
     } else if (context.metadata().getHandover() != null) {
       state = new Inheriting(new Predecessors(context, pipeline, finalCheckpoints));
     } else {
@@ -325,7 +321,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
       return false;
     }
     if (restoration.restoreSlice() && state instanceof Restoring) {
-      startRunning(Objects.requireNonNull(restoration.getReplica()), restoration.getBusyNanos());
+      startRunning(Objects.requireNonNull(restoration.getReplica()));
     } else if (!task.isBackground()) {
       // On one processor, a thread would take more than the background's share.
       restoration.detach(resources.backgroundExecutor(), task::schedule);
@@ -334,7 +330,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     return true;
   }
 
-  private void startRunning(ShardReplica replica, long restoreNanos) {
+  private void startRunning(ShardReplica replica) {
     Checkpointer checkpointer =
         new Checkpointer(
             context,
@@ -342,10 +338,8 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
             transfer.getServer(),
             replica,
             program.fingerprint(),
-            new CheckpointSchedule(
-                context.node().loop(),
-                resources.settings().checkpointInterval(),
-                restoreNanos / RESTORE_COST_FACTOR));
+            resources.settings().checkpointInterval());
+
     InputLimit limit =
         new InputLimit(
             context, replica, checkpointer, program.switchPoint(), poisonRecords.getBoundary());

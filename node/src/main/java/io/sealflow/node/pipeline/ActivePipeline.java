@@ -112,8 +112,7 @@ public final class ActivePipeline implements Supplier<@Nullable CompiledPipeline
     }
   }
 
-  private static CompiledPipeline translateIds(
-      CompiledPipeline compiled, PipelineVersions versions) {
+  static CompiledPipeline translateIds(CompiledPipeline compiled, PipelineVersions versions) {
     PipelineVersion version = versions.getActive();
 
     if (!NextVersion.matchesPlan(versions.topology(), version, compiled.getTopology())) {

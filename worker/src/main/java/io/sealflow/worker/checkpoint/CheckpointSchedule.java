@@ -7,7 +7,7 @@ import java.time.Duration;
  * Decides when a replica takes a checkpoint. Writing one costs CPU time, and postponing one keeps
  * input on disk, so the interval follows both the cost and the amount of input.
  */
-public final class CheckpointSchedule {
+final class CheckpointSchedule {
   /** A busy node spends about 1/30 of its time on checkpoints, within the limits below. */
   private static final int TARGET_COST_FACTOR = 30;
 
@@ -25,11 +25,11 @@ public final class CheckpointSchedule {
   private long lastReceivedBytes;
   private double jitter;
 
-  /** Starts with {@code expectedCostNanos} in place of the cost of a last checkpoint. */
-  public CheckpointSchedule(EventLoop loop, Duration interval, long expectedCostNanos) {
+  CheckpointSchedule(EventLoop loop, Duration interval) {
+
     this.loop = loop;
     intervalNanos = interval.toNanos();
-    recordCheckpoint(expectedCostNanos, 0);
+    recordCheckpoint(0, 0);
   }
 
   long getCostNanos() {

@@ -7,6 +7,7 @@ import io.sealflow.worker.shard.OutputPosition;
 import io.sealflow.worker.shard.ShardContext;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -88,13 +89,13 @@ public final class Checkpointer {
       CheckpointServer server,
       Target target,
       String fingerprint,
-      CheckpointSchedule schedule) {
+      Duration interval) {
     this.server = server;
     this.context = context;
     this.store = store;
     this.target = target;
     this.fingerprint = fingerprint;
-    this.schedule = schedule;
+    schedule = new CheckpointSchedule(context.node().loop(), interval);
     checkpointedFrontier = target.getFrontier();
     checkpointedOutputs = target.getOutputPositions();
   }
@@ -127,12 +128,16 @@ public final class Checkpointer {
     if (!server.isPinned()) {
       installCandidate();
     }
+    boolean isUrgent = isDiskShort || idleTickCount >= IDLE_TICKS;
+    // A checkpoint that has just begun would delay the one at a barrier.
+    boolean isScheduled =
+        (isUrgent || !context.metadata().isSwitching())
+            && schedule.isDue(nodeCostNanos, receivedBytes, isUrgent);
     isDue =
         pendingNames.isEmpty()
-            && (schedule.isDue(
-                    nodeCostNanos, receivedBytes, isDiskShort || idleTickCount >= IDLE_TICKS)
-                || (isRequested && getRequestDelayNanos() == 0))
+            && (isScheduled || (isRequested && getRequestDelayNanos() == 0))
             && hasChanged();
+
     isRequested = false;
   }
 

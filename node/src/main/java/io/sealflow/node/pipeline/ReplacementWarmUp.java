@@ -1,0 +1,70 @@
+package io.sealflow.node.pipeline;
+
+import io.sealflow.protocol.control.ReplacementMessages.BarrierReport;
+import io.sealflow.protocol.engine.CompiledPipeline;
+import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.metadata.Barrier;
+import io.sealflow.protocol.metadata.ComponentStart;
+import io.sealflow.protocol.metadata.Deployment;
+import io.sealflow.protocol.metadata.Handover;
+import io.sealflow.protocol.metadata.LogEnd;
+import io.sealflow.protocol.metadata.NextVersion;
+import io.sealflow.protocol.metadata.PipelineVersions;
+import io.sealflow.protocol.metadata.Replacement;
+import io.sealflow.protocol.seal.SealMap;
+import io.sealflow.protocol.topology.Topology;
+import io.sealflow.protocol.wire.RecordCodec;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Runs the code that an ingest node needs only during a replacement. The JVM links it on first use,
+ * which would block the event loops of all ingest nodes at once, for 30 to 40 ms in each of two
+ * phases (journal/replacement.md).
+ */
+public final class ReplacementWarmUp {
+  private ReplacementWarmUp() {}
+
+  /**
+   * Rehearses the replacement of {@code compiled} by itself. It does not belong on an event loop.
+   */
+  public static void linkReplacementCode(CompiledPipeline compiled) {
+    Topology topology = compiled.getTopology();
+    PipelineVersions first = PipelineVersions.createInitial(new Deployment(topology, "", 1));
+    NextVersion next = NextVersion.allocateIds(first, topology, "");
+    Map<String, ComponentStart> components = Map.of("", ComponentStart.RESTORED);
+    Replacement replacement =
+        copyRecord(
+            Replacement.class,
+            new Replacement(
+                0,
+                Replacement.Phase.COMPILING,
+                new Replacement.Timeout(0, 0),
+                new Deployment(next.topology(), "", 1),
+                next.version(),
+                components,
+                List.of(),
+                new Barrier(0, List.of(new long[1])),
+                List.of(new LogEnd(new LogGroup(LogGroup.Kind.OUTPUT, 0).getLog(0), 0, 0)),
+                ""));
+    copyRecord(Handover.class, new Handover(Map.of("", SealMap.EMPTY), components));
+    copyRecord(
+        BarrierReport.class,
+        new BarrierReport(0, 0, 0, true, null, Set.of(), List.of(), List.of()));
+    CompiledPipeline translated =
+        ActivePipeline.translateIds(
+            compiled,
+            new PipelineVersions(
+                replacement.deployment().topology(),
+                List.of(first.getActive(), replacement.version())));
+    for (int source : replacement.version().sources()) {
+      translated.createEvaluator(new LogGroup(LogGroup.Kind.SOURCE, source));
+    }
+  }
+
+  private static <T> T copyRecord(Class<T> type, T value) {
+    RecordCodec<T> codec = RecordCodec.of(type);
+    return codec.decode(codec.encode(value));
+  }
+}
