@@ -54,3 +54,35 @@ Pivara at 2M events/s on an idle 32-core machine, with 3 ingest nodes and 9 work
 - The third drain was long because the cluster had not yet worked off the backlog of the second switch. With three ingest nodes
   near a full core each, it catches up only slowly. On a machine overloaded by other jobs, such a drain took 29 s and the switch was
   cancelled. The controllers now wait for the backlog before they pause, while the outputs still flow.
+
+## Finding the stalls
+
+A temporary thread printed the event loop's stack whenever an iteration passed 30 ms, and each sync over 25 ms was logged. All runs of this section shared a 32-core machine
+with other jobs, which left 0 to 5 cores idle, so they show causes and not the product's figures. Each change is judged by the stall that it removes from the logs.
+
+| Stall | Cause | Change | Afterwards |
+|---|---|---|---|
+| Journal syncs of 150 to 170 ms on all ingest nodes | Not the checkpoints' writes, as I had assumed, but their deletion. The file system discards freed blocks at once | Large files are truncated in steps of 2 MiB in the background | In isolation, nine files of 100 MB: 103 and 115 ms at once, 17 ms in steps of 4 MiB, 10 ms in steps of 2 MiB with pauses |
+| Journal syncs of 80 to 100 ms | A faster encoder outran the disk, because nothing waited for the syncs of the pieces | The scan waits while 4 MiB are not durable | At most 34 ms |
+| Young collections of 100 to 220 ms on workers, 1 s in each switch | Page faults: the new state took new pages while the old one was garbage | A full collection at the activation, when 50 MB are live | It takes 130 to 200 ms. Young ones take 35 to 130 ms, and the cluster's peak memory fell from 31.6 to 16.6 GB |
+| Young collections of 40 to 100 ms on ingest nodes | Page faults too | The prefaulter runs there as well | At most 44 ms |
+| 30 to 80 ms on all ingest nodes when the plan arrives, and again at the activation | The JVM linked codecs, record methods and lambdas | A rehearsal after each compilation. Method handles are not specialized there | Neither the flag nor a replacement in the start-up cache's training was enough by itself |
+| A new shard waited 5.6 s for a download | Its node's own checkpoint had missed the activation by milliseconds | Third replicas get 0.4 s | No large download |
+| The largest shard was restored last, in 3.9 to 5.6 s for 1.8 to 2.3 s of work | It shared one thread with the other restores, and then with their replays | Tables restore on background threads | The latest sealed window was 4.9, 5.6 and 3.5 s late instead of 6.0, 7.7 and 6.7 s, together with the feeds' cache of spans |
+| The barrier's checkpoint began 0.3 to 1.2 s after a shard had drained | It waited for the chain of low-rate stages | A shard that reads only sources starts at once | Not measured by itself |
+
+A table with a custom codec stays on the event loop, because components may assume one thread. So does a replica that no quorum needs.
+
+Not built: handing an unchanged stage's tables over in memory, which does nothing for the harder case of another shard count; and restoring a base checkpoint before the barrier,
+which needs twice the memory, and deltas with deletions.
+
+Wrong guess: seeding the checkpoint schedule with a third of the restore's duration, to keep checkpoints out of the catch-up. Parallel restores inflated the estimate, the first checkpoints came after
+30 s, and the next switch had to delete the old version's files. Background priority does the job without it.
+
+## A version that cannot restore
+
+| Option | Result |
+|---|---|
+| A trial restore before the switch | Rejected: twice the memory, and it sees neither the state at the barrier nor a codec that fails on its own bytes later |
+| Hold all new shards until each has restored, and otherwise return to the old version | Not built. Every output would wait for the slowest restore, and a source that the new version added may already hold acknowledged events |
+| **The correction of poison records, with the version's start as its switch point** | Chosen. The old checkpoints and the input are retained anyway. It also frees a shard whose codec cannot write, or cannot read its own checkpoint, which had no way out either |

@@ -66,8 +66,24 @@ The file sizes are the only progress record, which makes a download resume after
 The first timeout rule switched peers after 2 s of silence and one answer from the other peer. A test that dropped chunks showed it alternating between both and
 deleting its files each time. A node that was cut off itself would have done the same. Now the other peer must keep answering while the source does not.
 
-## Not built: checkpoints that do not pause the replica
+## Copies that could not help
 
-A checkpoint is written in slices, but the replica takes no input meanwhile. With a zone down, that delays commits: by 0.4 to 0.6 s for `card_velocity` at 171 MB, and in proportion for more.
-A step touches every key range, so copy-on-write by range would write everything at the next step. Ranges taken at different steps cannot reproduce the committed output in between.
-What remains is to copy the pages in memory and encode the copy, at twice the memory.
+On 60 one-core machines, without any fault, replicas copied 526 times in 100 s and the cluster never caught up. Cold servers were a few seconds behind,
+so a replica's rate over 1.5 s was often zero, and any checkpoint ahead of it looked faster than replay. Each copy moved a reader to new offsets, which loaded its servers further.
+After a power loss, replicas were also suspended for 20 s although no peer was current, and so none could be copied.
+
+| Option | Result |
+|---|---|
+| A replica that waits for input copies only after 15 s of lag | `StateTransferTest` requires that one which is cut off from its servers stays within 5 s, and that is right |
+| Back off after every copy | Rejected: it would also lengthen the lag of a slow worker, which copies do help |
+| **Tell the cases apart (chosen)** | With work that waits for the CPU, copy from 4 s of lag. With slow input, from 15 s. With no input at all, at once, unless input came after the last copy |
+
+The lag is the age of the oldest position of a peer that the replica has not reached. Rates cannot give it, because they are zero for a stage between its steps.
+
+Suspension now needs a current peer. Before the servers had their cache of spans, these two changes raised the evaluations after a simulated power loss from under 1.3 to 1.54 for each event, probably because the
+copies had realigned the readers by accident. With the cache they do not.
+
+`worker-slow` for 110 s, Pivara at 2M events/s, one run at a time when the machine had 2 to 9 of 32 cores idle: the slow worker copied 23 times, and its `card_velocity` replica
+stayed 3 to 25 steps behind without a trend. The latest sealed window was 0.8 s late, and the latest hold 1.9 s. A cycle takes 12 to 19 s, most of it the restore, which runs as background work on half a core.
+
+Checkpoints no longer pause the replica; see [checkpoints in slices](sliced-checkpoints.md).

@@ -24,7 +24,7 @@ class HeapPrefaulterTest {
   @Test
   void mapsTheHeapOfARestoreBeforeItIsUsed() {
     prefaulter = createPrefaulter(300L << 20);
-    assertThat(takeBlockMebibytes(4)).startsWith(4L).endsWith(426L);
+    assertThat(takeBlockMebibytes(4)).startsWith(4L).endsWith(362L);
   }
 
   private HeapPrefaulter createPrefaulter(long expectedBytes) {
