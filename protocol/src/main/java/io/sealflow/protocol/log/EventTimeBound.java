@@ -1,6 +1,7 @@
 package io.sealflow.protocol.log;
 
 import io.sealflow.protocol.batch.EncodedBatch;
+import io.sealflow.protocol.bytes.WireFormatException;
 import io.sealflow.protocol.topology.SealSpec;
 import org.jspecify.annotations.Nullable;
 
@@ -15,11 +16,20 @@ public record EventTimeBound(long maxTime, boolean isComplete) {
   public static final EventTimeBound EMPTY = new EventTimeBound(Long.MIN_VALUE, true);
   static final EventTimeBound UNKNOWN = new EventTimeBound(Long.MIN_VALUE, false);
 
-  /** Returns the bound that also covers {@code entry} of a source with {@code seal}. */
+  /**
+   * Returns the bound that also covers {@code entry} of a source with {@code seal}. Ignores an
+   * entry whose times cannot be read, because replicas reject it.
+   */
   public EventTimeBound addEntry(LogEntry entry, @Nullable SealSpec seal) {
-    return seal != null && seal.isTimed() && entry instanceof LogEntry.Events events
-        ? addBatch(EncodedBatch.parse(events.batch()), seal)
-        : this;
+    if (seal == null || !seal.isTimed() || !(entry instanceof LogEntry.Events events)) {
+      return this;
+    }
+    try {
+      EncodedBatch batch = EncodedBatch.parse(events.batch());
+      return seal.timeField() < batch.getColumnCount() ? addBatch(batch, seal) : this;
+    } catch (WireFormatException malformed) {
+      return this;
+    }
   }
 
   /** Returns the bound that also covers {@code batch}. Reads its values only if it may rise. */
