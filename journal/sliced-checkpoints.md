@@ -55,7 +55,8 @@ One `card_velocity` shard with 6.7 million cards, in a new JVM with a worker's o
 
 - Rebuilding the growing indexes was 23% of the first profile, and the two further probes of the shared table most of the 24% spent on candidates.
 - Wrong guess: that the raw words of a shared slot pack as well as each component's own. A component without a partition leaves zeros, which made every column of times 41 bits wide instead of 17.
-- After that, 70% was the insertion. Skipping the search for candidates, which always fails in a restore, removes a fifth of the profile's samples; it was not timed by itself.
+- After that, 70% was the insertion. Skipping the search for candidates, which always fails in a restore, also removed its prefetching: half of the samples were then on the load of a bucket.
+  With a loop that only loads the buckets, 3.5 million cards take 244, 334 and 315 ms instead of 675, 423 and 531 ms once the code is compiled (alternating, load average 80).
 - The first restore in a process runs largely in code that the JIT compiler has not optimized yet. That is now the larger part.
 
 ## The sweep

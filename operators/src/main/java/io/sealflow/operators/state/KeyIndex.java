@@ -90,6 +90,12 @@ final class KeyIndex {
     return (Long.numberOfTrailingZeros(matches) >>> 3) & (Long.BYTES - 1);
   }
 
+  /** Reads both ends of the first bucket of {@code hash}, and returns a meaningless sum. */
+  long loadHomeBucket(long hash) {
+    int bucket = getHomeBucket(hash, bucketCount);
+    return buckets[bucket] + buckets[bucket + BUCKET_WORD_COUNT - 1];
+  }
+
   /** Returns the slot of the key at {@code row}, or {@link SlotStore#NO_SLOT}. */
   int findSlot(SlotStore store, EncodedKeys keys, int row, long hash) {
     for (int bucket = getHomeBucket(hash, bucketCount); ; bucket = getNextBucket(bucket)) {

@@ -178,6 +178,7 @@ public final class PartitionTable {
     EncodedKeys encoded =
         EncodedKeys.encode(store.format.keyFields(), keys.project(keyColumns), hashes);
     encoded.computeHashes(rowCount);
+    window.prefetchBuckets(hashes, rowCount);
     for (int row = 0; row < rowCount; row++) {
       slots[row] = window.findSlot(encoded, row, hashes[row], true);
     }

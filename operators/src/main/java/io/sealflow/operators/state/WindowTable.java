@@ -24,6 +24,9 @@ final class WindowTable {
   /** Whether every partition has the flag FINISHED. */
   boolean isFinished;
 
+  /** Consumes the loads that only fetch buckets into the cache, so that the compiler keeps them. */
+  long prefetchSink;
+
   private final SlotStore store;
   private int[] pages = new int[1];
   private int pageCount;
@@ -65,6 +68,15 @@ final class WindowTable {
     }
     denseKeys.setSlot(keys.words()[0][row], slot);
     return slot;
+  }
+
+  /** Loads the first buckets of {@code hashes} in a loop whose cache misses overlap. */
+  void prefetchBuckets(long[] hashes, int count) {
+    long sum = 0;
+    for (int row = 0; row < count; row++) {
+      sum += getIndex(hashes[row]).loadHomeBucket(hashes[row]);
+    }
+    prefetchSink = sum;
   }
 
   /** Does nothing if the slot has been removed, and no key has been inserted since. */
