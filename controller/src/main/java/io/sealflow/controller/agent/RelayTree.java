@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * The tree through which reports reach the leader and metadata reaches the nodes. Every node
  * derives it from its metadata. Each zone has its own subtree, so the loss of a zone breaks the
  * path of no node outside it. The zone's registered nodes that are not controllers fill the levels
- * in the order of their ids. A failure moves only the failed node's children, to other nodes of its
- * level.
+ * in the order of their ids. A failure moves only the failed node's children, first to nodes of its
+ * level in other zones.
  */
 public final class RelayTree implements UpstreamSelector {
   static final int FAN_OUT = 12;
@@ -32,11 +32,25 @@ public final class RelayTree implements UpstreamSelector {
     int indexOfNode(int nodeId) {
       return members.stream().map(node -> node.spec().id()).toList().indexOf(nodeId);
     }
+
+    int getLevelStart(int level) {
+      return level == 0 ? 0 : getLevelStart(level - 1) * FAN_OUT + rootCount;
+    }
+
+    List<NodeRecord> getLevel(int level) {
+      int end = Math.min(members.size(), getLevelStart(level + 1));
+      return members.subList(Math.min(end, getLevelStart(level)), end);
+    }
   }
 
   private final int localNodeId;
-  private @Nullable Subtree localSubtree;
+  private boolean isOutdated = true;
   private int localIndex;
+
+  /** By level above this node, the nodes of its own subtree and those of the others. */
+  private final List<List<NodeRecord>> ownLevels = new ArrayList<>();
+
+  private final List<List<NodeRecord>> foreignLevels = new ArrayList<>();
 
   RelayTree(int localNodeId) {
     this.localNodeId = localNodeId;
@@ -79,32 +93,23 @@ public final class RelayTree implements UpstreamSelector {
 
   void handleChange(MetadataChange change) {
     if (change.affects(RecordKey.Kind.NODE)) {
-      localSubtree = null;
+      isOutdated = true;
     }
   }
 
   @Override
   public int selectUpstream(ClusterMetadata metadata, int attempt) {
-    if (localSubtree == null) {
-      localSubtree =
-          createSubtrees(metadata.getNodes()).stream()
-              .filter(subtree -> subtree.indexOfNode(localNodeId) >= 0)
-              .findFirst()
-              .orElse(new Subtree(List.of(), FAN_OUT));
-      localIndex = localSubtree.indexOfNode(localNodeId);
+    if (isOutdated) {
+      updateLevels(createSubtrees(metadata.getNodes()));
     }
-    int rootCount = localSubtree.rootCount();
-    List<Integer> levelStarts = new ArrayList<>(List.of(0));
-    for (int end = rootCount; end <= localIndex; end = end * FAN_OUT + rootCount) {
-      levelStarts.add(end);
-    }
-    int depth = levelStarts.size() - 1;
+    int depth = ownLevels.size();
     // Later attempts go to levels nearer to the leader, then to a controller, then start again.
     int level = depth - 1 - attempt % (depth * ATTEMPTS_PER_LEVEL + 1) / ATTEMPTS_PER_LEVEL;
     for (; level >= 0; level--) {
-      List<NodeRecord> candidates =
-          localSubtree.members().subList(levelStarts.get(level), levelStarts.get(level + 1));
-      NodeRecord parent = selectParent(candidates, attempt);
+      // Failures are correlated within a zone, so a node whose parent is silent looks outside it.
+      NodeRecord own = selectParent(ownLevels.get(level), attempt);
+      NodeRecord foreign = selectParent(foreignLevels.get(level), attempt);
+      NodeRecord parent = own == null || (attempt > 0 && foreign != null) ? foreign : own;
       if (parent != null) {
         return parent.spec().id();
       }
@@ -112,12 +117,31 @@ public final class RelayTree implements UpstreamSelector {
     return CONTROLLER;
   }
 
+  private void updateLevels(List<Subtree> subtrees) {
+    isOutdated = false;
+    ownLevels.clear();
+    foreignLevels.clear();
+    for (int index = 0; index < subtrees.size(); index++) {
+      Subtree subtree = subtrees.get(index);
+      int memberIndex = subtree.indexOfNode(localNodeId);
+      for (int level = 0; subtree.getLevelStart(level + 1) <= memberIndex; level++) {
+        localIndex = memberIndex;
+        ownLevels.add(subtree.getLevel(level));
+        foreignLevels.add(new ArrayList<>());
+        for (int offset = 1; offset < subtrees.size(); offset++) {
+          Subtree other = subtrees.get((index + offset) % subtrees.size());
+          foreignLevels.getLast().addAll(other.getLevel(level));
+        }
+      }
+    }
+  }
+
   private @Nullable NodeRecord selectParent(List<NodeRecord> candidates, int attempt) {
     int size = candidates.size();
-    int firstIndex = localIndex % size;
-    if (size == 1) {
-      return attempt == 0 && isAvailable(candidates.getFirst()) ? candidates.getFirst() : null;
+    if (size <= 1) {
+      return candidates.stream().filter(RelayTree::isAvailable).findFirst().orElse(null);
     }
+    int firstIndex = localIndex % size;
     // Siblings have different strides, so that they do not all move to the same node.
     int stride = 1 + localIndex / size % (size - 1);
     for (int skip = attempt; skip < attempt + Math.min(size, MAX_CANDIDATE_COUNT); skip++) {

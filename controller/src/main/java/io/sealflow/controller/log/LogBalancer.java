@@ -150,7 +150,6 @@ final class LogBalancer {
 
   /** Lets added and returning nodes take their share. */
   private void balanceCounts(List<NodeRecord> nodes) {
-
     Comparator<NodeRecord> byCount = Comparator.comparingInt(selector::getOpenSegmentCount);
     NodeRecord source = Collections.max(nodes, byCount);
     NodeRecord target =
