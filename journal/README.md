@@ -38,6 +38,7 @@ the code of their time; the [manual](../README.md) describes the present.
 
 - [The control plane at 1,000 nodes](control-plane-scale.md)
 - [CPU use of the controllers](controller-cpu.md)
+- [Failover on separate machines](failover.md)
 - [Restarting controllers](controller-restarts.md)
 - [Short sessions that overlap](short-sessions.md)
 - [A million sealed keys](single-key-seals.md)

@@ -49,7 +49,21 @@ worker that is stopped half of the time as half idle.
 The wrong guess was that a move is cheap. It costs a state transfer, a replay of up to 30 s, and a second evaluation of those rows on the servers, while the shard has no
 spare replica. Moves toward equal counts had the same fault: they ran 2 s after a zone's return, because its workers had been idle.
 
-Logs move above 0.7 over 10 s, because a roll copies nothing and pauses nothing.
+## Moving logs by load
+
+A roll copies nothing and pauses nothing, so logs follow the load of 10 s. With equal counts, the event loops of ten one-core ingest machines in one zone were 34 to 98% busy.
+A worker waits for its slowest server, so the saturated ones held their whole zone back.
+
+| Version | Result |
+|---|---|
+| Above 0.7, one log every 10 s, to a node that stays below 0.7 | A node with 45 logs sheds 2% of its load at a time, and on four-core machines no node is that far below 0.7 |
+| Above 0.4, as many logs as make two loads equal | The ten loads were 47 to 59% after 45 s, with 700 to 1,900 entries a second. Acknowledgement p99 was 45 ms against 51, but that build also had the span cache |
+| The same with no limit on the target, from 10 s after the first start | **Harmful.** Beside two restarting controllers, one node lost 70% of its traffic in one round, and its neighbor stayed saturated for 50 s. A wait for the disk counts as a load above 1 |
+| At most a quarter of a node's traffic at a time, after 8 s, and not while the zone's median is above 0.7 | Kept |
+
+Evening out counts would undo these moves, so it pauses for ten minutes after one. A first test moved logs when all loads rose together, because the nodes report at different times.
+
+Writers leave a failed node seconds before it counts as down. It then had the fewest open segments, and got the logs of others. A node whose heartbeats have been missing for a second now gets none.
 
 ## Keeping logs in place after a power loss
 
