@@ -132,3 +132,46 @@ It also compared the changed tests with those that they replace. Three are less 
 One gap was found by reading and not reproduced. A stream to a consumer keeps the timeline of its first chunk. If a server that
 was restored from an older disk sends that chunk before it learns the new timeline, the consumer also accepts the later ones,
 until it next reaches the leader. Such a restore is outside the fault model.
+
+## The fifth audit
+
+It closed the gaps that the manual listed, and followed the span cache, concurrent checkpoints and the engine's changes as they landed.
+The model that made it had written none of the product.
+
+| Method | Result |
+|---|---|
+| Sealing 1,250,000 separate keys, and reopening the producer | **A fault.** In two of three openings the session lacked confirmed seals, 149,808 in one. A late event then ended the session with `PRODUCER_FENCED` instead of being refused. The reply to a filter call had replaced the pages of the closed region that were downloaded so far. Ingest rejected the event, so no output was wrong. Fixed in e6d07230 |
+| Reading each caveat as a possible loss | One future-dated event silenced every component that was added later. The topologies of all versions accumulated until replacements timed out. `revocations` had no checksum. The first two are now refused with their cause, and the third is repaired |
+| Comparing the new checks with the manual | Three sentences were wrong or missing: custom code "has no time limit"; a cursor beyond the end of a restored log gets `UNAVAILABLE`; a source cannot be removed for 3 s after its last session |
+| Conflicting retries, refused and automatic seals, restores, poison records, source changes, revocation | No other violation |
+| Sliding aggregates, interval joins, a cycle, changed thresholds and a dropped component in `check_rate.py` | No violation |
+| Reading the landed changes for loss, unbounded growth and weakened tests | No fault |
+
+The wrong guess was that concurrent checkpoints or the background evaluation of feeds would fail first, because the simulator has one
+thread and the audit's state had only 1,024 keys. `check_rate.py` now keeps state for 500,000 keys, and restarts all workers together, so
+that each continues from a checkpoint that overlapped with steps. It found nothing there.
+
+Two new checks first failed on the last two sentences above. One now accepts `UNAVAILABLE`, only while the log is shorter than the cursor and only
+if the message names a restore. The other waits 10 s. `check_rate.py` runs for 240 s instead of 100, because one
+switch on a busy machine could take a third of the run, which left one round of faults.
+
+### The corrections of the fourth audit
+
+| Correction | Review |
+|---|---|
+| Any later attempt to open may fence a session | Right: the opening is committed before it returns. An attempt that began before the session had opened still excuses nothing |
+| No replacement starts while the audit waits for a recovery | Right: promise 13 applies once the disturbance has ended. It no longer shows whether a third replica completes under continuous replacements, which nothing promises |
+| The least of `-0.0` and `0.0` is `0.0` | Right: the manual and the changelog had changed with the product, in bdeee6fd |
+
+### Runs
+
+| Commit | Seed | Run | Result |
+|---|---|---|---|
+| 1c2056dc | 16002, 16004 | `check_limits.py` | The fault above, both times. The rest holds |
+| 1c2056dc | 16001, 16003, 16005 to 16007 | `check_rate.py`, `check_operations.py`, scrubbing | Hold |
+| 9518cbd0 | 16008, 16009 | The limits and seals of keys; `check_rate.py` with large state | Hold |
+| 1909ed7c, 12 machines | 16101, 16102 | `record_rate.py` and `audit.py record --replace` at once, as two clusters on the same machines | Hold: 60,000,000 and 529,526 events, 2 and 8 replacements |
+
+On the machines, a plan of 30 steps in 264 s cut a zone off while another lost power, cut links in one direction, and lost, duplicated and
+reordered packets. It cut the power of all machines three times, once while a zone was already down. It erased a zone's disks, and then isolated
+all controllers from each other. No node exited by itself. Two replacements were cancelled by their timeout, and one found no controller.

@@ -65,6 +65,7 @@ were the source jars of `ratis-server` 3.3.1 and `kafka-clients` 4.4.0. It found
 | With two voters, or a change from or to two, every commit needs both. The leader's own index counts only once it is synced | `LeaderStateImpl.getMajorityMin` takes `sorted[(length - 1) / 2]` of both configurations, with `getFlushIndex` |
 | Neither of two voters can elect itself | `RaftConfigurationImpl.isSingleMode` holds only for one voter, and for a change from one to two. That is a founder, whose group has no command yet |
 | Replacing `divisionProperties` changes the election timeout, the heartbeats and the leader's check of its majority | `RaftServerImpl.getRandomElectionTimeout` and `getMaxTimeoutMs` read it at each call, the minimum before the maximum. Only `LeaderLease`, which is off, and the first election keep the configured values |
+| A shorter timeout after a refused connection cannot elect two leaders | Raft's safety does not depend on timeouts. A lease would, and `LeaderLease` is off |
 | A value of `max.message.bytes` less 96 fits a batch | The batch header has 61 bytes, `DefaultRecord.MAX_RECORD_OVERHEAD` is 21, and the lengths of key, value and headers take at most 7 |
 | A batch of several records above the topic's limit is split until it fits, although `batch.size` is 256 KiB | `Sender.completeBatch`; `RecordAccumulator.splitAndReenqueue` halves a batch that was split before |
 | `nextOffsets` has only the partitions that advanced | `ConsumerRecords` |
@@ -76,4 +77,6 @@ were the source jars of `ratis-server` 3.3.1 and `kafka-clients` 4.4.0. It found
 |---|---|
 | A follower forgets its configurations from the first index of every append that it accepts (`ServerState.updateConfiguration`), also of a late duplicate that truncates nothing. `findPartner` could then see two voters after a third was admitted | One thread serves the requests in the order of one connection, so it takes two connections at once. The follower must then miss every later append, and the other voter must lose its disk |
 | `RemotePeer.isRefused` matches the text "Connection refused", which is the C library's and may be translated | A dead controller is then removed after 10 s instead of at once |
-| `identity` and `revocations` have no checksum | A damaged `identity` stops the node. `revocations` is merged with the metadata's, so damage that still decodes loses nothing once the node has joined |
+| `identity` has no checksum | Damage stops the node, as the fault model says. `revocations` had none either, and now has one |
+| `FileDisk.delete` truncates an unlinked file in steps, which every open descriptor sees, also that of a backup program | It skips files with other links, and first syncs the directory, so the name cannot return with a shortened file. A copy of a running node is not consistent anyway |
+| Each such deletion waits for one lock on a thread of its own | The pool has no bound, so no fsync waits for it. Evicting the whole feed cache can park 512 threads for a moment |
