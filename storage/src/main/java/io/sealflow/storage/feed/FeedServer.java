@@ -44,6 +44,8 @@ public final class FeedServer {
 
   private static final long MAX_SLICE_NANOS = Duration.ofMillis(10).toNanos();
 
+  private static final long MAX_SHORT_SLICES_NANOS = Duration.ofMillis(TICK_MILLIS).toNanos();
+
   /** Bounds a slice under a simulated clock, which stands still during a task. */
   private static final int MAX_READS_PER_SLICE = 64;
 
@@ -65,6 +67,10 @@ public final class FeedServer {
   private long promptTick;
   private long periodTick;
   private long yieldNanos;
+
+  /** When the server last had no pass to continue. */
+  private long lastIdleNanos;
+
   private FrameIntervals intervals = new FrameIntervals(1, 1);
   private PassKind passKind = PassKind.PERIODIC;
   private long sentBytes;
@@ -133,6 +139,7 @@ public final class FeedServer {
   private void resumePass() {
     if (!isPassRunning) {
       isPassRunning = true;
+      lastIdleNanos = loop.getMonotonicNanos();
       scheduleSlice();
     }
   }
@@ -171,6 +178,7 @@ public final class FeedServer {
     isPassRunning = true;
     if (!isSliceScheduled) {
       yieldNanos = nowNanos;
+      lastIdleNanos = nowNanos;
       runSlice();
     }
   }
@@ -237,13 +245,16 @@ public final class FeedServer {
   }
 
   /**
-   * Serves streams for one slice; returns whether the pass has ended. The slice lasts as long as
-   * the pause before it, so a saturated node cannot spend all its time on accepting entries that it
-   * never serves.
+   * Serves streams for one slice; returns whether the pass has ended. After a whole tick of slices,
+   * a slice lasts as long as the pause before it, so a saturated node cannot spend all its time on
+   * accepting entries that it never serves.
    */
   private boolean continuePass() {
     long startNanos = loop.getMonotonicNanos();
-    long sliceNanos = Math.clamp(startNanos - yieldNanos, MIN_SLICE_NANOS, MAX_SLICE_NANOS);
+    long sliceNanos =
+        startNanos - lastIdleNanos >= MAX_SHORT_SLICES_NANOS
+            ? Math.clamp(startNanos - yieldNanos, MIN_SLICE_NANOS, MAX_SLICE_NANOS)
+            : MIN_SLICE_NANOS;
     long nowNanos = startNanos;
     for (int readCount = 0; isPassRunning; ) {
       if (readCount == MAX_READS_PER_SLICE || nowNanos - startNanos > sliceNanos) {

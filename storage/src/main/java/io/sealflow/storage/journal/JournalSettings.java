@@ -16,7 +16,7 @@ import java.time.Duration;
 public record JournalSettings(
     int fileBytes, int cacheBytes, long budgetBytes, long reserveBytes, Duration minSyncInterval) {
   public static final JournalSettings DEFAULT =
-      new JournalSettings(16 << 20, 8 << 20, 64L << 30, 512 << 20, Duration.ofMillis(2));
+      new JournalSettings(16 << 20, 8 << 20, 64L << 30, 512 << 20, Duration.ofMillis(1));
 
   /** Small files and a small cache, so that short simulations recycle files and read from disk. */
   public static final JournalSettings SMALL =

@@ -147,7 +147,8 @@ class FeedSharingTest extends FeedFixture {
   /** The competing task stands for the appends that a node handles between two slices. */
   @ParameterizedTest
   @CsvSource({"0, 4", "1000, 11", "5000, 51", "40000, 101"})
-  void sliceLastsAsLongAsThePauseBeforeIt(long pauseMicros, long expectedChunkCount) {
+  void sliceOfAnOverduePassLastsAsLongAsThePauseBeforeIt(
+      long pauseMicros, long expectedChunkCount) {
     shardCount = 40;
     long[] endOffsets = subscribeToAllShards(startCluster(1, Principal.Role.NODE));
     nanosPerChunk = Duration.ofMillis(1).toNanos() / 10;
@@ -167,8 +168,11 @@ class FeedSharingTest extends FeedFixture {
     Arrays.fill(committedOffsets, 60_000);
     simulation.runUntil(() -> Arrays.stream(endOffsets).allMatch(end -> end == 60_000), TIMEOUT);
 
-    sliceChunkCounts.sort(null);
-    assertThat(sliceChunkCounts.get(sliceChunkCounts.size() / 2)).isEqualTo(expectedChunkCount);
+    int firstTickSliceCount = (int) (40_000 / (pauseMicros + 420));
+    assertThat(sliceChunkCounts.subList(0, firstTickSliceCount)).allMatch(count -> count <= 4);
+    List<Long> overdueCounts =
+        sliceChunkCounts.stream().skip(firstTickSliceCount + 1).sorted().toList();
+    assertThat(overdueCounts.get(overdueCounts.size() / 2)).isEqualTo(expectedChunkCount);
     assertThat(evaluatedRowCount).isEqualTo(60_000 * ROW_COUNT);
   }
 }
