@@ -268,21 +268,15 @@ final class ChunkProber {
       prefetchKeyStrings(rowCount, slots);
     }
     for (int row = 0; keys.strings().length > 0 && row < rowCount; row++) {
-      differences[row] |= store.hasKeyStrings(slots[row], keys, row) ? 0 : 1;
+      differences[row] = differences[row] == 0 && store.hasKeyStrings(slots[row], keys, row) ? 0 : 1;
     }
   }
 
-  /** A stored key is three dependent loads away: its reference, its String, and its characters. */
   private void prefetchKeyStrings(int rowCount, int[] slots) {
     int sum = 0;
-    for (int object = store.format.firstKeyObject();
-        object < store.format.objectCount();
-        object++) {
+    for (int field = 0; field < store.format.keyStringCount(); field++) {
       for (int row = 0; row < rowCount; row++) {
-        sum += store.getObject(slots[row], object) == null ? 0 : 1;
-      }
-      for (int row = 0; row < rowCount; row++) {
-        sum += store.getObject(slots[row], object) instanceof String text ? text.length() : 0;
+        sum += store.keyStrings.loadString(slots[row], field);
       }
     }
     prefetchSink = sum;

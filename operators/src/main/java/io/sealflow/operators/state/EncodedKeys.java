@@ -12,7 +12,7 @@ import java.util.List;
  * Key columns as arrays of words: one per field, and one more for the null flag of an optional
  * field. A string's word is its hash code, so tables also store and compare the string itself.
  */
-record EncodedKeys(long[][] words, Column[] strings, long[] hashes) {
+record EncodedKeys(long[][] words, Utf8Column[] strings, long[] hashes) {
   static int countWords(List<Field> fields) {
     return Math.max(1, fields.size() + (int) fields.stream().filter(Field::optional).count());
   }
@@ -24,7 +24,7 @@ record EncodedKeys(long[][] words, Column[] strings, long[] hashes) {
   /** Encodes {@code keys}; {@link #computeHashes} writes to {@code hashes}. */
   static EncodedKeys encode(List<Field> fields, Batch keys, long[] hashes) {
     List<long[]> words = new ArrayList<>();
-    List<Column> strings = new ArrayList<>();
+    List<Utf8Column> strings = new ArrayList<>();
     for (int index = 0; index < fields.size(); index++) {
       Column column = keys.getColumn(index);
       if (column.type() == FieldType.STRING) {
@@ -33,7 +33,7 @@ record EncodedKeys(long[][] words, Column[] strings, long[] hashes) {
           hashCodes[row] = getStringKey(column, row).hashCode();
         }
         words.add(hashCodes);
-        strings.add(column);
+        strings.add(new Utf8Column(column, keys.rowCount()));
       } else {
         words.add(column.values());
       }
@@ -48,7 +48,7 @@ record EncodedKeys(long[][] words, Column[] strings, long[] hashes) {
     if (words.isEmpty()) {
       words.add(new long[keys.rowCount()]);
     }
-    return new EncodedKeys(words.toArray(long[][]::new), strings.toArray(Column[]::new), hashes);
+    return new EncodedKeys(words.toArray(long[][]::new), strings.toArray(Utf8Column[]::new), hashes);
   }
 
   /** Returns the empty string for a null, whose dictionary index is arbitrary. */

@@ -4,8 +4,8 @@ import io.sealflow.api.Field;
 import java.util.List;
 
 /**
- * The contents of a slot. Its words are those of the key, then those of the {@link StateLayout}.
- * Its objects are those of the layout, then the key's strings.
+ * The contents of a slot. Its words are those of the key, then those of the {@link StateLayout}, then
+ * those of the {@link KeyStrings}. Its objects are those of the layout, then the long strings of the key.
  *
  * @param keyFields the fields of the key, without those of the window
  * @param stride the number of words
@@ -17,8 +17,11 @@ record SlotFormat(
     return new SlotFormat(
         keyFields,
         keyWordCount,
-        keyWordCount + layout.getWordCount(),
+        keyWordCount + layout.getWordCount() + EncodedKeys.countStrings(keyFields),
         layout.getObjectCount(),
-        layout.getObjectCount() + EncodedKeys.countStrings(keyFields));
+        layout.getObjectCount() + EncodedKeys.countStrings(keyFields)); }
+
+  int keyStringCount() {
+    return objectCount - firstKeyObject;
   }
 }

@@ -37,6 +37,7 @@ final class SlotStore {
   final int stride;
   final int pageShift;
   final int slotMask;
+final KeyStrings keyStrings;
 
   /** For each page, the array that holds it, and its first word there. */
   long[][] pages;
@@ -74,6 +75,7 @@ final class SlotStore {
     pageShift = Integer.numberOfTrailingZeros(Integer.highestOneBit(maxSlotCount));
     slotMask = (1 << pageShift) - 1;
     pages = new long[][] {new long[stride]};
+keyStrings = new KeyStrings(this);
   }
 
   long[] getPage(int slot) {
@@ -104,7 +106,11 @@ final class SlotStore {
     }
   }
 
-  WindowTable getOwner(int slot) {
+  int getPageSlotCount(int page) {
+return pageSlotCounts[page];
+}
+
+WindowTable getOwner(int slot) {
     return Objects.requireNonNull(owners[slot >>> pageShift]);
   }
 
@@ -165,6 +171,7 @@ final class SlotStore {
       owners = Arrays.copyOf(owners, 2 * pageCount);
       pageStarts = Arrays.copyOf(pageStarts, 2 * pageCount);
       pageSlotCounts = Arrays.copyOf(pageSlotCounts, 2 * pageCount);
+keyStrings.setPageCapacity(2 * pageCount);
     }
     pages[pageCount] = NO_PAGE;
     return pageCount++;
@@ -191,12 +198,13 @@ final class SlotStore {
     setPage(page, NO_PAGE, 0, 0);
     objectPages[page] = null;
     owners[page] = null;
+keyStrings.freePage(page);
     freePageNumbers.push(page);
   }
 
   long estimateBytes() {
     return slotCount * ((long) Long.BYTES * stride + INDEX_BYTES_PER_SLOT)
-        + objectCount * ESTIMATED_OBJECT_BYTES;
+        + objectCount * ESTIMATED_OBJECT_BYTES + keyStrings.getByteCount();
   }
 
   void dropSparePages() {
@@ -236,10 +244,8 @@ final class SlotStore {
 
   void copySlot(int source, int target) {
     System.arraycopy(
-        getPage(source), getOffset(source), getPage(target), getOffset(target), stride);
-    for (int index = 0; index < objectStride && mayHaveObjects(source); index++) {
-      setObject(target, index, getObject(source, index));
-    }
+        getPage(source), getOffset(source), getPage(target), getOffset(target), stride - format.keyStringCount()); for (int index = 0; index < format.firstKeyObject() && mayHaveObjects(source); index++) { setObject(target, index, getObject(source, index)); }
+keyStrings.copyStrings(source, target);
   }
 
   /** Returns the hash of the key in {@code slot}, as {@link EncodedKeys#computeHashes} does. */
@@ -260,7 +266,7 @@ final class SlotStore {
     for (int word = 0; word < words.length; word++) {
       located.gatherWord(word - words.length, words[word]);
     }
-    new EncodedKeys(words, new Column[0], words[0]).computeHashes(slots.length);
+    new EncodedKeys(words, new Utf8Column[0], words[0]).computeHashes(slots.length);
     return words[0];
   }
 
@@ -276,10 +282,8 @@ final class SlotStore {
   }
 
   boolean hasKeyStrings(int slot, EncodedKeys keys, int row) {
-    int object = format.firstKeyObject();
-    for (Column column : keys.strings()) {
-      if (!EncodedKeys.getStringKey(column, row).equals(getObject(slot, object++))) {
-        return false;
+    for (int field = 0; field < keys.strings().length; field++) {
+      if (!keyStrings.hasString(slot, field, keys.strings()[field].getBytes(row))) { return false;
       }
     }
     return true;
@@ -293,9 +297,8 @@ final class SlotStore {
       page[offset++] = words[row];
     }
     page[offset] = StateLayout.LIVE;
-    int object = format.firstKeyObject();
-    for (Column column : keys.strings()) {
-      setObject(slot, object++, EncodedKeys.getStringKey(column, row));
+    for (int field = 0; field < keys.strings().length; field++) {
+      keyStrings.setString(slot, field, keys.strings()[field].getBytes(row));
     }
   }
 
@@ -334,8 +337,7 @@ final class SlotStore {
     Slots located = new Slots(this, slots);
     List<Column> columns = new ArrayList<>();
     int word = 0;
-    int object = format.firstKeyObject();
-    for (Field field : format.keyFields()) {
+    int stringField = 0; for (Field field : format.keyFields()) {
       VectorBuilder column = new VectorBuilder(field.type(), slots.length);
       boolean isString = field.type() == FieldType.STRING;
       if (!isString) {
@@ -345,12 +347,12 @@ final class SlotStore {
         if (field.optional() && getPage(slots[row])[getOffset(slots[row]) + word + 1] != 0) {
           column.setNull(row);
         } else if (isString) {
-          column.setObject(row, getObject(slots[row], object));
+          column.setObject(row, keyStrings.getString(slots[row], stringField));
         }
       }
       columns.add(column.build().column());
       word += field.optional() ? 2 : 1;
-      object += isString ? 1 : 0;
+      stringField += isString ? 1 : 0;
     }
     return new Batch(slots.length, columns);
   }
