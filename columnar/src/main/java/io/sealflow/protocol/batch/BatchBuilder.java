@@ -36,6 +36,13 @@ public final class BatchBuilder {
     return columns[index];
   }
 
+  /** Makes room for {@code additionalCount} more rows. */
+  public void reserveRows(int additionalCount) {
+    for (ColumnBuilder column : columns) {
+      column.ensureCapacity(additionalCount);
+    }
+  }
+
   public void endRow() {
     rowCount++;
   }

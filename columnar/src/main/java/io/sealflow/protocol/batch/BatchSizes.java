@@ -18,6 +18,11 @@ public final class BatchSizes {
   /** The limit on the characters of a row in an output log, so that its entry fits one message. */
   public static final int MAX_ROW_CHARACTERS = 8 << 20;
 
+  /** {@link #findEnd} advances by this many rows, and then by ever fewer, down to 1. */
+  private static final int MAX_STEP_ROW_COUNT = 4096;
+
+  private static final int STEP_DIVISOR = 16;
+
   private BatchSizes() {}
 
   /** Returns the size of the rows {@code from} to {@code to - 1}. */
@@ -41,14 +46,21 @@ public final class BatchSizes {
    * {@code to} if that comes first. {@code maxBytes} must be positive.
    */
   public static int findEnd(Batch batch, int from, int to, long maxBytes) {
-    if (getBytes(batch, from, to) < maxBytes) {
-      return to;
-    }
+
     int end = from;
-    for (long byteCount = 0; end < to && byteCount < maxBytes; end++) {
-      byteCount += getBytes(batch, end, end + 1);
+    long byteCount = 0;
+    for (int step = MAX_STEP_ROW_COUNT; step > 0; step /= STEP_DIVISOR) {
+      while (end < to) {
+        int next = end + Math.min(step, to - end);
+        long stepBytes = getBytes(batch, end, next);
+        if (byteCount + stepBytes >= maxBytes) {
+          break;
+        }
+        byteCount += stepBytes;
+        end = next;
+      }
     }
-    return end;
+    return Math.min(to, end + 1);
   }
 
   /**

@@ -127,7 +127,7 @@ public final class ColumnBuilder {
     values[row] = 0;
   }
 
-  private void ensureCapacity(int additionalCount) {
+  void ensureCapacity(int additionalCount) {
     if (values.length - size < additionalCount) {
       values = Arrays.copyOf(values, Math.max(size + additionalCount, 2 * values.length));
       nulls = nulls == null ? null : Arrays.copyOf(nulls, values.length);

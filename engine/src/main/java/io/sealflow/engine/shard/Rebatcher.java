@@ -15,6 +15,9 @@ final class Rebatcher {
   private @Nullable BatchBuilder pending;
   private long pendingBytes;
 
+  /** Whether the last batch was full, as the next one then probably becomes. */
+  private boolean isStreaming;
+
   Rebatcher(Consumer<Batch> target) {
     this.target = target;
   }
@@ -23,6 +26,7 @@ final class Rebatcher {
     for (int from = 0; from < batch.rowCount(); ) {
       if (pending == null) {
         pending = new BatchBuilder(batch.columns().stream().map(Column::type).toList());
+        pending.reserveRows(isStreaming ? BATCH_ROW_COUNT : 0);
       }
       int limit = Math.min(batch.rowCount(), from + BATCH_ROW_COUNT - pending.getRowCount());
       int to = BatchSizes.findEnd(batch, from, limit, BatchSizes.MAX_BYTES - pendingBytes);
@@ -40,6 +44,7 @@ final class Rebatcher {
       Batch batch = pending.build();
       pending = null;
       pendingBytes = 0;
+      isStreaming = batch.rowCount() == BATCH_ROW_COUNT;
       target.accept(batch);
     }
   }

@@ -28,10 +28,10 @@ final class ChunkProber {
   private long[] differences = {};
 
   /**
-   * The page of each row while keys are compared; otherwise null, so that freed pages can be
+   * The buckets or the page of each row during a probe; null after it, so that freed arrays can be
    * collected.
    */
-  private long[][] rowPages = {};
+  private long[][] rowArrays = {};
 
   private int[] mismatchedRows = {};
   private @Nullable KeyIndex currentLane;
@@ -64,19 +64,13 @@ final class ChunkProber {
       int[] offsets) {
     if (differences.length < rowCount) {
       differences = new long[rowCount];
-      rowPages = new long[rowCount][];
+      rowArrays = new long[rowCount][];
       mismatchedRows = new int[rowCount];
     }
     boolean isCompared = false;
     if (windows.length > 1) {
-      long[] firstWords = keys.words()[0];
-      for (int row = 0; row < rowCount; row++) {
-        DenseKeyCache denseKeys = windows[row].denseKeys;
-        slots[row] =
-            denseKeys.isEnabled()
-                ? denseKeys.findCandidate(firstWords[row])
-                : findCandidate(windows[row], keys.computeHash(row));
-      }
+      keys.computeHashes(rowCount);
+      findCandidates(windows, keys.hashes(), rowCount, slots);
     } else {
       isCompared = findCandidates(windows[0], keys, rowCount, slots);
     }
@@ -103,8 +97,8 @@ final class ChunkProber {
       rows[count] = row;
       count += (int) ((differences[row] | -differences[row]) >>> (Long.SIZE - 1));
     }
-    if (windows[0].denseKeys.isEnabled()) {
-      prefetchBuckets(windows, keys, count);
+    if (windows.length == 1 && windows[0].denseKeys.isEnabled()) {
+      prefetchBuckets(windows[0], keys, count);
     }
     for (int index = 0; index < count; index++) {
       int row = rows[index];
@@ -117,12 +111,12 @@ final class ChunkProber {
    * Loads the buckets of the mismatched rows, which a lookup in the array of dense keys has not
    * read.
    */
-  private void prefetchBuckets(WindowTable[] windows, EncodedKeys keys, int count) {
+  private void prefetchBuckets(WindowTable window, EncodedKeys keys, int count) {
     long sum = 0;
     for (int index = 0; index < count; index++) {
       int row = mismatchedRows[index];
       long hash = keys.computeHash(row);
-      KeyIndex lane = windows[windows.length > 1 ? row : 0].getIndex(hash);
+      KeyIndex lane = window.getIndex(hash);
       int bucket = KeyIndex.getHomeBucket(hash, lane.bucketCount);
       sum += lane.buckets[bucket] + lane.buckets[bucket + KeyIndex.BUCKET_WORD_COUNT - 1];
     }
@@ -156,7 +150,7 @@ final class ChunkProber {
     if (window.indexes.length == 1 || isOneLane(keys.hashes(), rowCount)) {
       findCandidates(index, keys.hashes(), rowCount, slots);
     } else {
-      findCandidates(window.indexes, keys.hashes(), rowCount, slots);
+      findCandidates(new WindowTable[] {window}, keys.hashes(), rowCount, slots);
     }
     return false;
   }
@@ -202,13 +196,6 @@ final class ChunkProber {
     return Lanes.getLane(difference) == 0;
   }
 
-  private static int findCandidate(WindowTable window, long hash) {
-    KeyIndex index = window.getIndex(hash);
-    int bucket = KeyIndex.getHomeBucket(hash, index.bucketCount);
-    return KeyIndex.getSlot(
-        index.buckets, bucket, KeyIndex.matchTag(index.buckets[bucket], KeyIndex.getTag(hash)));
-  }
-
   private void findCandidates(KeyIndex index, long[] hashes, int rowCount, int[] slots) {
     long[] buckets = index.buckets;
     long bucketCount = index.bucketCount;
@@ -216,9 +203,12 @@ final class ChunkProber {
     for (int row = 0; row < rowCount; row++) {
       slots[row] = KeyIndex.getHomeBucket(hashes[row], bucketCount);
     }
+    long sum = 0;
     for (int row = 0; row < rowCount; row++) {
       matches[row] = buckets[slots[row]];
+      sum += buckets[slots[row] + KeyIndex.BUCKET_WORD_COUNT - 1];
     }
+    prefetchSink = sum;
     for (int row = 0; row < rowCount; row++) {
       matches[row] = KeyIndex.matchTag(matches[row], KeyIndex.getTag(hashes[row]));
     }
@@ -227,19 +217,25 @@ final class ChunkProber {
     }
   }
 
-  private void findCandidates(KeyIndex[] indexes, long[] hashes, int rowCount, int[] slots) {
+  private void findCandidates(WindowTable[] windows, long[] hashes, int rowCount, int[] slots) {
     long[] tags = differences;
+    long[][] rowBuckets = rowArrays;
+    int windowMask = windows.length > 1 ? -1 : 0;
     for (int row = 0; row < rowCount; row++) {
-      slots[row] =
-          KeyIndex.getHomeBucket(hashes[row], indexes[Lanes.getLane(hashes[row])].bucketCount);
+      KeyIndex index = windows[row & windowMask].getIndex(hashes[row]);
+      rowBuckets[row] = index.buckets;
+      slots[row] = KeyIndex.getHomeBucket(hashes[row], index.bucketCount);
     }
+    long sum = 0;
     for (int row = 0; row < rowCount; row++) {
-      tags[row] = indexes[Lanes.getLane(hashes[row])].buckets[slots[row]];
+      long[] buckets = rowBuckets[row];
+      tags[row] = buckets[slots[row]];
+      sum += buckets[slots[row] + KeyIndex.BUCKET_WORD_COUNT - 1];
     }
+    prefetchSink = sum;
     for (int row = 0; row < rowCount; row++) {
       long matches = KeyIndex.matchTag(tags[row], KeyIndex.getTag(hashes[row]));
-      slots[row] =
-          KeyIndex.getSlot(indexes[Lanes.getLane(hashes[row])].buckets, slots[row], matches);
+      slots[row] = KeyIndex.getSlot(rowBuckets[row], slots[row], matches);
     }
   }
 
@@ -268,7 +264,8 @@ final class ChunkProber {
       prefetchKeyStrings(rowCount, slots);
     }
     for (int row = 0; keys.strings().length > 0 && row < rowCount; row++) {
-      differences[row] = differences[row] == 0 && store.hasKeyStrings(slots[row], keys, row) ? 0 : 1;
+      differences[row] =
+          differences[row] == 0 && store.hasKeyStrings(slots[row], keys, row) ? 0 : 1;
     }
   }
 
@@ -285,7 +282,7 @@ final class ChunkProber {
   /** The fewer instructions the loop that misses has, the more of its misses overlap. */
   private void compareFirstWords(long[] words, int rowCount, int[] slots, int[] offsets) {
     long[][] pages = store.pages;
-    long[][] slotPages = rowPages;
+    long[][] slotPages = rowArrays;
     long[] result = differences;
     int pageShift = store.pageShift;
     int firstWord = -keyWordCount;

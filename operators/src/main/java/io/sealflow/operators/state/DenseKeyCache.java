@@ -44,11 +44,6 @@ final class DenseKeyCache {
     }
   }
 
-  int findCandidate(long key) {
-    int[] entries = Objects.requireNonNull(slots);
-    return entries[(int) key & (entries.length - 1)];
-  }
-
   void findCandidates(long[] keys, int count, int[] candidates) {
     int[] entries = Objects.requireNonNull(slots);
     for (int row = 0; row < count; row++) {

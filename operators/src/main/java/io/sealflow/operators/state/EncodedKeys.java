@@ -48,7 +48,8 @@ record EncodedKeys(long[][] words, Utf8Column[] strings, long[] hashes) {
     if (words.isEmpty()) {
       words.add(new long[keys.rowCount()]);
     }
-    return new EncodedKeys(words.toArray(long[][]::new), strings.toArray(Utf8Column[]::new), hashes);
+    return new EncodedKeys(
+        words.toArray(long[][]::new), strings.toArray(Utf8Column[]::new), hashes);
   }
 
   /** Returns the empty string for a null, whose dictionary index is arbitrary. */

@@ -47,10 +47,13 @@ final class KeyStrings {
     replaceBytes(page, NO_BYTES, 0);
   }
 
-  /** Returns the first stored byte, so that the others are probably in the cache afterwards. */
+  /** Returns the sum of the first and the last stored byte, which loads them into the cache. */
   int loadString(int slot, int field) {
     long word = getWord(slot, field);
-    return word >>> TAG_SHIFT == IN_PAGE ? pageBytes[slot >>> store.pageShift][(int) word] : 0;
+    byte[] bytes = pageBytes[slot >>> store.pageShift];
+    return word >>> TAG_SHIFT == IN_PAGE
+        ? bytes[(int) word] + bytes[(int) word + getLength(word) - 1]
+        : 0;
   }
 
   boolean hasString(int slot, int field, byte[] text) {
@@ -59,14 +62,25 @@ final class KeyStrings {
       return word == packShortString(text);
     }
     return word >>> TAG_SHIFT == IN_PAGE
-        ? Arrays.equals(text, 0, text.length, pageBytes[slot >>> store.pageShift], (int) word, (int) word + getLength(word))
-        : store.getObject(slot, store.format.firstKeyObject() + field) instanceof byte[] stored && Arrays.equals(text, stored);
+        ? Arrays.equals(
+            text,
+            0,
+            text.length,
+            pageBytes[slot >>> store.pageShift],
+            (int) word,
+            (int) word + getLength(word))
+        : store.getObject(slot, store.format.firstKeyObject() + field) instanceof byte[] stored
+            && Arrays.equals(text, stored);
   }
 
   String getString(int slot, int field) {
     long word = getWord(slot, field);
     return word >>> TAG_SHIFT == IN_PAGE
-        ? new String(pageBytes[slot >>> store.pageShift], (int) word, getLength(word), StandardCharsets.UTF_8)
+        ? new String(
+            pageBytes[slot >>> store.pageShift],
+            (int) word,
+            getLength(word),
+            StandardCharsets.UTF_8)
         : new String(getBytes(slot, field), StandardCharsets.UTF_8);
   }
 
@@ -93,7 +107,8 @@ final class KeyStrings {
   private byte[] getBytes(int slot, int field) {
     long word = getWord(slot, field);
     if (word >>> TAG_SHIFT == IN_PAGE) {
-      return Arrays.copyOfRange(pageBytes[slot >>> store.pageShift], (int) word, (int) word + getLength(word));
+      return Arrays.copyOfRange(
+          pageBytes[slot >>> store.pageShift], (int) word, (int) word + getLength(word));
     }
     if (store.getObject(slot, store.format.firstKeyObject() + field) instanceof byte[] stored) {
       return stored;
@@ -139,7 +154,8 @@ final class KeyStrings {
         long word = getWord(slot, field);
         if (word >>> TAG_SHIFT == IN_PAGE) {
           System.arraycopy(pageBytes[page], (int) word, bytes, usedCount, getLength(word));
-          store.getPage(slot)[getWordIndex(slot, field)] = createPageWord(usedCount, getLength(word));
+          store.getPage(slot)[getWordIndex(slot, field)] =
+              createPageWord(usedCount, getLength(word));
           usedCount += getLength(word);
         }
       }

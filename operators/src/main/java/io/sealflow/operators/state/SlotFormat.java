@@ -4,8 +4,9 @@ import io.sealflow.api.Field;
 import java.util.List;
 
 /**
- * The contents of a slot. Its words are those of the key, then those of the {@link StateLayout}, then
- * those of the {@link KeyStrings}. Its objects are those of the layout, then the long strings of the key.
+ * The contents of a slot. Its words are those of the key, then those of the {@link StateLayout},
+ * then those of the {@link KeyStrings}. Its objects are those of the layout, then the long strings
+ * of the key.
  *
  * @param keyFields the fields of the key, without those of the window
  * @param stride the number of words
@@ -19,7 +20,8 @@ record SlotFormat(
         keyWordCount,
         keyWordCount + layout.getWordCount() + EncodedKeys.countStrings(keyFields),
         layout.getObjectCount(),
-        layout.getObjectCount() + EncodedKeys.countStrings(keyFields)); }
+        layout.getObjectCount() + EncodedKeys.countStrings(keyFields));
+  }
 
   int keyStringCount() {
     return objectCount - firstKeyObject;

@@ -37,7 +37,7 @@ final class SlotStore {
   final int stride;
   final int pageShift;
   final int slotMask;
-final KeyStrings keyStrings;
+  final KeyStrings keyStrings;
 
   /** For each page, the array that holds it, and its first word there. */
   long[][] pages;
@@ -75,7 +75,7 @@ final KeyStrings keyStrings;
     pageShift = Integer.numberOfTrailingZeros(Integer.highestOneBit(maxSlotCount));
     slotMask = (1 << pageShift) - 1;
     pages = new long[][] {new long[stride]};
-keyStrings = new KeyStrings(this);
+    keyStrings = new KeyStrings(this);
   }
 
   long[] getPage(int slot) {
@@ -107,10 +107,10 @@ keyStrings = new KeyStrings(this);
   }
 
   int getPageSlotCount(int page) {
-return pageSlotCounts[page];
-}
+    return pageSlotCounts[page];
+  }
 
-WindowTable getOwner(int slot) {
+  WindowTable getOwner(int slot) {
     return Objects.requireNonNull(owners[slot >>> pageShift]);
   }
 
@@ -171,7 +171,7 @@ WindowTable getOwner(int slot) {
       owners = Arrays.copyOf(owners, 2 * pageCount);
       pageStarts = Arrays.copyOf(pageStarts, 2 * pageCount);
       pageSlotCounts = Arrays.copyOf(pageSlotCounts, 2 * pageCount);
-keyStrings.setPageCapacity(2 * pageCount);
+      keyStrings.setPageCapacity(2 * pageCount);
     }
     pages[pageCount] = NO_PAGE;
     return pageCount++;
@@ -198,13 +198,14 @@ keyStrings.setPageCapacity(2 * pageCount);
     setPage(page, NO_PAGE, 0, 0);
     objectPages[page] = null;
     owners[page] = null;
-keyStrings.freePage(page);
+    keyStrings.freePage(page);
     freePageNumbers.push(page);
   }
 
   long estimateBytes() {
     return slotCount * ((long) Long.BYTES * stride + INDEX_BYTES_PER_SLOT)
-        + objectCount * ESTIMATED_OBJECT_BYTES + keyStrings.getByteCount();
+        + objectCount * ESTIMATED_OBJECT_BYTES
+        + keyStrings.getByteCount();
   }
 
   void dropSparePages() {
@@ -244,8 +245,15 @@ keyStrings.freePage(page);
 
   void copySlot(int source, int target) {
     System.arraycopy(
-        getPage(source), getOffset(source), getPage(target), getOffset(target), stride - format.keyStringCount()); for (int index = 0; index < format.firstKeyObject() && mayHaveObjects(source); index++) { setObject(target, index, getObject(source, index)); }
-keyStrings.copyStrings(source, target);
+        getPage(source),
+        getOffset(source),
+        getPage(target),
+        getOffset(target),
+        stride - format.keyStringCount());
+    for (int index = 0; index < format.firstKeyObject() && mayHaveObjects(source); index++) {
+      setObject(target, index, getObject(source, index));
+    }
+    keyStrings.copyStrings(source, target);
   }
 
   /** Returns the hash of the key in {@code slot}, as {@link EncodedKeys#computeHashes} does. */
@@ -283,7 +291,8 @@ keyStrings.copyStrings(source, target);
 
   boolean hasKeyStrings(int slot, EncodedKeys keys, int row) {
     for (int field = 0; field < keys.strings().length; field++) {
-      if (!keyStrings.hasString(slot, field, keys.strings()[field].getBytes(row))) { return false;
+      if (!keyStrings.hasString(slot, field, keys.strings()[field].getBytes(row))) {
+        return false;
       }
     }
     return true;
@@ -337,7 +346,8 @@ keyStrings.copyStrings(source, target);
     Slots located = new Slots(this, slots);
     List<Column> columns = new ArrayList<>();
     int word = 0;
-    int stringField = 0; for (Field field : format.keyFields()) {
+    int stringField = 0;
+    for (Field field : format.keyFields()) {
       VectorBuilder column = new VectorBuilder(field.type(), slots.length);
       boolean isString = field.type() == FieldType.STRING;
       if (!isString) {
