@@ -2,6 +2,7 @@ package io.sealflow.engine.buffer;
 
 import io.sealflow.api.FieldType;
 import io.sealflow.engine.batch.Batches;
+import io.sealflow.operators.expression.Bitmaps;
 import io.sealflow.operators.state.Lanes;
 import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Column;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The strings of one column of a {@link LaneBuffer}. While there are few, a row has a code into a
- * dictionary. After that, each lane has a reference for each row, because a dictionary would cost a
+ * dictionary. After that, each lane has a {@link StringList}, because a dictionary would cost a
  * cache miss for each string, and would only grow.
  */
 final class LaneStrings {
@@ -25,40 +26,43 @@ final class LaneStrings {
   private final Map<String, Integer> codes = new LinkedHashMap<>();
   private String[] dictionary = Column.NO_DICTIONARY;
 
-  /** By lane and row; null while the rows have codes. */
-  private @Nullable String @Nullable [][] references;
+  /** By lane; null while the rows have codes. */
+  private StringList @Nullable [] lists;
 
-  private long addedCount;
-  private long addedBytes;
+  private long dictionaryBytes;
   private boolean hasLongStrings;
 
   boolean hasLongStrings() {
     return hasLongStrings;
   }
 
-  long estimateBytes(int rowCount) {
-    return references == null ? addedBytes : rowCount * addedBytes / Math.max(1, addedCount);
+  long estimateBytes() {
+    return lists == null
+        ? dictionaryBytes
+        : Arrays.stream(lists).mapToLong(StringList::getMemoryBytes).sum();
   }
 
   /**
-   * Returns whether the rows must get references, with {@link #replaceCodes}, before {@code source}
-   * is added.
+   * Returns whether the rows must get strings of their own, with {@link #replaceCodes}, before
+   * {@code source} is added.
    */
   boolean isDictionaryFull(Column source) {
-    return references == null && codes.size() + source.dictionary().length > MAX_DICTIONARY_SIZE;
+    return lists == null && codes.size() + source.dictionary().length > MAX_DICTIONARY_SIZE;
   }
 
   /** Replaces the codes, which {@code codeReader} returns for a lane that is not empty. */
   void replaceCodes(LaneRows rows, IntFunction<long[]> codeReader) {
-    @Nullable String[][] strings = new String[Lanes.COUNT][];
+    StringList[] strings = new StringList[Lanes.COUNT];
     for (int lane = 0; lane < Lanes.COUNT; lane++) {
-      strings[lane] = new String[rows.getRowCount(lane)];
-      if (strings[lane].length > 0) {
+      strings[lane] = new StringList();
+      if (rows.getRowCount(lane) > 0) {
         long[] laneCodes = codeReader.apply(lane);
-        Arrays.setAll(strings[lane], row -> dictionary[(int) laneCodes[row]]);
+        for (int row = 0; row < rows.getRowCount(lane); row++) {
+          strings[lane].addString(dictionary[(int) laneCodes[row]]);
+        }
       }
     }
-    references = strings;
+    lists = strings;
     codes.clear();
     dictionary = Column.NO_DICTIONARY;
   }
@@ -68,7 +72,7 @@ final class LaneStrings {
    * packed rows.
    */
   Column encode(Column source, int rowCount, ArrayArena arena) {
-    if (references != null) {
+    if (lists != null) {
       return createConstant(0, rowCount, arena);
     }
     long[] sourceCodes = Arrays.stream(source.dictionary()).mapToLong(this::getOrAddCode).toArray();
@@ -87,31 +91,35 @@ final class LaneStrings {
   }
 
   /**
-   * Stores the first {@code rowCount} strings of {@code source}, whose rows have just been appended
-   * to {@code rows}, unless they have codes.
+   * Appends the first {@code rowCount} strings of {@code source} to their lanes, unless they have
+   * codes.
    */
-  void addReferences(Column source, int rowCount, long[] lanes, LaneRows rows) {
-    @Nullable String[][] strings = references;
-    if (strings == null) {
-      return;
-    }
-    for (int lane = 0; lane < Lanes.COUNT; lane++) {
-      if (strings[lane].length < rows.getRowCount(lane)) {
-        strings[lane] = Arrays.copyOf(strings[lane], rows.getRowCount(lane) * 3 / 2);
-      }
-    }
-    int[] laneRows = rows.getAppendedRows();
-    for (int row = 0; row < rowCount; row++) {
+  void addStrings(Column source, int rowCount, long[] lanes) {
+    for (int row = 0; lists != null && row < rowCount; row++) {
       String string = source.getString(row);
-      strings[(int) lanes[row]][laneRows[row]] = string;
-      countString(string);
+      lists[(int) lanes[row]].addString(string);
+      hasLongStrings |= string.length() > MAX_STRING_LENGTH;
     }
   }
 
-  /** Returns the column of a lane whose packed integers are {@code packed}. */
-  Column decode(
-      int lane, Column packed, boolean @Nullable [] nulls, int rowCount, ArrayArena arena) {
-    if (references == null) {
+  /**
+   * Completes the {@code laneDictionary} that {@link #decode} has returned, for the bitmap {@code
+   * rows}.
+   */
+  void loadStrings(int lane, String[] laneDictionary, long[] rows, int rowCount) {
+    if (lists != null) {
+      for (int row : Bitmaps.toIndexes(rows, rowCount)) {
+        laneDictionary[row] = lists[lane].getString(row);
+      }
+    }
+  }
+
+  /**
+   * Returns the column of a lane whose packed integers are {@code packed}. Its strings may be empty
+   * before {@link #loadStrings}.
+   */
+  Column decode(Column packed, boolean @Nullable [] nulls, int rowCount, ArrayArena arena) {
+    if (lists == null) {
       return new Column(
           FieldType.STRING,
           withoutNulls(packed.values(), nulls, rowCount, arena),
@@ -123,21 +131,16 @@ final class LaneStrings {
     for (int row = 0; row < rowCount; row++) {
       indexes[row] = row;
     }
+    String[] strings = new String[rowCount];
+    Arrays.fill(strings, "");
     return new Column(
-        FieldType.STRING,
-        withoutNulls(indexes, nulls, rowCount, arena),
-        nulls,
-        Arrays.copyOf(references[lane], rowCount));
+        FieldType.STRING, withoutNulls(indexes, nulls, rowCount, arena), nulls, strings);
   }
 
-  /** As {@link LaneRows#retainRows}, for a lane that has {@code rowCount} rows. */
-  void retainRows(int lane, int rowCount, int keptCount, int[] sources, int[] targets) {
-    if (references != null) {
-      @Nullable String[] strings = references[lane];
-      for (int index = 0; index < targets.length; index++) {
-        strings[targets[index]] = strings[sources[index]];
-      }
-      Arrays.fill(strings, keptCount, rowCount, null);
+  /** As {@link LaneRows#retainRows}. */
+  void retainRows(int lane, int keptCount, int[] sources, int[] targets) {
+    if (lists != null) {
+      lists[lane].retainStrings(keptCount, sources, targets);
     }
   }
 
@@ -145,9 +148,8 @@ final class LaneStrings {
   void clear() {
     codes.clear();
     dictionary = Column.NO_DICTIONARY;
-    references = null;
-    addedCount = 0;
-    addedBytes = 0;
+    lists = null;
+    dictionaryBytes = 0;
     hasLongStrings = false;
   }
 
@@ -175,14 +177,9 @@ final class LaneStrings {
       code = codes.size();
       // The strings of state and of literals are interned too, so equal ones compare by reference.
       codes.put(string.length() > MAX_STRING_LENGTH ? string : string.intern(), code);
-      countString(string);
+      dictionaryBytes += Batches.getMemoryBytes(string);
+      hasLongStrings |= string.length() > MAX_STRING_LENGTH;
     }
     return code;
-  }
-
-  private void countString(String string) {
-    addedCount++;
-    addedBytes += Batches.getMemoryBytes(string);
-    hasLongStrings |= string.length() > MAX_STRING_LENGTH;
   }
 }
