@@ -2,7 +2,6 @@ package io.sealflow.engine.buffer;
 
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
-import io.sealflow.engine.progress.ClosedRegion;
 import io.sealflow.operators.expression.Bitmaps;
 import io.sealflow.operators.state.Lanes;
 import io.sealflow.protocol.batch.ArrayArena;
@@ -30,9 +29,6 @@ public final class LaneBuffer implements AutoCloseable {
 
   private static final ThreadLocal<ArrayArena> READ_ARENA =
       ThreadLocal.withInitial(ArrayArena::new);
-
-  /** The ascending {@code rows} of {@code batch}. */
-  public record Selection(Batch batch, int[] rows) {}
 
   private final List<Field> keyFields;
   private final int[] keyColumns;
@@ -88,7 +84,8 @@ public final class LaneBuffer implements AutoCloseable {
     }
     packed.appendRows(new Batch(batch.rowCount(), integers), lanes);
     strings.forEach(
-        (index, column) -> column.addStrings(batch.getColumn(index), batch.rowCount(), lanes));
+        (index, column) ->
+            column.addReferences(batch.getColumn(index), batch.rowCount(), lanes, rows));
     reportMemory();
   }
 
@@ -130,39 +127,6 @@ public final class LaneBuffer implements AutoCloseable {
    * thread overwrites.
    */
   public Batch getLane(int lane) {
-    Batch batch = readLane(lane);
-    loadStrings(lane, batch, Bitmaps.createFull(batch.rowCount()));
-    return batch;
-  }
-
-  /**
-   * Removes the rows of a lane that are in any of {@code regions}. The batch of the result is valid
-   * as that of {@link #getLane} is, and its other rows may lack their strings.
-   */
-  public Selection removeClosedRows(int lane, List<ClosedRegion> regions) {
-    boolean areStringsRead =
-        regions.stream()
-            .anyMatch(region -> strings.keySet().stream().anyMatch(region::readsKeyColumn));
-    Batch batch = areStringsRead ? getLane(lane) : readLane(lane);
-    long[] closed = Bitmaps.createEmpty(batch.rowCount());
-    for (ClosedRegion region : regions) {
-      closed = Bitmaps.unite(closed, region.findClosedRows(batch));
-    }
-    if (!areStringsRead) {
-      loadStrings(lane, batch, closed);
-    }
-    removeRows(lane, closed);
-    return new Selection(batch, Bitmaps.toIndexes(closed, batch.rowCount()));
-  }
-
-  private void loadStrings(int lane, Batch batch, long[] loadedRows) {
-    strings.forEach(
-        (index, column) ->
-            column.loadStrings(
-                lane, batch.getColumn(index).dictionary(), loadedRows, batch.rowCount()));
-  }
-
-  private Batch readLane(int lane) {
     ArrayArena arena = READ_ARENA.get();
     arena.reset();
     Batch integers = packed.readLane(lane, arena);
@@ -174,7 +138,7 @@ public final class LaneBuffer implements AutoCloseable {
       LaneStrings stringColumn = strings.get(index);
       columns.add(
           stringColumn != null
-              ? stringColumn.decode(values, nulls, rowCount, arena)
+              ? stringColumn.decode(lane, values, nulls, rowCount, arena)
               : new Column(
                   types.get(index),
                   values.values(),
@@ -215,7 +179,10 @@ public final class LaneBuffer implements AutoCloseable {
   }
 
   private void retainRows(int lane, int keptCount, int[] sources, int[] targets) {
-    strings.values().forEach(column -> column.retainRows(lane, keptCount, sources, targets));
+    strings
+        .values()
+        .forEach(
+            column -> column.retainRows(lane, rows.getRowCount(lane), keptCount, sources, targets));
     rows.retainRows(lane, keptCount, sources, targets);
   }
 
@@ -239,7 +206,7 @@ public final class LaneBuffer implements AutoCloseable {
   private void reportMemory() {
     long byteCount = rows.getMemoryBytes();
     for (LaneStrings column : strings.values()) {
-      byteCount += column.estimateBytes();
+      byteCount += column.estimateBytes(rows.getRowCount());
     }
     budget.addUsage(byteCount - reportedBytes);
     reportedBytes = byteCount;

@@ -129,6 +129,11 @@ final class LaneRows {
     stride = wordCount;
   }
 
+  /** Returns for each row of the last {@link #appendRows} its index in its lane. */
+  int[] getAppendedRows() {
+    return appendedRows;
+  }
+
   private void readColumn(long[] laneWords, int word, int from, int to, long[] column) {
     for (int row = from; row < to; row++) {
       column[row] = laneWords[row * stride + word];

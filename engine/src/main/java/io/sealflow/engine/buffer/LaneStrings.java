@@ -2,7 +2,6 @@ package io.sealflow.engine.buffer;
 
 import io.sealflow.api.FieldType;
 import io.sealflow.engine.batch.Batches;
-import io.sealflow.operators.expression.Bitmaps;
 import io.sealflow.operators.state.Lanes;
 import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Column;
@@ -14,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The strings of one column of a {@link LaneBuffer}. While there are few, a row has a code into a
- * dictionary. After that, each lane has a {@link StringList}, because a dictionary would cost a
+ * dictionary. After that, each lane has a reference for each row, because a dictionary would cost a
  * cache miss for each string, and would only grow.
  */
 final class LaneStrings {
@@ -26,43 +25,40 @@ final class LaneStrings {
   private final Map<String, Integer> codes = new LinkedHashMap<>();
   private String[] dictionary = Column.NO_DICTIONARY;
 
-  /** By lane; null while the rows have codes. */
-  private StringList @Nullable [] lists;
+  /** By lane and row; null while the rows have codes. */
+  private @Nullable String @Nullable [][] references;
 
-  private long dictionaryBytes;
+  private long addedCount;
+  private long addedBytes;
   private boolean hasLongStrings;
 
   boolean hasLongStrings() {
     return hasLongStrings;
   }
 
-  long estimateBytes() {
-    return lists == null
-        ? dictionaryBytes
-        : Arrays.stream(lists).mapToLong(StringList::getMemoryBytes).sum();
+  long estimateBytes(int rowCount) {
+    return references == null ? addedBytes : rowCount * addedBytes / Math.max(1, addedCount);
   }
 
   /**
-   * Returns whether the rows must get strings of their own, with {@link #replaceCodes}, before
-   * {@code source} is added.
+   * Returns whether the rows must get references, with {@link #replaceCodes}, before {@code source}
+   * is added.
    */
   boolean isDictionaryFull(Column source) {
-    return lists == null && codes.size() + source.dictionary().length > MAX_DICTIONARY_SIZE;
+    return references == null && codes.size() + source.dictionary().length > MAX_DICTIONARY_SIZE;
   }
 
   /** Replaces the codes, which {@code codeReader} returns for a lane that is not empty. */
   void replaceCodes(LaneRows rows, IntFunction<long[]> codeReader) {
-    StringList[] strings = new StringList[Lanes.COUNT];
+    @Nullable String[][] strings = new String[Lanes.COUNT][];
     for (int lane = 0; lane < Lanes.COUNT; lane++) {
-      strings[lane] = new StringList();
-      if (rows.getRowCount(lane) > 0) {
+      strings[lane] = new String[rows.getRowCount(lane)];
+      if (strings[lane].length > 0) {
         long[] laneCodes = codeReader.apply(lane);
-        for (int row = 0; row < rows.getRowCount(lane); row++) {
-          strings[lane].addString(dictionary[(int) laneCodes[row]]);
-        }
+        Arrays.setAll(strings[lane], row -> dictionary[(int) laneCodes[row]]);
       }
     }
-    lists = strings;
+    references = strings;
     codes.clear();
     dictionary = Column.NO_DICTIONARY;
   }
@@ -72,7 +68,7 @@ final class LaneStrings {
    * packed rows.
    */
   Column encode(Column source, int rowCount, ArrayArena arena) {
-    if (lists != null) {
+    if (references != null) {
       return createConstant(0, rowCount, arena);
     }
     long[] sourceCodes = Arrays.stream(source.dictionary()).mapToLong(this::getOrAddCode).toArray();
@@ -91,35 +87,31 @@ final class LaneStrings {
   }
 
   /**
-   * Appends the first {@code rowCount} strings of {@code source} to their lanes, unless they have
-   * codes.
+   * Stores the first {@code rowCount} strings of {@code source}, whose rows have just been appended
+   * to {@code rows}, unless they have codes.
    */
-  void addStrings(Column source, int rowCount, long[] lanes) {
-    for (int row = 0; lists != null && row < rowCount; row++) {
-      String string = source.getString(row);
-      lists[(int) lanes[row]].addString(string);
-      hasLongStrings |= string.length() > MAX_STRING_LENGTH;
+  void addReferences(Column source, int rowCount, long[] lanes, LaneRows rows) {
+    @Nullable String[][] strings = references;
+    if (strings == null) {
+      return;
     }
-  }
-
-  /**
-   * Completes the {@code laneDictionary} that {@link #decode} has returned, for the bitmap {@code
-   * rows}.
-   */
-  void loadStrings(int lane, String[] laneDictionary, long[] rows, int rowCount) {
-    if (lists != null) {
-      for (int row : Bitmaps.toIndexes(rows, rowCount)) {
-        laneDictionary[row] = lists[lane].getString(row);
+    for (int lane = 0; lane < Lanes.COUNT; lane++) {
+      if (strings[lane].length < rows.getRowCount(lane)) {
+        strings[lane] = Arrays.copyOf(strings[lane], rows.getRowCount(lane) * 3 / 2);
       }
     }
+    int[] laneRows = rows.getAppendedRows();
+    for (int row = 0; row < rowCount; row++) {
+      String string = source.getString(row);
+      strings[(int) lanes[row]][laneRows[row]] = string;
+      countString(string);
+    }
   }
 
-  /**
-   * Returns the column of a lane whose packed integers are {@code packed}. Its strings may be empty
-   * before {@link #loadStrings}.
-   */
-  Column decode(Column packed, boolean @Nullable [] nulls, int rowCount, ArrayArena arena) {
-    if (lists == null) {
+  /** Returns the column of a lane whose packed integers are {@code packed}. */
+  Column decode(
+      int lane, Column packed, boolean @Nullable [] nulls, int rowCount, ArrayArena arena) {
+    if (references == null) {
       return new Column(
           FieldType.STRING,
           withoutNulls(packed.values(), nulls, rowCount, arena),
@@ -131,16 +123,21 @@ final class LaneStrings {
     for (int row = 0; row < rowCount; row++) {
       indexes[row] = row;
     }
-    String[] strings = new String[rowCount];
-    Arrays.fill(strings, "");
     return new Column(
-        FieldType.STRING, withoutNulls(indexes, nulls, rowCount, arena), nulls, strings);
+        FieldType.STRING,
+        withoutNulls(indexes, nulls, rowCount, arena),
+        nulls,
+        Arrays.copyOf(references[lane], rowCount));
   }
 
-  /** As {@link LaneRows#retainRows}. */
-  void retainRows(int lane, int keptCount, int[] sources, int[] targets) {
-    if (lists != null) {
-      lists[lane].retainStrings(keptCount, sources, targets);
+  /** As {@link LaneRows#retainRows}, for a lane that has {@code rowCount} rows. */
+  void retainRows(int lane, int rowCount, int keptCount, int[] sources, int[] targets) {
+    if (references != null) {
+      @Nullable String[] strings = references[lane];
+      for (int index = 0; index < targets.length; index++) {
+        strings[targets[index]] = strings[sources[index]];
+      }
+      Arrays.fill(strings, keptCount, rowCount, null);
     }
   }
 
@@ -148,8 +145,9 @@ final class LaneStrings {
   void clear() {
     codes.clear();
     dictionary = Column.NO_DICTIONARY;
-    lists = null;
-    dictionaryBytes = 0;
+    references = null;
+    addedCount = 0;
+    addedBytes = 0;
     hasLongStrings = false;
   }
 
@@ -177,9 +175,14 @@ final class LaneStrings {
       code = codes.size();
       // The strings of state and of literals are interned too, so equal ones compare by reference.
       codes.put(string.length() > MAX_STRING_LENGTH ? string : string.intern(), code);
-      dictionaryBytes += Batches.getMemoryBytes(string);
-      hasLongStrings |= string.length() > MAX_STRING_LENGTH;
+      countString(string);
     }
     return code;
+  }
+
+  private void countString(String string) {
+    addedCount++;
+    addedBytes += Batches.getMemoryBytes(string);
+    hasLongStrings |= string.length() > MAX_STRING_LENGTH;
   }
 }

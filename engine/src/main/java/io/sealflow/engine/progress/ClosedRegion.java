@@ -40,14 +40,6 @@ public record ClosedRegion(List<Part> parts) {
     return parts.stream().anyMatch(Part::hasOptionalKeys);
   }
 
-  /** Returns whether the values of the key {@code column} decide which rows are closed. */
-  public boolean readsKeyColumn(int column) {
-    return parts.stream()
-        .filter(part -> part.keyColumns().contains(column))
-        .flatMap(part -> part.bounds().stream())
-        .anyMatch(bound -> !bound.times().isUniform());
-  }
-
   /** Returns whether the closed rows are those below some value of {@code column}. */
   public boolean isPrefixOf(int column) {
     return !hasOptionalKeys()

@@ -6,6 +6,7 @@ import io.sealflow.engine.progress.ClosedRegion;
 import io.sealflow.engine.progress.Wait;
 import io.sealflow.engine.snapshot.Section;
 import io.sealflow.engine.snapshot.SnapshotFormat;
+import io.sealflow.operators.expression.Bitmaps;
 import io.sealflow.operators.state.Lanes;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.engine.MemoryBudget;
@@ -110,8 +111,13 @@ final class FoldedLanes implements AutoCloseable {
   }
 
   private void applyClosedRows(int lane, List<ClosedRegion> regions) {
-    LaneBuffer.Selection closed = lanes.removeClosedRows(lane, regions);
-    applyBatch(Batches.select(closed.batch(), closed.rows()));
+    Batch rows = lanes.getLane(lane);
+    long[] closed = Bitmaps.createEmpty(rows.rowCount());
+    for (ClosedRegion region : regions) {
+      closed = Bitmaps.unite(closed, region.findClosedRows(rows));
+    }
+    applyBatch(Batches.select(rows, Bitmaps.toIndexes(closed, rows.rowCount())));
+    lanes.removeRows(lane, closed);
   }
 
   private void applyLane(int lane) {

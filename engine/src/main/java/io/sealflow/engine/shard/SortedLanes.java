@@ -6,6 +6,7 @@ import io.sealflow.engine.buffer.LaneBuffer;
 import io.sealflow.engine.buffer.RowBuffer;
 import io.sealflow.engine.buffer.SortedRows;
 import io.sealflow.engine.progress.ClosedRegion;
+import io.sealflow.operators.expression.Bitmaps;
 import io.sealflow.operators.expression.RadixSorter;
 import io.sealflow.operators.expression.RowOrder;
 import io.sealflow.operators.state.Lanes;
@@ -108,9 +109,10 @@ final class SortedLanes implements SortFront {
   }
 
   private void releaseLane(int lane, ClosedRegion next, boolean isMerged) {
-    LaneBuffer.Selection closed = lanes.removeClosedRows(lane, List.of(next));
-    Batch batch = closed.batch();
-    int[] closedRows = closed.rows();
+    Batch batch = lanes.getLane(lane);
+    long[] closed = next.findClosedRows(batch);
+    int[] closedRows = Bitmaps.toIndexes(closed, batch.rowCount());
+    lanes.removeRows(lane, closed);
     if (isMerged) {
       moveRows(lane, batch, closedRows);
     } else if (closedRows.length > 0) {
