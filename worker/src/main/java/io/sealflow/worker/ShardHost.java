@@ -219,6 +219,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     if (running.checkpointer().isWritingConcurrently()) {
       checkpointTask.schedule();
     }
+    task.setRunningStep(replica.getRunningStep());
     report.onQuantum(running, hasWorked);
     return hasWorked;
   }

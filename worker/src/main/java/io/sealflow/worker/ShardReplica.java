@@ -23,6 +23,7 @@ import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.OutputLog;
 import io.sealflow.worker.shard.OutputPosition;
 import io.sealflow.worker.shard.ShardContext;
+import io.sealflow.worker.shard.ShardScheduler;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -155,6 +156,11 @@ final class ShardReplica implements BarrierParticipant.Target {
 
   boolean isAtInputLimit() {
     return inputLimit != null && isAtBoundary() && context.hasReached(getFrontier(), inputLimit);
+  }
+
+  /** Returns the number of the step that is being applied, or {@link ShardScheduler#NO_STEP}. */
+  long getRunningStep() {
+    return steps.isRunning() ? steps.getAppliedStep() + 1 : ShardScheduler.NO_STEP;
   }
 
   /** Returns whether a checkpoint can be taken. */

@@ -11,6 +11,7 @@ import io.sealflow.operators.state.Lanes;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.seal.SealMap;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -20,11 +21,14 @@ import java.util.stream.IntStream;
  * tasks emit nothing before a partition closes, so the delay cannot be observed.
  */
 final class FoldedLanes implements AutoCloseable {
-  /** More rows would gain little, and would lengthen the step that applies the rest. */
+  /** With more, the columns of a lane would not fit the second-level cache. */
   private static final int MAX_LANE_ROW_COUNT = 1 << 14;
 
   /** Lanes with fewer rows are joined, because every batch has a fixed cost. */
   private static final int MIN_LANE_ROW_COUNT = 256;
+
+  /** Before a close, this many waiting rows are applied for each one that arrives. */
+  private static final int DRAIN_FACTOR = 8;
 
   private final SharedColumns columns;
   private final List<TaskRunner> runners;
@@ -35,6 +39,13 @@ final class FoldedLanes implements AutoCloseable {
   private final List<Wait> waits;
 
   private final MemoryBudget.Account budget;
+
+  /** The members' window fields, and the greatest value that each has had at the end of a batch. */
+  private final int[] windowColumns;
+
+  private final long[] newestWindows;
+  private int nextDrainedLane = Lanes.COUNT;
+
   private final Rebatcher smallLanes = new Rebatcher(this::deliverRows);
 
   FoldedLanes(List<Member> members, Layout shuffleLayout, MemoryBudget.Account budget) {
@@ -53,6 +64,14 @@ final class FoldedLanes implements AutoCloseable {
                         columns.getLayout().fields(),
                         List.of(member.getSchema())))
             .toList();
+    windowColumns =
+        members.stream()
+            .flatMap(member -> member.runner().findWindowField(member.input()).stream())
+            .distinct()
+            .mapToInt(columns.getLayout()::requireColumn)
+            .toArray();
+    newestWindows = new long[windowColumns.length];
+    Arrays.fill(newestWindows, Long.MIN_VALUE);
   }
 
   /** Accepts a batch in the layout of the shuffle. */
@@ -67,8 +86,36 @@ final class FoldedLanes implements AutoCloseable {
     if (lanes.hasLongStrings()) {
       applyAllLanes();
     } else {
-      applyFullLanes(2 * batch.rowCount());
+      findNewWindow(batch);
+      applyLanes(batch.rowCount());
     }
+  }
+
+  /**
+   * The first row of a window announces the close of the one before. The lanes are then emptied, so
+   * that the step which closes it has few rows to apply.
+   */
+  private void findNewWindow(Batch batch) {
+    for (int index = 0; batch.rowCount() > 0 && index < windowColumns.length; index++) {
+      long window = batch.getColumn(windowColumns[index]).values()[batch.rowCount() - 1];
+      if (window > newestWindows[index]) {
+        newestWindows[index] = window;
+        nextDrainedLane = 0;
+      }
+    }
+  }
+
+  /** Applies a multiple of {@code addedRowCount} rows at most. */
+  private void applyLanes(int addedRowCount) {
+    for (int rowCount = 0;
+        nextDrainedLane < Lanes.COUNT && rowCount < DRAIN_FACTOR * addedRowCount;
+        nextDrainedLane++) {
+      if (lanes.getRowCount(nextDrainedLane) >= MIN_LANE_ROW_COUNT) {
+        rowCount += lanes.getRowCount(nextDrainedLane);
+        applyLane(nextDrainedLane);
+      }
+    }
+    applyFullLanes(2 * addedRowCount);
   }
 
   /** Uniform keys fill all lanes at once, so one call stops after {@code maxRowCount} rows. */

@@ -28,6 +28,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -51,6 +52,7 @@ final class TaskRunner {
   private final @Nullable PartitionCloser deleter;
   private final List<InputProgress> inputProgress;
   private final List<int[]> gateColumns;
+  private final List<String> windowFields;
   private final StatefulOperator operator;
   private final Sharing sharing;
   private final Map<Integer, PostponedFold> postponedFolds = new TreeMap<>();
@@ -81,7 +83,7 @@ final class TaskRunner {
     this.sources = sources;
     component = task.component();
     List<String> gate = factory.getGateFields();
-    List<String> windowFields = gate.stream().filter(field -> isWindow(task, field)).toList();
+    windowFields = gate.stream().filter(field -> isWindow(task, field)).toList();
     List<Schema> schemas = component.getInputs().stream().map(Signature.Input::schema).toList();
     gateColumns =
         schemas.stream().map(schema -> gate.stream().mapToInt(schema::indexOf).toArray()).toList();
@@ -118,7 +120,7 @@ final class TaskRunner {
                 || (sharing.isSpeculative && sharing.table != null)
             ? List.of()
             : operator.getTables().stream().map(NamedTable::table).toList();
-    addPostponedFolds(windowFields, context);
+    addPostponedFolds(context);
   }
 
   private void addHeldOutputs(List<Schema> schemas, StageEngine.Context context) {
@@ -142,7 +144,7 @@ final class TaskRunner {
   /**
    * The owner of a shared table gets its rows through the speculation, which cannot postpone them.
    */
-  private void addPostponedFolds(List<String> windowFields, StageEngine.Context context) {
+  private void addPostponedFolds(StageEngine.Context context) {
     for (Task.Input input : task.inputs()) {
       SlidingWindow sliding = component.sliding();
       if (input.handling() == Task.Handling.FOLD && sliding != null) {
@@ -150,11 +152,7 @@ final class TaskRunner {
             input.index(),
             PostponedFold.ofPanes(new Member(this, input), sliding, sources, context));
       } else if (input.handling() == Task.Handling.FOLD && sharing.table == null) {
-        input.waitTerms().stream()
-            .flatMap(term -> term.timeFields().stream())
-            .map(SealTerm.TimeField::name)
-            .filter(windowFields::contains)
-            .findFirst()
+        findWindowField(input)
             .ifPresent(
                 field ->
                     postponedFolds.put(
@@ -163,6 +161,15 @@ final class TaskRunner {
                             new Member(this, input), windowFields, field, sources, context)));
       }
     }
+  }
+
+  /** Returns the first window field whose close {@code input} awaits. */
+  Optional<String> findWindowField(Task.Input input) {
+    return input.waitTerms().stream()
+        .flatMap(term -> term.timeFields().stream())
+        .map(SealTerm.TimeField::name)
+        .filter(windowFields::contains)
+        .findFirst();
   }
 
   private static boolean isWindow(Task task, String field) {

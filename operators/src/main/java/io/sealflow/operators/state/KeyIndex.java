@@ -188,6 +188,8 @@ final class KeyIndex {
     }
     long[] hashes = store.computeHashes(Arrays.copyOf(liveSlots, count));
     bucketCount = chooseCapacity(count) / MAX_ENTRIES_PER_BUCKET + 1;
+    // The outgrown array would otherwise be garbage in the old generation.
+    store.recycleArray(buckets);
     buckets = new long[BUCKET_WORD_COUNT * bucketCount];
     usedCount = 0;
     liveCount = 0;

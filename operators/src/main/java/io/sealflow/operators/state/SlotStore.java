@@ -11,7 +11,6 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -137,9 +136,23 @@ final class SlotStore {
     int count =
         Math.clamp(
             (slotCount >> pageShift) / 4, 1, Math.max(1, MAX_ARRAY_WORD_COUNT / pageWordCount));
-    long[] array = new long[count * pageWordCount];
-    IntStream.range(0, count)
-        .forEach(index -> sparePages.addLast(new Extent(array, index * pageWordCount)));
+    addSparePages(new long[count * pageWordCount]);
+  }
+
+  /**
+   * Uses an outgrown {@code array} for later pages, unless a quarter of the table's size is spare.
+   */
+  void recycleArray(long[] array) {
+    if (sparePages.size() < (slotCount >> pageShift) / 4) {
+      addSparePages(array);
+    }
+  }
+
+  private void addSparePages(long[] array) {
+    int pageWordCount = stride << pageShift;
+    for (int start = 0; start + pageWordCount <= array.length; start += pageWordCount) {
+      sparePages.addLast(new Extent(array, start));
+    }
   }
 
   private void setPage(int page, long[] array, int start, int pageSlotCount) {

@@ -7,6 +7,7 @@ import io.sealflow.api.Codec;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.engine.SlicedIo;
 import java.io.IOException;
@@ -100,6 +101,59 @@ class PartitionTableTest {
       assertThat(readCounts(restored)).isEqualTo(startCounts);
       assertThat(readCounts(table)).isEqualTo(expectedCounts);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 200})
+  void stringKeysOfAnyLengthSurviveRemovalsAndRestores(int wordCount) throws IOException {
+    List<Field> fields =
+        List.of(
+            Field.of("name", FieldType.STRING).withOptional(true),
+            Field.of("tag", FieldType.STRING));
+    int word = layout.addWords("count", wordCount);
+    PartitionTable table = new PartitionTable(fields, new int[0], layout);
+    Map<List<?>, Long> expected = new HashMap<>();
+    for (int round = 1; round <= 60; round++) {
+      BatchBuilder builder = new BatchBuilder(List.of(FieldType.STRING, FieldType.STRING));
+      for (int count = random.nextInt(1, Slots.CHUNK_ROW_COUNT); count > 0; count--) {
+        builder.addRow(
+            Arrays.asList(random.nextInt(50) == 0 ? null : generateString(300), generateString(3)));
+      }
+      Batch keys = builder.build();
+      Slots slots = table.findOrInsert(keys);
+      for (int row = 0; row < keys.rowCount(); row++) {
+        assertThat(++slots.getWords(row)[slots.getOffset(row) + word])
+            .isEqualTo(expected.merge(keys.getRow(row), 1L, Long::sum));
+      }
+      double removedFraction = round % 20 == 0 ? 0.95 : 0.05;
+      Map<List<?>, Long> stored = new HashMap<>();
+      Map<List<?>, Long> before = new HashMap<>(expected);
+      table.visitPartitions(
+          (visited, keySupplier) -> {
+            Batch visitedKeys = keySupplier.get();
+            for (int row = 0; row < visited.getCount(); row++) {
+              stored.put(
+                  visitedKeys.getRow(row), visited.getWords(row)[visited.getOffset(row) + word]);
+              if (random.nextDouble() < removedFraction) {
+                expected.remove(visitedKeys.getRow(row));
+                visited.removePartition(row);
+              }
+            }
+          });
+      assertThat(stored.equals(before)).as("the keys of round %d", round).isTrue();
+      if (round % 25 == 0) {
+        PartitionTable restored = new PartitionTable(fields, new int[0], layout);
+        new NamedTable("", table, layout).copyTo(new NamedTable("", restored, layout));
+        table = restored;
+      }
+    }
+  }
+
+  /** "Aa" and "BB" have one hash code, and so have strings that differ only in leading NULs. */
+  private String generateString(int variantCount) {
+    String prefix =
+        List.of("", "\0", "Aa", "BB", "AaBB", "BBAa", "\u00e9\ud83d\ude00").get(random.nextInt(7));
+    return prefix + "x".repeat(random.nextInt(variantCount));
   }
 
   @Test

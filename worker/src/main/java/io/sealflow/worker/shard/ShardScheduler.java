@@ -3,6 +3,7 @@ package io.sealflow.worker.shard;
 import io.sealflow.protocol.env.EventLoop;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
@@ -16,6 +17,8 @@ import java.util.function.BooleanSupplier;
  * many short ones, such as one for each cut.
  */
 public final class ShardScheduler {
+  public static final long NO_STEP = -1;
+
   private static final long SLICE_NANOS = Duration.ofMillis(4).toNanos();
 
   /** Bounds the quanta of a slice under a simulated clock, which stands still during a task. */
@@ -33,6 +36,28 @@ public final class ShardScheduler {
             Comparator.comparingLong((Task task) -> task.virtualNanos)
                 .thenComparingLong(task -> task.sequence));
     long virtualNanos;
+
+    /**
+     * Removes the task that has used the least time. If that is applying a step, the task with the
+     * shortest work for the same step runs in its stead. Sharing the time would end them all late.
+     */
+    Task takeNextTask() {
+      Task first = tasks.remove();
+      virtualNanos = first.virtualNanos;
+      Task shortest = first;
+      for (Task other : first.step == NO_STEP ? List.<Task>of() : tasks) {
+        if (other.step == first.step && other.estimateStepNanos() < shortest.estimateStepNanos()) {
+          shortest = other;
+        }
+      }
+      if (!shortest.equals(first)) {
+        tasks.remove(shortest);
+        first.virtualNanos = shortest.virtualNanos;
+        shortest.virtualNanos = virtualNanos;
+        tasks.add(first);
+      }
+      return shortest;
+    }
   }
 
   /** An entry in the scheduler. */
@@ -41,6 +66,13 @@ public final class ShardScheduler {
     private RunQueue queue = foreground;
     private long virtualNanos;
     private int weight = 1;
+    private long step = NO_STEP;
+    private long stepStartBusyNanos;
+    private long lastStepNanos;
+
+    /** The shorter of the last two steps, so that the close of a window does not count. */
+    private long usualStepNanos;
+
     private long busyNanos;
     private long sequence;
     private boolean isQueued;
@@ -81,6 +113,24 @@ public final class ShardScheduler {
     /** Gives the task {@code newWeight} times the time of an ordinary task of its class. */
     public void setWeight(int newWeight) {
       weight = newWeight;
+    }
+
+    /** Declares the number of the seal step that the task is applying, or {@link #NO_STEP}. */
+    public void setRunningStep(long newStep) {
+      if (newStep == step) {
+        return;
+      }
+      if (step != NO_STEP) {
+        long stepNanos = busyNanos - stepStartBusyNanos;
+        usualStepNanos = Math.min(stepNanos, lastStepNanos);
+        lastStepNanos = stepNanos;
+      }
+      step = newStep;
+      stepStartBusyNanos = busyNanos;
+    }
+
+    private long estimateStepNanos() {
+      return Math.max(usualStepNanos, busyNanos - stepStartBusyNanos);
     }
 
     public boolean isBackground() {
@@ -139,8 +189,7 @@ public final class ShardScheduler {
     boolean isContended = !foreground.tasks.isEmpty() && !background.tasks.isEmpty();
     boolean isBackgroundNext = isContended ? backgroundCreditNanos > 0 : foreground.tasks.isEmpty();
     RunQueue queue = isBackgroundNext ? background : foreground;
-    Task task = queue.tasks.remove();
-    queue.virtualNanos = task.virtualNanos;
+    Task task = queue.takeNextTask();
     task.isRunRequested = false;
     boolean hasMoreWork = task.quantum.getAsBoolean();
     long endNanos = loop.getMonotonicNanos();

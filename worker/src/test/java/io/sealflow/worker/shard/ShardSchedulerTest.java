@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealflow.protocol.env.EventLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
@@ -15,6 +16,8 @@ import org.junit.jupiter.api.Test;
 class ShardSchedulerTest {
   private final ManualLoop loop = new ManualLoop();
   private final ShardScheduler scheduler = new ShardScheduler(loop);
+  private final List<ShardScheduler.Task> steppingTasks = new ArrayList<>();
+  private final int[] remainingQuanta = new int[2];
 
   @Test
   void busyShardsGetEqualTimeWhateverTheLengthOfTheirQuanta() {
@@ -61,6 +64,42 @@ class ShardSchedulerTest {
     lagging.setBackground(false);
     runUntil(3_000_000_000L);
     assertThat(needed.getBusyNanos()).isBetween(990_000_000L, 1_010_000_000L);
+  }
+
+  @Test
+  void shorterWorkForTheSameStepEndsFirstAndOtherTasksKeepTheirShare() {
+    long[] endNanos = new long[2];
+    for (int step = 1; step <= 3; step++) {
+      long startNanos = loop.nowNanos;
+      startStep(0, step, 200, endNanos);
+      startStep(1, step, 50, endNanos);
+      ShardScheduler.Task other = step == 3 ? startBusyTask() : null;
+      while (Math.min(endNanos[0], endNanos[1]) <= startNanos) {
+        loop.tasks.remove().run();
+      }
+      if (other != null) {
+        assertThat(endNanos[1] - startNanos).isBetween(70_000_000L, 80_000_000L);
+        assertThat(other.getBusyNanos()).isBetween(220_000_000L, 235_000_000L);
+      }
+    }
+  }
+
+  private void startStep(int shard, long step, int quantumCount, long[] endNanos) {
+    remainingQuanta[shard] = quantumCount;
+    if (steppingTasks.size() == shard) {
+      steppingTasks.add(
+          scheduler.createTask(
+              () -> {
+                loop.nowNanos += 1_000_000;
+                if (--remainingQuanta[shard] == 0) {
+                  steppingTasks.get(shard).setRunningStep(ShardScheduler.NO_STEP);
+                  endNanos[shard] = loop.nowNanos;
+                }
+                return remainingQuanta[shard] > 0;
+              }));
+    }
+    steppingTasks.get(shard).setRunningStep(step);
+    steppingTasks.get(shard).schedule();
   }
 
   private ShardScheduler.Task startBusyTask() {
