@@ -1,4 +1,5 @@
 package io.sealflow.operators.aggregate;
+import io.sealflow.operators.expression.ValueVector;
 
 import io.sealflow.api.Codec;
 import io.sealflow.api.Field;
@@ -79,6 +80,16 @@ interface ExtremeAccumulator extends Accumulator {
       if (!hasValue.isSet(words, offset)) {
         builder.setNull(row);
       }
+    }
+
+    @Override
+    public ValueVector readValues(Slots slots, FieldType valueType) {
+      VectorBuilder extremes = new VectorBuilder(valueType, slots.getCount());
+      long[] values = extremes.getValues();
+      for (int row = 0; row < slots.getCount(); row++) {
+        writeValue(slots, row, slots.getWords(row), slots.getOffset(row), values, extremes);
+      }
+      return extremes.build();
     }
 
     /** A row that leaves the extreme as it is needs no undoing. */

@@ -129,8 +129,8 @@ public final class ShardScheduler {
       stepStartBusyNanos = busyNanos;
     }
 
-    private long estimateStepNanos() {
-      return Math.max(usualStepNanos, busyNanos - stepStartBusyNanos);
+    /** A step that takes longer than usual probably needs less than it has had already. */
+    private long estimateStepNanos() { return Math.max(usualStepNanos, (busyNanos - stepStartBusyNanos) / 2);
     }
 
     public boolean isBackground() {
