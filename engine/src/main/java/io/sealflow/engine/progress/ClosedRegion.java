@@ -10,7 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 
-/** The rows for which a {@link Wait} is over: those that are closed in every part. */
+/** The rows that meet a {@link ClosingCondition}: those that are closed in every part. */
 public record ClosedRegion(List<Part> parts) {
   /** The time column of a bound of an untimed term. */
   static final int NO_COLUMN = -1;
@@ -82,7 +82,7 @@ public record ClosedRegion(List<Part> parts) {
   }
 
   /**
-   * Summarizes {@code batch} for {@link #mayContain} of any region of the same wait: for each
+   * Summarizes {@code batch} for {@link #mayContain} of any region of the same condition: for each
    * bound, the least time, or {@link Long#MIN_VALUE} if a time or key may be null.
    */
   public long[] getMinimums(Batch batch) {

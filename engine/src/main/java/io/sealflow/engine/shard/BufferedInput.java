@@ -5,7 +5,7 @@ import io.sealflow.engine.batch.Batches;
 import io.sealflow.engine.buffer.LaneBuffer;
 import io.sealflow.engine.buffer.RowBuffer;
 import io.sealflow.engine.buffer.SortedRows;
-import io.sealflow.engine.progress.Wait;
+import io.sealflow.engine.progress.ClosingCondition;
 import io.sealflow.engine.snapshot.Section;
 import io.sealflow.engine.snapshot.SnapshotFormat;
 import io.sealflow.model.SortKey;
@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Rows of one shuffle that wait for seals. Several tasks share the buffer and its sort if they have
- * the same wait and the same {@code order_by}. Each task breaks ties by its own fields.
+ * the same closing condition and the same {@code order_by}. Each task breaks ties by its own
+ * fields.
  */
 final class BufferedInput {
 
@@ -41,11 +42,11 @@ final class BufferedInput {
   private final Member first;
   private final SharedColumns columns;
   private final Layout layout;
-  private final Wait wait;
+  private final ClosingCondition condition;
   private final RowOrder leadingOrder;
   private final List<Reader> readers = new ArrayList<>();
   private final RowBuffer buffer;
-  private final @Nullable SortFront front;
+  private final @Nullable PreSortBuffer preSortBuffer;
 
   BufferedInput(
       List<Member> members,
@@ -57,8 +58,8 @@ final class BufferedInput {
     columns = new SharedColumns(members, shuffleLayout);
     layout = columns.getLayout();
     List<String> fields = layout.fields();
-    wait =
-        Wait.of(
+    condition =
+        ClosingCondition.of(
             first.input().waitTerms(), fields, List.of(first.runner().getSchema(first.input())));
     leadingOrder = createLeadingOrder(first, layout);
     // Rows of different keys never interact, so ordering by key only makes ties shorter.
@@ -86,17 +87,18 @@ final class BufferedInput {
             startsWithTimestamp(first)
                 ? new RowOrder(order.keys().subList(0, hasLanes ? 2 : 1))
                 : order,
-            wait.resolve(sources),
+            condition.resolve(sources),
             context.spillDirectory(),
             context.memoryBudget());
     MemoryBudget.Account budget = context.memoryBudget().openAccount();
     if (speculation != null) {
-      front = new SpeculativeInput(speculation, first, shuffleLayout, layout, buffer, budget);
+      preSortBuffer =
+          new SpeculativeInput(speculation, first, shuffleLayout, layout, buffer, budget);
     } else if (hasLanes) {
       LaneBuffer lanes = LaneKey.createBuffer(members, layout, budget);
-      front = new SortedLanes(columns, lanes, buffer, order, budget, this::deliver);
+      preSortBuffer = new SortedLanes(columns, lanes, buffer, order, budget, this::deliver);
     } else {
-      front = null;
+      preSortBuffer = null;
     }
   }
 
@@ -159,8 +161,8 @@ final class BufferedInput {
 
   /** Accepts a batch in the layout of the shuffle. */
   void accept(Batch shuffled) {
-    if (front != null) {
-      front.acceptRows(shuffled);
+    if (preSortBuffer != null) {
+      preSortBuffer.acceptRows(shuffled);
       return;
     }
     Batch rows = columns.selectRows(shuffled);
@@ -174,17 +176,19 @@ final class BufferedInput {
   }
 
   /** Returns the work that must precede the release of what {@code sources} close. */
-  Work prepareRelease(Map<String, SealMap> sources) {
-    return front == null ? Work.DONE : front.prepareRelease(wait.resolve(sources));
+  SlicedTask prepareRelease(Map<String, SealMap> sources) {
+    return preSortBuffer == null
+        ? SlicedTask.DONE
+        : preSortBuffer.prepareRelease(condition.resolve(sources));
   }
 
   SortedRows release(Map<String, SealMap> sources) {
-    return buffer.release(wait.resolve(sources));
+    return buffer.release(condition.resolve(sources));
   }
 
   /** Returns the work of delivering the rows that {@code sources} close. */
-  Work deliverClosedRows(Map<String, SealMap> sources) {
-    return Work.forEachSlice(release(sources), this::deliver);
+  SlicedTask deliverClosedRows(Map<String, SealMap> sources) {
+    return SlicedTask.forEachSlice(release(sources), this::deliver);
   }
 
   private void deliver(SortedRows.Slice slice) {
@@ -207,8 +211,8 @@ final class BufferedInput {
    * Returns the work of telling the members that are released by prefix how far all rows have been
    * delivered.
    */
-  Work advanceTime() {
-    Work work = Work.DONE;
+  SlicedTask advanceTime() {
+    SlicedTask work = SlicedTask.DONE;
     for (Member member : members) {
       String timeField = member.runner().getTask().timeField();
       if (timeField != null) {
@@ -219,8 +223,8 @@ final class BufferedInput {
     return work;
   }
 
-  Wait getWait() {
-    return wait;
+  ClosingCondition getClosingCondition() {
+    return condition;
   }
 
   SharedColumns getColumns() {
@@ -234,18 +238,18 @@ final class BufferedInput {
 
   SnapshotFormat.Contents getWaitingContents() {
     List<Supplier<Batch>> batches = new ArrayList<>(buffer.getBatches());
-    batches.addAll(front == null ? List.of() : front.getWaitingBatches());
+    batches.addAll(preSortBuffer == null ? List.of() : preSortBuffer.getWaitingBatches());
     return SnapshotFormat.Contents.ofBatches(describe(), batches);
   }
 
   SnapshotFormat.Contents getAppliedContents() {
     return SnapshotFormat.Contents.ofBatches(
         columns.describe(true, Section.Spill.NONE),
-        front == null ? List.of() : front.getAppliedBatches());
+        preSortBuffer == null ? List.of() : preSortBuffer.getAppliedBatches());
   }
 
   void restoreRegion(Map<String, SealMap> sources) {
-    buffer.restoreRegion(wait.resolve(sources));
+    buffer.restoreRegion(condition.resolve(sources));
   }
 
   /**
@@ -259,16 +263,16 @@ final class BufferedInput {
         members.get(index).runner().retractRows(applied);
       }
     }
-    if (front == null) {
+    if (preSortBuffer == null) {
       buffer.add(rows);
     } else {
-      front.restoreRows(rows);
+      preSortBuffer.restoreRows(rows);
     }
   }
 
-  void closeFront() {
-    if (front != null) {
-      front.close();
+  void closePreSortBuffer() {
+    if (preSortBuffer != null) {
+      preSortBuffer.close();
     }
   }
 }

@@ -51,11 +51,11 @@ final class DeferredRows implements AutoCloseable {
   }
 
   /** Returns the work after which the buffer has all relevant rows that {@code next} closes. */
-  Work prepareRelease(ClosedRegion next) {
+  SlicedTask prepareRelease(ClosedRegion next) {
     boolean isInOrder = buffer.isReleasedInOrder(next);
     long closedTime = isInOrder ? buffer.getClosedTime(next) : SealMap.CLOSED;
-    return new Work() {
-      private Work delivery = Work.DONE;
+    return new SlicedTask() {
+      private SlicedTask delivery = SlicedTask.DONE;
 
       @Override
       public boolean proceed() {
@@ -69,7 +69,7 @@ final class DeferredRows implements AutoCloseable {
         }
         relevantRows.flush();
         boolean isComplete = !hasRowsBefore(closedTime);
-        delivery = !isComplete && isInOrder ? deliverInterval(next) : Work.DONE;
+        delivery = !isComplete && isInOrder ? deliverInterval(next) : SlicedTask.DONE;
         return isComplete;
       }
     };
@@ -80,13 +80,13 @@ final class DeferredRows implements AutoCloseable {
   }
 
   /** Returns the work of delivering the buffered rows that precede all unsorted ones. */
-  private Work deliverInterval(ClosedRegion next) {
+  private SlicedTask deliverInterval(ClosedRegion next) {
     if (!buffer.isReleasedInOrder(buffer.getRegion())
         || unsorted.getMinTime() <= buffer.getClosedTime(buffer.getRegion())) {
-      return Work.DONE;
+      return SlicedTask.DONE;
     }
     SortedRows rows = buffer.release(next.limitTimes(unsorted.getMinTime()));
-    return Work.forEachSlice(
+    return SlicedTask.forEachSlice(
         rows, slice -> port.deliver(slice.batch(), slice.rows(), 0, slice.rows().length));
   }
 

@@ -3,7 +3,7 @@ package io.sealflow.engine.shard;
 import io.sealflow.engine.batch.Batches;
 import io.sealflow.engine.buffer.LaneBuffer;
 import io.sealflow.engine.progress.ClosedRegion;
-import io.sealflow.engine.progress.Wait;
+import io.sealflow.engine.progress.ClosingCondition;
 import io.sealflow.engine.snapshot.Section;
 import io.sealflow.engine.snapshot.SnapshotFormat;
 import io.sealflow.operators.expression.Bitmaps;
@@ -36,7 +36,7 @@ final class FoldedLanes implements AutoCloseable {
   private final LaneBuffer lanes;
 
   /** The closing conditions of the members that fold into windows. */
-  private final List<Wait> waits;
+  private final List<ClosingCondition> conditions;
 
   private final MemoryBudget.Account budget;
 
@@ -54,12 +54,12 @@ final class FoldedLanes implements AutoCloseable {
     runners = members.stream().map(Member::runner).toList();
     ports = IntStream.range(0, members.size()).mapToObj(columns::createPort).toList();
     lanes = LaneKey.createBuffer(members, columns.getLayout(), budget);
-    waits =
+    conditions =
         members.stream()
             .filter(member -> member.runner().findPostponedFold(member.input()) != null)
             .map(
                 member ->
-                    Wait.of(
+                    ClosingCondition.of(
                         member.input().waitTerms(),
                         columns.getLayout().fields(),
                         List.of(member.getSchema())))
@@ -146,15 +146,16 @@ final class FoldedLanes implements AutoCloseable {
    * Returns the work that precedes a close. The rows of later windows stay, because creating their
    * partitions would delay its output.
    */
-  Work applyRows(Map<String, SealMap> sources) {
+  SlicedTask applyRows(Map<String, SealMap> sources) {
     if (budget.allowsIdleRows() && runners.stream().noneMatch(TaskRunner::isCloseDue)) {
-      return Work.DONE;
+      return SlicedTask.DONE;
     }
-    if (!budget.allowsIdleRows() || waits.size() < runners.size()) {
-      return Work.forEachLane(lanes, this::applyLane, this::finishLanes);
+    if (!budget.allowsIdleRows() || conditions.size() < runners.size()) {
+      return SlicedTask.forEachLane(lanes, this::applyLane, this::finishLanes);
     }
-    List<ClosedRegion> regions = waits.stream().map(wait -> wait.resolve(sources)).toList();
-    return Work.forEachLane(lanes, lane -> applyClosedRows(lane, regions), this::finishLanes);
+    List<ClosedRegion> regions =
+        conditions.stream().map(condition -> condition.resolve(sources)).toList();
+    return SlicedTask.forEachLane(lanes, lane -> applyClosedRows(lane, regions), this::finishLanes);
   }
 
   private void applyClosedRows(int lane, List<ClosedRegion> regions) {

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Delivers the closed rows of several inputs of a task by {@code order_by}, then by input. */
-final class InputMerge implements Work {
+final class InputMerge implements SlicedTask {
   private static final int MAX_RUNS_PER_CALL = 4096;
 
   private static final class Cursor {

@@ -32,7 +32,7 @@ final class InputProgress {
   /**
    * Returns the work of telling {@code operator} how far {@code sources} have advanced the input.
    */
-  Work advance(StatefulOperator operator, Map<String, SealMap> sources) {
+  SlicedTask advance(StatefulOperator operator, Map<String, SealMap> sources) {
     long previousMillis = timeMillis;
     timeMillis = computeTime(sources);
     return operator.advanceInput(input.index(), previousMillis, timeMillis)::getAsBoolean;

@@ -2,7 +2,7 @@ package io.sealflow.engine.shard;
 
 import io.sealflow.engine.batch.Batches;
 import io.sealflow.engine.buffer.RowBuffer;
-import io.sealflow.engine.progress.Wait;
+import io.sealflow.engine.progress.ClosingCondition;
 import io.sealflow.engine.snapshot.Section;
 import io.sealflow.engine.snapshot.SnapshotFormat;
 import io.sealflow.model.SlidingWindow;
@@ -32,7 +32,7 @@ final class PostponedFold {
   private final Layout layout;
   private final int[] inputColumns;
   private final InputPort port;
-  private final Wait wait;
+  private final ClosingCondition condition;
   private final PartitionTable table;
   private final int foldedWindowCount;
 
@@ -92,7 +92,8 @@ final class PostponedFold {
     layout = new Layout(fields, List.of());
     inputColumns = fields.stream().mapToInt(member.getSchema()::requireIndex).toArray();
     port = new InputPort(member, layout, 0);
-    wait = Wait.of(member.input().waitTerms(), fields, List.of(member.getSchema()));
+    condition =
+        ClosingCondition.of(member.input().waitTerms(), fields, List.of(member.getSchema()));
     table = member.runner().getTables().getLast().table();
     timeColumn = layout.requireColumn(timeField);
     budget = context.memoryBudget();
@@ -103,7 +104,8 @@ final class PostponedFold {
                 .distinct()
                 .mapToObj(column -> new RowOrder.Key(column, false))
                 .toList());
-    buffer = new RowBuffer(order, order, wait.resolve(sources), context.spillDirectory(), budget);
+    buffer =
+        new RowBuffer(order, order, condition.resolve(sources), context.spillDirectory(), budget);
   }
 
   /**
@@ -128,9 +130,9 @@ final class PostponedFold {
   }
 
   /** Returns the work of folding the rows that {@code sources} close. */
-  Work release(Map<String, SealMap> sources) {
-    return Work.forEachSlice(
-        buffer.release(wait.resolve(sources)),
+  SlicedTask release(Map<String, SealMap> sources) {
+    return SlicedTask.forEachSlice(
+        buffer.release(condition.resolve(sources)),
         slice -> member.runner().applyRows(member.input(), port.selectRows(slice.toBatch())));
   }
 
@@ -151,6 +153,6 @@ final class PostponedFold {
   }
 
   void restoreRegion(Map<String, SealMap> sources) {
-    buffer.restoreRegion(wait.resolve(sources));
+    buffer.restoreRegion(condition.resolve(sources));
   }
 }

@@ -8,7 +8,7 @@ import io.sealflow.engine.batch.Batches;
 import io.sealflow.engine.buffer.SpilledRun;
 import io.sealflow.engine.partition.Sharding;
 import io.sealflow.engine.progress.ClosedRegion;
-import io.sealflow.engine.progress.Wait;
+import io.sealflow.engine.progress.ClosingCondition;
 import io.sealflow.engine.snapshot.Section;
 import io.sealflow.engine.snapshot.SnapshotFormat;
 import io.sealflow.engine.snapshot.StoredTable;
@@ -152,7 +152,7 @@ final class SectionRestorer implements SnapshotFormat.SnapshotReader {
               section,
               input.getColumns().getMembers(),
               input.getColumns().getLayout(),
-              input.getWait(),
+              input.getClosingCondition(),
               rows -> input.restoreRows(rows, section.isApplied()))
           .ifPresent(targets::add);
     }
@@ -172,7 +172,8 @@ final class SectionRestorer implements SnapshotFormat.SnapshotReader {
                   section,
                   List.of(member),
                   layout,
-                  Wait.of(input.waitTerms(), input.fields(), List.of(member.getSchema())),
+                  ClosingCondition.of(
+                      input.waitTerms(), input.fields(), List.of(member.getSchema())),
                   new InputPort(member, layout, 0)::deliver)
               .ifPresent(targets::add);
         }
@@ -195,7 +196,7 @@ final class SectionRestorer implements SnapshotFormat.SnapshotReader {
       Section.WaitingRows section,
       List<Member> members,
       Layout layout,
-      Wait wait,
+      ClosingCondition condition,
       Consumer<Batch> consumer) {
     Map<Integer, Long> storedBits = new LinkedHashMap<>();
     Set<String> readFields = new HashSet<>();
@@ -217,7 +218,7 @@ final class SectionRestorer implements SnapshotFormat.SnapshotReader {
     StoredRows converter = new StoredRows(section.fields(), fields, readFields);
     int[] targetBits = storedBits.keySet().stream().mapToInt(Integer::intValue).toArray();
     long[] maskBits = storedBits.values().stream().mapToLong(Long::longValue).toArray();
-    ClosedRegion released = wait.resolve(sources);
+    ClosedRegion released = condition.resolve(sources);
     Layout storedLayout = new Layout(section.fields(), List.of());
     return Optional.of(
         (stored, isSpilled) -> {
@@ -238,7 +239,7 @@ final class SectionRestorer implements SnapshotFormat.SnapshotReader {
     List<RowTarget> targets = new ArrayList<>();
     List<SpilledRun> runs = section.spill().runs();
     for (TaskRunner runner : findRunners(section.owner())) {
-      for (HeldOutput held : runner.getHeldOutputs()) {
+      for (HeldOutputBuffer held : runner.getHeldOutputs()) {
         Section.HeldRows own = held.describe();
         if (!own.stream().equals(section.stream())) {
           continue;

@@ -47,7 +47,7 @@ public final class ShardEngine implements StageEngine {
   private final StageInputs inputs;
   private final ShardSnapshots snapshots;
   private final OlderSnapshots olderSnapshots;
-  private final List<Supplier<Work>> phases = new ArrayList<>();
+  private final List<Supplier<SlicedTask>> phases = new ArrayList<>();
 
   /** In the ordered modes, joins the rows of small entries into batches. */
   private final @Nullable Rebatcher orderedRows;
@@ -56,7 +56,7 @@ public final class ShardEngine implements StageEngine {
   private long reportedStateBytes;
   private int orderedShuffle;
   private int nextPhase;
-  private Work work = Work.DONE;
+  private SlicedTask work = SlicedTask.DONE;
 
   public ShardEngine(
       Plan plan, int stageIndex, int shard, Context context, OlderSnapshots olderSnapshots) {
@@ -198,7 +198,7 @@ public final class ShardEngine implements StageEngine {
     phases.add(
         () -> {
           action.run();
-          return Work.DONE;
+          return SlicedTask.DONE;
         });
   }
 
@@ -236,7 +236,7 @@ public final class ShardEngine implements StageEngine {
           getSourceName(advance.source()), (_, closed) -> closed.union(advance.region()));
     }
     nextPhase = 0;
-    work = Work.DONE;
+    work = SlicedTask.DONE;
   }
 
   @Override
@@ -244,7 +244,7 @@ public final class ShardEngine implements StageEngine {
     reportWindowState();
     while (work.proceed()) {
       if (nextPhase == phases.size()) {
-        work = Work.DONE;
+        work = SlicedTask.DONE;
         return true;
       }
       work = phases.get(nextPhase++).get();
@@ -323,7 +323,7 @@ public final class ShardEngine implements StageEngine {
     return runners.stream().flatMap(runner -> runner.getPostponedFolds().stream());
   }
 
-  private Stream<HeldOutput> getHeldOutputs() {
+  private Stream<HeldOutputBuffer> getHeldOutputs() {
     return runners.stream().flatMap(runner -> runner.getHeldOutputs().stream());
   }
 
@@ -331,7 +331,7 @@ public final class ShardEngine implements StageEngine {
     return Stream.of(
             inputs.getBufferedInputs().stream().map(BufferedInput::getBuffer),
             getPostponedFolds().map(PostponedFold::getBuffer),
-            getHeldOutputs().map(HeldOutput::getBuffer))
+            getHeldOutputs().map(HeldOutputBuffer::getBuffer))
         .flatMap(buffers -> buffers);
   }
 

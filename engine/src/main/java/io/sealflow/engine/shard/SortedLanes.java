@@ -23,7 +23,7 @@ import java.util.function.Supplier;
  * {@link LaneBuffer} and are sorted there. Those that do not fit move to a {@link RowBuffer}, with
  * their lane as a last column and as its first sort key, so the order is the same either way.
  */
-final class SortedLanes implements SortFront {
+final class SortedLanes implements PreSortBuffer {
   /** Bounds the duration of one call, in which a whole lane is sorted and applied. */
   private static final int MAX_LANE_ROW_COUNT = 1 << 16;
 
@@ -90,13 +90,13 @@ final class SortedLanes implements SortFront {
    * lanes go to the reader, or else to the buffer.
    */
   @Override
-  public Work prepareRelease(ClosedRegion next) {
+  public SlicedTask prepareRelease(ClosedRegion next) {
     int rowCount = lanes.getRowCount();
     if (next.equals(buffer.getRegion())) {
-      return Work.DONE;
+      return SlicedTask.DONE;
     }
     boolean isMerged = rowCount < Lanes.COUNT * MIN_LANE_ROW_COUNT || buffer.mayRelease(next);
-    return Work.forEachLane(
+    return SlicedTask.forEachLane(
         lanes,
         lane -> releaseLane(lane, next, isMerged),
         () -> {

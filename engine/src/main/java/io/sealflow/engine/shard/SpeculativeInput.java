@@ -12,7 +12,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Keeps out of a sorted buffer the rows that its only reader can apply on arrival. */
-final class SpeculativeInput implements SortFront {
+final class SpeculativeInput implements PreSortBuffer {
   private final Speculation speculation;
   private final TaskRunner runner;
   private final RowBuffer buffer;
@@ -82,12 +82,12 @@ final class SpeculativeInput implements SortFront {
   }
 
   @Override
-  public Work prepareRelease(ClosedRegion next) {
+  public SlicedTask prepareRelease(ClosedRegion next) {
     if (next.equals(buffer.getRegion())) {
-      return Work.DONE;
+      return SlicedTask.DONE;
     }
     BooleanSupplier advance = appliedRows.advance(buffer.getRegion(), next, evictedRows::add);
-    Work eviction =
+    SlicedTask eviction =
         () -> {
           boolean isComplete = advance.getAsBoolean();
           if (isComplete) {

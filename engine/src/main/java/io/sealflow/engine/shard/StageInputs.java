@@ -93,7 +93,7 @@ final class StageInputs {
   }
 
   void closeUnspillableRows() {
-    bufferedInputs.forEach(BufferedInput::closeFront);
+    bufferedInputs.forEach(BufferedInput::closePreSortBuffer);
     foldedLanes.forEach(FoldedLanes::close);
   }
 

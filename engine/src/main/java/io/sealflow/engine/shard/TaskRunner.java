@@ -2,7 +2,7 @@ package io.sealflow.engine.shard;
 
 import io.sealflow.api.Schema;
 import io.sealflow.engine.batch.Batches;
-import io.sealflow.engine.progress.Wait;
+import io.sealflow.engine.progress.ClosingCondition;
 import io.sealflow.engine.snapshot.Section;
 import io.sealflow.model.Component;
 import io.sealflow.model.SealTerm;
@@ -47,9 +47,9 @@ final class TaskRunner {
   private final StageOutputs outputs;
   private final @Nullable Integer orderOutput;
   private final Map<String, SealMap> sources;
-  private final Map<String, HeldOutput> heldOutputs = new LinkedHashMap<>();
-  private final @Nullable PartitionCloser finisher;
-  private final @Nullable PartitionCloser deleter;
+  private final Map<String, HeldOutputBuffer> heldOutputs = new LinkedHashMap<>();
+  private final @Nullable ClosedPartitionSelector finisher;
+  private final @Nullable ClosedPartitionSelector deleter;
   private final List<InputProgress> inputProgress;
   private final List<int[]> gateColumns;
   private final List<String> windowFields;
@@ -91,12 +91,13 @@ final class TaskRunner {
     finisher =
         task.finishTerms().isEmpty() || task.finishTerms().equals(task.freeTerms())
             ? null
-            : new PartitionCloser(
-                Wait.of(task.finishTerms(), gate, schemas), windowFields, sources);
+            : new ClosedPartitionSelector(
+                ClosingCondition.of(task.finishTerms(), gate, schemas), windowFields, sources);
     deleter =
         task.freeTerms().isEmpty()
             ? null
-            : new PartitionCloser(Wait.of(task.freeTerms(), gate, schemas), windowFields, sources);
+            : new ClosedPartitionSelector(
+                ClosingCondition.of(task.freeTerms(), gate, schemas), windowFields, sources);
     addHeldOutputs(schemas, context);
     Set<Integer> heldInputs =
         task.inputs().stream()
@@ -127,13 +128,13 @@ final class TaskRunner {
     for (Signature.Output output : task.outputs()) {
       List<String> heldLayout = task.heldOutputs().get(output.stream());
       if (heldLayout != null) {
-        Wait wait = Wait.of(task.holdTerms(), heldLayout, schemas);
+        ClosingCondition condition = ClosingCondition.of(task.holdTerms(), heldLayout, schemas);
         heldOutputs.put(
             output.stream(),
-            new HeldOutput(
+            new HeldOutputBuffer(
                 Section.Owner.of(task),
                 output,
-                wait,
+                condition,
                 sources,
                 context,
                 rows -> outputs.writeStream(output.stream(), rows)));
@@ -243,7 +244,7 @@ final class TaskRunner {
     operator.mergePartials(Rows.of(partials));
   }
 
-  Work advanceTime(long timeMillis) {
+  SlicedTask advanceTime(long timeMillis) {
     return () -> operator.advanceTime(timeMillis);
   }
 
@@ -263,7 +264,7 @@ final class TaskRunner {
     return byteCount;
   }
 
-  Collection<HeldOutput> getHeldOutputs() {
+  Collection<HeldOutputBuffer> getHeldOutputs() {
     return heldOutputs.values();
   }
 
@@ -275,12 +276,12 @@ final class TaskRunner {
   }
 
   /** Emits the final output of the partitions that are closed for writers but not for readers. */
-  Work finishPartitions() {
+  SlicedTask finishPartitions() {
     return closePartitions(finisher, true);
   }
 
   /** Emits the final output of the partitions that are closed for all inputs, and deletes them. */
-  Work deletePartitions() {
+  SlicedTask deletePartitions() {
     return closePartitions(deleter, false);
   }
 
@@ -288,15 +289,16 @@ final class TaskRunner {
    * Returns for each input the work of telling the operator its progress. Each must end before the
    * next is created.
    */
-  List<Supplier<Work>> getInputAdvances() {
+  List<Supplier<SlicedTask>> getInputAdvances() {
     return inputProgress.stream()
-        .<Supplier<Work>>map(progress -> () -> progress.advance(operator, sources))
+        .<Supplier<SlicedTask>>map(progress -> () -> progress.advance(operator, sources))
         .toList();
   }
 
-  private Work closePartitions(@Nullable PartitionCloser closer, boolean isStateRetained) {
+  private SlicedTask closePartitions(
+      @Nullable ClosedPartitionSelector closer, boolean isStateRetained) {
     if (closer == null || !closer.advance(sources)) {
-      return Work.DONE;
+      return SlicedTask.DONE;
     }
     operator.beginClose(closer, isStateRetained);
     return operator::continueClose;
@@ -331,7 +333,7 @@ final class TaskRunner {
     @Override
     public void emit(int outputIndex, Batch rows) {
       Signature.Output output = component.getOutputs().get(outputIndex);
-      HeldOutput held = isApplyingWrites ? heldOutputs.get(output.stream()) : null;
+      HeldOutputBuffer held = isApplyingWrites ? heldOutputs.get(output.stream()) : null;
       if (held != null) {
         held.add(rows);
       } else if (component.getOutputs().size() == task.outputs().size()

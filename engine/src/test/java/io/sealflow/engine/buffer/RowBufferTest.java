@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.sealflow.api.FieldType;
 import io.sealflow.engine.TestDisks;
 import io.sealflow.engine.progress.ClosedRegion;
-import io.sealflow.engine.progress.Wait;
+import io.sealflow.engine.progress.ClosingCondition;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.expression.TimeMapping;
 import io.sealflow.operators.expression.RowOrder;
@@ -236,8 +236,8 @@ class RowBufferTest {
   private static ClosedRegion closeBefore(long time) {
     SealTerm.TimeField field =
         new SealTerm.TimeField("time", TimeMapping.IDENTITY, TimeMapping.IDENTITY);
-    Wait wait =
-        new Wait(
+    ClosingCondition wait =
+        new ClosingCondition(
             List.of(new SealTerm("source", List.of(), List.of(field))), List.of("time"), Set.of());
     return wait.resolve(Map.of("source", SealMap.ofAllKeys(time)));
   }

@@ -1,11 +1,11 @@
 package io.sealflow.operators.aggregate;
-import io.sealflow.operators.expression.ValueVector;
 
 import io.sealflow.api.Codec;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.operators.expression.Bitmaps;
 import io.sealflow.operators.expression.CanonicalOrder;
+import io.sealflow.operators.expression.ValueVector;
 import io.sealflow.operators.expression.VectorBuilder;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;

@@ -130,7 +130,8 @@ public final class ShardScheduler {
     }
 
     /** A step that takes longer than usual probably needs less than it has had already. */
-    private long estimateStepNanos() { return Math.max(usualStepNanos, (busyNanos - stepStartBusyNanos) / 2);
+    private long estimateStepNanos() {
+      return Math.max(usualStepNanos, (busyNanos - stepStartBusyNanos) / 2);
     }
 
     public boolean isBackground() {

@@ -3,7 +3,7 @@ package io.sealflow.engine.shard;
 import io.sealflow.engine.batch.Batches;
 import io.sealflow.engine.buffer.RowBuffer;
 import io.sealflow.engine.buffer.SortedRows;
-import io.sealflow.engine.progress.Wait;
+import io.sealflow.engine.progress.ClosingCondition;
 import io.sealflow.engine.snapshot.Section;
 import io.sealflow.engine.snapshot.SnapshotFormat;
 import io.sealflow.model.Signature;
@@ -19,27 +19,27 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Holds output until its partition closes, and then emits it in the order of its computation. */
-final class HeldOutput {
+final class HeldOutputBuffer {
   private final Section.Owner owner;
   private final Signature.Output output;
-  private final Wait wait;
+  private final ClosingCondition condition;
   private final RowBuffer buffer;
   private final Rebatcher pending = new Rebatcher(this::store);
   private final Consumer<Batch> target;
   private long nextRowNumber;
 
-  HeldOutput(
+  HeldOutputBuffer(
       Section.Owner owner,
       Signature.Output output,
-      Wait wait,
+      ClosingCondition condition,
       Map<String, SealMap> sources,
       StageEngine.Context context,
       Consumer<Batch> target) {
     this.owner = owner;
     this.output = output;
-    this.wait = wait;
+    this.condition = condition;
     this.target = target;
-    RowOrder.Key rowNumber = new RowOrder.Key(wait.layout().size(), false);
+    RowOrder.Key rowNumber = new RowOrder.Key(condition.layout().size(), false);
     // Rows that were restored from different shards can have the same number.
     List<RowOrder.Key> keys = new ArrayList<>(List.of(rowNumber));
     IntStream.range(0, rowNumber.column())
@@ -48,7 +48,7 @@ final class HeldOutput {
         new RowBuffer(
             new RowOrder(keys),
             new RowOrder(List.of(rowNumber)),
-            wait.resolve(sources),
+            condition.resolve(sources),
             context.spillDirectory(),
             context.memoryBudget());
   }
@@ -64,10 +64,10 @@ final class HeldOutput {
     buffer.add(Batches.appendColumn(rows, rowNumbers));
   }
 
-  Work release(Map<String, SealMap> sources) {
+  SlicedTask release(Map<String, SealMap> sources) {
     pending.flush();
-    SortedRows rows = buffer.release(wait.resolve(sources));
-    return Work.forEachSlice(
+    SortedRows rows = buffer.release(condition.resolve(sources));
+    return SlicedTask.forEachSlice(
         rows, slice -> target.accept(Batches.removeLastColumn(slice.toBatch())));
   }
 
@@ -81,7 +81,7 @@ final class HeldOutput {
 
   /** Returns for each field of the output the input field that it copies, or "". */
   List<String> getCopiedFields() {
-    return wait.layout();
+    return condition.layout();
   }
 
   Section.HeldRows describe() {
@@ -98,7 +98,7 @@ final class HeldOutput {
   }
 
   void restoreRegion(Map<String, SealMap> sources) {
-    buffer.restoreRegion(wait.resolve(sources));
+    buffer.restoreRegion(condition.resolve(sources));
   }
 
   /** Makes new rows follow the restored ones that are numbered below {@code rowNumber}. */

@@ -12,21 +12,21 @@ import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /** A part of a seal step. */
-interface Work {
+interface SlicedTask {
   /** The sorted slices that one call processes; a few milliseconds. */
   int SLICES_PER_CALL = 1;
 
   /** The rows of lanes after which a call ends. */
   int LANE_ROWS_PER_CALL = 16_384;
 
-  Work DONE = () -> true;
+  SlicedTask DONE = () -> true;
 
   /** Does a few milliseconds of the work; returns true when it is complete. */
   boolean proceed();
 
   /** Returns this work followed by {@code next}. */
-  default Work andThen(Work next) {
-    Deque<Work> remaining = new ArrayDeque<>(List.of(this, next));
+  default SlicedTask andThen(SlicedTask next) {
+    Deque<SlicedTask> remaining = new ArrayDeque<>(List.of(this, next));
     return () -> {
       while (!remaining.isEmpty() && remaining.element().proceed()) {
         remaining.remove();
@@ -36,7 +36,7 @@ interface Work {
   }
 
   /** Returns the work of calling {@code action} for each lane with rows, and then {@code onEnd}. */
-  static Work forEachLane(LaneBuffer lanes, IntConsumer action, Runnable onEnd) {
+  static SlicedTask forEachLane(LaneBuffer lanes, IntConsumer action, Runnable onEnd) {
     PrimitiveIterator.OfInt remaining = IntStream.range(0, Lanes.COUNT).iterator();
     return () -> {
       for (int rowCount = 0; remaining.hasNext(); ) {
@@ -55,7 +55,7 @@ interface Work {
   }
 
   /** Returns the work of passing all of {@code rows} to {@code action}. */
-  static Work forEachSlice(SortedRows rows, Consumer<SortedRows.Slice> action) {
+  static SlicedTask forEachSlice(SortedRows rows, Consumer<SortedRows.Slice> action) {
     return () -> {
       for (int count = 0; count < SLICES_PER_CALL; count++) {
         SortedRows.Slice slice = rows.nextSlice();

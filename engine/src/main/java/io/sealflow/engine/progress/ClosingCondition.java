@@ -17,10 +17,15 @@ import java.util.stream.Collectors;
  * @param layout the names of the row's columns
  * @param optionalFields the columns that may be null
  */
-public record Wait(List<SealTerm> terms, List<String> layout, Set<String> optionalFields) {
-  /** Returns the wait of rows whose columns {@code layout} are fields of any of {@code schemas}. */
-  public static Wait of(List<SealTerm> terms, List<String> layout, List<Schema> schemas) {
-    return new Wait(
+public record ClosingCondition(
+    List<SealTerm> terms, List<String> layout, Set<String> optionalFields) {
+  /**
+   * Returns the condition for rows whose columns {@code layout} are fields of any of {@code
+   * schemas}.
+   */
+  public static ClosingCondition of(
+      List<SealTerm> terms, List<String> layout, List<Schema> schemas) {
+    return new ClosingCondition(
         terms,
         layout,
         schemas.stream()

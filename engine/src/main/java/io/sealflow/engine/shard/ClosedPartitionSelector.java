@@ -1,16 +1,16 @@
 package io.sealflow.engine.shard;
 
 import io.sealflow.engine.progress.ClosedRegion;
-import io.sealflow.engine.progress.Wait;
+import io.sealflow.engine.progress.ClosingCondition;
 import io.sealflow.operators.row.PartitionSelector;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.seal.SealMap;
 import java.util.List;
 import java.util.Map;
 
-/** Tracks which of an operator's partitions a wait on the gate has closed. */
-final class PartitionCloser implements PartitionSelector {
-  private final Wait wait;
+/** Tracks which of an operator's partitions a condition on the gate has closed. */
+final class ClosedPartitionSelector implements PartitionSelector {
+  private final ClosingCondition condition;
   private final List<String> windowFields;
 
   private ClosedRegion region;
@@ -18,31 +18,33 @@ final class PartitionCloser implements PartitionSelector {
   private ClosedRegion closedForAnyKey;
 
   /** Creates a closer; the layout of {@code wait} is the gate. */
-  PartitionCloser(Wait wait, List<String> windowFields, Map<String, SealMap> sources) {
-    this.wait = wait;
+  ClosedPartitionSelector(
+      ClosingCondition condition, List<String> windowFields, Map<String, SealMap> sources) {
+    this.condition = condition;
     this.windowFields = windowFields;
 
-    region = wait.resolve(sources);
+    region = condition.resolve(sources);
     closedForAllKeys = ignoreKeys(false);
     closedForAnyKey = ignoreKeys(true);
   }
 
   /** Returns what {@link #advance} would return. */
   boolean canAdvance(Map<String, SealMap> sources) {
-    return !wait.resolve(sources).equals(region);
+    return !condition.resolve(sources).equals(region);
   }
 
   /** Returns whether {@code sources} close more than before. */
   boolean advance(Map<String, SealMap> sources) {
     ClosedRegion previous = region;
-    region = wait.resolve(sources);
+    region = condition.resolve(sources);
     closedForAllKeys = ignoreKeys(false);
     closedForAnyKey = ignoreKeys(true);
     return !region.equals(previous);
   }
 
   private ClosedRegion ignoreKeys(boolean forAnyKey) {
-    return region.ignoreKeys(forAnyKey, column -> windowFields.indexOf(wait.layout().get(column)));
+    return region.ignoreKeys(
+        forAnyKey, column -> windowFields.indexOf(condition.layout().get(column)));
   }
 
   /** Throws if a row with the columns of the gate belongs to a closed partition. */

@@ -9,12 +9,12 @@ import java.util.function.Supplier;
  * Takes the rows of a {@link BufferedInput} and passes to its sorted buffer only those that it
  * cannot handle more cheaply. The operators' output is the same as without it.
  */
-interface SortFront extends AutoCloseable {
+interface PreSortBuffer extends AutoCloseable {
   /** Accepts a batch in the layout of the shuffle, and retains none of its arrays. */
   void acceptRows(Batch shuffled);
 
   /** Returns the work that must precede the buffer's release of {@code next}. */
-  Work prepareRelease(ClosedRegion next);
+  SlicedTask prepareRelease(ClosedRegion next);
 
   /** Returns the rows that wait here, in the layout of the buffer. */
   List<Supplier<Batch>> getWaitingBatches();
