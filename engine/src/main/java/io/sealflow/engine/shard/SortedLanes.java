@@ -24,8 +24,11 @@ import java.util.function.Supplier;
  * their lane as a last column and as its first sort key, so the order is the same either way.
  */
 final class SortedLanes implements PreSortBuffer {
-  /** Bounds the duration of one call, in which a whole lane is sorted and applied. */
-  private static final int MAX_LANE_ROW_COUNT = 1 << 16;
+  /**
+   * Bounds one call, which sorts and applies a lane. A larger lane sends all lanes through the
+   * buffer.
+   */
+  private static final int MAX_LANE_ROW_COUNT = 1 << 18;
 
   /** Lanes with fewer rows are joined, because every batch has a fixed cost. */
   private static final int MIN_LANE_ROW_COUNT = 128;
