@@ -23,6 +23,21 @@ With the subtrees and the next section's changes, the same cut left no output mo
 The first version also looked for the next parent in its own zone. At 1,000 nodes, ten dead relays of one zone then delayed steps by 3.3 s and sent 2,293 messages a second through a controller,
 against 1.8 s and 615 before. Looking in the other zones first gives 1.1 s and 439.
 
+## The zone returns
+
+**Problem.** After a cut of 12 s, outputs were up to 3.8 s late in the six seconds *after* the zone had returned.
+
+**Wrong guess: repair traffic and state transfers alone.** Both did raise the healthy machines to 98% busy. But the node logs also show that, one second after the heal, the healthy zones lost their cut logs
+and dozens of output logs to the zone that had just returned. Its standbys had timed out during the cut, and their calls to open the logs reached the leader before the writers' connections to them were back.
+Each log then had a writer that was 12 s behind, until it was taken back.
+
+| Option | Outcome |
+|---|---|
+| A standby abandons a stalled attempt when it hears the writer | Existed, and lost the race: a connection attempt that began during the cut takes up to 2 s |
+| A standby needs the consent of a second candidate | Rejected: the last surviving sequencer must write |
+| A standby compares the log's epoch with that at its timeout | Rejected: a writer in a healthy zone keeps its epoch |
+| The leader lets a node fence no open log for 5 s after a gap of 2 s in its reports | Chosen. If the writer is dead, its replicas have the log closed within 3 s anyway |
+
 ## The sequencer
 
 **Problem.** Ten kills, 8 s apart, on one-core machines: eight of them delayed outputs by 1.0 to 1.7 s in the run that was examined, against 0.25 s without a fault.

@@ -122,6 +122,11 @@ final class CallDispatcher {
     }
 
     @Override
+    public int getNodeId() {
+      return call.peer.getNodeId();
+    }
+
+    @Override
     public void reply(R reply) {
       call.sendAnswer(new CallReply(call.key.callId(), RecordCodec.of(replyType).encode(reply)));
     }

@@ -6,6 +6,7 @@ import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Metrics;
 import io.sealflow.protocol.env.Network;
+import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.MetadataChange;
 import io.sealflow.protocol.wire.Principal;
@@ -21,6 +22,9 @@ public interface LeaderContext {
   /** A call that awaits its answer. Retries of it are absorbed until it is answered. */
   interface IncomingCall<R> {
     Principal getPrincipal();
+
+    /** Returns the caller's node id, or {@link Peer#CLIENT_NODE_ID}. */
+    int getNodeId();
 
     void reply(R reply);
 

@@ -26,7 +26,14 @@ public final class NodeOutages {
   /** Four periods of a node's heartbeats. */
   private static final Duration SILENCE_PERIOD = Duration.ofSeconds(1);
 
+  /** A gap between reports from which a node may have lost its connections. */
+  private static final Duration CUT_OFF_PERIOD = Duration.ofSeconds(2);
+
+  /** Covers a connection attempt that began before the outage ended, and the next one. */
+  private static final Duration RECONNECTION_PERIOD = Duration.ofSeconds(5);
+
   private final EventLoop loop;
+  private final long termStartNanos;
   private final Map<Integer, Long> deadSinceNanos = new HashMap<>();
 
   /** By zone, when a dead node last became live. */
@@ -36,12 +43,16 @@ public final class NodeOutages {
   private final Map<Integer, Long> changeNanos = new HashMap<>();
 
   private final Map<Integer, Long> incarnations = new HashMap<>();
-  private final Set<Integer> restartedNodes = new HashSet<>();
+  private final Map<Integer, Long> restartNanos = new HashMap<>();
   private final Set<Integer> returnedNodes = new HashSet<>();
   private final Map<Integer, Long> reportNanos = new HashMap<>();
 
+  /** By node id, when its reports last resumed after a gap. */
+  private final Map<Integer, Long> resumeNanos = new HashMap<>();
+
   NodeOutages(EventLoop loop) {
     this.loop = loop;
+    termStartNanos = loop.getMonotonicNanos();
   }
 
   void updateNodes(List<NodeRecord> nodes) {
@@ -49,7 +60,7 @@ public final class NodeOutages {
       changeNanos.put(node.spec().id(), loop.getMonotonicNanos());
       Long previousIncarnation = incarnations.put(node.spec().id(), node.incarnation());
       if (previousIncarnation != null && previousIncarnation != node.incarnation()) {
-        restartedNodes.add(node.spec().id());
+        restartNanos.put(node.spec().id(), loop.getMonotonicNanos());
       }
       if (!node.live()) {
         deadSinceNanos.putIfAbsent(node.spec().id(), loop.getMonotonicNanos());
@@ -61,7 +72,26 @@ public final class NodeOutages {
   }
 
   public void recordReport(int nodeId) {
+    if (isCutOff(nodeId)) {
+      resumeNanos.put(nodeId, loop.getMonotonicNanos());
+    }
     reportNanos.put(nodeId, loop.getMonotonicNanos());
+  }
+
+  /**
+   * Returns whether the node has been cut off or paused so recently that it may not hear other
+   * nodes yet. A node that has restarted makes its connections before it needs them.
+   */
+  public boolean mayBeReconnecting(int nodeId) {
+    Long nanos = resumeNanos.get(nodeId);
+    return (isCutOff(nodeId)
+            || (nanos != null && loop.getMonotonicNanos() - nanos < RECONNECTION_PERIOD.toNanos()))
+        && !hasRestartedWithin(nodeId, RESTART_PERIOD);
+  }
+
+  private boolean isCutOff(int nodeId) {
+    return loop.getMonotonicNanos() - reportNanos.getOrDefault(nodeId, termStartNanos)
+        >= CUT_OFF_PERIOD.toNanos();
   }
 
   /** Returns whether the node's reports have stopped, although it may not count as down yet. */
@@ -74,14 +104,18 @@ public final class NodeOutages {
    * Returns whether the node has restarted, or returned from an outage, within {@code duration}.
    */
   public boolean hasReturnedWithin(int nodeId, Duration duration) {
-    return (restartedNodes.contains(nodeId) || returnedNodes.contains(nodeId))
+    return (restartNanos.containsKey(nodeId) || returnedNodes.contains(nodeId))
         && !isUpFor(nodeId, duration);
   }
 
   /** Returns whether the node has just restarted, or has not reported to this leader yet. */
   public boolean mayBeRestarting(int nodeId) {
-    return !reportNanos.containsKey(nodeId)
-        || (restartedNodes.contains(nodeId) && !isUpFor(nodeId, RESTART_PERIOD));
+    return !reportNanos.containsKey(nodeId) || hasRestartedWithin(nodeId, RESTART_PERIOD);
+  }
+
+  private boolean hasRestartedWithin(int nodeId, Duration duration) {
+    Long nanos = restartNanos.get(nodeId);
+    return nanos != null && loop.getMonotonicNanos() - nanos < duration.toNanos();
   }
 
   /** Returns whether the node is down, and has been for at least {@code duration}. */

@@ -10,11 +10,13 @@ import io.sealflow.protocol.control.AdminRequests.GetBlockedLogs;
 import io.sealflow.protocol.control.BlockedLogs;
 import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.control.HealthRequests.Problem;
+import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogMessages;
 import io.sealflow.protocol.log.LogRequests;
 import io.sealflow.protocol.log.LogRequests.LogDescription;
+import io.sealflow.protocol.log.LogRequests.OpenedSegment;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.LogAccess;
@@ -90,11 +92,7 @@ public final class LogCoordinator implements LogCloser {
         AcceptLoss.class, (request, call) -> getLossTolerantLog(request.log()).acceptLoss(call));
     context.setCallHandler(
         LogRequests.DescribeLog.class, (request, call) -> call.reply(describeLog(request.log())));
-    context.setCallHandler(
-        LogRequests.OpenLog.class,
-        (request, call) ->
-            getWritableLog(request.session().log(), call)
-                .openSegment(request.session(), request.previousWriterId(), null, call));
+    context.setCallHandler(LogRequests.OpenLog.class, this::handleOpen);
     context.setCallHandler(
         LogRequests.RollLog.class,
         (request, call) ->
@@ -126,6 +124,27 @@ public final class LogCoordinator implements LogCloser {
             LogMessages.TailReport.class,
             (peer, report) ->
                 getController(report.log()).handleTailReport(peer.getNodeId(), report));
+  }
+
+  /**
+   * A standby that was cut off has missed the writer's heartbeats, and reaches the leader before it
+   * hears them again. It must not fence a live writer. The log of a dead one is soon closed,
+   * because its replicas report the silence.
+   */
+  private void handleOpen(LogRequests.OpenLog request, IncomingCall<OpenedSegment> call) {
+    LogController controller = getWritableLog(request.session().log(), call);
+    WrittenLog log = metadata.getWrittenLog(request.session().log());
+    if (log.status() == WrittenLog.Status.OPEN
+        && log.writerId() != request.session().writerId()
+        && call.getNodeId() != Peer.CLIENT_NODE_ID
+        && context.getOutages().mayBeReconnecting(call.getNodeId())) {
+      call.fail(
+          ControlException.Code.UNAVAILABLE,
+          "node %d has just reconnected, and log %s has a writer"
+              .formatted(call.getNodeId(), log.id()));
+      return;
+    }
+    controller.openSegment(request.session(), request.previousWriterId(), null, call);
   }
 
   /**

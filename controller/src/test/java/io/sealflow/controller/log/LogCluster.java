@@ -144,6 +144,12 @@ final class LogCluster {
         new ControllerClient(process.getLoop(), process.getNetwork(), CONTROLLER_IDS));
   }
 
+  LogWriters createWritersOnNode(int nodeId) {
+    SimulatedNode node = simulation.getNode(nodeId);
+    return new LogWriters(
+        node.getLoop(), node.getNetwork(), agents.get(nodeId).getControllerClient());
+  }
+
   AdminClient createAdmin() {
     SimulatedClient process = simulation.addClient();
     return new AdminClient(

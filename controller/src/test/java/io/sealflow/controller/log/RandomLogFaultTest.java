@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.client.AdminClient;
 import io.sealflow.protocol.log.LogEntry;
-import io.sealflow.simulator.SimulatedClient;
 import io.sealflow.simulator.SimulatedDisk;
 import io.sealflow.simulator.SimulatedNetwork;
 import io.sealflow.simulator.SimulatedNode;
+import io.sealflow.simulator.SimulatedProcess;
 import io.sealflow.simulator.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -175,7 +175,7 @@ class RandomLogFaultTest {
       }
       case 1 -> producer.startSuccessor();
       case 2 -> {
-        SimulatedClient process = pickWriterProcess();
+        SimulatedProcess process = pickWriterProcess();
         process.pause();
         simulation.schedule(Duration.ofMillis(random.nextInt(6000)), process::resume);
       }
@@ -205,7 +205,7 @@ class RandomLogFaultTest {
     return cluster.ingestNodes.get(random.nextInt(cluster.ingestNodes.size()));
   }
 
-  private SimulatedClient pickWriterProcess() {
+  private SimulatedProcess pickWriterProcess() {
     int index = random.nextInt(PRODUCER_COUNT + 1);
     return index == PRODUCER_COUNT ? writers.getLast().process : producers.get(index).process;
   }

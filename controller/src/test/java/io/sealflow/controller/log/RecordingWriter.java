@@ -4,12 +4,13 @@ import io.sealflow.logclient.writer.LogWriter;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.wire.Principal;
 import io.sealflow.simulator.SimulatedClient;
+import io.sealflow.simulator.SimulatedProcess;
 import java.util.Map;
 import java.util.TreeMap;
 
 /** A log writer in a process of its own, which remembers the entries that it saw committed. */
 final class RecordingWriter implements LogWriter.Listener {
-  final SimulatedClient process;
+  final SimulatedProcess process;
   final LogWriter writer;
   final Map<Long, LogEntry> committedEntries = new TreeMap<>();
   private final TreeMap<Long, LogEntry> pendingEntries = new TreeMap<>();
@@ -17,8 +18,16 @@ final class RecordingWriter implements LogWriter.Listener {
   String fencingReason;
 
   RecordingWriter(LogCluster cluster) {
-    process = cluster.simulation.addClient(new Principal(Principal.Role.NODE, "sequencer"));
-    writer = LogCluster.createWriters(process).openWriter(LogCluster.CUT_LOG, this);
+    SimulatedClient client =
+        cluster.simulation.addClient(new Principal(Principal.Role.NODE, "sequencer"));
+    process = client;
+    writer = LogCluster.createWriters(client).openWriter(LogCluster.CUT_LOG, this);
+  }
+
+  /** Opens the writer on an ingest node, which reports to the leader as a sequencer does. */
+  RecordingWriter(LogCluster cluster, int nodeId) {
+    process = cluster.simulation.getNode(nodeId);
+    writer = cluster.createWritersOnNode(nodeId).openWriter(LogCluster.CUT_LOG, this);
   }
 
   /** Appends an entry that no other writer has, if the writer is open. */
