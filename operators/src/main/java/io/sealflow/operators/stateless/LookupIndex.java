@@ -70,11 +70,12 @@ final class LookupIndex {
 
   /** Returns whether any of the first {@code count} results of {@link #findRows} is no match. */
   boolean hasMissingRow(int[] rows, int count) {
-    int maxRow = -1;
+    int lastRow = missingRow - 1;
+    int signs = 0;
     for (int index = 0; index < count; index++) {
-      maxRow = Math.max(maxRow, rows[index]);
+      signs |= lastRow - rows[index];
     }
-    return maxRow == missingRow;
+    return signs < 0;
   }
 
   private void buildDenseIndex(long[] keys) {
