@@ -59,6 +59,7 @@ the code of their time; the [manual](../README.md) describes the present.
 - [Sharing a worker's thread among shards](shard-scheduling.md)
 - [Closing a backlog in small steps](bounded-steps.md)
 - [Offset ranges and shared scans](shared-scans.md)
+- [The span cache](span-cache.md)
 
 ## The engine
 

@@ -1,6 +1,6 @@
 # Offset ranges and shared scans
 
-This continues [feeds](feeds.md) and [catching up](catching-up.md), whose scheduler it replaces.
+This continues [feeds](feeds.md) and [catching up](catching-up.md), whose scheduler it replaces. The [span cache](span-cache.md) has since replaced the shared scans.
 
 ## Problem
 

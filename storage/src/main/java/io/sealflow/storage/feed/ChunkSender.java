@@ -2,7 +2,6 @@ package io.sealflow.storage.feed;
 
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.env.Metrics;
-import io.sealflow.protocol.feed.FeedChunk.Range;
 import io.sealflow.protocol.feed.FeedView;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.log.CommittedLogs;
@@ -19,11 +18,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Executes reads: copies rows from the cache, or reads and evaluates a span for all streams. A
- * lagging stream's spans are evaluated in the background, which leaves the event loop to appends,
- * current streams and copying.
- */
+/** Executes reads: copies rows from the cache, or reads and evaluates a span for all streams. */
 final class ChunkSender {
   /** Enough to keep the background thread busy while the event loop serves something else. */
   private static final int MAX_BACKGROUND_SPAN_COUNT = 4;
@@ -90,12 +85,44 @@ final class ChunkSender {
   /**
    * Reads the entries that {@code member} needs. Returns null if this node lacks them, or if they
    * are evaluated in the background.
+   *
+   * @param findViews returns the streams that read the rows of an origin
    */
-  @Nullable Delivery beginRead(Member member, Read read, Function<LogGroup, SpanViews> findViews) {
-    return switch (read) {
-      case Read.Uncached uncached -> readUncachedSpan(member, uncached, findViews);
-      case Read.Cached(CachedSpan cached) -> readCachedSpan(member, cached, findViews);
-    };
+  @Nullable Delivery beginRead(
+      Member member, Read read, boolean usesBackground, Function<LogGroup, SpanViews> findViews) {
+    CachedSpan cached = read instanceof Read.Cached(CachedSpan span) ? span : null;
+    EntrySpan entries =
+        switch (read) {
+          case Read.Uncached uncached -> readUncachedSpan(member, uncached);
+          case Read.Cached(CachedSpan span) -> readCachedSpan(member, span);
+        };
+    if (entries == null) {
+      return null;
+    }
+    if (!member.group.isEvaluated()) {
+      return new EntryDelivery(entries, member.group.getMembers());
+    }
+    if (cached != null && !member.cursor.canTake(cached.getSpan())) {
+      return evaluateSlice(member, entries);
+    }
+    boolean isLagging = member.getStream().isLagging();
+    if (isLagging && !usesBackground) {
+      // This read has shown that the stream lags, so it is repeated in the stream's new queue.
+      return null;
+    }
+    SpanViews views = findViews.apply(entries.getSpan().getGroup());
+    List<FeedView.Rows> selected =
+        views.selectViews(entries.getSpan(), isLagging && cache.hasDiskBudget());
+    if (cached != null) {
+      selected.removeIf(cached::hasView);
+    }
+    evaluatedRowCount += entries.getRowCount();
+    if (usesBackground) {
+      evaluateInBackground(entries, views.getEvaluator(), selected, cached);
+      return null;
+    }
+    return new RowDelivery(
+        entries, views.getEvaluator().evaluate(entries), views, selected, cache, cached);
   }
 
   /**
@@ -117,8 +144,7 @@ final class ChunkSender {
     samples.add("sealflow_feed_evaluated_rows_total", Map.of(), (double) evaluatedRowCount);
   }
 
-  private @Nullable Delivery readUncachedSpan(
-      Member member, Read.Uncached read, Function<LogGroup, SpanViews> findViews) {
+  private @Nullable EntrySpan readUncachedSpan(Member member, Read.Uncached read) {
     StreamGroup group = member.group;
     long rowLimit =
         group.isEvaluated()
@@ -134,58 +160,45 @@ final class ChunkSender {
     readCount++;
     if (entries.isFull()) {
       member.getStream().recordFullSpan();
+      if (!member.getStream().isLagging()) {
+        group.recordFullSpan();
+      }
     }
-    return group.isEvaluated()
-        ? evaluateSpan(member, entries, findViews.apply(read.start().group()), null)
-        : new EntryDelivery(entries, group.getMembers());
+    return entries;
   }
 
-  /** Evaluates a span again for the views that it lacks, or a part of it for one view. */
-  private @Nullable Delivery readCachedSpan(
-      Member member, CachedSpan cached, Function<LogGroup, SpanViews> findViews) {
-    Span span = cached.getSpan();
-    boolean isWhole = member.cursor.canTake(span);
-    List<Range> ranges = (isWhole ? span : member.cursor.sliceSpan(span).span()).getLogRanges();
-    EntrySpan entries = EntrySpan.readRanges(logs, span.getGroup(), ranges);
-    if (!entries.getSpan().getLogRanges().equals(ranges)) {
-      // The next read is an uncached one, which finds the missing entry if the stream needs it.
+  /** Reads what {@code member} can take of a span whose stored rows do not serve it. */
+  private @Nullable EntrySpan readCachedSpan(Member member, CachedSpan cached) {
+    Span span = member.cursor.sliceSpan(cached.getSpan()).span();
+    EntrySpan entries = EntrySpan.readRanges(logs, span.getGroup(), span.getLogRanges());
+    if (!entries.getSpan().getLogRanges().equals(span.getLogRanges())) {
+      // The next read is an uncached one, which reports the missing entry.
       cache.removeSpan(cached);
       return null;
     }
-    if (isWhole) {
-      return evaluateSpan(member, entries, findViews.apply(span.getGroup()), cached);
-    }
-    SpanEvaluator evaluator = getEvaluator(span.getGroup());
+    return entries;
+  }
+
+  /** Evaluates a part of a cached span for one stream; the result is not stored. */
+  private Delivery evaluateSlice(Member member, EntrySpan entries) {
+    SpanEvaluator evaluator = getEvaluator(entries.getSpan().getGroup());
     SpanViews views = new SpanViews(evaluator, List.of(member));
     evaluatedRowCount += entries.getRowCount();
     List<FeedView.Rows> selected = views.selectViews(entries.getSpan(), false);
     return new RowDelivery(entries, evaluator.evaluate(entries), views, selected, null, null);
   }
 
-  private @Nullable Delivery evaluateSpan(
-      Member member, EntrySpan entries, SpanViews views, @Nullable CachedSpan known) {
-    boolean isLagging = member.getStream().isLagging();
-    if (isLagging && !canEvaluateInBackground()) {
-      // This read has shown that the stream lags, so it is repeated in the stream's new queue.
-      return null;
-    }
-    Span span = entries.getSpan();
-    SpanEvaluator evaluator = views.getEvaluator();
-    List<FeedView.Rows> selected = views.selectViews(span, isLagging && cache.hasDiskBudget());
-    if (known != null) {
-      selected.removeIf(known::hasView);
-    }
-    evaluatedRowCount += entries.getRowCount();
-    if (!isLagging) {
-      return new RowDelivery(entries, evaluator.evaluate(entries), views, selected, cache, known);
-    }
-    CachedSpan cached = known != null ? known : cache.addSpan(span);
+  private void evaluateInBackground(
+      EntrySpan entries,
+      SpanEvaluator evaluator,
+      List<FeedView.Rows> views,
+      @Nullable CachedSpan known) {
+    CachedSpan cached = known != null ? known : cache.addSpan(entries.getSpan());
     cached.setPending(true);
     CompletableFuture<SpanRows> rows =
-        evaluator.evaluateAfter(lastEvaluation, backgroundExecutor, entries, selected);
+        evaluator.evaluateAfter(lastEvaluation, backgroundExecutor, entries, views);
     lastEvaluation = rows.whenComplete((_, _) -> onEvaluated.run());
-    backgroundSpans.add(new BackgroundSpan(entries, cached, selected, rows));
-    return null;
+    backgroundSpans.add(new BackgroundSpan(entries, cached, views, rows));
   }
 
   SpanEvaluator getEvaluator(LogGroup origin) {

@@ -80,6 +80,7 @@ public final class FeedServer {
   private boolean hasStreamChanges;
   private boolean hasCopiedStream;
   private boolean isPassDue;
+  private boolean isPassLate;
   private boolean isPassRunning;
   private boolean isSliceScheduled;
 
@@ -168,10 +169,11 @@ public final class FeedServer {
     passKind = isPassDue && passKind.includes(kind) ? passKind : kind;
     promptTick = kind.includes(PassKind.PROMPT) ? tick : promptTick;
     periodTick = kind.includes(PassKind.PERIODIC) ? tick : periodTick;
+    isPassLate = isPassRunning || flushedPassCount != passCount;
     passCount++;
     long nowNanos = loop.getMonotonicNanos();
     hasStreamChanges |= sessions.values().removeIf(session -> session.isExpired(nowNanos));
-    if (isPassRunning) {
+    if (isPassLate) {
       requestFlush();
     }
     isPassDue = true;
@@ -290,11 +292,14 @@ public final class FeedServer {
         releases.recordPass();
         updateIntervals();
       }
-      scheduler.beginPeriod(tick * TICK_MILLIS, passKind);
+      scheduler.beginPeriod(tick * TICK_MILLIS, passKind, isPassLate);
     }
-    boolean hasCurrentReads = scheduler.hasCurrentReads();
+    boolean hadCurrentReads = scheduler.hasCurrentReads();
     isPassRunning = pipeline != null && scheduler.serveNextStream();
-    if ((flushedPassCount != passCount && !(hasCurrentReads && isPassRunning))
+    // A read that has just begun may be the last one of the current streams.
+    boolean hasCurrentReads =
+        isPassRunning ? hadCurrentReads : pipeline != null && scheduler.hasCurrentReads();
+    if ((flushedPassCount != passCount && !hasCurrentReads)
         || (!isPassRunning && hasUnflushedChunks && sender.getBackgroundSpanCount() == 0)) {
       flushedPassCount = passCount;
       requestFlush();

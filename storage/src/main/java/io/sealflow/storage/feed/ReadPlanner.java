@@ -42,8 +42,12 @@ final class ReadPlanner {
     nextExtents = new Extent[readerSets.length];
   }
 
-  /** Returns null if the stream waits for a pending span. Its cursor must be ready. */
-  @Nullable Read planRead() {
+  /**
+   * Returns null if the stream waits for a pending span. Its cursor must be ready.
+   *
+   * @param usesBackground whether the read may start behind pending spans
+   */
+  @Nullable Read planRead(boolean usesBackground) {
     boolean hasPendingSpan = updateExtents();
     long[] rangeEnd = cursor.findRangeEnd(cursor.getOffsets());
     CachedSpan whole = findWholeSpan(rangeEnd, null);
@@ -51,7 +55,7 @@ final class ReadPlanner {
       return new Read.Cached(whole);
     }
     if (hasPendingSpan) {
-      return cursor.getStream().isLagging() ? planReadAhead() : null;
+      return usesBackground ? planReadAhead() : null;
     }
     Read uncached = planUncachedRead(cursor.getOffsets(), nextExtents, rangeEnd);
     if (uncached != null) {

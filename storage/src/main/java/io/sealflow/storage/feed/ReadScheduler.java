@@ -9,16 +9,17 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Serves streams in turn, first the current ones. Lagging streams get the idle time and a
  * guaranteed share. No stream waits for another's reader.
+ *
+ * <p>A backlog is evaluated on the background thread. So are the large reads of current streams
+ * while the event loop is saturated, which would otherwise leave it no time for the backlog.
  */
 final class ReadScheduler {
   /** One of this many turns is for lagging streams, if there are any. */
@@ -31,15 +32,13 @@ final class ReadScheduler {
   private final Map<LogGroup, SpanViews> viewsByOrigin = new HashMap<>();
   private final Map<ServedStream, Member> membersByStream = new HashMap<>();
 
-  // The streams that may be ready, in the order of their turns.
-  private final SequencedSet<Member> currentQueue = new LinkedHashSet<>();
-  private final SequencedSet<Member> copyQueue = new LinkedHashSet<>();
-  private final SequencedSet<Member> evaluationQueue = new LinkedHashSet<>();
-
+  private final StreamQueues currentStreams = new StreamQueues();
+  private final StreamQueues laggingStreams = new StreamQueues();
   private @Nullable Delivery delivery;
   private long turnCount;
+  private boolean isSaturated;
 
-  /** The background spans that began before this period, and so no longer wait for copies. */
+  /** The background spans that are delivered with the priority of current streams. */
   private int dueSpanCount;
 
   ReadScheduler(CommittedLogs logs, SpanCache cache, ChunkSender sender) {
@@ -55,7 +54,8 @@ final class ReadScheduler {
       var key = new StreamGroup.Key(stream.getView().getClass(), stream.getPositions().group());
       streamsByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(stream);
     }
-    List.of(currentQueue, copyQueue, evaluationQueue).forEach(Collection::clear);
+    currentStreams.clear();
+    laggingStreams.clear();
     groups.clear();
     viewsByOrigin.clear();
     membersByStream.clear();
@@ -68,8 +68,13 @@ final class ReadScheduler {
     cache.forgetLogsExcept(readLogs::contains);
   }
 
-  /** Makes the entries that have been committed until now due, in the groups of {@code kind}. */
-  void beginPeriod(long nowMillis, PassKind kind) {
+  /**
+   * Makes the entries that have been committed until now due, in the groups of {@code kind}.
+   *
+   * @param isLate whether the previous pass was still running when this one became due
+   */
+  void beginPeriod(long nowMillis, PassKind kind, boolean isLate) {
+    isSaturated = isLate;
     for (StreamGroup group : groups.values()) {
       group.beginPeriod(logs, nowMillis, kind);
       group.getMembers().forEach(this::enqueue);
@@ -90,7 +95,7 @@ final class ReadScheduler {
 
   /** Returns false once the current streams have been served. */
   boolean hasCurrentReads() {
-    return !currentQueue.isEmpty();
+    return dueSpanCount > 0 || !currentStreams.isEmpty();
   }
 
   boolean isDelivering() {
@@ -100,10 +105,10 @@ final class ReadScheduler {
   /** Sends or stores the next chunk of the delivery, or ends it. */
   void continueDelivery() {
     Delivery current = delivery;
-    if (current != null && !current.deliverNext(this::onSent)) {
+    if (current != null && !current.deliverNext(member -> getQueues(member).recordSpan(member))) {
       delivery = null;
       for (Member member : current.getMembers()) {
-        if (!(usesBackground(member) && evaluationQueue.contains(member))) {
+        if (!(usesBackground(member) && getQueues(member).isAwaitingBackground(member))) {
           enqueue(member);
         }
       }
@@ -114,42 +119,48 @@ final class ReadScheduler {
   boolean serveNextStream() {
     boolean prefersLagging = ++turnCount % TURNS_PER_LAGGING_TURN == 0;
     return prefersLagging
-        ? serveLaggingStream() || serveFirst(currentQueue)
-        : serveFirst(currentQueue) || serveLaggingStream();
+        ? serveLaggingStream() || serveCurrentStream()
+        : serveCurrentStream() || serveLaggingStream();
   }
 
+  private boolean serveCurrentStream() {
+    return serveFirst(currentStreams, true)
+        || (dueSpanCount > 0 && beginBackgroundDelivery())
+        || serveFirst(currentStreams, false);
+  }
+
+  /** Copies go before new spans, so that the first reader does not starve those behind it. */
   private boolean serveLaggingStream() {
-    if (sender.canEvaluateInBackground() && serveFirst(evaluationQueue)) {
-      return true;
-    }
-    // Copies go before new spans, so that the first reader does not starve those behind it.
-    return (dueSpanCount > 0 && beginBackgroundDelivery())
-        || serveFirst(copyQueue)
+    return serveFirst(laggingStreams, true)
+        || serveFirst(laggingStreams, false)
         || beginBackgroundDelivery();
   }
 
   private boolean beginBackgroundDelivery() {
     delivery = sender.pollBackgroundSpan(this::findViews);
-    dueSpanCount -= delivery == null ? 0 : 1;
+    dueSpanCount -= delivery == null || dueSpanCount == 0 ? 0 : 1;
     return delivery != null;
   }
 
-  /** Returns false if {@code queue} has no ready stream. */
-  @SuppressWarnings("ReferenceEquality")
-  private boolean serveFirst(SequencedSet<Member> queue) {
-    while (!queue.isEmpty()) {
-      Member member = queue.removeFirst();
-      Read read = member.cursor.isReady() ? member.planner.planRead() : null;
+  /** Returns false if the queue has no stream that can be served now. */
+  private boolean serveFirst(StreamQueues queues, boolean awaitsBackground) {
+    if (awaitsBackground && !sender.canEvaluateInBackground()) {
+      return false;
+    }
+    for (Member member;
+        (member = awaitsBackground ? queues.pollAwaitingBackground() : queues.pollUnplanned())
+            != null; ) {
+      Read read = member.cursor.isReady() ? member.planner.planRead(usesBackground(member)) : null;
       if (read instanceof Read.Cached(CachedSpan cached) && sender.tryCopy(member, cached)) {
         enqueue(member);
         return true;
       }
       if (read != null) {
-        if (!usesBackground(member) || queue == evaluationQueue) {
-          delivery = sender.beginRead(member, read, this::findViews);
+        if (awaitsBackground || !usesBackground(member)) {
+          beginRead(member, read);
         }
         if (usesBackground(member)) {
-          evaluationQueue.add(member);
+          getQueues(member).addAwaitingBackground(member);
         } else {
           enqueue(member);
         }
@@ -159,26 +170,30 @@ final class ReadScheduler {
     return false;
   }
 
-  private static boolean usesBackground(Member member) {
-    return member.getStream().isLagging() && member.group.isEvaluated();
+  private void beginRead(Member member, Read read) {
+    boolean usesBackground = usesBackground(member);
+    delivery = sender.beginRead(member, read, usesBackground, this::findViews);
+    if (usesBackground && !member.getStream().isLagging()) {
+      dueSpanCount = sender.getBackgroundSpanCount();
+    }
   }
 
-  /** Streams that share a span share its turn, so each offset gets an equal share of the reads. */
-  private void onSent(Member member) {
-    for (SequencedSet<Member> queue : List.of(currentQueue, copyQueue, evaluationQueue)) {
-      if (queue.remove(member)) {
-        queue.add(member);
-      }
-    }
+  private boolean usesBackground(Member member) {
+    return member.group.isEvaluated()
+        && (member.getStream().isLagging() || (isSaturated && member.group.hasFullSpans()));
   }
 
   /** Returns whether the stream is ready. */
   private boolean enqueue(Member member) {
     boolean isReady = member.cursor.isReady();
     if (isReady) {
-      (member.getStream().isLagging() ? copyQueue : currentQueue).add(member);
+      getQueues(member).addUnplanned(member);
     }
     return isReady;
+  }
+
+  private StreamQueues getQueues(Member member) {
+    return member.getStream().isLagging() ? laggingStreams : currentStreams;
   }
 
   private SpanViews findViews(LogGroup origin) {

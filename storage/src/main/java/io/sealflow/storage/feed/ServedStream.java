@@ -48,6 +48,7 @@ final class ServedStream {
   private @Nullable LargeChunk largeChunk;
   private long backlogAgeMillis;
   private boolean hasReachedEnd;
+  private long lastChunkBytes;
   private long sentCount;
   private long sentEntryCount;
   private long unconsumedBytes;
@@ -89,6 +90,10 @@ final class ServedStream {
 
   boolean isLagging() {
     return backlogAgeMillis >= MIN_LAG_MILLIS;
+  }
+
+  long getLastChunkBytes() {
+    return lastChunkBytes;
   }
 
   Demand getDemand() {
@@ -142,6 +147,7 @@ final class ServedStream {
   /** Called by the cursor, which has advanced the positions. */
   void sendChunk(FeedChunk chunk) {
     long sizeBytes = chunk.getSizeBytes();
+    lastChunkBytes = sizeBytes;
     if (sizeBytes <= FeedMessages.MAX_CHUNK_BYTES) {
       sentEntryCount += chunk.getEntryCount();
       sendMessage(new Data(id, sentCount, chunk, getTimeline()), sizeBytes);

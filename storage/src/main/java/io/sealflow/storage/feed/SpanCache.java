@@ -27,8 +27,11 @@ final class SpanCache {
   /** The cache takes a quarter of the free space above this, which exceeds every other reserve. */
   private static final long RESERVED_DISK_BYTES = 1L << 30;
 
-  /** How long rows wait for a shard that is starting, or is replacing its stream. */
-  private static final long RETENTION_MILLIS = 20_000;
+  /** A reader that replaces its stream asks again for the chunks that it has discarded. */
+  private static final long RETENTION_MILLIS = 5_000;
+
+  /** How long rows wait for a shard that is restoring its state. */
+  private static final long UNOPENED_RETENTION_MILLIS = 20_000;
 
   private static final long BUDGET_INTERVAL_MILLIS = 1_000;
 
@@ -125,8 +128,8 @@ final class SpanCache {
       CachedSpan cached = unexaminedSpans.remove();
       if (cached.isPending() || cached.isRemoved() || isNeeded.test(cached)) {
         cached.setLastNeededMillis(nowMillis);
-      } else if (nowMillis >= cached.getLastNeededMillis() + RETENTION_MILLIS
-          || !hasUnopenedView.test(cached)) {
+      } else if (nowMillis - cached.getLastNeededMillis()
+          >= (hasUnopenedView.test(cached) ? UNOPENED_RETENTION_MILLIS : RETENTION_MILLIS)) {
         removeSpan(cached);
       }
     }

@@ -30,6 +30,9 @@ final class StreamGroup {
     final StreamCursor cursor;
     final ReadPlanner planner;
 
+    /** Advances with each evaluated span, by the inverse of the size of the stream's chunk. */
+    double virtualTime;
+
     /** By the stream's slot, the index of the log among those of the group. */
     private final int[] groupSlots;
 
@@ -50,6 +53,7 @@ final class StreamGroup {
   private final boolean isEvaluated;
   private final PassKind passKind;
   private long nextPeriodMillis;
+  private boolean hasFullSpans;
 
   StreamGroup(Key key, List<ServedStream> streams, SpanCache cache) {
     isEvaluated = key.viewType == FeedView.Rows.class;
@@ -97,6 +101,15 @@ final class StreamGroup {
 
   boolean isEvaluated() {
     return isEvaluated;
+  }
+
+  /** Returns whether a read for a current stream has reached the size limit of a span. */
+  boolean hasFullSpans() {
+    return hasFullSpans;
+  }
+
+  void recordFullSpan() {
+    hasFullSpans = true;
   }
 
   /** Returns the highest shard that a stream reads, plus 1. */
