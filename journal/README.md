@@ -37,6 +37,7 @@ the code of their time; the [manual](../README.md) describes the present.
 ## Controllers and seals
 
 - [The control plane at 1,000 nodes](control-plane-scale.md)
+- [Width: latency and messages with many shards](width.md)
 - [CPU use of the controllers](controller-cpu.md)
 - [Failover on separate machines](failover.md)
 - [Restarting controllers](controller-restarts.md)

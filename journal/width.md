@@ -1,0 +1,68 @@
+# Width: latency and messages with many shards
+
+## Problem
+
+Every shard reads from every ingest node of its zone. To keep a node at about 500 frames a second, a server's period grew by 2 ms for each
+reader, and a reader's poll round by 5 ms for each server. Both were then in the path of every output. On 575 machines a window took 0.6 to
+1.2 s, and 2.6 s after ten machines were lost.
+
+`WideClusterTest` runs the production nodes in the simulator and counts each message type. This is what the busiest process of each role sent and
+received before any change, with one mark and one event from each producer every 100 ms. Sizes are 51, 249 and 999 nodes, with 8, 41 and 166 shards.
+
+| Messages/s (KB/s) | 51 | 249 | 999 | Growth |
+|---|---|---|---|---|
+| Ingest: chunks | 200 (7) | 513 (23) | 581 (28) | Bounded by the period |
+| Ingest: polls and their answers | 200 (4) | 348 (7) | 416 (9) | Bounded by the round |
+| Relay: reports | 31 (3) | 113 (18) | 276 (86) | Bounded; bytes grow with the producers |
+| Relay: steps and other metadata | 13 (2) | 52 (35) | 62 (175) | The same |
+| Relay: heartbeats | 32 | 104 | 104 | Bounded by the tree |
+| Leader: reports | 198 (19) | 307 (104) | 308 (507) | Bounded; bytes grow with the producers |
+| Worker: votes and progress | 40 | 40 | 40 | Constant |
+| Consumer: polls, probes and answers | 800 (12) | 1,312 (20) | 1,448 (23) | Bounded by the round |
+| **Sealed output, longest latency** | 202 ms | 247 ms | 679 ms | **Linear** |
+| **The same after ten nodes of a zone are lost** | 212 ms | 643 ms | 2,655 ms | **Linear** |
+| **`ARRIVAL` output, p99** | 126 ms | 204 ms | 755 ms | **Linear** |
+
+So the messages were bounded already, and latency paid for that. With 4,200 producers on 999 nodes, the leader receives 4.4 MB/s of reports, and a step
+has about 30 KB.
+
+## Options
+
+Per node at 166 shards and 70M events/s, where a worker receives about 5 MB/s. A frame costs a one-core machine about 100 µs at each end.
+
+| Option | Longest wait for a frame | Frames/s that an ingest node and a worker handle together | Other costs |
+|---|---|---|---|
+| A period of 2 ms for each reader | 320 ms | 1,040 | |
+| Two hops through a grid of relays, 40 ms each (not built) | 80 ms | 1,300 | A worker moves three times the bytes. A lost relay stalls 13 readers of 13 servers, and needs its own failure detection. The chunks still grow with the readers |
+| Logs that producers divide by key range (not built) | 40 ms | Not comparable | 13 times as many logs, appends, marks and step offsets. Producers would have to evaluate the plan's shard keys |
+| A period that grows with the square root (kept for unsealed streams) | 120 ms | 2,770 | None |
+| Frames when a step needs them (kept for `SEAL` stages) | None for output | 1,040, and 330 for each step that releases output | None |
+
+The relay saves packets only while frames are small. At full load a frame has about 10 KB, and moving it twice more costs more than the packet that
+is saved. It would win for a low-rate `ARRIVAL` or ordered stage with several hundred shards; such a stage should have few shards instead.
+
+The server decides that a step needs a frame, from its own copy of the metadata. A reader could ask instead, but that doubles the messages of the burst and adds a round trip.
+Marks are no trigger, because a server's 26 logs get theirs at different times.
+
+## What each change gained
+
+Simulated, with the longest latency of sealed output unless the row says otherwise.
+
+| Change | Before | After |
+|---|---|---|
+| An early pass at a releasing step. 999 nodes | 679 ms | 353 ms |
+| Replicas answer a consumer's probe again when the log advances, and it leaves a stalled server between rounds. 999 nodes, ten lost | 2,655 ms | 423 ms, with the row above |
+| A shard leaves a silent server after two long rounds instead of eight. Ingest nodes of two zones lost, rounds of 720 ms | 4,031 ms | 2,255 ms |
+| A reader follows a roll from the metadata, instead of finding that its log has stalled for a round. The same run | 2,255 ms | 405 ms; the failover itself fell between two windows |
+| The frame limit of a reader with many servers is part of the period. Two stages, period of 240 shards, four seeds | 509 to 1,423 ms | 355 to 509 ms |
+| Copied streams are served in every tick, within a token bucket. The same runs | 355 to 509 ms | 234 to 287 ms, as in a narrow cluster |
+| Truncation limits on arrays instead of a map entry for each shard and log. 166 shards, 4,200 logs | About 100 ms of the leader's event loop in each second | Not measured by itself |
+
+## Wrong guesses
+
+- **That the frame period was the main cost.** It added 0.3 s. The consumer's failover added 2 s, because its timeouts were counted in rounds.
+- **That a pass sends what it covers.** A reader with more servers than its server has readers had its frames withheld after the pass. The trigger then found
+  nothing due, and the step waited for the next period. The first test passed with its one seed and failed with four others.
+- **That a roll costs a reader nothing.** In a narrow cluster it costs two rounds of 80 ms. At 166 shards those were 1.8 s, for every log that the balancer moved.
+- **That a dead node gets no logs.** Writers roll off it before it counts as down, so it had the fewest open segments and received the next ones.
+  [Placement](../docs/logs.md#placement) now skips silent nodes.
