@@ -42,6 +42,7 @@ final class ReplicaSelector {
   private final Map<Integer, Integer> openSegmentCounts = new HashMap<>();
   private List<NodeRecord> ingestNodes = List.of();
   private Set<Integer> overloadedNodes = Set.of();
+  private long liveCount;
   private long version;
 
   ReplicaSelector(LeaderContext context) {
@@ -55,6 +56,7 @@ final class ReplicaSelector {
   void refreshNodes() {
     version++;
     ingestNodes = metadata.getNodes().stream().filter(n -> n.hasRole(NodeRole.INGEST)).toList();
+    liveCount = ingestNodes.stream().filter(NodeRecord::live).count();
     overloadedNodes =
         ingestNodes.stream()
             .map(node -> node.spec().id())
@@ -80,8 +82,7 @@ final class ReplicaSelector {
 
   /** Returns whether enough nodes are registered, and a quorum of them is live. */
   boolean canOpenSegment() {
-    return ingestNodes.size() >= REPLICA_COUNT
-        && ingestNodes.stream().filter(NodeRecord::live).count() >= REPLICA_COUNT - 1;
+    return ingestNodes.size() >= REPLICA_COUNT && liveCount >= REPLICA_COUNT - 1;
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.sealflow.logclient.feed;
 
+import io.sealflow.logclient.feed.LogRoutes.Review;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Network;
 import io.sealflow.protocol.env.Peer;
@@ -131,7 +132,7 @@ public final class FeedClient implements Feeds {
         new LogRoutes(locator, group, logIndex, startOffsets, policy.avoidsSlowServers());
     RoutedReader reader = new RoutedReader(this, view, policy, routes, windowBytes, onArrival);
     readers.put(reader.getId(), reader);
-    reader.updateStreams(true);
+    reader.updateStreams(Review.ALL);
     reader.sendProbes();
     return reader;
   }

@@ -26,12 +26,25 @@ final class LogRoutes {
   /** A server gets one to two ticks to deliver an entry that another replica has reported. */
   private static final int STALL_TICK_COUNT = 2;
 
+  /** The logs for which a server is chosen again. Each includes the previous. */
+  enum Review {
+    MARKED,
+    /** Those without progress since the last such review. */
+    IDLE,
+    ALL
+  }
+
   private static final class Route {
     final LogId log;
     long offset;
     boolean hasProgressed;
     long probeRoundOffset = -1;
     boolean isProbed;
+    boolean isMarked;
+
+    // Whether the log's last segment has other replicas, as of this version of the locator.
+    boolean isLeaving;
+    long placementVersion = -1;
 
     // The ticks since the last progress, and those of them in which a replica was known to be
     // ahead.
@@ -58,12 +71,6 @@ final class LogRoutes {
 
   /** By log index, or only the route of {@code onlyLogIndex}. */
   private final List<Route> routes = new ArrayList<>();
-
-  /** The routes whose replicas differ from those of the log's last segment. */
-  private List<Route> leavingRoutes = List.of();
-
-  /** The locator's version for which {@link #leavingRoutes} is valid. */
-  private long placementVersion = -1;
 
   LogRoutes(
       LogLocator locator,
@@ -132,7 +139,7 @@ final class LogRoutes {
   }
 
   /** Returns whether the server of any log has changed. */
-  boolean chooseServers(boolean reviewAll, IntPredicate isResponsive) {
+  boolean chooseServers(Review review, IntPredicate isResponsive) {
     if (onlyLogIndex == Feeds.ALL_LOGS) {
       int logCount = locator.getLogCount(group);
       while (routes.size() < logCount) {
@@ -141,35 +148,40 @@ final class LogRoutes {
     }
     boolean hasChanged = false;
     for (Route route : routes) {
-      if (reviewAll || !route.hasProgressed) {
+      if (review == Review.ALL
+          || route.isMarked
+          || (review == Review.IDLE && !route.hasProgressed)) {
         updateReplicas(route);
         List<Integer> server = chooseServer(route, isResponsive);
         hasChanged |= !server.equals(route.server);
         route.server = server;
       }
-      route.hasProgressed = false;
+      route.isMarked = false;
+      route.hasProgressed &= review == Review.MARKED;
     }
     return hasChanged;
   }
 
   /**
-   * Makes {@link #chooseServers} review each log whose next entry has other replicas, as after a
-   * roll. Returns whether there is one. Its cost is that of all logs only after a change.
+   * Marks each log whose next entry has other replicas, as after a roll; returns whether any has.
    */
   boolean markMovedLogs() {
-    if (placementVersion != locator.getPlacementVersion()) {
-      placementVersion = locator.getPlacementVersion();
-      leavingRoutes = routes.stream().filter(route -> hasMoved(route, Long.MAX_VALUE - 1)).toList();
+    boolean hasMovedLog = false;
+    for (Route route : routes) {
+      long placementVersion = locator.getPlacementVersion(route.log);
+      if (placementVersion != route.placementVersion) {
+        route.placementVersion = placementVersion;
+        route.isLeaving = hasMoved(route, Long.MAX_VALUE - 1);
+      }
+      route.isMarked |= route.isLeaving && hasMoved(route, route.offset);
+      hasMovedLog |= route.isMarked;
     }
-    List<Route> movedRoutes =
-        leavingRoutes.stream().filter(route -> hasMoved(route, route.offset)).toList();
-    movedRoutes.forEach(route -> route.hasProgressed = false);
-    return !movedRoutes.isEmpty();
+    return hasMovedLog;
   }
 
   /**
-   * Counts a tick, and makes {@link #chooseServers} leave each server that has not delivered what
-   * another replica has. Returns whether there is one.
+   * Counts a tick, and marks each log whose server has not delivered what another replica has.
+   * Returns whether there is one.
    *
    * @param isWaiting whether the reader has taken all chunks, so that every server has credit
    * @param roundTicks the length of a round; servers send at least two frames in one
@@ -189,7 +201,7 @@ final class LogRoutes {
           && route.idleTicks >= roundTicks / 2 + STALL_TICK_COUNT) {
         route.latestOffsets[serverIndex] = FeedMessages.UNAVAILABLE;
         route.previousOffsets = route.latestOffsets.clone();
-        route.hasProgressed = false;
+        route.isMarked = true;
         route.idleTicks = 0;
         hasStall = true;
       }
@@ -257,7 +269,7 @@ final class LogRoutes {
     List<Integer> replicas = locator.getReplicaNodes(route.log, route.offset);
     if (!replicas.equals(route.replicas)) {
       route.replicas = replicas;
-      placementVersion = -1;
+      route.placementVersion = -1;
       route.latestOffsets = new long[replicas.size()];
       Arrays.fill(route.latestOffsets, FeedMessages.UNAVAILABLE);
       route.previousOffsets = route.latestOffsets.clone();

@@ -1,5 +1,6 @@
 package io.sealflow.logclient.feed;
 
+import io.sealflow.logclient.feed.LogRoutes.Review;
 import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.feed.FeedMessages;
 import io.sealflow.protocol.feed.FeedMessages.Backlog;
@@ -200,7 +201,7 @@ final class ReaderStream {
 
   private void replace() {
     close();
-    reader.updateStreams(false);
+    reader.updateStreams(Review.IDLE);
   }
 
   private void remove() {

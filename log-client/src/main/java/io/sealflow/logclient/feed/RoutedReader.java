@@ -1,5 +1,6 @@
 package io.sealflow.logclient.feed;
 
+import io.sealflow.logclient.feed.LogRoutes.Review;
 import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.feed.FeedMessages.Positions;
 import io.sealflow.protocol.feed.FeedMessages.Probe;
@@ -174,7 +175,7 @@ final class RoutedReader implements FeedReader {
     boolean hasStall =
         policy.detectsStalls() && routes.excludeStalledServers(!hasChunk(), roundTicks);
     if (hasMovedLog || hasStall) {
-      updateStreams(false);
+      updateStreams(Review.MARKED);
     }
   }
 
@@ -182,7 +183,7 @@ final class RoutedReader implements FeedReader {
     // A server that says that it lacks entries is not merely slow, so no timeout has to pass.
     boolean hasMissingEntries = openStreams.stream().anyMatch(ReaderStream::hasMissingEntries);
     boolean isProbeRound = round % policy.roundsPerProbe() == 0 || hasMissingEntries;
-    updateStreams(isProbeRound);
+    updateStreams(isProbeRound ? Review.ALL : Review.IDLE);
     if (isProbeRound && !isClosed && (isWaiting || !hasChunk() || hasMissingEntries)) {
       sendProbes();
     }
@@ -197,17 +198,13 @@ final class RoutedReader implements FeedReader {
                 client.getSession(nodeId).sendProbe(new Probe(id, positions, isWatching)));
   }
 
-  /**
-   * Replaces the streams that are broken or whose set of logs has changed.
-   *
-   * @param reviewAll whether to choose a server again also for the logs that make progress
-   */
-  void updateStreams(boolean reviewAll) {
+  /** Replaces the streams that are broken or whose set of logs has changed. */
+  void updateStreams(Review review) {
     // Each new stream comes with new credit, so replacing streams repeatedly would have no bound.
     if (isClosed || !closedStreams.isEmpty()) {
       return;
     }
-    boolean hasChanged = routes.chooseServers(reviewAll, this::isResponsive);
+    boolean hasChanged = routes.chooseServers(review, this::isResponsive);
     if (!hasChanged && streamsByNode.size() == openStreams.size()) {
       return;
     }

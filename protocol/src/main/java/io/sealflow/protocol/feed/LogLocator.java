@@ -15,8 +15,8 @@ public interface LogLocator {
    */
   List<Integer> getReplicaNodes(LogId log, long offset);
 
-  /** Returns a number that changes whenever a result of {@link #getReplicaNodes} may change. */
-  default long getPlacementVersion() {
+  /** Returns a number that changes whenever the replicas of {@code log}, or their order, may. */
+  default long getPlacementVersion(LogId log) {
     return 0;
   }
 

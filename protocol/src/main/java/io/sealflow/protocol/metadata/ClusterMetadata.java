@@ -3,6 +3,7 @@ package io.sealflow.protocol.metadata;
 import io.sealflow.protocol.feed.LogLocator;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.id.LogMap;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.MetadataSnapshot.Entry;
 import io.sealflow.protocol.metadata.RecordKey.Kind;
@@ -28,11 +29,9 @@ import org.jspecify.annotations.Nullable;
  * while the controllers are unreachable. It belongs to one event loop.
  */
 public final class ClusterMetadata {
-  private static final Set<Kind> PLACEMENT_KINDS =
-      Set.of(Kind.NODE, Kind.WRITTEN_LOG, Kind.SHARD_PLACEMENT);
-
   private final NavigableMap<RecordKey, Entry> sortedEntries = new TreeMap<>();
   private final Map<RecordKey, Entry> entries = new HashMap<>();
+  private final LogMap<Long> logVersions = new LogMap<>();
   private final RetainedSteps steps = new RetainedSteps();
   private final Map<Integer, SourceClosure> closures = new TreeMap<>();
   private List<Consumer<MetadataChange>> listeners = List.of();
@@ -57,9 +56,11 @@ public final class ClusterMetadata {
     return version;
   }
 
-  /** Returns the last version that wrote the record of a node, a log or a shard's placement. */
-  long getPlacementVersion() {
-    return placementVersion;
+  /**
+   * Returns the last version that wrote the record of {@code log}, a node or a shard's placement.
+   */
+  long getPlacementVersion(LogId log) {
+    return Math.max(placementVersion, Objects.requireNonNullElse(logVersions.get(log), 0L));
   }
 
   /** Returns the version that wrote the record {@code key}, or 0 if it is absent. */
@@ -337,7 +338,9 @@ public final class ClusterMetadata {
     sortedEntries.put(key, entry);
     if (key.kind() == Kind.DEPLOYMENT || key.kind() == Kind.PIPELINE_VERSION) {
       cachedVersions = null;
-    } else if (PLACEMENT_KINDS.contains(key.kind())) {
+    } else if (entry.record() instanceof WrittenLogRecord written) {
+      logVersions.set(written.log().id(), entry.version());
+    } else if (key.kind() == Kind.NODE || key.kind() == Kind.SHARD_PLACEMENT) {
       placementVersion = Math.max(placementVersion, entry.version());
     }
   }

@@ -40,8 +40,8 @@ final class MetadataLogLocator implements LogLocator {
   }
 
   @Override
-  public long getPlacementVersion() {
-    return metadata.getPlacementVersion();
+  public long getPlacementVersion(LogId log) {
+    return metadata.getPlacementVersion(log);
   }
 
   @Override
