@@ -1,4 +1,6 @@
 package io.sealflow.testkit.bench;
+import java.util.UUID;
+import java.util.Set;
 
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
@@ -20,7 +22,10 @@ final class ShapeEvents {
 
   /** The fraction of the events that a source has, if it is not 1. */
   private static final Map<String, Double> SOURCE_FRACTIONS =
-      Map.of("payments", 0.95, "shipments", 0.5, "prices", 0.02);
+      Map.of("payments", 0.95, "shipments", 0.5, "prices", 0.02, "returns", 0.3, "reviews", 0.6, "tiers", 0.05);
+
+  /** The right inputs of latest joins. */
+  private static final Set<String> VERSION_SOURCES = Set.of("prices", "tiers");
 
   private final SplittableRandom random;
   private long eventCount;
@@ -64,12 +69,14 @@ final class ShapeEvents {
 
   private Object generateValue(Source source, Field field, long id) {
     return switch (field.name()) {
-      // Releases break ties between a price and an order differently, so there are none.
+      // Releases break ties between a version and an order differently, so there are none.
       case "time" ->
           2 * (id * 500 / EVENTS_PER_SECOND + random.nextInt(100))
-              + (source.name().equals("prices") ? 1 : 0);
-      case "order_id", "view_id" -> id * 0x9e3779b1L & 0xffffffffffL;
+              + (VERSION_SOURCES.contains(source.name()) ? 1 : 0);
+      case "order_id", "view_id", "request_id" -> id * 0x9e3779b1L & 0xffffffffffL;
       case "customer_id", "product_id" -> drawKey();
+      case "token" -> new UUID(drawKey() * 0x9e3779b97f4a7c15L, Long.MIN_VALUE).toString();
+      case "path" -> "/v1/items/" + drawKey() / 8;
       case "user_name", "page_name" ->
           field.name() + "/" + Long.toHexString(drawKey() * 0x9e3779b97f4a7c15L);
       default ->
