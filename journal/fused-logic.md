@@ -57,5 +57,34 @@ Shares of the CPU time of two workers and one ingest node, before slots were sha
 The engine is 46% of the total, so halving the total would need an engine that costs nothing. The hand-written floor took 245 ns per event at the same load,
 against about 900 for feeds and engines. No single method has over 9%. The card probe alone costs the floor 44 ns.
 
-The [tables](operator-state.md#dense-pages-behind-an-index) and the [packed rows](lanes.md#packed-rows) have their own figures. Another collector, off-heap state and several event loops
-in one process were not tried; the collector takes 3 to 4% in `EngineBenchmark`. Speculation remains a second path, for a threshold that shares no sort.
+The [tables](operator-state.md#dense-pages-behind-an-index) and the [packed rows](lanes.md#packed-rows) have their own figures.
+
+## One engine path
+
+A threshold either speculates or is sorted in lanes. Each path was forced on the other's workload, in `EngineBenchmark`, side by side; ns per event:
+
+| Workload | As planned | With only the other path |
+|---|---|---|
+| `main`, speculation | 118 | 178 |
+| `pivara`, three thresholds that share one sort | 1,072 | 1,357 |
+
+Speculation costs a threshold about 95 ns in Pivara, because it probes on arrival, in a cold table. The shared sort costs 124 for all three. In `main` the one probe also
+serves the totals. So both paths stay, and the planner's rule, to speculate unless the sort is shared, picks the faster one in both cases. They share the tables, probes and fused loops.
+
+Shared slots for the merchant components were not built. Only two pairs have the same key and window, and a dense lookup in a lane costs 5 to 7 ns for each table,
+so at most 14 ns of about 650 could be saved.
+
+## Collectors and processes
+
+`bench --workload pivara --event-start 2026-01-01T23:58:58Z --warm-up 35 --duration 35` on an idle machine, one verified run each, before the changes to the scheduler.
+
+| Variant | Server cores | Of which workers | Peak memory, MiB | A worker's pauses: total; longest, ms | Seal to delivery p99, ms |
+|---|---|---|---|---|---|
+| Serial collector, 9 workers | 8.44 | 6.24 | 15,731 | 685; 77 | 1,345 |
+| G1 | 8.40 | 6.17 | 17,614 | 558; 38 | 1,268 |
+| Serial collector, 6 workers | 7.48 | 5.34 | 13,633 | 833; 57 | 1,986 |
+
+Pauses are under 1% of a worker's time, which bounds what another collector or off-heap state can save, and G1 needs 12% more memory. Each worker process costs 0.3 cores and
+700 MiB by itself in this interval, but six workers are 90% busy and close the hour later. Transparent huge pages were in use, and the JVM's default inlining limits gave 930 against 940 ns.
+
+Chunks of three times the size would save a worker about 55 ns per event: a chunk of a feed with few rows costs 25 to 100 µs, in cold code.

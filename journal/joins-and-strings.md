@@ -40,3 +40,13 @@ Strings miss it, at 1.4.
   anti-join needs no order; folding it instead would change its placement, which a replacement refuses.
 - Strings: a key is a `String` with an array, so a probe has three dependent misses (21% of a worker), every hop creates and encodes the string again (half of an ingest node),
   and a checkpoint encodes every key (26%). Columns and slots that hold UTF-8 bytes would remove all three.
+
+## Strings as bytes
+
+| Change | Result |
+|---|---|
+| **The strings of keys as UTF-8, in the slot or in a byte array of its page (chosen)** | `strings.yaml` on a cluster, one run each: a worker's collections 54 to 25 ms/s, its event loop 170 to 171. Encoding each key costs what the saved miss gains |
+| Waiting strings as UTF-8 in their lanes (commit "Try waiting strings as UTF-8 in their lanes") | Rejected. On one thread 3,369 + 1,461 ns in collections became 3,902 + 1,098 |
+| `MaxTenuringThreshold=1` | No change: 1,867 and 1,860 ns in collections |
+
+Each hop still creates a `String` for every row and encodes it again. Removing that needs columns of bytes, in every expression and codec.

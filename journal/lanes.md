@@ -121,3 +121,20 @@ A column with over 1,024 strings used to empty the lanes into the sorted buffer 
 
 The budget used to turn lanes off on the whole node once a quarter of it was in use, spillable rows included. Now only rows that cannot spill count,
 and the buffers that hold most of them stop first.
+
+## Selections without allocation, and lane sizes
+
+The engine allocated 206 bytes per Pivara event, over half of them as arrays of row numbers, each in cold memory. Selections are now bitmaps or reused arrays.
+Figures are ns per event from `EngineBenchmark pivara` with a third of the load, variants side by side at a load average of 20 to 50.
+
+| Change | Before | After |
+|---|---|---|
+| Bitmaps and reused arrays, and no pass for empty partitions unless a callback has cleared one: the two sorted stages | 365 | 331, with the feeds at 96% |
+| Folds collect 32,768 rows in a lane instead of 8,192 | 140 | 125, with the feeds at 106% |
+| A quarter of the sort's buckets | | No change |
+| A young generation of 16 MiB, which would fit the shared cache | 940 | 969 |
+
+Folds use 16,384 rows, because the columns of a larger lane exceed the second-level cache.
+
+**A cliff.** A lane above 65,536 rows moved to the sorted buffer, and then every step merged all lanes there. Pivara's first merchant reaches that at about 3M events/s.
+With the full load on one shard, a limit of 262,144 took the holds' step from 164 to 129 ns and the collector from 172 to 56. Merging only the large lane was not built.

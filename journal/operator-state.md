@@ -156,3 +156,27 @@ So the index costs about 14% in the card stage, and buys memory: a card takes ab
 was not built. Their lanes are in the cache, so it would save only if they also shared the probe.
 
 Untried, and the most promising: tags of one byte beside slots in place. That needs one miss for a card, as 0.1.0 did, at a load of 7/8.
+
+## The instructions of a loop that misses
+
+A reference loop loads both ends of 48-byte slots, 10,240 of them from 5 MB, as a lane of cards does. Two runs at a load average of 36, in ns per slot:
+
+| Loop | Time |
+|---|---|
+| Page from the slot number, as before | 30.5, 33.8 |
+| The same without a store; with all pages in one array | 30.1, 31.1; 30.1, 32.4 |
+| Unrolled by eight | 36.9, 38.6 |
+| Without range checks, through `Unsafe` | 25.9, 27.4 |
+| **Each row's page looked up in a pass before (chosen)** | 25.2, 26.1 |
+| One flat array | 20.1, 21.2 |
+
+Sorting the slots, or making a lane's pages contiguous, changed nothing. A cold cache line costs about 11 ns here even in the tightest loop, and 8 ns in ascending order.
+The chosen loop took `gross_volume_alerts` from 57 to 46 ns per event, corrected for the core. A flat array would have to be copied to grow.
+
+| Other change | Result |
+|---|---|
+| Loading the slots of the next 64 callbacks into the first-level cache | Rejected. Cards gained what the pass cost; `amount_profile` lost 10 ns |
+| No sequential load of a lane's wide slots | Rejected, in the same runs. The misses are then too far apart to overlap |
+| A new window's index grows by factors of 16 toward the size of the window before it | Kept; not timed by itself. It saves most rebuilds, and their garbage |
+| An outgrown index becomes pages of its table | Kept; no change in peak memory was visible |
+| Both ends of a bucket are loaded, also for rows of several windows | Kept with other changes: `joins.yaml` 1,082 to 1,019 ns |

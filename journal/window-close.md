@@ -54,3 +54,39 @@ late. An unprivileged process cannot raise the priority again, so it cannot be l
 
 The close's own outputs still take 1.4 to 2.0 s in this setting. About 40 deoptimizations and 70 optimizing compilations happen in it, because
 this code has never run. A second hour should avoid them, and reuses the first one's pages; that was not measured.
+
+## The regression after the redesign
+
+With dense pages, the seal-to-delivery p99 of a run with a close rose from 1.7 to 1.9 s to 2.9 to 3.7 s.
+
+**Wrong guess:** that the close of the hour had become slower. A timeline of every step, and the delivery time of every sink, showed two closes in such
+a run: the hour's, and the end of the load, which closes the next hour. With a third of the load on one shard:
+
+| Last record of | At the hour | At the end of the load |
+|---|---|---|
+| `hourly_totals` | 1,910 ms | 4,111 ms |
+| `daily_totals` | 2,224 ms | 4,286 ms |
+
+At the end of a stream all expiring state is due. The sweep removed 6.7 million cards through the index, one cache miss each, in a single call, which stopped the
+whole worker for three seconds. Such a table is now freed as a whole, and every other sweep runs in slices.
+
+The close of the hour was 400 ms of work in `hourly_totals`, which took 1,900 ms: it shared the thread equally with the steps of the holds and the cards, and
+then with those of the next second. `daily_totals` starts only after it.
+
+| Change, each with those above it | Work of the step, ms | p99, ms |
+|---|---|---|
+| Before | 399 | 4,289 |
+| The end of a stream frees tables whole; a close folds only the rows of its own windows; results are read by loops that are already compiled | 299 | 1,337 |
+| Folds empty their lanes when the next window begins; the shortest work of a step runs first | 182 to 262 | 960 |
+
+These are single runs at a load average of 23 to 38. On the idle machine at full size, the last change took the p99 of crossing to hold from 1,575 to 1,580 ms to
+1,461 to 1,542 ms, because the holds no longer share the thread with the cards.
+
+| Scheduling option | Result |
+|---|---|
+| Priority for steps over reading ahead | Not built. A shard reads nothing during its own step, so there is little to displace |
+| Charging a step its expected time in advance | Not built. The scheduler's virtual time jumps when the long step starts first, which reverses the order |
+| Weights by expected time | Not built. They would also change the shares of `arrival` stages and checkpoints |
+| **A step's quantum goes to the shortest work for the same step number** | Chosen. No other share changes, and no shard waits for more than one step of another |
+
+What remains is cold code. The optimizing compiler takes 450 to 570 ms of the second of the first close, and `AmountProfile.onClose` runs 70 ms before it is compiled.

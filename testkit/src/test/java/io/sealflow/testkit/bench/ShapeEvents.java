@@ -1,6 +1,4 @@
 package io.sealflow.testkit.bench;
-import java.util.UUID;
-import java.util.Set;
 
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
@@ -10,7 +8,9 @@ import io.sealflow.protocol.topology.Source;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.UUID;
 
 /**
  * Events for the pipelines in {@code src/test/resources/shapes}. A field's name selects its values.
@@ -22,7 +22,19 @@ final class ShapeEvents {
 
   /** The fraction of the events that a source has, if it is not 1. */
   private static final Map<String, Double> SOURCE_FRACTIONS =
-      Map.of("payments", 0.95, "shipments", 0.5, "prices", 0.02, "returns", 0.3, "reviews", 0.6, "tiers", 0.05);
+      Map.of(
+          "payments",
+          0.95,
+          "shipments",
+          0.5,
+          "prices",
+          0.02,
+          "returns",
+          0.3,
+          "reviews",
+          0.6,
+          "tiers",
+          0.05);
 
   /** The right inputs of latest joins. */
   private static final Set<String> VERSION_SOURCES = Set.of("prices", "tiers");
