@@ -67,24 +67,35 @@ final class EventShapes {
   }
 
   /** Returns {@code values} with each timestamp, an Instant or a number, in epoch milliseconds. */
-  static List<@Nullable Object> convertTimestamps(
+  static List<? extends @Nullable Object> convertTimestamps(
       Source source, List<? extends @Nullable Object> values) {
-    List<@Nullable Object> converted = new ArrayList<>(values);
-    for (int index = 0; index < converted.size(); index++) {
-      Field field = source.schema().getField(index);
-      if (converted.get(index) instanceof Instant time) {
-        converted.set(index, time.toEpochMilli());
-      } else if (field.type() == FieldType.TIMESTAMP
-          && converted.get(index) instanceof Number number) {
-        try {
-          converted.set(
-              index, source.getTimestampFormat(index).convertToMillis(number.longValue()));
-        } catch (IllegalArgumentException exception) {
-          throw createError("field '" + field.name() + "': " + exception.getMessage());
+    List<@Nullable Object> converted = null;
+    for (int index = 0; index < values.size(); index++) {
+      Object value =
+          source.schema().getField(index).type() == FieldType.TIMESTAMP ? values.get(index) : null;
+      if (value != null) {
+        long millis = convertToMillis(source, index, value);
+        if (!(value instanceof Long number && number == millis)) {
+          converted = converted == null ? new ArrayList<>(values) : converted;
+          converted.set(index, millis);
         }
       }
     }
-    return converted;
+    return converted == null ? values : converted;
+  }
+
+  private static long convertToMillis(Source source, int fieldIndex, Object timestamp) {
+    if (timestamp instanceof Instant time) {
+      return time.toEpochMilli();
+    }
+    try {
+      return source
+          .getTimestampFormat(fieldIndex)
+          .convertToMillis(((Number) timestamp).longValue());
+    } catch (IllegalArgumentException exception) {
+      throw createError(
+          "field '" + source.schema().getField(fieldIndex).name() + "': " + exception.getMessage());
+    }
   }
 
   /** Describes a timestamp column whose values all look like another unit, or returns null. */

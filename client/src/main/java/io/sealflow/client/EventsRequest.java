@@ -22,6 +22,9 @@ final class EventsRequest extends ProducerRequest {
   /** The first row that is not yet in the log. */
   int nextRow;
 
+  /** The result of {@link RowDigests#hashRows}, if the caller's thread has computed it. */
+  long @Nullable [] rowHashes;
+
   private final long firstSequence;
   private final long @Nullable [] sequences;
   private final @Nullable CompletableFuture<SendResult> batchFuture;
@@ -63,7 +66,8 @@ final class EventsRequest extends ProducerRequest {
 
   long[] getDigests(Schema schema) {
     if (digests == null) {
-      digests = RowDigests.computeDigests(schema, this);
+      long[] hashes = rowHashes != null ? rowHashes : RowDigests.hashRows(schema, batch);
+      digests = RowDigests.convertToDigests(hashes, this);
     }
     return digests;
   }

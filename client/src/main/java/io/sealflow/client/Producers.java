@@ -73,6 +73,11 @@ public final class Producers {
   }
 
   private void scheduleFlush() {
+    // The flush that follows an awaited call belongs to that call, and shows no steady load.
+    if (hasOneSessionWithCallCount(0)) {
+      appendReadySessions();
+      return;
+    }
     long delayNanos =
         linger.planFlush(
             loop.getMonotonicNanos(),
@@ -85,15 +90,21 @@ public final class Producers {
   }
 
   private void flushSessions() {
-    flushScheduled.set(false);
-    int sessionCount = readySessions.size();
     // The last flush may have taken the session that scheduled this one.
-    if (sessionCount > 0) {
-      linger.recordFlush(
-          loop.getMonotonicNanos(),
-          sessionCount == 1 && readySessions.element().getBuffer().getCallCount() == 1);
+    if (!readySessions.isEmpty()) {
+      linger.recordFlush(loop.getMonotonicNanos(), hasOneSessionWithCallCount(1));
     }
-    for (int index = 0; index < sessionCount; index++) {
+    appendReadySessions();
+  }
+
+  private boolean hasOneSessionWithCallCount(int callCount) {
+    return readySessions.size() == 1
+        && readySessions.element().getBuffer().getCallCount() == callCount;
+  }
+
+  private void appendReadySessions() {
+    flushScheduled.set(false);
+    for (int remaining = readySessions.size(); remaining > 0; remaining--) {
       lastFlushedSession = readySessions.remove();
       lastFlushedSession.appendRequests();
     }

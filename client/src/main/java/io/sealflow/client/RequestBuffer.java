@@ -36,6 +36,7 @@ final class RequestBuffer {
   private long nextSequence;
   private long bufferedWeight;
   private int callCount;
+  private int flushCount;
   private @Nullable ProducerException failure;
 
   /** Must be called on the event loop, whose thread this buffer never blocks. */
@@ -53,7 +54,7 @@ final class RequestBuffer {
       long requestedSequence, List<? extends @Nullable Object> values) {
     long sequence;
     int rowBytes;
-    List<@Nullable Object> row;
+    List<? extends @Nullable Object> row;
     try {
       waitForCapacity(1);
       sequence = assignSequences(requestedSequence, 1);
@@ -82,29 +83,24 @@ final class RequestBuffer {
   }
 
   /** Adds a batch; {@code sequences}, if present, starts with {@code requestedSequence}. */
-  synchronized CompletableFuture<SendResult> addBatch(
+  CompletableFuture<SendResult> addBatch(
       long requestedSequence, long @Nullable [] sequences, Batch batch) {
-    int rowCount = batch.rowCount();
-    if (rowCount == 0) {
-      SendResult result = new SendResult(nextSequence, nextSequence - 1, List.of());
-      return addSeal(SealMap.EMPTY).thenApply(unused -> result);
+    if (batch.rowCount() == 0) {
+      return addEmptyBatch();
     }
     CompletableFuture<SendResult> future = new CompletableFuture<>();
     try {
-      waitForCapacity(rowCount);
-      long firstSequence =
-          assignSequences(
-              requestedSequence,
-              sequences == null ? rowCount : sequences[rowCount - 1] - sequences[0] + 1);
-      int rowBytes = EventShapes.checkBatch(schema, batch);
-      addRequest(
-          new EventsRequest(
-              EventShapes.normalizeFloats(batch),
-              rowBytes,
-              firstSequence,
-              sequences,
-              future,
-              List.of()));
+      int rowBytes = checkBatch(requestedSequence, sequences, batch);
+      Batch normalized = EventShapes.normalizeFloats(batch);
+      // Outside the lock and the event loop, which bounds the rate of all producers of a client.
+      long[] rowHashes = RowDigests.hashRows(schema, normalized);
+      synchronized (this) {
+        long firstSequence = admitBatch(requestedSequence, sequences, batch.rowCount());
+        EventsRequest request =
+            new EventsRequest(normalized, rowBytes, firstSequence, sequences, future, List.of());
+        request.rowHashes = rowHashes;
+        addRequest(request);
+      }
     } catch (ProducerException error) {
       future.completeExceptionally(error);
     }
@@ -117,6 +113,7 @@ final class RequestBuffer {
     try {
       waitForCapacity(-Math.max(options.maxBufferedEvents(), MAX_COLLECTED_ROWS));
       addRequest(request);
+      flushCount += region.isEmpty() ? 1 : 0;
     } catch (ProducerException error) {
       request.fail(error);
     }
@@ -132,12 +129,13 @@ final class RequestBuffer {
     List<ProducerRequest> taken = requests;
     requests = new ArrayList<>();
     callCount = 0;
+    flushCount = 0;
     return taken;
   }
 
-  /** Returns the number of calls since the last {@link #takeRequests}. */
+  /** Returns the number of calls since the last {@link #takeRequests}, without flushes. */
   synchronized int getCallCount() {
-    return callCount;
+    return callCount - flushCount;
   }
 
   synchronized void releaseWeight(long weight) {
@@ -157,6 +155,30 @@ final class RequestBuffer {
 
   boolean isLoopThread() {
     return loopThread.equals(Thread.currentThread());
+  }
+
+  private synchronized CompletableFuture<SendResult> addEmptyBatch() {
+    SendResult result = new SendResult(nextSequence, nextSequence - 1, List.of());
+    return addSeal(SealMap.EMPTY).thenApply(unused -> result);
+  }
+
+  /** As {@link EventShapes#checkBatch}. A batch that fails the check uses its sequence numbers. */
+  private int checkBatch(long requestedSequence, long @Nullable [] sequences, Batch batch) {
+    try {
+      return EventShapes.checkBatch(schema, batch);
+    } catch (ProducerException error) {
+      var unused = admitBatch(requestedSequence, sequences, batch.rowCount());
+      throw error;
+    }
+  }
+
+  /** Waits for capacity, and returns the first sequence number of the batch. */
+  private synchronized long admitBatch(
+      long requestedSequence, long @Nullable [] sequences, int rowCount) {
+    waitForCapacity(rowCount);
+    return assignSequences(
+        requestedSequence,
+        sequences == null ? rowCount : sequences[rowCount - 1] - sequences[0] + 1);
   }
 
   private long assignSequences(long requestedSequence, long count) {

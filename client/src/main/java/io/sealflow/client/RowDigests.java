@@ -16,9 +16,8 @@ final class RowDigests {
 
   private RowDigests() {}
 
-  /** Returns a digest for each row: a hash in the high half, and the count 1 in the low half. */
-  static long[] computeDigests(Schema schema, EventsRequest request) {
-    Batch batch = request.batch;
+  /** Returns a hash of the values of each row, for {@link #convertToDigests}. */
+  static long[] hashRows(Schema schema, Batch batch) {
     long[] digests = new long[batch.rowCount()];
     for (int index = 0; index < schema.size(); index++) {
       Column column = batch.getColumn(index);
@@ -29,10 +28,15 @@ final class RowDigests {
         addNumbers(column.values(), column.nulls(), seed, digests);
       }
     }
-    for (int row = 0; row < digests.length; row++) {
-      digests[row] = (mixBits(digests[row] + request.getSequence(row)) & HASH_MASK) | 1;
-    }
     return digests;
+  }
+
+  /** Makes each of {@code hashes} a digest: a hash in the high half, and the count 1 in the low. */
+  static long[] convertToDigests(long[] hashes, EventsRequest request) {
+    for (int row = 0; row < hashes.length; row++) {
+      hashes[row] = (mixBits(hashes[row] + request.getSequence(row)) & HASH_MASK) | 1;
+    }
+    return hashes;
   }
 
   private static void addNumbers(

@@ -29,6 +29,24 @@ class LingerTest {
     assertThat(measureAwaitedSends(300)).isLessThan(idleNanos * 5 / 4);
   }
 
+  /** The flush arrives before or after the event loop has taken the event. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void flushAfterEachAwaitedSendAddsNoLinger(int delayMillis) {
+    long sendNanos = measureAwaitedSends(300);
+
+    long startNanos = cluster.simulation.getElapsedNanos();
+    for (int count = 0; count < 300; count++) {
+      producer.send(EVENT);
+      if (delayMillis > 0) {
+        cluster.runFor(delayMillis);
+      }
+      cluster.simulation.runUntilDone(producer.flush(), TIMEOUT);
+    }
+
+    assertThat(cluster.simulation.getElapsedNanos() - startNanos).isLessThan(2 * sendNanos);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void steadyLoadSendsOneMessagePerLingerAlsoAfterAwaitedSends(int periodMillis) {
