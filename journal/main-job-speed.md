@@ -125,3 +125,51 @@ some methods reach it in the measured interval.
 | One ingest replica evaluates each log for all three workers | 0.07 cores | A paused ingest node would stall all three replicas, traffic would cross zones, and the filter would be computed once |
 | Workers tell the feeds which groups have crossed, so that their rows are combined there | 0.10 | A feed would depend on its reader's state |
 | Entries cached on the heap until the feed has read them | Under 0.01 | The cache's own misses cost what the copy does |
+
+## After the redesign: 1.1 to 1.3 cores
+
+Both builds ran at the same time under the profiler, on a busy machine. Figures are ns per event, for each replica or in the client.
+
+| Cause | Cost | Remedy |
+|---|---|---|
+| The bound of event times parsed each entry again, and decoded its time column into a new array | Ingest 5.9 of 132 | The validator's parse is reused, and the maximum comes from the packed values: about 1.5 remain |
+| The same in the producer, at the commit, when the entry had left the cache | Client 16 of 346 | Done at the append: 4 to 5 |
+| The check for unpaired surrogates and the retry digests | Client 59 | No stream and no array for each string column; the caller's thread hashes a batch |
+| The dense pages of the state table: two dependent misses for each probe | Worker 13 of 131 | See the engine's journal |
+| Controllers: more fields in each report, and more timers | 0.02 cores | None |
+
+The closure lookup, the histograms and the followers' metadata were suspects, and are each under 1.5 ns.
+
+**Wrong guess:** that the surrogate check took 41 ns, as the profile said. Without it, most of that time appeared in the digests, the next code
+to touch the batch. It is probably the cache misses on columns that were generated 3 ms earlier.
+
+### Several event loops in one process
+
+An experiment started the nodes of one zone in one JVM, each with its own event loop and sockets. Three clusters ran side by side on an idle machine, once.
+
+| Processes | Server cores | Compilers, cores | Peak memory, GiB | Acknowledgement p99, p99.9, ms |
+|---|---|---|---|---|
+| Nine | 1.28 | 0.24 | 3.3 | 24.4, 43 |
+| Six: ingest node and worker together | 1.23 | 0.20 | 2.8 | 24.2, 31 |
+| Three: with the controller too | 1.23 | 0.22 | 2.3 | 24.5, 54 |
+
+It saves 4%, and was not kept. The roles compile different methods: in the measured interval, the C2 compilations that an ingest node and a worker had in common took 8 ms,
+of 384 and 967. A worker's collections and its exhausted heap would also stop the acknowledgements. Handing feeds over in memory could save about 6% more, by the profile.
+
+### More JVM options
+
+Each ran on one ingest node and one worker, beside unchanged ones of the same cluster, twice. Figures are the event loop's change in percent.
+
+| Option | Ingest | Worker |
+|---|---|---|
+| Huge pages for `malloc` (`glibc.malloc.hugetlb=1`) | -4, -2 | -4, -1 |
+| Tier-4 thresholds a fifth as high | -2, -4 | -5, -1 |
+| `UseAVX=2` | -4, -2 | -1, +4 |
+| Fewer loop optimizations | -3, -1 | -2, +1 |
+| Young generation of 24 MiB | 0, -2 | +2, -1, and 9 ms/s more in collections |
+| Young generation of 512 MiB | -1, -1 | +4, -3 |
+| One code heap, committed at the start | 0, -1 | +1, -2 |
+| Deeper inlining of smaller methods | -3, -1 | -2, +1 |
+| No branch profiles, and tier-4 thresholds ten times as high (one run, busy machine) | +16 | +13 |
+
+The unchanged node was usually the slowest by 1 or 2%, so nothing here exceeds the noise, and none was adopted.
