@@ -135,7 +135,7 @@ Both builds ran at the same time under the profiler, on a busy machine. Figures 
 | The bound of event times parsed each entry again, and decoded its time column into a new array | Ingest 5.9 of 132 | The validator's parse is reused, and the maximum comes from the packed values: about 1.5 remain |
 | The same in the producer, at the commit, when the entry had left the cache | Client 16 of 346 | Done at the append: 4 to 5 |
 | The check for unpaired surrogates and the retry digests | Client 59 | No stream and no array for each string column; the caller's thread hashes a batch |
-| The dense pages of the state table: two dependent misses for each probe | Worker 13 of 131 | See the engine's journal |
+| The dense pages of the state table: two dependent misses for each probe | Worker 13 of 131 | See [the tables](operator-state.md#dense-pages-behind-an-index) |
 | Controllers: more fields in each report, and more timers | 0.02 cores | None |
 
 The closure lookup, the histograms and the followers' metadata were suspects, and are each under 1.5 ns.

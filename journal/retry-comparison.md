@@ -30,3 +30,6 @@ One multiplication for each value instead of two changed nothing (29 to 31 ns ag
 The first version kept 2,048 exact points and ranges of a 32nd, about 12 KB for a producer. The metadata holds that state for every closed or
 rolled log and sends it to every node, so both were halved. For the same reason a session that never flushes logs only its first 16 points,
 and not all of them every few seconds.
+
+The digests first cut `sendBatch` from 12.9M to 9.3M events/s, probably because the client's event loop computed them, so the caller's thread now hashes a batch. The gateway's flush
+after each request counted as a second call, which made the client linger: a `POST` of one event took 8.4 ms instead of 4.9 (one run each). A flush no longer counts.
