@@ -72,13 +72,21 @@ components:
       period: window(time, '20s')
       key: id * 2654435761 % 4294967291 % 500009
       amount: amount
+  # Each card has one name, of 1 to about 400 bytes.
+  named_cards:
+    type: map
+    input: cards
+    add:
+      name: >-
+        CAST(key AS string) || CASE WHEN key % 500 = 1 THEN replace('....................', '.', '-a-long-part-é-漢')
+        WHEN key % 2 = 1 THEN '-card-é' ELSE '' END
   balances:
     type: aggregate
-    input: cards
-    by: [key]
+    input: named_cards
+    by: [name]
     order_by: [time, id]
     emit: running
-    compute: {time: time, value: sum(amount)}
+    compute: {key: key, time: time, value: sum(amount)}
   bursts:
     type: custom
     class: audit.RunningDigest
@@ -90,11 +98,11 @@ components:
     paths: [{from: events, to: rows, label: OW, gate: [key], preserves: [key, time]}]
   card_holds:
     type: threshold
-    input: cards
-    by: [key, period]
+    input: named_cards
+    by: [name, period]
     order_by: [time, id]
     when: sum(amount) >= 1500
-    select: {value: id}
+    select: {key: key, value: id}
   balance_seconds: {type: map, input: balances, add: {second: "window(time, '1s')"}}
   burst_seconds: {type: map, input: bursts.rows, add: {second: "window(time, '1s')", value: digest}}
   balance_checksums:
