@@ -44,6 +44,11 @@ public final class BarrierCoordinator {
   /** The wait for a third replica, which otherwise has to copy its state. */
   private static final Duration THIRD_REPLICA_TIMEOUT = Duration.ofMillis(400);
 
+  private static final Duration STEP_TIMEOUT = Duration.ofMillis(1200);
+
+  /** The last step, and the time into the compilation, at which a pause became possible. */
+  private record Readiness(long step, Duration time) {}
+
   private final LeaderContext context;
   private final ClusterMetadata metadata;
   private final SealProgress progress;
@@ -61,6 +66,7 @@ public final class BarrierCoordinator {
   /** The time into the pause at which two replicas of every shard had their checkpoints. */
   private @Nullable Duration quorumCheckpointTime;
 
+  private @Nullable Readiness readiness;
   private boolean isCommitting;
 
   public BarrierCoordinator(
@@ -89,7 +95,7 @@ public final class BarrierCoordinator {
     context.addMetadataListener(
         change -> {
           change.getUpdated(Replacement.class).forEach(this::handlePhaseChange);
-          if (metadata.isSwitching()) {
+          if (metadata.isSwitching() || (readiness != null && change.hasNewSteps())) {
             throttle.requestRun();
           }
         });
@@ -106,6 +112,7 @@ public final class BarrierCoordinator {
       startNanos = context.getLoop().getMonotonicNanos();
       isPauseInherited = false;
       quorumCheckpointTime = null;
+      readiness = null;
     }
   }
 
@@ -158,7 +165,9 @@ public final class BarrierCoordinator {
         && !metadata.getVersions().getActive().stages().isEmpty()) {
       awaited = "the running shards were not placed";
     }
-    if (awaited == null && !shouldAwaitBacklog(replacement)) {
+    if (awaited != null || shouldAwaitBacklog(replacement)) {
+      readiness = null;
+    } else if (!shouldAwaitStep()) {
       transaction.put(replacement.withPause(context.getLoop().getWallClockMillis()));
     }
     return awaited;
@@ -171,6 +180,15 @@ public final class BarrierCoordinator {
   private boolean shouldAwaitBacklog(Replacement replacement) {
     return getElapsed().toMillis() < replacement.timeout().durationMillis()
         && !metadata.getActivePlacements().stream().allMatch(reports::isCaughtUp);
+  }
+
+  /** A pause that begins just after a step delays the output of the next step the least. */
+  private boolean shouldAwaitStep() {
+    if (readiness == null) {
+      readiness = new Readiness(metadata.getLastStep(), getElapsed());
+    }
+    return metadata.getLastStep() == readiness.step
+        && getElapsed().minus(readiness.time).compareTo(STEP_TIMEOUT) < 0;
   }
 
   private @Nullable String advancePause(Replacement replacement, Transaction transaction) {
