@@ -51,13 +51,16 @@ final class CheckpointSchedule {
    * @param isUrgent whether input has stopped, perhaps for lack of space, or space is short here
    */
   boolean isDue(long nodeCostNanos, long receivedBytes, boolean isUrgent) {
+    long shortNanos = intervalNanos / URGENT_INTERVAL_DIVISOR;
+    // A replay reads fast too, and must not spend a larger share of its time on checkpoints.
+    long minNanos =
+        receivedBytes - lastReceivedBytes >= URGENT_INPUT_BYTES ? shortNanos : intervalNanos;
     long targetNanos =
-        isUrgent || receivedBytes - lastReceivedBytes >= URGENT_INPUT_BYTES
-            ? intervalNanos / URGENT_INTERVAL_DIVISOR
+        isUrgent
+            ? shortNanos
             : Math.clamp(
-                nodeCostNanos * TARGET_COST_FACTOR,
-                intervalNanos,
-                intervalNanos * MAX_INTERVAL_FACTOR);
+                nodeCostNanos * TARGET_COST_FACTOR, minNanos, intervalNanos * MAX_INTERVAL_FACTOR);
+
     long elapsedNanos = loop.getMonotonicNanos() - lastNanos;
     return (double) elapsedNanos >= jitter * Math.max(targetNanos, nodeCostNanos * MIN_COST_FACTOR);
   }
