@@ -22,3 +22,9 @@ All figures are from a shared 32-core machine with a load average of 13 to 22. O
 Ten nodes, alternating, three runs each: 51.0, 52.1 and 50.6 CPU-seconds and 6.3 to 6.6 s without the cache; 21.0, 20.6 and 20.2 CPU-seconds and 4.2 to 4.4 s with it. Training costs about 12 s once for each build.
 
 **Ending with the launcher.** A shutdown hook does not run after SIGKILL, so each node exits when its standard input ends. A stopped process cannot notice that; it is therefore paused by a shell that resumes it when its own input ends.
+
+## Signed jars in the cache again
+
+Every command and node had become 0.25 s slower. The default of `credentials --valid-for` loaded `CertificateAuthority` during the training run, so each start
+verified Bouncy Castle's signed jars. Picocli also called the inherited version provider, which reads all jars, at every start: about 30 ms. Without both,
+a `consume` that fails at once takes a median of 0.55 s instead of 0.86, against 0.51 in release 0.1.0 (seven alternating runs, busy machine).

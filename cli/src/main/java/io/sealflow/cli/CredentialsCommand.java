@@ -43,7 +43,8 @@ final class CredentialsCommand implements Callable<Integer> {
       paramLabel = "DURATION",
       converter = DurationConverter.class,
       description = "When the credential expires, such as 90d. Default: 3650d.")
-  private Duration validity = CertificateAuthority.VALIDITY;
+  // A compile-time constant keeps CertificateAuthority and its signed jars out of the AOT cache.
+  private Duration validity = Duration.ofDays(CertificateAuthority.VALIDITY_DAYS);
 
   @Override
   public Integer call() {

@@ -15,7 +15,6 @@ import picocli.CommandLine.ScopeType;
     name = "sealflow",
     description = "Analyzes and runs replicated stream pipelines with minimal coordination.",
     mixinStandardHelpOptions = true,
-    versionProvider = BuildVersion.class,
     scope = ScopeType.INHERIT)
 public final class Main {
   private Main() {}
@@ -33,6 +32,7 @@ public final class Main {
     for (String name : isKnownCommand ? List.of(arguments[0]) : classNames.keySet()) {
       commandLine.addSubcommand(name, Class.forName(Main.class.getModule(), classNames.get(name)));
     }
+    setVersionProvider(commandLine);
     ErrorHandler reporter = new ErrorHandler();
     int exitStatus =
         commandLine
@@ -46,6 +46,12 @@ public final class Main {
     output.flush();
     error.flush();
     return exitStatus;
+  }
+
+  /** An inherited provider would be called at every start, and this one reads all jars. */
+  private static void setVersionProvider(CommandLine command) {
+    command.getCommandSpec().versionProvider(new BuildVersion());
+    command.getSubcommands().values().forEach(Main::setVersionProvider);
   }
 
   /** Returns the class name of each subcommand. */

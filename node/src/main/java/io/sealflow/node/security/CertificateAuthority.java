@@ -53,7 +53,9 @@ public final class CertificateAuthority {
   public static final String AUTHORITY = "authority";
 
   /** The validity of an authority, and by default of a credential. */
-  public static final Duration VALIDITY = Duration.ofDays(3650);
+  public static final int VALIDITY_DAYS = 3650;
+
+  private static final Duration VALIDITY = Duration.ofDays(VALIDITY_DAYS);
 
   private static final String AUTHORITY_NAME = "CN=Sealflow cluster authority";
 
