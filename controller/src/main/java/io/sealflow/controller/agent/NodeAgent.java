@@ -155,7 +155,12 @@ public final class NodeAgent {
 
   private void startReporting() {
     follower.start();
-    context.loop().scheduleRepeating(MetadataFollower.NODE_PERIOD, this::sendHeartbeat);
+    context
+        .loop()
+        .scheduleRepeating(
+            MetadataFollower.NODE_PERIOD,
+            () ->
+                sendReport(progressReporter.createPeriodicReports(context.node().id()), List.of()));
     BusyMeter meter = new BusyMeter(context.loop());
     context
         .loop()
@@ -171,10 +176,6 @@ public final class NodeAgent {
       shardReporter.repeatAll();
       server.pushLeaderStatus();
     }
-    sendHeartbeat();
-  }
-
-  private void sendHeartbeat() {
     sendReport(progressReporter.createReports(true), List.of());
   }
 

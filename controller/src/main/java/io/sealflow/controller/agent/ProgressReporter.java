@@ -6,6 +6,7 @@ import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.MarkPosition;
 import io.sealflow.protocol.log.ProducerProgress;
+import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.SealSpec;
@@ -16,6 +17,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /** Turns an ingest node's cumulative marks into reports that carry only what is new. */
 final class ProgressReporter {
@@ -32,6 +34,7 @@ final class ProgressReporter {
   private final ClusterMetadata metadata;
   private final ProducerProgress.Provider provider;
   private final Map<LogId, SentMarks> sentMarks = new HashMap<>();
+  private long heartbeatNumber;
 
   ProgressReporter(EventLoop loop, ClusterMetadata metadata, ProducerProgress.Provider provider) {
     this.metadata = metadata;
@@ -58,22 +61,49 @@ final class ProgressReporter {
 
   /** Returns reports of all logs, or only of those with new marks that can release output. */
   List<LogReport> createReports(boolean includesAll) {
+    return createReports(_ -> includesAll);
+  }
+
+  /** Returns the reports for the next periodic heartbeat of the node {@code nodeId}. */
+  List<LogReport> createPeriodicReports(int nodeId) {
+    // Near the start of a period, the clock alone would repeat and skip numbers.
+    long clockNumber = ReportRotation.getHeartbeatNumber(loop.getWallClockMillis());
+    heartbeatNumber =
+        Math.abs(clockNumber - heartbeatNumber) > 1 ? clockNumber : heartbeatNumber + 1;
+    return createReports(log -> isDue(log, nodeId));
+  }
+
+  private boolean isDue(LogId log, int nodeId) {
+    Topology topology = metadata.getTopology();
+    int source = log.group().index();
+    if (topology == null
+        || !ReportRotation.isUsed(
+            topology.sources().get(source), metadata.getProducerSet(source).producerCount())) {
+      return true;
+    }
+    WrittenLog.Segment open = metadata.getWrittenLog(log).getOpenSegment();
+    return ReportRotation.isDue(
+        heartbeatNumber, log.index(), open == null ? nodeId : open.indexOfNode(nodeId));
+  }
+
+  private List<LogReport> createReports(Predicate<LogId> isIncluded) {
     List<LogReport> reports = new ArrayList<>();
     int intervalCount = 0;
     for (ProducerProgress progress : provider.getProducerProgress()) {
+      boolean includesLog = isIncluded.test(progress.log());
       SentMarks sent = sentMarks.getOrDefault(progress.log(), NOTHING_SENT);
       // In another epoch the log may belong to another name, whose marks start empty.
       sent = sent.epoch() == progress.epoch() ? sent : NOTHING_SENT;
       if (progress.marksOffset() > sent.offset()
           && intervalCount < MAX_INTERVALS_PER_REPORT
-          && (includesAll || !canWaitForHeartbeat(progress, sent))) {
+          && (includesLog || !canWaitForHeartbeat(progress, sent))) {
         SentMarks current =
             new SentMarks(progress.epoch(), progress.marksOffset(), progress.marks());
         LogReport report = createReport(progress, sent, current);
         sentMarks.put(progress.log(), current);
         intervalCount += report.marks().getIntervalCount();
         reports.add(report);
-      } else if (includesAll) {
+      } else if (includesLog) {
         reports.add(createReport(progress, sent, sent));
       }
     }

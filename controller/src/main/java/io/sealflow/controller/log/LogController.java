@@ -54,6 +54,7 @@ final class LogController {
   private final ArrayDeque<OpenCall> waitingCalls = new ArrayDeque<>();
   private @Nullable LogRecovery recovery;
   private boolean committing;
+  private boolean hasNewRecord;
 
   /** The latest epoch whose writer is to be fenced. */
   private long epochToClose;
@@ -160,7 +161,12 @@ final class LogController {
     }
   }
 
+  /** Does nothing for a log without pending work until the nodes are next read, once a second. */
   void handleTick() {
+    if (recovery == null && waitingCalls.isEmpty() && !hasNewRecord && monitor.isChecked()) {
+      return;
+    }
+    hasNewRecord = false;
     if (recovery != null) {
       recovery.handleTick();
     }
@@ -196,6 +202,7 @@ final class LogController {
             transaction,
             committed -> {
               committing = false;
+              hasNewRecord = true;
               selector.recordAssignment(getRecord());
               if (committed && next.status() == Status.OPEN) {
                 sendRecord(next, false);

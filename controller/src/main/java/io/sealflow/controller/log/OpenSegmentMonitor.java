@@ -104,6 +104,11 @@ final class OpenSegmentMonitor {
     return true;
   }
 
+  /** Returns whether no better replicas were found among the nodes as they were last read. */
+  boolean isChecked() {
+    return checkedVersion == selector.getVersion();
+  }
+
   boolean isRollPending() {
     return observeOpenSegment() != null && rollAdvisedNanos != null;
   }

@@ -1,5 +1,6 @@
 package io.sealflow.controller.seal;
 
+import io.sealflow.controller.agent.ReportRotation;
 import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.metadata.ClusterMetadata;
@@ -10,6 +11,7 @@ import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.seal.SealStep;
 import io.sealflow.protocol.topology.SealSpec;
 import io.sealflow.protocol.topology.Source;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,6 +28,9 @@ final class SourceProgress {
   /** For each shard. Twice this is more than it gets between two steps in the steady state. */
   private static final long ROWS_PER_BACKLOG_STEP = 1 << 19;
 
+  /** Rotating reports can be this much older, which is no sign of a backlog. */
+  private static final long ROTATION_DELAY_NANOS = Duration.ofMillis(500).toNanos();
+
   private final int index;
   private Source source;
   private final List<ProducerEntry> producers = new ArrayList<>();
@@ -33,6 +38,7 @@ final class SourceProgress {
   private final IntersectionTree memberMarks = new IntersectionTree();
   private final Set<String> declaredNames;
   private int memberCount;
+  private int expiredCount;
 
   SourceProgress(int index, Source source) {
     this.index = index;
@@ -91,8 +97,8 @@ final class SourceProgress {
     return source.sessionTimeoutMillis() != Source.NO_TIMEOUT && (seal == null || seal.isTimed());
   }
 
-  boolean hasProducerIn(ProducerRecord.State state) {
-    return producers.stream().anyMatch(producer -> producer.record.state() == state);
+  boolean hasExpiredProducer() {
+    return expiredCount > 0;
   }
 
   /** Takes a committed record. The records of new producers come in the order of their indexes. */
@@ -104,12 +110,14 @@ final class SourceProgress {
       ProducerRecord previous = producers.get(record.index()).record;
       wasMember = previous.isMember();
       memberCount -= wasMember ? 1 : 0;
+      expiredCount -= previous.state() == ProducerRecord.State.EXPIRED ? 1 : 0;
       if (!previous.name().equals(record.name())) {
         producersByName.remove(previous.name());
         producers.set(record.index(), new ProducerEntry(record, nowNanos));
       }
     }
     memberCount += record.isMember() ? 1 : 0;
+    expiredCount += record.state() == ProducerRecord.State.EXPIRED ? 1 : 0;
     ProducerEntry producer = producers.get(record.index());
     producersByName.put(record.name(), producer);
     producer.record = record;
@@ -143,7 +151,7 @@ final class SourceProgress {
       return SealMap.EMPTY;
     }
     SealMap region = memberMarks.getIntersection();
-    if (hasProducerIn(ProducerRecord.State.EXPIRED)) {
+    if (hasExpiredProducer()) {
       // An expired producer may return with current events, however far the others have sealed.
       SealMap past = SealMap.ofAllKeys(wallClockMillis).roundDown(CLOCK_RESOLUTION_MILLIS);
       region = region.intersect(past.roundDown(seal.granularityMillis()));
@@ -170,10 +178,12 @@ final class SourceProgress {
       return findFirstPage(closable, closure.region());
     }
     List<ProducerEntry> members = getMembers();
+    long delayNanos =
+        commitNanos + (ReportRotation.isUsed(source, producers.size()) ? ROTATION_DELAY_NANOS : 0);
     for (ProducerEntry member : members) {
       member.history.estimateEarlierMarks(
           closedTime, closure.getOffset(member.record.index()), seal.granularityMillis());
-      endTime = Math.min(endTime, member.history.findStepEnd(closedTime, commitNanos));
+      endTime = Math.min(endTime, member.history.findStepEnd(closedTime, delayNanos));
     }
     NavigableMap<Long, Long> rowCountsByTime = new TreeMap<>();
     for (ProducerEntry member : members) {

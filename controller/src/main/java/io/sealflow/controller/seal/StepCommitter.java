@@ -10,7 +10,6 @@ import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.control.ControlException.Code;
 import io.sealflow.protocol.metadata.IdRange;
 import io.sealflow.protocol.metadata.PipelineVersions;
-import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.seal.SealStep;
@@ -75,8 +74,7 @@ public final class StepCommitter {
 
   private void checkClock() {
     if (hasUnexaminedChange
-        || progress.getSources().stream()
-            .anyMatch(source -> source.hasProducerIn(ProducerRecord.State.EXPIRED))) {
+        || progress.getSources().stream().anyMatch(SourceProgress::hasExpiredProducer)) {
       requestStep();
     }
   }

@@ -79,6 +79,16 @@ final class TrafficMeter implements SimulatedNetwork.Filter {
         .orElseThrow();
   }
 
+  /** Returns the most bytes in messages of {@code type} at one of {@code processes}. */
+  long getMaxByteCount(Collection<? extends SimulatedProcess> processes, Class<?> type) {
+    return processes.stream()
+        .mapToLong(
+            process ->
+                getTraffic(process.getAddress()).totalsByType.getOrDefault(type, new long[2])[1])
+        .max()
+        .orElseThrow();
+  }
+
   /** Lists, for each message type, the highest rates that one of {@code processes} has had. */
   String describeTypes(Collection<? extends SimulatedProcess> processes, double seconds) {
     Map<String, long[]> maximums = new TreeMap<>();

@@ -2,6 +2,7 @@ package io.sealflow.testkit.width;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealflow.controller.agent.NodeMessages.ReportBatch;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.SimulatedProcess;
@@ -66,6 +67,24 @@ class WideClusterTest {
     checkPhase(cluster, 2_500, 1_200);
     checkPhase(cluster, 700, 1_200);
     checkPhase(cluster, 700, 1_200);
+    cluster.finishAndVerify();
+  }
+
+  /** If every replica reported with every heartbeat, a producer would cause 660 bytes a second. */
+  @Test
+  void replicasOfManyProducersReportInRotation() {
+    int producerCount = 1_000;
+    WideCluster cluster =
+        startCluster(
+            WidePipeline.SEALED,
+            new WideCluster.Size(2, 12, producerCount, FeedServer.DEFAULT_PEERS_PER_TICK));
+    stopNodesOfOneZone(cluster, NodeRole.INGEST);
+    checkPhase(cluster, 700, 5_000);
+    long reportBytes =
+        cluster
+            .getMeter()
+            .getMaxByteCount(cluster.getNodes(NodeRole.CONTROLLER), ReportBatch.class);
+    assertThat(reportBytes / PHASE.toSeconds() / producerCount).isLessThan(450);
     cluster.finishAndVerify();
   }
 
