@@ -35,6 +35,9 @@ public final class Truncator {
   // Lets all replicas report to a new leader, so that none is taken for absent.
   private static final Duration REPORT_DELAY = Duration.ofSeconds(2);
 
+  /** A round pauses the seal steps, so one that compares more offsets makes later ones wait. */
+  private static final long OFFSETS_PER_PERIOD = 128 << 10;
+
   private final LeaderContext context;
   private final ClusterMetadata metadata;
   private final LogLocator locator;
@@ -42,6 +45,7 @@ public final class Truncator {
   private final SealProgress progress;
   private final SinkRetention retention;
   private final Map<RecordKey, ShardTruncation> shards = new HashMap<>();
+  private long excessOffsetCount;
   private boolean isCommitting;
 
   public Truncator(LeaderContext context, ShardReports reports, SealProgress progress) {
@@ -53,14 +57,20 @@ public final class Truncator {
     locator = metadata.createLogLocator(null);
     context
         .getLoop()
-        .schedule(
-            REPORT_DELAY, () -> context.getLoop().scheduleRepeating(PERIOD, this::advanceOffsets));
+        .schedule(REPORT_DELAY, () -> context.getLoop().scheduleRepeating(PERIOD, this::onTick));
     context.addMetadataListener(
         change -> {
           if (change.affects(RecordKey.Kind.TRUNCATION)) {
             context.getLoop().execute(this::trimSegments);
           }
         });
+  }
+
+  private void onTick() {
+    excessOffsetCount = Math.max(0, excessOffsetCount - OFFSETS_PER_PERIOD);
+    if (excessOffsetCount == 0) {
+      advanceOffsets();
+    }
   }
 
   private void advanceOffsets() {
@@ -126,6 +136,7 @@ public final class Truncator {
             .computeIfAbsent(placement.getKey(), _ -> new ShardTruncation(context, reports))
             .updateAllowedVector(placement, inputs);
     inputs.lowerLimits(allowed, limits);
+    excessOffsetCount += allowed.length;
   }
 
   private void addSinkLimits(
