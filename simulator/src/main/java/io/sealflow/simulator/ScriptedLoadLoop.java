@@ -5,10 +5,11 @@ import io.sealflow.protocol.env.NodeContext;
 import java.time.Duration;
 import java.util.random.RandomGenerator;
 
-/** An event loop that reports additional busy time, which a test sets and which delays nothing. */
+/** An event loop that reports additional time, which a test sets and which delays nothing. */
 public final class ScriptedLoadLoop implements EventLoop {
   private final EventLoop delegate;
   private long addedBusyNanos;
+  private long addedClockNanos;
 
   public ScriptedLoadLoop(EventLoop delegate) {
     this.delegate = delegate;
@@ -28,6 +29,11 @@ public final class ScriptedLoadLoop implements EventLoop {
     addedBusyNanos += nanos;
   }
 
+  /** Advances the monotonic clock, which otherwise stands still during a task. */
+  public void addClockNanos(long nanos) {
+    addedClockNanos += nanos;
+  }
+
   @Override
   public long getBusyNanos() {
     return delegate.getBusyNanos() + addedBusyNanos;
@@ -35,7 +41,7 @@ public final class ScriptedLoadLoop implements EventLoop {
 
   @Override
   public long getMonotonicNanos() {
-    return delegate.getMonotonicNanos();
+    return delegate.getMonotonicNanos() + addedClockNanos;
   }
 
   @Override

@@ -30,7 +30,7 @@ final class RoutedReader implements FeedReader {
   private final Runnable onArrival;
   private final Map<Integer, ReaderStream> streamsByNode = new TreeMap<>();
 
-  /** The open streams, in the order of their next turn. */
+  /** The open streams, in round-robin order. */
   private final Deque<ReaderStream> openStreams = new ArrayDeque<>();
 
   /** They may hold earlier entries of any log, so their chunks are taken first. */

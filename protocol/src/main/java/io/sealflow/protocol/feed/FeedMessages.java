@@ -61,7 +61,7 @@ public final class FeedMessages implements MessageCatalog {
   public enum Backlog {
     /** The reader's credit or ranges, or there is none. */
     NONE,
-    /** Only their turn on the server. */
+    /** Only the server's scheduler. */
     QUEUED,
     /** The server lacks entries that are known to be committed. */
     MISSING

@@ -8,6 +8,8 @@ import io.sealflow.protocol.log.CommittedLogs;
 import io.sealflow.storage.feed.SpanEvaluator.SpanRows;
 import io.sealflow.storage.feed.StreamGroup.Member;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,8 +22,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Executes reads: copies rows from the cache, or reads and evaluates a span for all streams. */
 final class ChunkSender {
-  /** Enough to keep the background thread busy while the event loop serves something else. */
-  private static final int MAX_BACKGROUND_SPAN_COUNT = 4;
+  /** Two evaluate about as many rows as the event loop can read and send. */
+  private static final int BACKGROUND_THREAD_COUNT = 2;
+
+  /** Keeps each background thread busy while the event loop serves something else. */
+  private static final int MAX_BACKGROUND_SPAN_COUNT = 2 * BACKGROUND_THREAD_COUNT;
 
   private record BackgroundSpan(
       EntrySpan entries,
@@ -35,12 +40,15 @@ final class ChunkSender {
   private final Runnable onEvaluated;
   private final Map<LogGroup, SpanEvaluator> evaluators = new HashMap<>();
   private final Queue<BackgroundSpan> backgroundSpans = new ArrayDeque<>();
-  private CompletableFuture<?> lastEvaluation = CompletableFuture.completedFuture(true);
+  private final List<CompletableFuture<?>> lastEvaluations =
+      new ArrayList<>(
+          Collections.nCopies(BACKGROUND_THREAD_COUNT, CompletableFuture.completedFuture(true)));
+  private int threadIndex;
   private @Nullable CompiledPipeline pipeline;
   private long readCount;
   private long evaluatedRowCount;
 
-  /** Creates a sender that runs {@code onEvaluated} on the background thread after each span. */
+  /** Creates a sender that runs {@code onEvaluated} on a background thread after each span. */
   ChunkSender(
       CommittedLogs logs, SpanCache cache, Executor backgroundExecutor, Runnable onEvaluated) {
     this.logs = logs;
@@ -195,9 +203,11 @@ final class ChunkSender {
       @Nullable CachedSpan known) {
     CachedSpan cached = known != null ? known : cache.addSpan(entries.getSpan());
     cached.setPending(true);
+    threadIndex = (threadIndex + 1) % BACKGROUND_THREAD_COUNT;
     CompletableFuture<SpanRows> rows =
-        evaluator.evaluateAfter(lastEvaluation, backgroundExecutor, entries, views);
-    lastEvaluation = rows.whenComplete((_, _) -> onEvaluated.run());
+        evaluator.evaluateAfter(
+            lastEvaluations.get(threadIndex), threadIndex, backgroundExecutor, entries, views);
+    lastEvaluations.set(threadIndex, rows.whenComplete((_, _) -> onEvaluated.run()));
     backgroundSpans.add(new BackgroundSpan(entries, cached, views, rows));
   }
 

@@ -21,12 +21,12 @@ final class EntrySpan {
   private static final int MAX_ROW_COUNT = 1 << 13;
 
   /** Consecutive entries of a log share one range, which each reader has to receive and apply. */
-  private static final int ENTRIES_PER_TURN = 4;
+  private static final int ENTRIES_PER_LOG_READ = 4;
 
-  /** Large entries end a turn early, so that logs advance by similar numbers of rows. */
-  private static final int ROWS_PER_TURN = 1 << 10;
+  /** Large entries end the read of a log early, so that logs advance by similar numbers of rows. */
+  private static final int ROWS_PER_LOG_READ = 1 << 10;
 
-  /** Its multiples modulo 1 are evenly spread, so that all logs get equally many turns. */
+  /** Its multiples modulo 1 are evenly spread, so that all logs are read equally often. */
   private static final double GOLDEN_RATIO = 1.618033988749895;
 
   private static final byte[] NO_BATCH = {};
@@ -54,8 +54,8 @@ final class EntrySpan {
   }
 
   /**
-   * Reads a few entries from each log in turn, so that a backlog advances evenly toward the next
-   * step.
+   * Reads a few entries from each log, round-robin, so that a backlog advances evenly toward the
+   * next step.
    *
    * @param limits the offsets at which to stop
    * @param spanNumber varies the log that goes first
@@ -73,14 +73,14 @@ final class EntrySpan {
     int activeCount = start.logIndexes().length;
     int firstSlot = (int) (spanNumber * GOLDEN_RATIO % 1 * activeCount);
     int[] activeSlots = new int[activeCount];
-    for (int turn = 0; turn < activeCount; turn++) {
-      activeSlots[turn] = (firstSlot + turn) % activeCount;
+    for (int index = 0; index < activeCount; index++) {
+      activeSlots[index] = (firstSlot + index) % activeCount;
     }
     while (activeCount > 0 && !span.isFull()) {
       int keptCount = 0;
-      for (int turn = 0; turn < activeCount && !span.isFull(); turn++) {
-        int slot = activeSlots[turn];
-        if (span.readTurn(logs, slot, limits[slot])) {
+      for (int index = 0; index < activeCount && !span.isFull(); index++) {
+        int slot = activeSlots[index];
+        if (span.readLog(logs, slot, limits[slot])) {
           activeSlots[keptCount++] = slot;
         }
       }
@@ -116,10 +116,12 @@ final class EntrySpan {
   }
 
   /** Returns whether the log may have further entries below {@code limit}. */
-  private boolean readTurn(CommittedLogs logs, int slot, long limit) {
+  private boolean readLog(CommittedLogs logs, int slot, long limit) {
     LogId log = start.group().getLog(start.logIndexes()[slot]);
-    long endRowCount = rowCount + ROWS_PER_TURN;
-    for (int count = 0; count < ENTRIES_PER_TURN && rowCount < endRowCount && !isFull(); count++) {
+    long endRowCount = rowCount + ROWS_PER_LOG_READ;
+    for (int count = 0;
+        count < ENTRIES_PER_LOG_READ && rowCount < endRowCount && !isFull();
+        count++) {
       if (!readEntry(logs, log, slot, limit)) {
         return false;
       }

@@ -89,7 +89,7 @@ public final class FeedServer {
    *
    * @param pipelineSupplier returns the active pipeline version, or null while there is none
    * @param peersPerTick {@link #DEFAULT_PEERS_PER_TICK}, or fewer to simulate a wide cluster
-   * @param backgroundExecutor evaluates backlogs, one span at a time; in a simulation, the loop
+   * @param backgroundExecutor evaluates backlogs; in a simulation, the loop
    */
   public FeedServer(
       NodeContext context,

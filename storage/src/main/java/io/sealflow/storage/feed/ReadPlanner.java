@@ -117,7 +117,7 @@ final class ReadPlanner {
     return oldest;
   }
 
-  /** Plans the read behind the pending spans, so that the background thread is never idle. */
+  /** Plans the read behind the pending spans, so that the background threads are never idle. */
   private @Nullable Read planReadAhead() {
     long[] startOffsets = cursor.getOffsets().clone();
     @Nullable Extent[] extents = nextExtents.clone();

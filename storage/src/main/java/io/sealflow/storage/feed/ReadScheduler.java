@@ -15,15 +15,15 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves streams in turn, first the current ones. Lagging streams get the idle time and a
+ * Serves streams round-robin, first the current ones. Lagging streams get the idle time and a
  * guaranteed share. No stream waits for another's reader.
  *
- * <p>A backlog is evaluated on the background thread. So are the large reads of current streams
- * while the event loop is saturated, which would otherwise leave it no time for the backlog.
+ * <p>A backlog is evaluated on background threads. So are the large reads of current streams while
+ * the event loop is saturated, which would otherwise leave it no time for the backlog.
  */
 final class ReadScheduler {
-  /** One of this many turns is for lagging streams, if there are any. */
-  private static final int TURNS_PER_LAGGING_TURN = 8;
+  /** One of this many reads is for lagging streams, if there are any. */
+  private static final int READS_PER_LAGGING_READ = 8;
 
   private final CommittedLogs logs;
   private final SpanCache cache;
@@ -35,11 +35,17 @@ final class ReadScheduler {
   private final StreamQueues currentStreams = new StreamQueues();
   private final StreamQueues laggingStreams = new StreamQueues();
   private @Nullable Delivery delivery;
-  private long turnCount;
+  private long readCount;
   private boolean isSaturated;
 
-  /** The background spans that are delivered with the priority of current streams. */
-  private int dueSpanCount;
+  // Numbers of background spans, counted from the server's start.
+  private long deliveredSpanCount;
+
+  /** The spans that began before this period, and so no longer wait for copies. */
+  private long dueSpanCount;
+
+  /** The spans up to the last one that a current stream waits for. */
+  private long awaitedSpanCount;
 
   ReadScheduler(CommittedLogs logs, SpanCache cache, ChunkSender sender) {
     this.logs = logs;
@@ -79,7 +85,7 @@ final class ReadScheduler {
       group.beginPeriod(logs, nowMillis, kind);
       group.getMembers().forEach(this::enqueue);
     }
-    dueSpanCount = sender.getBackgroundSpanCount();
+    dueSpanCount = countBegunSpans();
     cache.expireSpans(nowMillis, this::isNeeded, this::hasUnopenedView);
   }
 
@@ -95,7 +101,7 @@ final class ReadScheduler {
 
   /** Returns false once the current streams have been served. */
   boolean hasCurrentReads() {
-    return dueSpanCount > 0 || !currentStreams.isEmpty();
+    return isPending(awaitedSpanCount) || !currentStreams.isEmpty();
   }
 
   boolean isDelivering() {
@@ -117,7 +123,7 @@ final class ReadScheduler {
 
   /** Copies a chunk or begins a read; returns false if nothing can be done now. */
   boolean serveNextStream() {
-    boolean prefersLagging = ++turnCount % TURNS_PER_LAGGING_TURN == 0;
+    boolean prefersLagging = ++readCount % READS_PER_LAGGING_READ == 0;
     return prefersLagging
         ? serveLaggingStream() || serveCurrentStream()
         : serveCurrentStream() || serveLaggingStream();
@@ -125,7 +131,7 @@ final class ReadScheduler {
 
   private boolean serveCurrentStream() {
     return serveFirst(currentStreams, true)
-        || (dueSpanCount > 0 && beginBackgroundDelivery())
+        || (isPending(Math.max(dueSpanCount, awaitedSpanCount)) && beginBackgroundDelivery())
         || serveFirst(currentStreams, false);
   }
 
@@ -138,7 +144,7 @@ final class ReadScheduler {
 
   private boolean beginBackgroundDelivery() {
     delivery = sender.pollBackgroundSpan(this::findViews);
-    dueSpanCount -= delivery == null || dueSpanCount == 0 ? 0 : 1;
+    deliveredSpanCount += delivery == null ? 0 : 1;
     return delivery != null;
   }
 
@@ -150,32 +156,56 @@ final class ReadScheduler {
     for (Member member;
         (member = awaitsBackground ? queues.pollAwaitingBackground() : queues.pollUnplanned())
             != null; ) {
-      Read read = member.cursor.isReady() ? member.planner.planRead(usesBackground(member)) : null;
-      if (read instanceof Read.Cached(CachedSpan cached) && sender.tryCopy(member, cached)) {
-        enqueue(member);
-        return true;
-      }
-      if (read != null) {
-        if (awaitsBackground || !usesBackground(member)) {
-          beginRead(member, read);
-        }
-        if (usesBackground(member)) {
-          getQueues(member).addAwaitingBackground(member);
-        } else {
-          enqueue(member);
-        }
+      if (member.cursor.isReady() && serveStream(member, awaitsBackground)) {
         return true;
       }
     }
     return false;
   }
 
+  /** Returns false if the stream waits for a background span, whose delivery enqueues it again. */
+  private boolean serveStream(Member member, boolean mayUseBackground) {
+    Read read = member.planner.planRead(usesBackground(member));
+    if (read == null) {
+      awaitBackgroundSpans(member);
+      return false;
+    }
+    if (read instanceof Read.Cached(CachedSpan cached) && sender.tryCopy(member, cached)) {
+      enqueue(member);
+      return true;
+    }
+    if (mayUseBackground || !usesBackground(member)) {
+      beginRead(member, read);
+    }
+    if (usesBackground(member)) {
+      getQueues(member).addAwaitingBackground(member);
+    } else {
+      enqueue(member);
+    }
+    return true;
+  }
+
   private void beginRead(Member member, Read read) {
     boolean usesBackground = usesBackground(member);
     delivery = sender.beginRead(member, read, usesBackground, this::findViews);
-    if (usesBackground && !member.getStream().isLagging()) {
-      dueSpanCount = sender.getBackgroundSpanCount();
+    if (usesBackground) {
+      awaitBackgroundSpans(member);
     }
+  }
+
+  private void awaitBackgroundSpans(Member member) {
+    if (!member.getStream().isLagging()) {
+      awaitedSpanCount = countBegunSpans();
+    }
+  }
+
+  private long countBegunSpans() {
+    return deliveredSpanCount + sender.getBackgroundSpanCount();
+  }
+
+  /** Returns whether one of the first {@code spanCount} spans is still to be delivered. */
+  private boolean isPending(long spanCount) {
+    return deliveredSpanCount < Math.min(spanCount, countBegunSpans());
   }
 
   private boolean usesBackground(Member member) {

@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
 
 /** Computes the views of one origin's spans, on the event loop or in the background. */
 final class SpanEvaluator {
@@ -30,8 +29,8 @@ final class SpanEvaluator {
   private final SpanLimit spanLimit = new SpanLimit();
   private final FeedEvaluator loopEvaluator;
 
-  /** Evaluators reuse their buffers, so the background has its own. */
-  private @Nullable FeedEvaluator backgroundEvaluator;
+  /** By thread index, because an evaluator reuses its buffers. */
+  private final Map<Integer, FeedEvaluator> backgroundEvaluators = new HashMap<>();
 
   SpanEvaluator(CompiledPipeline pipeline, LogGroup origin) {
     this.pipeline = pipeline;
@@ -74,16 +73,19 @@ final class SpanEvaluator {
     return evaluate(loopEvaluator, entries);
   }
 
-  /** Computes {@code requested} on {@code executor}, once {@code previous} has completed. */
+  /**
+   * Computes {@code requested} on {@code executor}.
+   *
+   * @param previous the last evaluation with the same {@code threadIndex}, which has to end first
+   */
   CompletableFuture<SpanRows> evaluateAfter(
       CompletableFuture<?> previous,
+      int threadIndex,
       Executor executor,
       EntrySpan entries,
       List<FeedView.Rows> requested) {
-    if (backgroundEvaluator == null) {
-      backgroundEvaluator = pipeline.createEvaluator(origin);
-    }
-    FeedEvaluator evaluator = backgroundEvaluator;
+    FeedEvaluator evaluator =
+        backgroundEvaluators.computeIfAbsent(threadIndex, _ -> pipeline.createEvaluator(origin));
     return previous.thenApplyAsync(
         _ -> {
           SpanRows rows = evaluate(evaluator, entries);

@@ -7,7 +7,7 @@ package io.sealflow.storage.feed;
 final class SpanLimit {
   private static final long MAX_COMPUTED_BYTES = 32 << 20;
 
-  /** Feeds with small rows take turns with the others, so one span must not undo the estimate. */
+  /** Feeds with small rows alternate with the others, so one span must not undo the estimate. */
   private static final double DECAY_FACTOR = 0.9;
 
   /** 0 until a span has been evaluated. */

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The streams of one priority that may be ready.
  *
- * <p>They share the background thread by weighted fair queuing, with the size of their chunks as
+ * <p>They share the background threads by weighted fair queuing, with the size of their chunks as
  * the weight. The reader of a dense feed has the most work to do and limits itself by its credit.
  * That of a sparse feed has no limit, and would leave the others idle while it reads.
  */
@@ -57,7 +57,7 @@ final class StreamQueues {
     return first;
   }
 
-  /** Streams that share an evaluated span share its turn. */
+  /** Charges an evaluated span to each stream that gets it, whichever of them caused it. */
   void recordSpan(Member member) {
     member.virtualTime = getNextTime(member);
     if (unplanned.remove(member)) {

@@ -25,6 +25,7 @@ import io.sealflow.protocol.topology.Sink;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
 import io.sealflow.protocol.wire.Principal;
+import io.sealflow.simulator.ScriptedLoadLoop;
 import io.sealflow.simulator.SimulatedClient;
 import io.sealflow.simulator.Simulation;
 import java.time.Duration;
@@ -49,13 +50,12 @@ abstract class FeedFixture {
   int shardCount = 2;
   long evaluatedRowCount;
 
-  /** The characters of a string that the feed adds to each chunk. */
+  /** The NUL characters that the feed adds to each chunk; a simulated disk does not store them. */
   int paddingLength;
 
   Simulation simulation;
 
-  /** The time that the servers' tasks have taken, which the simulated clock does not count. */
-  long busyNanos;
+  private final List<ScriptedLoadLoop> serverLoops = new ArrayList<>();
 
   long nanosPerChunk;
 
@@ -75,6 +75,7 @@ abstract class FeedFixture {
 
   Feeds startCluster(long seed, Principal.Role readerRole) {
     simulation = new Simulation(seed);
+    serverLoops.clear();
     Arrays.fill(committedOffsets, 0);
     for (int nodeId = 0; nodeId < 3; nodeId++) {
       CommittedLogs logs = new GeneratedLogs(nodeId);
@@ -84,20 +85,24 @@ abstract class FeedFixture {
           NodeRole.INGEST,
           node ->
               new FeedServer(
-                  new NodeContext(
-                      node.node(),
-                      node.incarnation(),
-                      new OffsetClockLoop(node.loop(), () -> busyNanos),
-                      node.network(),
-                      node.disk(),
-                      node.metrics()),
+                  addServerLoop(node),
                   logs,
                   () -> pipeline,
                   new ClusterMetadata(),
                   FeedServer.DEFAULT_PEERS_PER_TICK,
-                  node.loop()));
+                  new TimeSharedExecutor(node.loop())));
     }
     return addReader(readerRole);
+  }
+
+  /** Lets the servers' current tasks take time, which the simulated clock does not count. */
+  void addServerTime(long nanos) {
+    serverLoops.forEach(loop -> loop.addClockNanos(nanos));
+  }
+
+  private NodeContext addServerLoop(NodeContext node) {
+    serverLoops.add(new ScriptedLoadLoop(node.loop()));
+    return serverLoops.getLast().replaceLoop(node);
   }
 
   Feeds addReader() {
@@ -225,7 +230,7 @@ abstract class FeedFixture {
       return (_, shard) -> {
         chunkCount++;
         firstShardChunkCount += shard == 0 ? 1 : 0;
-        busyNanos += nanosPerChunk;
+        addServerTime(nanosPerChunk);
         int[] rows =
             IntStream.range(0, input.rowCount())
                 .filter(row -> values[row] % shardCount == shard)
@@ -233,7 +238,7 @@ abstract class FeedFixture {
         Batch selected = input.gather(rows, 0, rows.length);
         if (paddingLength > 0) {
           Column padding =
-              Column.ofStrings(new long[rows.length], new String[] {"x".repeat(paddingLength)});
+              Column.ofStrings(new long[rows.length], new String[] {"\0".repeat(paddingLength)});
           selected = Batch.of(rows.length, selected.getColumn(0), padding);
         }
         return new ShardRows(

@@ -162,7 +162,7 @@ class FeedSharingTest extends FeedFixture {
               if (chunkCount > 0) {
                 sliceChunkCounts.add(chunkCount);
                 chunkCount = 0;
-                busyNanos += pauseMicros * 1_000;
+                addServerTime(pauseMicros * 1_000);
               }
             });
     Arrays.fill(committedOffsets, 60_000);

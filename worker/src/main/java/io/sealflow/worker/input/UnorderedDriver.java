@@ -86,7 +86,7 @@ public final class UnorderedDriver implements InputDriver {
     if (beginReadyStep(limit)) {
       return true;
     }
-    for (int turn = 0; turn < inputs.size(); turn++) {
+    for (int count = 0; count < inputs.size(); count++) {
       int index = nextInputIndex;
       nextInputIndex = (index + 1) % inputs.size();
       Input input = inputs.get(index);

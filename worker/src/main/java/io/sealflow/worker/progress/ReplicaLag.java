@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Compares one replica with its peers, and decides how it catches up.
  *
- * <p>Replay costs the servers of the input a scan of their own. So a replica that no quorum needs,
- * and that gains too slowly on its peers, suspends its replay and copies their next checkpoint,
- * which leaves it only seconds behind. It copies only from a peer that is current.
+ * <p>Replay costs the servers of the input disk space or a second evaluation. So a replica that no
+ * quorum needs, and that gains too slowly on its peers, suspends its replay and copies their next
+ * checkpoint, which leaves it only seconds behind. It copies only from a peer that is current.
  */
 public final class ReplicaLag {
   /** A peer that has sent no progress for this long is taken to be down. */
