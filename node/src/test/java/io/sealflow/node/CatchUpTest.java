@@ -114,6 +114,7 @@ class CatchUpTest {
   private ClusterLayout layout = ClusterLayout.DEFAULT;
   private long memoryBudgetBytes = 64 << 20;
   private int stuckProducerCount;
+  private int snapshotMillis;
   private AdminClient admin;
   private long sentCount;
   private long eventTimeMillis;
@@ -229,6 +230,24 @@ class CatchUpTest {
   }
 
   @Test
+  void longCheckpointsDelayNoOutputWhileBothRemainingReplicasAreNeeded() {
+    snapshotMillis = 4000;
+    startJob(Job.SEAL);
+    getNodes(NodeRole.WORKER).getFirst().losePower();
+    int rate = CAPACITY / 4;
+
+    for (int second = 0; second < 15; second++) {
+      runLoad(rate, 1);
+      assertThat(sentCount - getDeliveredCount()).isLessThanOrEqualTo(rate);
+    }
+
+    assertThat(getNodes(NodeRole.WORKER).subList(1, 3))
+        .allMatch(node -> node.getMetric("sealflow_shard_checkpoint_write_seconds") >= 4)
+        .allMatch(node -> node.getMetric("sealflow_shard_checkpoint_pause_seconds") < 0.01);
+    assertCurrent();
+  }
+
+  @Test
   void workerThatIsTooSlowForGoodStaysSecondsBehind() {
     startJob(Job.ALL_MODES);
     SimulatedNode slowWorker = getNodes(NodeRole.WORKER).getFirst();
@@ -261,7 +280,8 @@ class CatchUpTest {
                             compiler.compile(bundle),
                             nanos -> simulation.getNode(node.id()).consumeCpu(nanos),
                             SECOND_NANOS / CAPACITY / 2,
-                            SECOND_NANOS / CAPACITY / job.fullRateStageCount))
+                            SECOND_NANOS / CAPACITY / job.fullRateStageCount,
+                            snapshotMillis))
             .connect(simulation.addClient());
     admin = client.getAdminClient();
     Bundle bundle = createBundle(job);

@@ -4,15 +4,25 @@ import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.EncodedBatch;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.FeedEvaluator;
+import io.sealflow.protocol.engine.SnapshotWriter;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.topology.Topology;
+import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.util.function.LongConsumer;
 
-/** A pipeline whose rows cost simulated CPU time on the node that evaluates or applies them. */
+/**
+ * A pipeline whose rows cost simulated CPU time on the node that evaluates or applies them.
+ *
+ * @param snapshotMillis the CPU time of writing the tables of one shard
+ */
 record CostlyPipeline(
-    CompiledPipeline delegate, LongConsumer cpu, long evaluationNanos, long engineNanos)
+    CompiledPipeline delegate,
+    LongConsumer cpu,
+    long evaluationNanos,
+    long engineNanos,
+    int snapshotMillis)
     implements CompiledPipeline {
   @Override
   public Topology getTopology() {
@@ -28,7 +38,7 @@ record CostlyPipeline(
     };
   }
 
-  /** A proxy, so that only the method that has a cost is named. */
+  /** A proxy, so that only the methods that have a cost are named. */
   @Override
   public StageEngine createEngine(int stage, int shard, StageEngine.Context context) {
     StageEngine engine = delegate.createEngine(stage, shard, context);
@@ -40,7 +50,29 @@ record CostlyPipeline(
               if (method.getName().equals("acceptRows")) {
                 cpu.accept(engineNanos * ((Batch) arguments[1]).rowCount());
               }
-              return method.invoke(engine, arguments);
+              Object result = method.invoke(engine, arguments);
+              return result instanceof SnapshotWriter writer ? addCost(writer) : result;
             });
+  }
+
+  private SnapshotWriter addCost(SnapshotWriter writer) {
+    return new SnapshotWriter() {
+      private int remainingMillis = snapshotMillis;
+
+      @Override
+      public boolean isBlocking() {
+        return writer.isBlocking();
+      }
+
+      @Override
+      public boolean proceed() throws IOException {
+        if (isBlocking() || remainingMillis == 0) {
+          return writer.proceed();
+        }
+        remainingMillis--;
+        cpu.accept(1_000_000);
+        return false;
+      }
+    };
   }
 }

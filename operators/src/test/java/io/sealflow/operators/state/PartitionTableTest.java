@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.sealflow.api.Codec;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
+import io.sealflow.operators.row.PartitionSelector;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.batch.Column;
@@ -154,6 +155,44 @@ class PartitionTableTest {
     String prefix =
         List.of("", "\0", "Aa", "BB", "AaBB", "BBAa", "\u00e9\ud83d\ude00").get(random.nextInt(7));
     return prefix + "x".repeat(random.nextInt(variantCount));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, false"})
+  void snapshotHoldsTheStateOfItsStartWhilePartitionsClose(boolean hasFinisher, boolean isRetained)
+      throws IOException {
+    countWord = layout.addWord("count");
+    layout.addObject("text", Codec.STRING);
+    PartitionTable table = new PartitionTable(FIELDS, new int[] {0}, layout);
+    addRows(table, generateKeys(1, 2));
+    PartitionTable restored = new PartitionTable(FIELDS, new int[] {0}, layout);
+    NamedTable named = new NamedTable("", table, layout);
+    BlockRestorer restorer = new NamedTable("", restored, layout).createRestorer(named.describe());
+    SlicedIo snapshot = named.startSnapshot(restorer::restoreBlock)::writeNextBlock;
+    PartitionSelector evenKeys =
+        new PartitionSelector() {
+          @Override
+          public Match matchWindow(Batch window) {
+            return Match.SOME;
+          }
+
+          @Override
+          public void matchPartitions(Batch gateValues, boolean[] isMatch) {
+            for (int row = 0; row < gateValues.rowCount(); row++) {
+              isMatch[row] = gateValues.getColumn(1).values()[row] % 2 == 0;
+            }
+          }
+        };
+    PartitionCloser.Finisher finisher = hasFinisher ? (_, _) -> {} : null;
+
+    ((SlicedIo) new PartitionCloser(table, 2, finisher, evenKeys, isRetained)::continueClose)
+        .complete();
+    snapshot.complete();
+
+    assertThat(readCounts(restored)).isEqualTo(expectedCounts);
+    assertThat(restored.getWindows())
+        .allMatch(
+            window -> window.getLiveSlots(StateLayout.FINISHED).length == window.getLiveCount());
   }
 
   @Test
