@@ -59,7 +59,8 @@ A worker waits for its slowest server, so the saturated ones held their whole zo
 | Above 0.7, one log every 10 s, to a node that stays below 0.7 | A node with 45 logs sheds 2% of its load at a time, and on four-core machines no node is that far below 0.7 |
 | Above 0.4, as many logs as make two loads equal | The ten loads were 47 to 59% after 45 s, with 700 to 1,900 entries a second. Acknowledgement p99 was 45 ms against 51, but that build also had the span cache |
 | The same with no limit on the target, from 10 s after the first start | **Harmful.** Beside two restarting controllers, one node lost 70% of its traffic in one round, and its neighbor stayed saturated for 50 s. A wait for the disk counts as a load above 1 |
-| At most a quarter of a node's traffic at a time, after 8 s, and not while the zone's median is above 0.7 | Kept |
+| At most a quarter of a node's traffic at a time, after 8 s, and not while the zone's median is above 0.7 | A zone with two slow machines stayed at 98, 97 and 37% for 100 s, and never caught up |
+| The same, but always to a node below 0.5 | Kept |
 
 Evening out counts would undo these moves, so it pauses for ten minutes after one. A first test moved logs when all loads rose together, because the nodes report at different times.
 

@@ -89,8 +89,7 @@ final class LogBalancer {
             .sorted(Comparator.comparingDouble(this::getLoad))
             .toList();
     if (nodes.size() < 2
-        // If most nodes of a zone are busy, the cause is a backlog or cold code.
-        || getLoad(nodes.get((nodes.size() - 1) / 2)) > NodeLoads.HIGH_LOAD
+        || isZoneBusy(nodes)
         || getLoad(nodes.getLast()) <= MIN_SOURCE_LOAD
         || getLoad(nodes.getLast()) - getLoad(nodes.getFirst()) <= MIN_LOAD_DIFFERENCE) {
       unequalRoundCounts.remove(zone);
@@ -106,6 +105,12 @@ final class LogBalancer {
     settledNanos.put(source.spec().id(), nanos);
     settledNanos.put(target.spec().id(), nanos);
     return true;
+  }
+
+  /** If most nodes are busy and none has much room, the cause is a backlog or cold code. */
+  private boolean isZoneBusy(List<NodeRecord> nodesByLoad) {
+    return getLoad(nodesByLoad.get((nodesByLoad.size() - 1) / 2)) > NodeLoads.HIGH_LOAD
+        && getLoad(nodesByLoad.getFirst()) > NodeLoads.LOW_LOAD;
   }
 
   /** Returns the traffic whose move makes both loads equal. */

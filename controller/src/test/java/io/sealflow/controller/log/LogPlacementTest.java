@@ -126,6 +126,21 @@ class LogPlacementTest {
   }
 
   @Test
+  void oneFastNodeRelievesTwoSaturatedOnes() {
+    cluster.busyShare = nodeId -> countOpenSegments(nodeId) * (nodeId == 6 ? 0.08 : 0.24);
+    cluster.runFor(90_000);
+    assertThat(countOpenSegments(6)).isGreaterThanOrEqualTo(6);
+  }
+
+  @Test
+  void movesNothingInAZoneWhoseNodesAreAllBusy() {
+    List<Segment> segments = getSegments();
+    cluster.busyShare = nodeId -> nodeId == 6 ? 0.55 : 0.99;
+    cluster.runFor(60_000);
+    assertThat(getSegments()).isEqualTo(segments);
+  }
+
+  @Test
   void rollsOntoNoNodeThatHasFailedButIsNotDownYet() {
     cluster.simulation.getNode(3).crash();
     cluster.runFor(300);
