@@ -194,7 +194,7 @@ final class ReadScheduler {
   }
 
   private void awaitBackgroundSpans(Member member) {
-    if (!member.getStream().isLagging()) {
+    if (member.getStream().hasPriority()) {
       awaitedSpanCount = countBegunSpans();
     }
   }
@@ -223,7 +223,7 @@ final class ReadScheduler {
   }
 
   private StreamQueues getQueues(Member member) {
-    return member.getStream().isLagging() ? laggingStreams : currentStreams;
+    return member.getStream().hasPriority() ? currentStreams : laggingStreams;
   }
 
   private SpanViews findViews(LogGroup origin) {

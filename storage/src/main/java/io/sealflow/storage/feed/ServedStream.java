@@ -32,6 +32,9 @@ final class ServedStream {
   /** A stream lags if it has not reached the end of its logs for this long. */
   private static final long MIN_LAG_MILLIS = 1_000;
 
+  /** A stream that lags keeps its priority for as long as it was current, up to this. */
+  private static final long MAX_PRIORITY_MILLIS = 10_000;
+
   /** A chunk that is sent in fragments. */
   private record LargeChunk(ByteBuffer unsent, long id, long entryCount) {}
 
@@ -47,7 +50,7 @@ final class ServedStream {
   private Backlog backlog = Backlog.NONE;
   private @Nullable LargeChunk largeChunk;
   private long backlogAgeMillis;
-  private boolean hasReachedEnd;
+  private long priorityMillis;
   private long lastChunkBytes;
   private long sentCount;
   private long sentEntryCount;
@@ -61,7 +64,7 @@ final class ServedStream {
       boolean isDeferred) {
     this.isDeferred = isDeferred;
     this.session = session;
-    hasReachedEnd = predecessor != null && predecessor.hasReachedEnd;
+    priorityMillis = predecessor == null ? 0 : predecessor.priorityMillis;
     backlogAgeMillis = predecessor == null ? 0 : predecessor.backlogAgeMillis;
     id = open.streamId();
     demand = new Demand(id, 0, 0, List.of(), false);
@@ -92,6 +95,11 @@ final class ServedStream {
     return backlogAgeMillis >= MIN_LAG_MILLIS;
   }
 
+  /** A short delay must not put a current stream behind those that replay a long backlog. */
+  boolean hasPriority() {
+    return !isLagging() || priorityMillis > 0;
+  }
+
   long getLastChunkBytes() {
     return lastChunkBytes;
   }
@@ -103,14 +111,16 @@ final class ServedStream {
   /** Records the end of a period; {@code hasBacklog} tells whether entries of it remain. */
   void recordPeriod(long periodMillis, boolean hasBacklog, Backlog newBacklog) {
     backlogAgeMillis = hasBacklog ? backlogAgeMillis + periodMillis : 0;
-    hasReachedEnd |= !hasBacklog;
+    priorityMillis =
+        Math.clamp(
+            priorityMillis + (hasBacklog ? -periodMillis : periodMillis), 0, MAX_PRIORITY_MILLIS);
     backlog = newBacklog;
   }
 
   /** A stream that starts with more than a span to read lags at once. */
   void recordFullSpan() {
     backlogAgeMillis =
-        hasReachedEnd ? backlogAgeMillis : Math.max(backlogAgeMillis, MIN_LAG_MILLIS);
+        priorityMillis > 0 ? backlogAgeMillis : Math.max(backlogAgeMillis, MIN_LAG_MILLIS);
   }
 
   StreamStatus getStatus() {

@@ -52,6 +52,11 @@ final class StreamCursor {
     return limits[slot];
   }
 
+  /** Returns the mean number of entries that remain in one of the stream's logs. */
+  double getMeanBacklog() {
+    return (double) backlog / Math.max(1, offsets.length);
+  }
+
   /** Returns whether the reader's credit and ranges allow a chunk. */
   boolean isReady() {
     if (backlog == 0) {

@@ -30,7 +30,7 @@ final class StreamGroup {
     final StreamCursor cursor;
     final ReadPlanner planner;
 
-    /** Advances with each evaluated span, by the inverse of the size of the stream's chunk. */
+    /** The stream's finish time in the fair queuing of {@link StreamQueues}. */
     double virtualTime;
 
     /** By the stream's slot, the index of the log among those of the group. */

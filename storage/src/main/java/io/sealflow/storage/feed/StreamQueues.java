@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * <p>They share the background threads by weighted fair queuing, with the size of their chunks as
  * the weight. The reader of a dense feed has the most work to do and limits itself by its credit.
  * That of a sparse feed has no limit, and would leave the others idle while it reads.
+ *
+ * <p>The weight falls with the square of the lag, so that one offset near the end of the logs gets
+ * more than the many offsets of a zone that has returned.
  */
 final class StreamQueues {
   private final SequencedSet<Member> unplanned = new LinkedHashSet<>();
@@ -66,6 +69,7 @@ final class StreamQueues {
   }
 
   private double getNextTime(Member member) {
-    return virtualTime + 1.0 / Math.max(1, member.getStream().getLastChunkBytes());
+    double lag = 1 + member.cursor.getMeanBacklog();
+    return virtualTime + lag * lag / Math.max(1, member.getStream().getLastChunkBytes());
   }
 }

@@ -142,6 +142,21 @@ class FeedCatchUpTest extends FeedFixture {
     assertThat(readers).allMatch(reader -> reader.getLagSeconds() < 0.2);
   }
 
+  @Test
+  void aReaderThatWasBrieflyDelayedGoesBeforeThoseWithALongBacklog() {
+    Arrays.fill(committedOffsets, 20L * BACKLOG_SECONDS * ENTRIES_PER_SECOND);
+    PacedReader delayed = new PacedReader(committedOffsets[0], 100);
+    runLoad(10);
+    for (int index = 1; index < shardCount; index++) {
+      new PacedReader(index * 100_000L, 100);
+    }
+
+    Arrays.fill(committedOffsets, committedOffsets[0] + 8 * ENTRIES_PER_SECOND);
+    runLoad(5);
+
+    assertThat(delayed.getLagSeconds()).isLessThan(1);
+  }
+
   /** Adds a process with a reader whose speed is limited by its CPU time. */
   private void addComputingReader(long startOffset, double speed) {
     SimulatedClient process = simulation.addClient(new Principal(Principal.Role.NODE, "reader"));
