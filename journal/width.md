@@ -66,3 +66,24 @@ Simulated, with the longest latency of sealed output unless the row says otherwi
 - **That a roll costs a reader nothing.** In a narrow cluster it costs two rounds of 80 ms. At 166 shards those were 1.8 s, for every log that the balancer moved.
 - **That a dead node gets no logs.** Writers roll off it before it counts as down, so it had the fewest open segments and received the next ones.
   [Placement](../docs/logs.md#placement) now skips silent nodes.
+
+## On 267 machines
+
+One run each, with a power loss of ten machines of one zone 3 s before a window closed. All were verified. The first is at `2d8809fd`, and the others a few commits later.
+
+| Tests | Shards, ingest nodes, producers, rate | Windows before the loss | The window after it | Finding |
+|---|---|---|---|---|
+| The load of each server at 70M/s | 42, 126, 1,200, 20M/s | 1.06 s, 0.62 s | 0.76 s | Ingest machines were 60 to 65% busy, and up to 100% until the compiler had finished, about 70 s into the load |
+| The readers of each server | 144 on 222 machines, 24, 210, 3.5M/s | 0.54 s, 0.49 s | 1.02 s | A server with 144 readers cost no more than one with 42 |
+| The leader's producers | 24, 180, 4,200, 8M/s | 0.95 s, 0.57 s | 0.82 s | The leader's event loop was 70% busy, and the last window took 1.6 s |
+
+The simulator had shown none of these costs, because it charges only for frames:
+
+| Profile | Cause | Change |
+|---|---|---|
+| 19% of a worker's event loop | After any roll, the reader looked up the replicas of all its logs | A version for each log |
+| 43% of the leader's | Three replicas reported each log four times a second | They alternate, from 1,000 producers on. In the simulator, report bytes fell from 660 to 430 for each producer and second |
+| 17% | It examined every log five times a second, and counted the live ingest nodes for each | Idle logs once a second; the count is cached |
+| 3% | It searched the producers for an expired one before each step | A counter |
+
+The gains of the last three were not measured separately.
