@@ -20,7 +20,7 @@ received before any change, with one mark and one event from each producer every
 | Worker: votes and progress | 40 | 40 | 40 | Constant |
 | Consumer: polls, probes and answers | 800 (12) | 1,312 (20) | 1,448 (23) | Bounded by the round |
 | **Sealed output, longest latency** | 202 ms | 247 ms | 679 ms | **Linear** |
-| **The same after ten nodes of a zone are lost** | 212 ms | 643 ms | 2,655 ms | **Linear** |
+| **The same after 2, 10 and 10 nodes of a zone are lost** | 212 ms | 643 ms | 2,655 ms | **Linear** |
 | **`ARRIVAL` output, p99** | 126 ms | 204 ms | 755 ms | **Linear** |
 
 So the messages were bounded already, and latency paid for that. With 4,200 producers on 999 nodes, the leader receives 4.4 MB/s of reports, and a step

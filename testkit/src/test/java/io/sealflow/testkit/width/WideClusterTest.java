@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Limits on simulated latency and on the frames of each process, in a cluster with many shards.
- * Latency includes up to one tick until a producer's next mark. The same limits hold at 999 nodes:
- * {@code -Dsealflow.shardCount=166 -Dsealflow.ingestNodesPerZone=166 -DargLine=-Xmx16g}.
+ * Latency includes up to one tick until a producer's next mark. docs/scaling.md has the command for
+ * 999 nodes.
  */
 class WideClusterTest {
   private static final Logger LOGGER = LoggerFactory.getLogger(WideClusterTest.class);
