@@ -55,6 +55,11 @@ The rest comes from standbys that discard their chunks when they begin to follow
 | Free a span when every view has read it, instead of after 20 s | Writing went from 10.8% to 3.5% of the node, because most of it was the mapping of fresh pages. One profile each. Standbys that discard chunks then cost 1.7 evaluations, so a span now stays for 5 s |
 | Weight the background thread by chunk size | With equal turns, workers were 25 to 40% busy for 12 s after their restore, while sparse feeds used the thread. They never run out of credit |
 | Evaluate for current streams in the background too, while the loop is saturated | On nine machines a backlog never drained, with loops 97% busy and idle cores. The loop evaluated the head, stored it for the lagging streams, and had no time to copy |
+| A second background thread | One evaluated 3.1 to 3.4 million rows a second on the busy machine, at 215 ns a row, and workers had idle time. With two, servers reach 3.5 to 4.9 million and all workers are 98% busy. The load average of that run was 50 instead of 24, so the times are not comparable |
+| Keep the priority of a stream for the first 10 s of a delay, and weight by the square of the lag | See the last wrong guess. They went in together |
+| Merge small chunks on the worker | Not measured by itself. In `EngineBenchmark`, a third as many chunks save a worker 55 ns for each event |
+
+Keeping consecutive spans on one pool thread, for its processor cache, gave 200 instead of 215 ns a row in one profile each. That is within the noise, and was removed.
 
 ## Wrong guesses
 
@@ -64,6 +69,9 @@ The rest comes from standbys that discard their chunks when they begin to follow
 - **A pass that waits for the background thread has ended.** A saturated server then answered no poll, and its readers left it.
 - **Larger spans would amortize the chunks.** 24,576 rows cost the server 142 and 184 ns for each event, against 130 and 127 for 8,192. They leave the
   processor cache. Workers merge small chunks instead.
+- **With a cache, lagging streams need no order among them.** A paused zone returned, and its workers read from a healthy zone's server while their own was being
+  repaired. The healthy zone's streams were delayed by a second, became one offset among twenty, and outputs were 13 s late. The shared scans had an exemption
+  of 10 s for this, which had been removed with them.
 
 ## Fused decoding, lookups and filters
 
@@ -90,4 +98,7 @@ What remains is the number of dense feeds, which the plan decides.
 
 - Combined rows do not tell their entry, so a part of a span is evaluated again for such a feed. That happens only where a stream starts or its logs change.
 - A current stream stores nothing for shards that are down. Their backlog is evaluated a second time when they return.
-- A server has one background thread, which evaluates about 7 million rows of `pivara` a second at best.
+- The event loop still reads the journal, writes the cache and sends, so more than two background threads would gain little.
+- Checkpoints are 2 to 19 s old at a fault. A server has to evaluate that whole stretch, mostly for a few shards, and workers are half idle for about 10 s meanwhile.
+- A real node spends 200 to 235 ns on a row, and `FeedBenchmark` 105 to 130. The profiles have the same shape. Sibling hardware threads are the suspected cause.
+- The number of constants did not fall. Nine that decided who waits are gone, and about as many limits on space, time and threads came.
