@@ -23,6 +23,26 @@ Admitting both joiners in one configuration change gave a founding time of 1.1 t
 
 Wrong guess: that writers roll several times while the replicas register. A debug log showed one roll for each writer, all within 0.3 s of the last registration. In the simulator, which has no CPU cost, acknowledgements resume 0.2 to 0.4 s after the restart, and 1.0 s after an outage of 30 s. What remains on real processes is therefore mostly cold code and Ratis's start.
 
+## From a power loss to the first output
+
+Pivara at 2M events/s, 20 s without power, on a shared 32-core machine. One run with timestamps on a worker, at a load average of 35, after the first changes to checkpoints:
+
+| Seconds after the restart | Event | Later change |
+|---|---|---|
+| 2.1 | A controller founds the group | |
+| 3.3 | It leads | |
+| 5.7 | The worker has registered; 0.5 s after the leader in another run | |
+| 6.8 | The pipeline is compiled, and the small checkpoints are verified | |
+| 7.6, 9.9 | Young collections of about 100 ms, although the heap is mapped from the start of the process | |
+| 8.3 | The largest checkpoint is verified | |
+| 11.7 | It is restored, with 1.1 s of work in 3.4 s | Tables restore on threads of their own |
+| 13.9 | It has been written again, in 1.0 s of idle time, because its input had not begun | |
+| 18 | Its input begins | The servers' cache of spans |
+
+The backlog was 54 to 60 steps for an outage of 20 s, of which the checkpoint's age was about 25. Checkpoints now come about every 12 s, and were 2 to 19 s old in a later run.
+During the replay they then took 9% of a worker's time, because 256 MiB of input made each one urgent; that rule now keeps the ordinary share of a thirtieth.
+Nothing was done about the first 7 s, which are the start of the JVMs and of Ratis, and the compilation of a plan that a worker learns only from the leader.
+
 ## Rebuilds longer than 60 s
 
 While a replica downloads, its peer keeps the checkpoint, which holds truncation. The gap came afterwards: loading the state, fetching retained output and working up to the first own checkpoint all counted as silence. A longer timeout would only move the limit, and none would let a stuck replica fill the ingest disks. Replicas now report a progress count, and the 60 s run from its last change, also while the node misses heartbeats.

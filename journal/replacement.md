@@ -70,6 +70,7 @@ with other jobs, which left 0 to 5 cores idle, so they show causes and not the p
 | A new shard waited 5.6 s for a download | Its node's own checkpoint had missed the activation by milliseconds | Third replicas get 0.4 s | No large download |
 | The largest shard was restored last, in 3.9 to 5.6 s for 1.8 to 2.3 s of work | It shared one thread with the other restores, and then with their replays | Tables restore on background threads | The latest sealed window was 4.9, 5.6 and 3.5 s late instead of 6.0, 7.7 and 6.7 s, together with the feeds' cache of spans |
 | The barrier's checkpoint began 0.3 to 1.2 s after a shard had drained | It waited for the chain of low-rate stages | A shard that reads only sources starts at once | Not measured by itself |
+| Holds were up to 6.3 s late although the pause was 4.2 s | The pause had begun just before a step, which added almost a period | The pause waits for the next step | 4.7, 4.8 and 3.8 s instead of 4.7, 6.3 and 6.1 s; the earlier run also lost a worker in its third switch |
 
 A table with a custom codec stays on the event loop, because components may assume one thread. So does a replica that no quorum needs.
 
