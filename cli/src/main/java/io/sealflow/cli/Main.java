@@ -1,12 +1,10 @@
 package io.sealflow.cli;
 
 import java.io.PrintWriter;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.ServiceLoader;
-import java.util.Set;
 import java.util.TreeMap;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -28,10 +26,6 @@ public final class Main {
   /** Runs a command line and returns its {@link ExitStatus}. */
   public static int execute(PrintWriter output, PrintWriter error, String... arguments) {
     CommandLine commandLine = new CommandLine(new Main());
-    // picocli computes the version for each subcommand that inherits it, which reads every jar.
-    if (Arrays.stream(arguments).anyMatch(Set.of("--version", "-V")::contains)) {
-      commandLine.getCommandSpec().versionProvider(new BuildVersion());
-    }
     // Only the named subcommand is loaded, because loading all of them doubles the start-up time.
     Map<String, String> classNames = findCommandClasses();
     boolean isKnownCommand = arguments.length > 0 && classNames.containsKey(arguments[0]);
