@@ -36,3 +36,13 @@ Three hazards were found on paper:
 another one stopped, none led for 90 s. It did not recur in 200 parallel repetitions, whose joins took at least 340 ms where they were timed. With the data in memory,
 joins were faster than the 250 ms between pings, and 2 of 40 failed. The leader still counted the new voter as gone and removed it again.
 A join now ends the silence, and 40 of 40 passed under the same conditions.
+
+## A removed leader that never returned
+
+In all three zone cuts of 60 s on separate machines, the former leader did not join again after the heal. The group stayed at two voters, so the next loss of a controller stopped steps for 8 s, until it had restarted.
+
+A removed voter learns of its removal only from Ratis, which answers its request for votes with a shutdown, but only if its log ends before the entry that removed it. A leader that is cut off with its zone still
+proposes what that zone's standbys ask for, and can get further than the new leader does in the 10 s until the removal. Cuts of 12 and 15 s had passed by that chance.
+
+**Wrong guess: the length of the cut.** The threaded test passed with 62 s, and hung once the isolated leader proposed 199 values. A voter that hears of a leader for 3 s and gets no append now starts a new session
+(`RatisConsensusTest.aRemovedLeaderWithALongUncommittedTailJoinsAgain`). That is as safe as a restart of its process. It has not been repeated on separate machines.

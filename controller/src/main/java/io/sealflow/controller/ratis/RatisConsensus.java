@@ -52,6 +52,10 @@ public final class RatisConsensus implements Consensus {
   private static final Duration POLL_PERIOD = Duration.ofMillis(50);
   private static final int WARNING_POLL_COUNT = 200;
   private static final int MAX_ELECTION_CHECK_COUNT = 8;
+
+  /** Longer than a leader takes to reach a voter again after a short partition. */
+  private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(3);
+
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
   private final NodeContext context;
@@ -83,6 +87,10 @@ public final class RatisConsensus implements Consensus {
   private long ledTerm;
   private int pollCount;
   private long leaderlessCheckCount;
+
+  /** When this session, as a voter without a leader, first heard of one in its group. */
+  private @Nullable Long leaderHeardNanos;
+
   private volatile boolean isClosed;
 
   /** Reads {@code directory}, and throws if it has an unknown format version. */
@@ -196,6 +204,7 @@ public final class RatisConsensus implements Consensus {
       restartSession("Ratis has stopped its server");
     }
     leaderlessCheckCount = getLeaderId() == NO_LEADER ? leaderlessCheckCount + 1 : 0;
+    leaderHeardNanos = leaderlessCheckCount == 0 ? null : leaderHeardNanos;
     updateRole();
     removeAbsentVoter();
     if (pollCount == 0) {
@@ -308,12 +317,27 @@ public final class RatisConsensus implements Consensus {
     } else if (server != null && server.getGeneration().equals(generation)) {
       if (!server.isVoter()) {
         leader.send(new JoinGroup(generation, session));
+      } else if (getLeaderId() == NO_LEADER) {
+        restartIfRemoved();
       }
     } else if (server != null
         && (!isInFormedGroup()
             || (invitedSessions.isEmpty()
                 && generation.number() > server.getGeneration().number()))) {
       restartSession("another group has a leader");
+    }
+  }
+
+  /**
+   * A voter that was removed while it was cut off gets no appends from the leader. Ratis stops it
+   * only if its log ends before the removal, which that of a former leader need not do.
+   */
+  private void restartIfRemoved() {
+    long nowNanos = context.loop().getMonotonicNanos();
+    if (leaderHeardNanos == null) {
+      leaderHeardNanos = nowNanos;
+    } else if (nowNanos - leaderHeardNanos > links.scaleTimeout(APPEND_TIMEOUT).toNanos()) {
+      restartSession("the leader of its group sends it no appends");
     }
   }
 
@@ -392,6 +416,7 @@ public final class RatisConsensus implements Consensus {
     endLeadership();
     RatisServer stopped = Objects.requireNonNull(server);
     server = null;
+    leaderHeardNanos = null;
     isChangingVoters = false;
     joiningSessions.clear();
     session = context.loop().getRandom().nextLong();

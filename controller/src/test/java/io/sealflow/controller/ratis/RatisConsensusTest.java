@@ -196,6 +196,24 @@ class RatisConsensusTest {
     commitValues(5);
   }
 
+  /** Ratis tells a removed voter to stop only if that voter's log ends before its removal. */
+  @Test
+  void aRemovedLeaderWithALongUncommittedTailJoinsAgain() throws InterruptedException {
+    int nodeId = findLeader();
+    group.get(nodeId).setIsolated(true);
+    for (int value = -1; value > -200; value--) {
+      var _ = group.get(nodeId).proposeValue(value);
+    }
+    waitUntil(() -> !group.get(nodeId).isLeader());
+    commitValues(1);
+    Thread.sleep(Duration.ofSeconds(12));
+    commitValues(1);
+    group.get(nodeId).setIsolated(false);
+    verifyAllNodes();
+    stopNode((nodeId + 1) % 3);
+    commitValues(5);
+  }
+
   @Test
   void electsAndKeepsALeaderWithARoundTripOf800Millis() {
     int leaderId = findLeader();
