@@ -38,6 +38,8 @@ Each log then had a writer that was 12 s behind, until it was taken back.
 | A standby compares the log's epoch with that at its timeout | Rejected: a writer in a healthy zone keeps its epoch |
 | The leader lets a node fence no open log for 5 s after a gap of 2 s in its reports | Chosen. If the writer is dead, its replicas have the log closed within 3 s anyway |
 
+Afterwards, the return of a zone from a cut of 60 s still delayed outputs by 2.5 to 7 s in three runs. Its workers read their backlog from one healthy zone.
+
 ## The sequencer
 
 **Problem.** Ten kills, 8 s apart, on one-core machines: eight of them delayed outputs by 1.0 to 1.7 s in the run that was examined, against 0.25 s without a fault.
@@ -49,7 +51,7 @@ Each log then had a writer that was 12 s behind, until it was taken back.
 | The new writer needed six handshakes on cold code | Read from the code | Standbys connect to all nodes in advance |
 | The lowest id took over, although it had just restarted | With the three changes above, the one slow failover was that of a process that had joined 0.5 s before | The sequencer that has run longest goes first |
 
-The first three were not measured separately. Together they opened the log after 0.17 to 0.35 s, and the longest delays were 0.60 to 0.89 s, and 1.06 s once.
+The first three were not measured separately. Together they opened the log after 0.17 to 0.35 s, and the longest delays were 0.60 to 0.89 s, and 1.06 s once. With the fourth, they were 0.50 to 0.90 s.
 No timeout was shortened: a silent writer still gets 240 ms or more, so a pause or a slow network causes no more takeovers than before.
 
 ## The controller leader
@@ -63,7 +65,7 @@ A Ratis follower sleeps for an election timeout and only then looks at the time 
 | Draw the second timeout from a fifth of the range while the leader's host refuses connections | Chosen. A candidate has no leader, so elections keep their timeouts, also at a round trip of 800 ms |
 
 Two kills on machines that were over 90% busy gave a new leader after 0.7 and 1.3 s. A third came 9 s after a kill of another controller, which had not joined again; it took 8.5 s, until the
-killed leader had restarted. Controllers also had full collections of 80 to 130 ms at failovers, because C1 alone reserves a code cache of only 48 MB.
+killed leader had restarted. On lightly loaded machines, ten kills gave 0.30 to 0.48 s. Controllers also had full collections of 80 to 130 ms at failovers, because C1 alone reserves a code cache of only 48 MB.
 
 ## A machine at half speed
 
@@ -84,6 +86,8 @@ Placing the controller leader or the sequencer by latency was not built. Each us
 | It leads | 5.3 | 8.6 |
 | Two replicas of each log have joined | 7.5 | 12.0 |
 | The last producer has an acknowledgement | 11.5 | About 13 |
+
+The final runs, on other machines and with the span cache, took 18 s on both layouts.
 
 The time is JVM start-up and cold code on saturated machines. On nine machines, the last 3 s pass after the final roll, while ingest nodes take the backlog. The launcher's query of
 the JVM options now uses the small class cache, which took 0.7 to 1.0 s instead of 1.3 to 1.4 s on a loaded machine.

@@ -42,3 +42,21 @@ for 35 ms in most seconds, against 15 to 20 ms for most others, probably because
 | Place logs by the nodes' measured acknowledgement time | All machines near the mean of 68%, below the host's stalls. The first thing to try |
 | Fewer polls and probes | 10% of an ingest node's packets |
 | Send to the third replica only every 50 ms | 25% of the packets, but a stall of either other replica then delays the acknowledgement |
+
+## With logs placed by load
+
+Single runs at 2M events/s, on machines that differed from run to run. The [manual](../docs/scaling.md#pivara) has the final ones.
+
+| Build | 60 one-core machines: acknowledgement p99, hold p99, seal to delivery p99 | Nine four-core machines |
+|---|---|---|
+| `1c2056dc` | 51 ms, 20 s, 14 s. Without any fault, 526 state transfers in 100 s, and nine evaluations of each row in one zone | 34 ms, 1.7 s, 2.2 s |
+| The same with 21 ingest nodes and 36 workers; on nine machines, with two ingest nodes on each | 53 ms, 2.4 s, 4.2 s, with one zone collapsed | 35 ms, 1.8 s, 3.1 s |
+| The span cache, and [moves by load](placement.md#moving-logs-by-load) | 45 ms, 3.0 s, 3.8 s | Producers started 12 s late, and two zones never caught up |
+| The same, with appends to the slowest replica deferred | About 42 ms | About 31 ms on producer machines that were not saturated, and 1 ms more at p50. Packets fell by 5 to 10%, not 25%. Removed |
+| `6bc56a07`, with batches every 16 ms and 27 ingest nodes; on nine machines, every 7 ms | 47 ms, 4.3 s, 4.3 s, after a warm-up of 80 s | 35 ms, 1.9 s, 2.2 s |
+
+- **Idle traffic.** With the pipeline deployed and no events, an ingest machine had 670 packets a second and a worker 1,400 to 1,500, which took 20% of its core. They are mostly polls and probes, and were not reduced.
+- **The producers' machines.** With 13 processes on four cores, the two slowest of nine machines had a p99 of 38 to 40 ms, and the fastest 28. The final runs have nine processes on each.
+- **The disk.** On nine machines, 97 to 99% of the waits for a sync were under 10 ms, and their mean was 3 ms. A group commit every millisecond instead of two halved the mean on one-core machines.
+- **A cold start with a backlog does not recover.** When producers started 12 s late, 60 machines were still 60 to 100 steps behind after two minutes. That is the same state as after a power loss.
+- **Not isolated:** in two runs, a storm of state transfers began within 20 s of the first moves of logs. The first moves of shards, and in one run the close of a minute, came at the same time.
