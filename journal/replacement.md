@@ -80,6 +80,14 @@ which needs twice the memory, and deltas with deletions.
 Wrong guess: seeding the checkpoint schedule with a third of the restore's duration, to keep checkpoints out of the catch-up. Parallel restores inflated the estimate, the first checkpoints came after
 30 s, and the next switch had to delete the old version's files. Background priority does the job without it.
 
+## What remains
+
+The final runs are in `docs/replacement.md`. Acknowledgements still stall for 53 to 154 ms in eight of nine switches. Those runs had no probes. In the last run with probes, the stalls over 50 ms coincided
+with long iterations of the benchmark's own producer thread, and no ingest node had an iteration over 37 ms. That suggests a lack of processors: for a few seconds, nine workers run their loops, restores and
+compilers on the producers' machine. It is not proven, and a run with the producers on another machine would decide it. The stalls 10 to 15 s after the last switch were not examined.
+
+`simulate --replace` passed the seeds 9001 to 9090, and after the last change 410001 to 410300, with 7,533 faults.
+
 ## A version that cannot restore
 
 | Option | Result |
