@@ -121,3 +121,29 @@ The faults had the seeds 9700 to 9705. The main job's output p99 was 133 to 156 
 `918ef93` took 7.8 cores, with a hold p99 of 1.56 s (one run, on yet another machine). The two commits were not alternated, so the cause is not established. The suspect is
 the separate stage for fast holds, which added 16% to the feeds' bytes and a second sort. While seed 9802 was catching up, five of the nine workers and all ingest nodes had
 averaged over 80% of a core. A worker spent 63% of its time in `SortedRows.nextSlice`, and an ingest node 85% in feeds, so a backlog makes both more expensive.
+
+## After the redesign
+
+Commit `36f4750d`, release 0.1.0 and the peer in turn, with W 20 and D 30. The fault audit ran beside them, and the machine as a whole averaged 4 to 18 busy cores.
+
+| Seed | Build | Server cores: controllers, ingest, workers | Client cores | Ack p99 | Output p99 |
+|---|---|---|---|---|---|
+| 7301 | `36f4750d` | 1.676: 0.110, 0.786, 0.780 | 0.683 | 24.4 | 177 |
+| 7302 | `36f4750d` | 1.624: 0.104, 0.765, 0.755 | 0.649 | 20.4 | 253 |
+| 7303 | `36f4750d` | 1.669: 0.109, 0.790, 0.769 | 0.686 | 23.5 | 195 |
+| 7301 | 0.1.0 | 1.468: 0.081, 0.714, 0.673 | 0.564 | 18.0 | 150 |
+| 7302 | 0.1.0 | 1.547: 0.083, 0.738, 0.725 | 0.579 | 18.1 | 224 |
+| 7303 | 0.1.0 | 1.542: 0.080, 0.741, 0.720 | 0.552 | 18.1 | 190 |
+| | Peer | 5.76, 5.37, 5.83 | 2.73, 2.41, 2.84 | 171, 128, 257 | 1,471, 926, 934 |
+
+The release was 3.9, 3.5 and 3.8 times as efficient as the peer, and `36f4750d` 3.4, 3.3 and 3.5 times.
+
+One run each on an idle machine, with the sources of `2ca6fa75` against the release. The first four pairs ran side by side, two pairs at a time.
+
+| Options | Server cores | Ack p99 | Output p99 |
+|---|---|---|---|
+| D 30 | 1.25, 1.15 | 24.0, 22.0 | 202, 161 |
+| `--workload sequence --rate 5000000` | 2.10, 1.99 | 23.9, 23.3 | 153, 178 |
+| `--hot-merchant-share 0.5`, on partly untouched memory | 1.40, 1.33 | 47, 38 | 309, 258 |
+| `--seal-interval 10s`, on partly untouched memory | 3.53, 3.27 | 92, 61 | 797, 667 |
+| `--rate 24000000` | 13.8, 12.2 | 58, 45 | 377, 268 |
