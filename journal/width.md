@@ -69,7 +69,7 @@ Simulated, with the longest latency of sealed output unless the row says otherwi
 
 ## On 267 machines
 
-One run each, with a power loss of ten machines of one zone 3 s before a window closed. All were verified. The first is at `2d8809fd`, and the others a few commits later.
+One run each, with a power loss of ten machines of one zone (six in the second run) 3 s before a window closed. All were verified. The first is at `2d8809fd`, and the others a few commits later.
 
 | Tests | Shards, ingest nodes, producers, rate | Windows before the loss | The window after it | Finding |
 |---|---|---|---|---|
@@ -87,3 +87,29 @@ The simulator had shown none of these costs, because it charges only for frames:
 | 3% | It searched the producers for an expired one before each step | A counter |
 
 The gains of the last three were not measured separately.
+
+## On 1,000 machines
+
+One run at `36f4750d`: 150 shards, 516 ingest nodes, 4,200 producers. It acknowledged 70M events/s, and all 8.5 billion events and 153 million output records were verified
+in 24 slices. Seal to delivery p99 was **41 s**. The budget allowed no second run, so the causes below are read from the load of each machine, and none is isolated.
+
+| Observation | Figure |
+|---|---|
+| The lag began in the warm-up | Median of 33 to 47 steps at second 45, before the rate had reached its maximum; about 60 steps from second 85 in two zones, and 80 to 90 in the third |
+| Ingest machines between seconds 95 and 115 | Median 73% busy. 54 of 516 were at least 90% busy, and 22 at least 95%: 7, 11 and 4 by zone |
+| Those 22 | As many entries as the others. The node got 35% of the core, and the host withheld 23%, against 8% on the median machine |
+| Workers | Median 39% busy, the busiest 66%. Nearly all had copied a checkpoint by second 45, which does not help when the input is what they lack |
+| The busiest shard, 4.5M events/s | Its event loop was at most 55% busy |
+| The leader | 54 to 64% busy, of which 11 points were collections. It was 70% on 267 machines before the changes above, so they gained less than the half that was expected, or the larger cluster took the rest |
+| The start | The producers were launched 15 s after the scheduled start, and only 280 had opened 30 s later, while the leader changed six times. All were restarted with a later start time, so 280 resumed ahead of the schedule and many logs had a second segment. The leader changed once more in the warm-up. That may have started the lag |
+
+**Wrong guess: that three runs which each scale one dimension predict the whole.** Each had the same load on a median machine, and latency follows the slowest one. Among 42 ingest
+machines of a zone, the busiest was 80 to 90% busy after the warm-up. Among 172, several were saturated in every zone. The first run on 267 machines had shown this for the length of its
+warm-up, with lags of 20 to 50 steps, and that was put down to the compiler.
+
+| Not tried | Expected effect |
+|---|---|
+| A reader leaves a server that lags while another replica of the log is current, if its shard's output waits for it | Latency would follow the fastest replica of each log instead of the slowest server of a zone. The span cache has removed the reason for staying, a second evaluation |
+| The balancer relieves all busy nodes of a zone in one round | 4 to 11 saturated nodes a zone would be relieved in 10 s instead of one after the other |
+| Ingest nodes on fewer, larger machines | A node's feed frames do not shrink with its share of the logs, so moving logs off a one-core machine frees little. With four cores the tunnel would not compete with the node |
+| Replicas for a new log from a heap for each zone | Each opening compares all ingest nodes three times; that is the likely cost of the start |
