@@ -94,6 +94,24 @@ A perfect fusion of the first three rows would gain 6 ns, so it was not built. T
 
 What remains is the number of dense feeds, which the plan decides.
 
+## Final runs
+
+[The manual](../docs/benchmarks.md#recovery-of-pivara-at-2m-eventss) has the verified runs of `36f4750d`, with the seeds 152 and 153. The power loss, in order, one run each:
+
+| Commit | Load average | Outputs after the restart |
+|---|---|---|
+| `1c2056dc`, shared scans | 17 to 20 | Not current after 79 s, with a lag that stayed at 53 steps |
+| `a2511249`, one background thread | 23 to 26 | 21 steps behind after 60 s |
+| `36f4750d` | 28 to 39 | Current after about 56 s, by the lag metric. This run, with seed 151, was stopped during its verification and has no report |
+
+Faster restores, more frequent checkpoints and a faster engine landed in between, so these rows do not isolate the feeds.
+
+The stopped run also showed two weaknesses:
+
+- The fair queuing starves sparse feeds with an old checkpoint while dense ones saturate the threads. The greatest lag rose from 48 to 73 steps for 27 s, and then fell to 19 within 9 s.
+- After a zone had been paused for 60 s, the healthy zones were 3 to 4 steps behind for 12 s, which is probably more than the limit of 3 s. All returning workers read from the same
+  healthy zone, whose server also serves the repair. They should wait for their own server, or at least divide between the two zones.
+
 ## Left
 
 - Combined rows do not tell their entry, so a part of a span is evaluated again for such a feed. That happens only where a stream starts or its logs change.
