@@ -147,3 +147,22 @@ One run each on an idle machine, with the sources of `2ca6fa75` against the rele
 | `--hot-merchant-share 0.5`, on partly untouched memory | 1.40, 1.33 | 47, 38 | 309, 258 |
 | `--seal-interval 10s`, on partly untouched memory | 3.53, 3.27 | 92, 61 | 797, 667 |
 | `--rate 24000000` | 13.8, 12.2 | 58, 45 | 377, 268 |
+
+The other loads of `36f4750d` had the seeds 7311 to 7314, with the audit beside them and 15 to 25 busy cores in all. At 24M events/s, the nodes held 33 GiB and
+fell 6.7 s behind. That was not repeated on an idle machine, so a regression after `2ca6fa75` is not ruled out. 28M was not run.
+
+### Interfaces after the redesign
+
+One run each on an idle machine, seed 45.
+
+| Interface | 0.1.0 | `2ca6fa75` |
+|---|---|---|
+| `run`: 1,000 CSV rows; 20M; 10M JSON lines, s | 2.8; 7.3; 7.0 | 3.5; 7.8; 7.1 |
+| `produce`: 1,000; 20M rows, s | 1.18; 4.5 | 1.45; 4.6 |
+| `consume`: 1,000; 20M; 10M with cursors, s | 1.16; 4.7; 4.5 | 1.43; 4.8; 5.5 |
+| `send` awaited; `send`; `sendBatch`, per second | 425; 5.6M; 12.9M | 595; 3.9M; 9.3M |
+| `POST` of 1; 1,000; 80,000 events, ms | 4.9; 8.1; 156 | 8.4; 9.5; 157 |
+| `analyze`; `demo`, s | 0.60; 10.2 | 0.86; 12.2 |
+
+The [start-up](node-start-up.md#signed-jars-in-the-cache-again) was then repaired, and [three changes](retry-comparison.md#cost) aimed at `send`, `sendBatch` and `POST`.
+Those three are **not shown to work**: every later run was on a busy machine, where the rows stayed below the release's.
