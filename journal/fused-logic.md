@@ -88,3 +88,19 @@ Pauses are under 1% of a worker's time, which bounds what another collector or o
 700 MiB by itself in this interval, but six workers are 90% busy and close the hour later. Transparent huge pages were in use, and the JVM's default inlining limits gave 930 against 940 ns.
 
 Chunks of three times the size would save a worker about 55 ns per event: a chunk of a feed with few rows costs 25 to 100 µs, in cold code.
+
+## Higher rates
+
+One verified run each on an idle machine, with a close of an hour and a day, and 25 to 35 s measured.
+
+| Commit | Events/s | Ingest nodes, workers | Server cores | Peak memory, MiB | p99 in ms: acknowledgement, hold, seal to delivery |
+|---|---|---|---|---|---|
+| Before the scheduler changes and the larger lanes | 4M | 6, 15 | 17.5 | 28,327 | 42, 2,327, 2,116 |
+| `52a4cbcb` | 4M | 6, 15 | 16.6 | 23,261 | 48, 1,837, 1,290 |
+| `52a4cbcb` | 5M | 6, 18 | 21.0 | 27,117 | 129, 2,075, 1,548 |
+| Before the larger lanes | 6M | 9, 21 | 28.3 | 38,099 | 4,657, 35,684, 33,620 |
+| `64bc27f5` | 6M | 9, 18 | 29.0 | 38,808 | 5,722, 11,657, 7,963 |
+
+At 6M the servers and the load generator take over 29 of the 32 hardware threads.
+
+The lanes, probes and selections gained about a tenth in `EngineBenchmark`. On real processes that is within the spread of single runs: workers took 5.7 to 6.5 cores in runs of 35 to 98 s.

@@ -50,3 +50,17 @@ Strings miss it, at 1.4.
 | `MaxTenuringThreshold=1` | No change: 1,867 and 1,860 ns in collections |
 
 Each hop still creates a `String` for every row and encodes it again. Removing that needs columns of bytes, in every expression and codec.
+
+## Two pipelines written after the tuning
+
+`returns.yaml` and `requests.yaml` were written once the engine changes were complete, and were run once for each seed; nothing was tuned for them. `ShapeClusterBenchmark`
+with speed 3 and a warm-up of 120, both builds and two pipelines at the same time on an otherwise idle machine. All checksums were equal. Figures are ns per event, c5113af and then `52a4cbcb`.
+
+| Seed | `returns.yaml` | `requests.yaml` | CPU time that the host withheld |
+|---|---|---|---|
+| 83 | 9,633; 7,244 | 18,748; 15,605 | 424 s |
+| 84 | 6,812; 5,073 | 13,867; 11,615 | 146 s |
+| 85 | 7,353; 5,554 | 13,708; 12,579 | 0 s |
+
+With seed 86, `joins.yaml` took 9,335 and 6,959, and `strings.yaml` 20,789 and 14,986. Both targets of 1.5 are missed. The new pipelines were not profiled. In `joins.yaml`, on a loaded machine, the
+compilers, collections and page faults were 42% of a worker, and no engine change reduces the first. `ComponentBenchmark`, in three alternating runs: `join` 471, 419, 430 to 223, 235, 264 ns; `top` 433, 406, 391 to 171, 189, 182.
