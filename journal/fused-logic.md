@@ -104,3 +104,17 @@ One verified run each on an idle machine, with a close of an hour and a day, and
 At 6M the servers and the load generator take over 29 of the 32 hardware threads.
 
 The lanes, probes and selections gained about a tenth in `EngineBenchmark`. On real processes that is within the spread of single runs: workers took 5.7 to 6.5 cores in runs of 35 to 98 s.
+
+## The six-minute runs
+
+Alternating on an idle machine, c5113af and then `36f4750d` for each seed; all verified. The host withheld 529 s from the first run, and at most 7 s from the others.
+
+| Seed | Workers' cores | Ingest nodes' cores | Peak memory, MiB | Peak disk, MiB |
+|---|---|---|---|---|
+| 1601 | 6.36; 5.16 | 2.33; 1.90 | 36,036; 19,471 | 9,733; 5,593 |
+| 1602 | 5.36; 4.93 | 1.84; 1.80 | 29,752; 19,425 | 6,934; 5,245 |
+| 1603 | 5.45; 5.16 | 1.90; 1.89 | 29,685; 19,575 | 6,732; 5,439 |
+
+The [latency targets are met](../docs/benchmarks.md#pivara-at-2m-eventss), and those for CPU and memory are missed. Untried, with estimates as shares of a worker: one pre-aggregation
+of each lane for all its thresholds, so that only groups near a threshold are sorted (5%); passing the slots of one custom component to the next that shares them (2%); a young generation
+of 128 MiB (1.1 GiB in total, at more collections for string keys).
