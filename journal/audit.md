@@ -171,7 +171,17 @@ switch on a busy machine could take a third of the run, which left one round of 
 | 1c2056dc | 16001, 16003, 16005 to 16007 | `check_rate.py`, `check_operations.py`, scrubbing | Hold |
 | 9518cbd0 | 16008, 16009 | The limits and seals of keys; `check_rate.py` with large state | Hold |
 | 1909ed7c, 12 machines | 16101, 16102 | `record_rate.py` and `audit.py record --replace` at once, as two clusters on the same machines | Hold: 60,000,000 and 529,526 events, 2 and 8 replacements |
+| 2d8809fd, a2511249, 69a5e9b4 | 16011 to 16014 | An upgrade with overlapping faults, `check_rate.py`, and most directed checks | Hold. `check_source_changes` had no verdict, because its working directory was deleted |
+| 36f4750d | 16201 to 16205 | `check_rate.py`, both upgrades, overlapping faults, limits and operations | Hold. `check_storage.py` was stopped before a verdict when ff324d5b landed |
+| ff324d5b | 16301 to 16305; 16401 and 16402 on 12 machines | See [the results](../docs/guarantees.md#results) | Hold |
 
-On the machines, a plan of 30 steps in 264 s cut a zone off while another lost power, cut links in one direction, and lost, duplicated and
+On the machines at 1909ed7c, a plan of 30 steps in 264 s cut a zone off while another lost power, cut links in one direction, and lost, duplicated and
 reordered packets. It cut the power of all machines three times, once while a zone was already down. It erased a zone's disks, and then isolated
 all controllers from each other. No node exited by itself. Two replacements were cancelled by their timeout, and one found no controller.
+
+### What it missed
+
+A former controller leader never joined again after its zone had been cut off for 60 s. Runs for the scaling figures found that, and ff324d5b fixed it.
+The audit's cuts had lasted at most 22 s, and its plan ended with a power loss of all machines, which founds a new group and so hides a missing voter.
+The last run therefore began with the power loss, cut each zone off for 35 s, and ended with `cluster status`. All controllers returned each time, but through
+Ratis's own shutdown of a removed voter. So that run shows that the fix does no harm, and not that it works.

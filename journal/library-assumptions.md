@@ -58,7 +58,9 @@ produced: the tests observe fsync calls through the flight recorder's `jdk.FileF
 ## The second reading
 
 A model that wrote none of the code read what had changed since 0.1.0 in the Ratis, transport, Kafka and file code. Its sources
-were the source jars of `ratis-server` 3.3.1 and `kafka-clients` 4.4.0. It found no mismatch that changes a result.
+were the source jars of `ratis-server` 3.3.1 and `kafka-clients` 4.4.0. It found no mismatch that changes a result, and missed one that
+stopped progress: `RaftServerImpl.shouldSendShutdown` stops a removed voter only if its log ends before the removal. A run on separate
+machines [found that](controller-restarts.md#a-removed-leader-that-never-returned). The reading had asked only whether two voters can lose a commit.
 
 | Assumption | Source |
 |---|---|
