@@ -2,8 +2,9 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.sealflow.node.LocalCluster;
 import io.sealflow.node.LoopbackPorts;
 import io.sealflow.planner.Bundles;
-import io.sealflow.protocol.metadata.NodeRole;
-import io.sealflow.protocol.metadata.NodeSpec;
+import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.env.NodeSpec;
+import io.sealflow.protocol.metadata.Replacement.Phase;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.transport.ClusterFile;
 import java.io.IOException;
@@ -20,8 +21,8 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * Records a stopped and a crashed cluster. The expected results come from an uninterrupted run of
- * the same release.
+ * Records a stopped cluster, a crashed one, and two that crashed during a replacement. The expected
+ * results come from an uninterrupted run of the same release.
  */
 final class Recorder {
   /** Nodes may dial a stored address until its node registers again, so no test listens here. */
@@ -55,8 +56,10 @@ final class Recorder {
     Recorder recorder =
         new Recorder(Path.of(arguments[0]), Path.of(arguments[1]), Path.of(arguments[2]));
     recorder.runUninterrupted();
-    recorder.recordCluster("stopped", 2, false);
-    recorder.recordCluster("crashed", 3, true);
+    recorder.recordCluster("stopped", 2, false, null);
+    recorder.recordCluster("crashed", 3, true, null);
+    recorder.recordCluster("switching", 3, true, Phase.CHECKPOINTING);
+    recorder.recordCluster("activated", 3, true, Phase.ACTIVATED);
   }
 
   private void runUninterrupted() throws Exception {
@@ -69,7 +72,9 @@ final class Recorder {
     }
   }
 
-  private void recordCluster(String name, int shardCount, boolean crashes) throws Exception {
+  /** Unless {@code crashPhase} is null, the crash interrupts a replacement in that phase. */
+  private void recordCluster(String name, int shardCount, boolean crashes, Phase crashPhase)
+      throws Exception {
     Path directory = outputDirectory.resolve(name);
     try (LocalCluster cluster = startCluster(name, !crashes);
         Session session = new Session(cluster, createBundle(shardCount))) {
@@ -83,7 +88,14 @@ final class Recorder {
       Map<Path, byte[]> manifests = readManifests(directory);
       session.sendCalls(processedCalls);
       session.readAllOutput();
-      if (crashes) {
+      if (crashPhase != null) {
+        session.sendCalls(savedCalls);
+        session.replaceUntilPhase(createBundle(shardCount - 1), crashPhase);
+        cluster.getNodes().parallelStream().forEach(node -> cluster.kill(node.id()));
+        if (!manifests.keySet().containsAll(readManifests(directory).keySet())) {
+          throw new IllegalStateException("a new shard checkpointed before the crash; run again");
+        }
+      } else if (crashes) {
         cluster.getNodes(NodeRole.WORKER).forEach(node -> cluster.pause(node.id()));
         session.sendCalls(savedCalls);
         cluster.getNodes().forEach(node -> cluster.kill(node.id()));

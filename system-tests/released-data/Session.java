@@ -1,12 +1,15 @@
 import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
+import io.sealflow.client.ReplacementClient;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.client.SinkBatch;
 import io.sealflow.client.SinkConsumer;
+import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.node.LocalCluster;
-import io.sealflow.planner.PipelineCompiler;
-import io.sealflow.protocol.log.LogPosition;
+import io.sealflow.node.pipeline.CheckedChange;
+import io.sealflow.protocol.id.LogPosition;
+import io.sealflow.protocol.metadata.Replacement.Phase;
 import io.sealflow.protocol.seal.KeyRange;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.Bundle;
@@ -109,6 +112,21 @@ final class Session implements AutoCloseable {
     SinkConsumer consumer = consumers.get("errors");
     for (int index = 0; index < count; index++) {
       consumer.commit(consumer.getCursor()).join();
+    }
+  }
+
+  /** Starts a replacement by {@code bundle}, and returns as soon as it is in {@code phase}. */
+  void replaceUntilPhase(Bundle bundle, Phase phase) {
+    ReplacementClient replacements = new ReplacementClient(client);
+    var status = replacements.getStatus().join();
+    Bundle active = client.getAdminClient().downloadBundle(status.deployment()).join();
+    var checked = CheckedChange.check(status, active, bundle, CheckedChange.Overrides.NONE);
+    replacements.replace(checked.change(), TIMEOUT);
+    while (status.replacement() == null || status.replacement().phase().compareTo(phase) < 0) {
+      status = replacements.getStatus().join();
+    }
+    if (status.replacement().phase() != phase) {
+      throw new IllegalStateException("the replacement has passed " + phase + "; run again");
     }
   }
 

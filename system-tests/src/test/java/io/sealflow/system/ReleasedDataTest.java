@@ -15,7 +15,15 @@ final class ReleasedDataTest {
   @TempDir private Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"c5113af/stopped.zip", "c5113af/crashed.zip"})
+  @ValueSource(
+      strings = {
+        "c5113af/stopped.zip",
+        "c5113af/crashed.zip",
+        "b34eadf1/stopped.zip",
+        "b34eadf1/crashed.zip",
+        "b34eadf1/switching.zip",
+        "b34eadf1/activated.zip"
+      })
   void continuesWithEveryRecordAndCursor(String archive) throws Exception {
     ReleasedCluster released =
         ReleasedCluster.extract(Path.of("released-data", archive), directory);
