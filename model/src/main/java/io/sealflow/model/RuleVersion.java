@@ -8,7 +8,13 @@ package io.sealflow.model;
 public enum RuleVersion {
   /** The rules of release c5113af. */
   V1,
-  V2;
+  /** The rules of release b34eadf1. */
+  V2,
+  V3;
 
-  public static final RuleVersion CURRENT = V2;
+  public static final RuleVersion CURRENT = V3;
+
+  public boolean isAtLeast(RuleVersion other) {
+    return compareTo(other) >= 0;
+  }
 }

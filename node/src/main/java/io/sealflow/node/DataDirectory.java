@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's directory, which one process locks and which records its owner and format. */
 final class DataDirectory {
-  static final int FORMAT_VERSION = 4;
+  static final int FORMAT_VERSION = 5;
 
   /** That of release c5113af, which would misread later files and ignore revocations. */
   private static final int RELEASED_FORMAT_VERSION = 3;
@@ -113,9 +113,10 @@ final class DataDirectory {
   }
 
   private void checkIdentity(String actual, String expected) throws IOException {
-    String upgraded =
-        actual.replace(
-            formatVersionLine(RELEASED_FORMAT_VERSION), formatVersionLine(FORMAT_VERSION));
+    String upgraded = actual;
+    for (int version = RELEASED_FORMAT_VERSION; version < FORMAT_VERSION; version++) {
+      upgraded = upgraded.replace(formatVersionLine(version), formatVersionLine(FORMAT_VERSION));
+    }
     if (!upgraded.equals(expected)) {
       boolean isSameFormat = upgraded.startsWith(formatVersionLine(FORMAT_VERSION));
       throw new IOException(

@@ -34,13 +34,15 @@ class DataDirectoryTest {
     assertThat(directory.resolve("identity")).hasContent(identity);
   }
 
-  @Test
-  void releasedDirectoryGetsAVersionThatItsReleaseRefuses() throws IOException {
-    Files.writeString(directory.resolve("identity"), "format=3\ncluster=abc\nnode=1\n");
+  @ParameterizedTest
+  @CsvSource({"3", "4"})
+  void releasedDirectoryGetsAVersionThatItsReleaseRefuses(int format) throws IOException {
+    Files.writeString(
+        directory.resolve("identity"), "format=" + format + "\ncluster=abc\nnode=1\n");
 
     new DataDirectory(directory).claim("abc", 1);
 
-    assertThat(directory.resolve("identity")).hasContent("format=4\ncluster=abc\nnode=1\n");
+    assertThat(directory.resolve("identity")).hasContent("format=5\ncluster=abc\nnode=1\n");
   }
 
   @Test

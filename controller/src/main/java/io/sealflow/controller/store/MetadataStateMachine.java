@@ -12,7 +12,7 @@ import io.sealflow.protocol.wire.SinceRevision;
 /** Applies committed commands to a controller's copy of the metadata. */
 public final class MetadataStateMachine {
   /** The first byte of every command and snapshot. */
-  public static final int FORMAT_VERSION = 4;
+  public static final int FORMAT_VERSION = 5;
 
   /** The version before any component had a {@link SinceRevision}. */
   private static final int FIRST_REVISION_VERSION = 3;
@@ -57,14 +57,12 @@ public final class MetadataStateMachine {
   private static <T> T decode(Class<T> type, byte[] bytes) {
     WireReader reader = new WireReader(bytes);
     int version = reader.readByte();
-    if (version == FIRST_REVISION_VERSION) {
-      return RecordCodec.of(type).decode(reader, SinceRevision.FIRST);
-    }
-    if (version != FORMAT_VERSION) {
+    if (version < FIRST_REVISION_VERSION || version > FORMAT_VERSION) {
       throw new WireFormatException(
           "the controller data has format version %d, but this release reads only versions %d to %d"
               .formatted(version, FIRST_REVISION_VERSION, FORMAT_VERSION));
     }
-    return RecordCodec.of(type).decode(reader);
+    return RecordCodec.of(type)
+        .decode(reader, SinceRevision.FIRST + version - FIRST_REVISION_VERSION);
   }
 }

@@ -69,13 +69,13 @@ final class ShardSnapshots {
     SectionRestorer restorer =
         createRestorer(new SectionRestorer.Origin(keys, spillDirectory, true, _ -> true));
     int version = input.readInt();
-    if (version != SnapshotFormat.VERSION) {
+    if (!SnapshotFormat.isReadable(version)) {
       return olderSnapshots
           .readSnapshot(version, input, new UpgradeTarget(restorer))
           .andThen(this::finishRestore);
     }
-    restoreSources(SnapshotFormat.readHeader(input).closedSources());
-    return SnapshotFormat.readContents(input, restorer).andThen(this::finishRestore);
+    restoreSources(SnapshotFormat.readHeader(input, version).closedSources());
+    return SnapshotFormat.readContents(input, version, restorer).andThen(this::finishRestore);
   }
 
   SlicedIo restoreSections(InheritedState inherited) {
@@ -83,15 +83,16 @@ final class ShardSnapshots {
     return SlicedIo.forEach(
             inherited.snapshots(),
             snapshot -> {
-              SnapshotFormat.requireVersion(snapshot.input().readInt());
-              ShardRange oldKeys = SnapshotFormat.readHeader(snapshot.input()).keys();
+              int version = snapshot.input().readInt();
+              SnapshotFormat.requireVersion(version);
+              ShardRange oldKeys = SnapshotFormat.readHeader(snapshot.input(), version).keys();
               var origin =
                   new SectionRestorer.Origin(
                       oldKeys,
                       snapshot.spillDirectory(),
                       false,
                       inherited.restoredComponents()::contains);
-              return SnapshotFormat.readContents(snapshot.input(), createRestorer(origin));
+              return SnapshotFormat.readContents(snapshot.input(), version, createRestorer(origin));
             })
         .andThen(this::finishRestore);
   }

@@ -35,7 +35,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SnapshotFormat {
   /** Covers the snapshot and the spill files that it refers to. */
-  public static final int VERSION = 3;
+  public static final int VERSION = 4;
+
+  /** The first version with named sections. */
+  private static final int MIN_VERSION = 3;
+
+  /** The {@link io.sealflow.protocol.wire.SinceRevision revision} of MIN_VERSION. */
+  private static final int MIN_REVISION = 2;
 
   static final int END = -1;
   static final RecordCodec<Header> HEADER_CODEC = RecordCodec.of(Header.class);
@@ -79,37 +85,52 @@ public final class SnapshotFormat {
 
   private SnapshotFormat() {}
 
-  /** Throws unless {@code version} is the current one. */
+  /** Returns whether this class reads snapshots of {@code version}. */
+  public static boolean isReadable(int version) {
+    return version >= MIN_VERSION && version <= VERSION;
+  }
+
+  /** Throws unless {@code version} is {@link #isReadable readable}. */
   public static void requireVersion(int version) throws IOException {
-    if (version != VERSION) {
+    if (!isReadable(version)) {
       throw createVersionException(version);
     }
   }
 
   public static IOException createVersionException(int version) {
     return new IOException(
-        "the engine's snapshot has version " + version + "; expected " + VERSION);
+        "the engine's snapshot has version "
+            + version
+            + "; expected "
+            + MIN_VERSION
+            + " to "
+            + VERSION);
   }
 
   /** Reads what follows the version. */
-  public static Header readHeader(DataInput input) throws IOException {
-    return HEADER_CODEC.decode(Batches.readBytes(input));
+  public static Header readHeader(DataInput input, int version) throws IOException {
+    return HEADER_CODEC.decode(Batches.readBytes(input), getRevision(version));
   }
 
   /**
    * Reads what follows the header. Rows may change state, so they are restored after the tables.
    */
-  public static SlicedIo readContents(DataInput input, SnapshotReader reader) {
+  public static SlicedIo readContents(DataInput input, int version, SnapshotReader reader) {
     List<PendingSection> sections = new ArrayList<>();
-    return loadSections(input, sections)
-        .andThen(() -> readTables(input, reader))
+    return loadSections(input, version, sections)
+        .andThen(() -> readTables(input, version, reader))
         .andThen(
             () ->
                 SlicedIo.forEach(
                     sections, each -> reader.readSection(each.section, each.blocks::poll)));
   }
 
-  private static SlicedIo loadSections(DataInput input, List<PendingSection> sections) {
+  private static int getRevision(int version) {
+    return MIN_REVISION + version - MIN_VERSION;
+  }
+
+  private static SlicedIo loadSections(
+      DataInput input, int version, List<PendingSection> sections) {
     return new SlicedIo() {
       private boolean isInSection;
 
@@ -120,7 +141,9 @@ public final class SnapshotFormat {
         if (bytes != null && isInSection) {
           sections.getLast().blocks.add(bytes);
         } else if (bytes != null) {
-          sections.add(new PendingSection(SECTION_CODEC.decode(bytes), new ArrayDeque<>()));
+          sections.add(
+              new PendingSection(
+                  SECTION_CODEC.decode(bytes, getRevision(version)), new ArrayDeque<>()));
         }
         isInSection = bytes != null;
         return isComplete;
@@ -128,10 +151,11 @@ public final class SnapshotFormat {
     };
   }
 
-  private static SlicedIo readTables(DataInput input, SnapshotReader reader) throws IOException {
+  private static SlicedIo readTables(DataInput input, int version, SnapshotReader reader)
+      throws IOException {
     List<TableSnapshot.BlockSink> tables = new ArrayList<>();
     for (byte[] bytes = readUnlessEnd(input); bytes != null; bytes = readUnlessEnd(input)) {
-      tables.add(reader.openTable(TABLE_CODEC.decode(bytes)));
+      tables.add(reader.openTable(TABLE_CODEC.decode(bytes, getRevision(version))));
     }
     SlicedIo blocks =
         () -> {

@@ -48,8 +48,13 @@ public final class RecordCodec<T> {
 
   /** Decodes a value that fills {@code bytes}. */
   public T decode(byte[] bytes) {
+    return decode(bytes, Integer.MAX_VALUE);
+  }
+
+  /** Decodes a value of {@code revision} that fills {@code bytes}. */
+  public T decode(byte[] bytes, int revision) {
     WireReader reader = new WireReader(bytes);
-    T value = decode(reader);
+    T value = decode(reader, revision);
     if (reader.hasRemaining()) {
       throw new WireFormatException(
           reader.getRemaining() + " bytes follow the end of a " + type.getSimpleName());

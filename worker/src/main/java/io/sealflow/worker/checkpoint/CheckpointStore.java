@@ -32,7 +32,12 @@ import org.slf4j.LoggerFactory;
  */
 public final class CheckpointStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointStore.class);
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
+  private static final int MIN_FORMAT_VERSION = 3;
+
+  /** The {@link io.sealflow.protocol.wire.SinceRevision revision} of MIN_FORMAT_VERSION. */
+  private static final int MIN_REVISION = 2;
+
   private static final int HEADER_BYTES = 8;
   private static final int MAX_MANIFEST_BYTES = 64 << 20;
   private static final Duration SCAN_DELAY = Duration.ofMillis(1);
@@ -158,7 +163,8 @@ public final class CheckpointStore {
 
   /** Returns what {@link #writeMarker} has stored, or null. */
   public byte @Nullable [] readMarker() {
-    return readRecord(MARKER_NAME);
+    StoredRecord record = readRecord(MARKER_NAME);
+    return record == null ? null : record.bytes;
   }
 
   /** Stores the description of a poison record. It is not synced, since it only saves time. */
@@ -301,8 +307,10 @@ public final class CheckpointStore {
   }
 
   private @Nullable Manifest readManifest(String name) {
-    byte[] record = readRecord(name);
-    return record == null ? null : RecordCodec.of(Manifest.class).decode(record);
+    StoredRecord record = readRecord(name);
+    return record == null
+        ? null
+        : RecordCodec.of(Manifest.class).decode(record.bytes, record.revision);
   }
 
   /** Returns the file, which the caller closes. */
@@ -316,7 +324,7 @@ public final class CheckpointStore {
     return file;
   }
 
-  private byte @Nullable [] readRecord(String name) {
+  private @Nullable StoredRecord readRecord(String name) {
     if (!directory.listNames().contains(name)) {
       return null;
     }
@@ -330,13 +338,17 @@ public final class CheckpointStore {
       return null;
     }
     int version = bytes.getInt(Integer.BYTES);
-    if (version != FORMAT_VERSION) {
+    if (version < MIN_FORMAT_VERSION || version > FORMAT_VERSION) {
       throw new IllegalStateException(
-          "the checkpoint has format version %d, but this release reads only version %d"
-              .formatted(version, FORMAT_VERSION));
+          "the checkpoint has format version %d, but this release reads only versions %d to %d"
+              .formatted(version, MIN_FORMAT_VERSION, FORMAT_VERSION));
     }
-    return Arrays.copyOfRange(bytes.array(), HEADER_BYTES, bytes.capacity());
+    return new StoredRecord(
+        Arrays.copyOfRange(bytes.array(), HEADER_BYTES, bytes.capacity()),
+        MIN_REVISION + version - MIN_FORMAT_VERSION);
   }
+
+  private record StoredRecord(byte[] bytes, int revision) {}
 
   private static int computeChecksum(ByteBuffer manifestBytes) {
     return Checksums.computeCrc32c(
