@@ -91,9 +91,9 @@ final class CsvParser extends CsvCallbackHandler<@Nullable Void> {
       assembler.discardRecord();
       return null;
     }
-    if (cellCount < header.namedCount() || lastFilledCell >= header.fields().length) {
-      assembler.failRecord(
-          "the row has " + cellCount + " cells, but the header has " + header.namedCount());
+    String violation = header.findCellCountViolation(cellCount);
+    if (violation != null) {
+      assembler.failRecord(violation);
     }
     assembler.endRecord(line);
     return null;

@@ -1,6 +1,7 @@
 package io.sealflow.gateway.format;
 
 import io.sealflow.api.Schema;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.model.text.CsvHeader;
 import io.sealflow.model.text.InputSchema;
 import io.sealflow.model.text.TextInput;
@@ -108,16 +109,18 @@ public final class RecordInput {
       new JsonRecordParser(assembler).parseRecord(text, line);
       syntax = RecordInput::parseJsonLines;
     } else {
-      CsvHeader header = parseHeader(text, line, assembler.getSchema());
+      CsvHeader header = parseHeader(text, line, reader, assembler.getSchema());
+      line = header.lastLine();
       syntax = (lines, rows, lineCount) -> new CsvParser(header, lineCount, rows).parse(lines);
     }
     syntax.parseLines(reader, assembler, line);
     return syntax;
   }
 
-  private static CsvHeader parseHeader(String text, long line, Schema schema) {
+  private static CsvHeader parseHeader(String text, long line, BufferedReader reader, Schema schema)
+      throws IOException {
     try {
-      return CsvHeader.parse(text, line, schema);
+      return CsvHeader.parse(text, line, reader, schema, RuleVersion.CURRENT);
     } catch (IllegalArgumentException exception) {
       throw new InputFormatException(String.valueOf(exception.getMessage()), exception);
     }

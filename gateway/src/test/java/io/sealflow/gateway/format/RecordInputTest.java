@@ -42,6 +42,10 @@ class RecordInputTest {
   @ValueSource(
       strings = {
         CLEAN,
+        "event_id,event_time,\"No\r\nte\"\r\n1,1000,café\r\n-2,5,",
+        "\"Event\nID\";\"Event\n\ntime\";note\n1;1000;café\n-2;5;",
+        "x;\"Event\nID\";event_time;note;\"Name\n(last; first)\"\n;1;1000;café;\n;-2;5;;",
+        "event_id,event_time,note,size 5\"\n1,1000,café,\n-2,5,,",
         "event_id,event_time,note\n1,1000,café\n-2,5,",
         "\uFEFFevent_id,event_time,note\r\n1,1000,café\r\n-2,5,\r\n",
         "\n,,\nEvent ID;EVENT_TIME;Note\n\n1;1970-01-01T01:00:01+01:00;\"café\"\n;;\n-2;5;\n\n",
@@ -66,6 +70,25 @@ class RecordInputTest {
     assertThat(convert(text.getBytes(UTF_8))).isEqualTo(CLEAN);
     assertThat(rejections).extracting(Rejection::line).containsExactly(4L, 6L, 7L, 8L);
     assertThat(rejections.getFirst().reason()).contains("event_id", "'1.5'");
+  }
+
+  @Test
+  void rejectsAnEmptySurplusCell() throws IOException {
+    String text = "event_id,\"event\ntime\",note\n1,250,0,\n1,1000,café\n12,50,0,\n-2,5,";
+    assertThat(convert(text.getBytes(UTF_8))).isEqualTo(CLEAN);
+    assertThat(rejections).extracting(Rejection::line).containsExactly(3L, 5L);
+    assertThat(rejections.getFirst().reason()).contains("4 cells, but the header has 3");
+  }
+
+  @Test
+  void keepsSpacesIfOnlyAQuotedNameHasOneAfterASeparator() throws IOException {
+    assertThat(convert("event_id,event_time,note,\"a, b\"\n1,0, x ,".getBytes(UTF_8)))
+        .contains("\"note\":\" x \"");
+  }
+
+  @Test
+  void refusesAnUnclosedQuoteInTheHeader() {
+    assertFailure("event_id,event_time,\"note\n1,0,a\n", "line 1: a quoted cell of the header");
   }
 
   @Test

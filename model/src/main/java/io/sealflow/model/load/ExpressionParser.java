@@ -39,8 +39,11 @@ final class ExpressionParser {
     return trees.computeIfAbsent(scalar.text(), _ -> parseText(scalar));
   }
 
-  private static SqlParser.ExpressionContext parseText(Node.Scalar scalar) {
+  private SqlParser.ExpressionContext parseText(Node.Scalar scalar) {
     checkTokenCount(scalar);
+    if (rules.isAtLeast(RuleVersion.V3)) {
+      rejectComments(scalar);
+    }
     SqlParser parser = new NestingLimitedParser(scalar);
     parser.removeErrorListeners();
     parser.setErrorHandler(new BailErrorStrategy());
@@ -69,6 +72,21 @@ final class ExpressionParser {
             scalar.position(),
             "the expression exceeds the limit of %d operands; use a lookup table, or split it over several map components"
                 .formatted(Limits.MAX_EXPRESSION_NODES));
+      }
+    }
+  }
+
+  /** YAML joins the lines of most scalars, so an SQL comment would also remove the next lines. */
+  private static void rejectComments(Node.Scalar scalar) {
+    if (!scalar.text().contains("--")) {
+      return;
+    }
+    SqlLexer lexer = new SqlLexer(CharStreams.fromString(scalar.text()));
+    for (Token token = lexer.nextToken(); token.getType() != Token.EOF; token = lexer.nextToken()) {
+      if (token.getText().equals("-") && lexer.getInputStream().LA(1) == '-') {
+        throw ErrorCode.SYNTAX.createException(
+            scalar.getPosition(token.getStartIndex()),
+            "an expression cannot contain the SQL comment '--'; use a YAML comment after the expression, or write '- -' for two minus signs");
       }
     }
   }

@@ -101,14 +101,16 @@ final class TableReader {
         CsvHeader.parse(
             Objects.requireNonNullElse(text, ""),
             headerLine,
-            new Schema(schema.fields().stream().map(field -> field.withOptional(false)).toList()));
+            reader,
+            new Schema(schema.fields().stream().map(field -> field.withOptional(false)).toList()),
+            rules);
     List<TableColumnBuilder> builders =
         schema.fields().stream().map(field -> new TableColumnBuilder(field.type())).toList();
     int[] keyIndexes = request.keyFields().stream().mapToInt(schema::indexOf).toArray();
     IntStream.Builder lines = IntStream.builder();
     for (CsvRecord record : header.configureReader().ofCsvRecord(reader)) {
       if (!record.getFields().stream().allMatch(String::isBlank)) {
-        int line = (int) (headerLine + record.getStartingLineNumber());
+        int line = (int) (header.lastLine() + record.getStartingLineNumber());
         List<@Nullable Object> row = parseRow(record, line, header, request.fields());
         for (int index : keyIndexes) {
           if (row.get(index) == null) {
@@ -150,11 +152,15 @@ final class TableReader {
       CsvRecord record, long line, CsvHeader header, InputSchema input) {
     List<Field> fields = input.schema().fields();
     List<String> cells = record.getFields();
-    if (cells.size() < header.namedCount()
-        || !cells.stream().skip(header.fields().length).allMatch(String::isBlank)) {
-      throw new IllegalArgumentException(
-          "line %d: the row has %d cells, but the header has %d"
-              .formatted(line, cells.size(), header.namedCount()));
+    int columnCount = header.fields().length;
+    boolean ignoresSurplus =
+        !rules.isAtLeast(RuleVersion.V3)
+            && cells.stream().skip(columnCount).allMatch(String::isBlank);
+    String violation =
+        header.findCellCountViolation(
+            ignoresSurplus ? Math.min(cells.size(), columnCount) : cells.size());
+    if (violation != null) {
+      throw new IllegalArgumentException("line " + line + ": " + violation);
     }
     List<@Nullable Object> row = new ArrayList<>();
     fields.forEach(_ -> row.add(null));

@@ -4,6 +4,9 @@ import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import io.sealflow.api.Schema;
+import io.sealflow.model.RuleVersion;
+import java.io.BufferedReader;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -11,10 +14,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The first row of a CSV input.
  *
+ * @param lastLine the number of the header's last line
  * @param names the text of each column
  * @param fields for each column, the index of its field or {@link FieldNames#UNKNOWN}
  * @param namedCount the columns up to the last one that has a name
@@ -23,12 +28,18 @@ import java.util.stream.Stream;
  */
 public record CsvHeader(
     char separator,
+    long lastLine,
     List<String> names,
     int[] fields,
     int namedCount,
     boolean isPadded,
     boolean isQuoted) {
   private static final int MAX_QUOTED_LENGTH = 200;
+  private static final int MAX_LINE_COUNT = 1000;
+  private static final Pattern QUOTED_TEXT = Pattern.compile("\"[^\"]*\"");
+
+  /** The header under one separator, and whether its text ends within a quoted cell. */
+  private record Candidate(CsvHeader header, boolean hasUnclosedQuote) {}
 
   /** An empty row, or the separator hint that spreadsheets write above the header. */
   private static final Pattern PREAMBLE_ROW = Pattern.compile("[\\s,;|]*|sep=[,;\\t|]");
@@ -39,17 +50,30 @@ public record CsvHeader(
   }
 
   /**
-   * Parses {@code text} with the separator under which it names the most fields.
+   * Parses the header that starts with {@code firstLine}, with the separator under which it names
+   * the most fields. Takes further lines from {@code reader} while a quoted cell continues.
    *
+   * @param line the number of {@code firstLine}
    * @throws IllegalArgumentException if a column is repeated, or that of a required field is absent
    */
-  public static CsvHeader parse(String text, long line, Schema schema) {
+  public static CsvHeader parse(
+      String firstLine, long line, BufferedReader reader, Schema schema, RuleVersion rules)
+      throws IOException {
     FieldNames names = new FieldNames(schema);
-    CsvHeader header =
-        Stream.of(',', ';', '\t', '|')
-            .map(separator -> split(text, separator, names))
-            .max(Comparator.comparingLong(CsvHeader::countKnownColumns))
-            .orElseThrow();
+    String text = firstLine;
+    Candidate candidate = selectCandidate(text, line, names, rules);
+    while (candidate.hasUnclosedQuote) {
+      String nextLine = reader.readLine();
+      long lastLine = candidate.header.lastLine + 1;
+      if (nextLine == null || lastLine - line == MAX_LINE_COUNT) {
+        throw new IllegalArgumentException(
+            "line %d: a quoted cell of the header is not closed within %d lines"
+                .formatted(line, lastLine - line));
+      }
+      text = text + "\n" + nextLine;
+      candidate = selectCandidate(text, lastLine, names, rules);
+    }
+    CsvHeader header = candidate.header;
     List<String> missingNames = new ArrayList<>();
     for (int index = 0; index < schema.size(); index++) {
       int field = index;
@@ -76,6 +100,23 @@ public record CsvHeader(
     return header;
   }
 
+  /**
+   * Returns why a row cannot have {@code cellCount} cells, or null. A surplus cell is an error even
+   * if it is empty: an unquoted separator in a value shifts an empty last cell there.
+   */
+  public @Nullable String findCellCountViolation(int cellCount) {
+    if (cellCount >= namedCount && cellCount <= fields.length) {
+      return null;
+    }
+    return "the row has %d cells, but the header has %s"
+        .formatted(
+            cellCount,
+            cellCount < namedCount
+                ? namedCount
+                : fields.length
+                    + "; quote a value that contains the separator, or end the header with a separator if every row ends with one");
+  }
+
   /** Returns the settings for the rows. The caller checks their cell counts. */
   public CsvReader.CsvReaderBuilder configureReader() {
     return CsvReader.builder()
@@ -86,29 +127,50 @@ public record CsvHeader(
         .trimWhitespacesAroundQuotes(isPadded);
   }
 
-  private static CsvHeader split(String text, char separator, FieldNames names) {
-    List<String> cells;
+  private static Candidate selectCandidate(
+      String text, long lastLine, FieldNames names, RuleVersion rules) {
+    return Stream.of(',', ';', '\t', '|')
+        .map(separator -> split(text, lastLine, separator, names, rules))
+        .max(
+            Comparator.<Candidate>comparingLong(each -> each.header.countKnownColumns())
+                .thenComparing(Candidate::hasUnclosedQuote))
+        .orElseThrow();
+  }
+
+  /** Returns an empty list if {@code text} is malformed under {@code separator}. */
+  private static List<String> splitCells(String text, char separator, boolean allowsUnclosedQuote) {
     try {
-      cells =
-          CsvReader.builder()
-              .fieldSeparator(separator)
-              .trimWhitespacesAroundQuotes(true)
-              .ofSingleCsvRecord(text)
-              .getFields();
+      return CsvReader.builder()
+          .fieldSeparator(separator)
+          .trimWhitespacesAroundQuotes(true)
+          .allowUnclosedQuote(allowsUnclosedQuote)
+          .ofSingleCsvRecord(text)
+          .getFields();
     } catch (CsvParseException wrongSeparator) {
-      cells = List.of();
+      return List.of();
     }
+  }
+
+  private static Candidate split(
+      String text, long lastLine, char separator, FieldNames names, RuleVersion rules) {
+    List<String> cells = splitCells(text, separator, true);
+    boolean respectsQuotes = rules.isAtLeast(RuleVersion.V3);
+    String unquoted = respectsQuotes ? QUOTED_TEXT.matcher(text).replaceAll("\"\"") : text;
     int namedCount = cells.size();
     while (namedCount > 0 && cells.get(namedCount - 1).isBlank()) {
       namedCount--;
     }
-    return new CsvHeader(
-        separator,
-        cells,
-        matchColumns(cells, names),
-        namedCount,
-        text.contains(separator + " ") || text.contains(" " + separator),
-        text.strip().startsWith("\"") && text.strip().endsWith("\""));
+    CsvHeader header =
+        new CsvHeader(
+            separator,
+            lastLine,
+            cells,
+            matchColumns(cells, names),
+            namedCount,
+            unquoted.contains(separator + " ") || unquoted.contains(" " + separator),
+            text.strip().startsWith("\"") && text.strip().endsWith("\""));
+    return new Candidate(
+        header, respectsQuotes && !cells.isEmpty() && splitCells(text, separator, false).isEmpty());
   }
 
   private static int[] matchColumns(List<String> cells, FieldNames names) {

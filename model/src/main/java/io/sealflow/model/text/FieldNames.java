@@ -95,6 +95,7 @@ public final class FieldNames {
     StringBuilder normalized = new StringBuilder();
     name.chars()
         .filter(next -> next != '_' && next != '-' && !Character.isSpaceChar(next))
+        .filter(next -> next != '\n')
         .forEach(next -> normalized.append((char) next));
     return normalized.toString().strip().toLowerCase(Locale.ROOT);
   }

@@ -1,6 +1,7 @@
 package io.sealflow.model.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.sealflow.api.Field;
@@ -18,6 +19,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ExpressionTest {
   private static final Schema SCHEMA =
@@ -30,10 +32,26 @@ class ExpressionTest {
           Field.of("o", FieldType.INT64).withOptional(true));
 
   private static Expression resolveText(String text) {
+    return resolveText(text, RuleVersion.CURRENT);
+  }
+
+  private static Expression resolveText(String text, RuleVersion rules) {
     return ExpressionResolver.resolveText(
         new Node.Scalar(Position.START, text, true, 0),
         new ExpressionResolver.Scope(SCHEMA, "the test", true, null),
-        new ExpressionParser(RuleVersion.CURRENT, new ZoneReader(Map.of())));
+        new ExpressionParser(rules, new ZoneReader(Map.of())));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"i > 10000 -- 100.00", "i\n-- + o", "--i"})
+  void refusesACommentUnlessTheExpressionIsDeployed(String text) {
+    assertThatThrownBy(() -> resolveText(text)).hasMessageContaining("SQL comment '--'");
+    assertThat(resolveText(text, RuleVersion.V2)).isEqualTo(resolveText(text.replace("--", "- -")));
+  }
+
+  @Test
+  void keepsTwoHyphensInAString() {
+    assertThat(resolveText("'a--b'")).isEqualTo(new Expression.Literal(FieldType.STRING, "a--b"));
   }
 
   @ParameterizedTest

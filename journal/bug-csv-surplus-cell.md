@@ -1,0 +1,15 @@
+# A CSV row with an unquoted comma was saved with a wrong amount
+
+Found by an independent, model-run test of the connectors. Case: `csv-extra-cell-shifts-amount`.
+
+**Symptom.** Under the header `id,amount,note`, the row `3,1,250.00,` was saved with the amount 1.
+
+**Cause.** `CsvParser` and `TableReader` each ignored surplus cells that were empty. A separator inside a value moves an empty last cell there.
+
+**Fix.** `CsvHeader.findCellCountViolation` rejects every row that has more cells than the header, for input and for tables. Deployed tables keep the old rule.
+
+**Rejected.** Learning from the first rows that the file ends each row with a separator. A file in which every amount has a decimal comma, and every note is empty, looks the same.
+
+**Cost.** A file whose rows end with a separator, but whose header does not, is rejected. The error names the remedy.
+
+**Tests.** `RecordInputTest.rejectsAnEmptySurplusCell`, `TableReaderTest`.
