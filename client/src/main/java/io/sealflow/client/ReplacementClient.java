@@ -85,7 +85,8 @@ public final class ReplacementClient {
                       .thenApply(done -> id));
     }
     ids =
-        ids.thenCompose(id -> correctStoppedShards(change, planned, timeout).thenApply(done -> id));
+        ids.thenCompose(
+            id -> correctStoppedShards(change, planned, timeout, true).thenApply(done -> id));
     return ids.thenCompose(
         id ->
             startReplacement(
@@ -101,9 +102,12 @@ public final class ReplacementClient {
   /**
    * Resumes the shards that a poison record has stopped with the new jars, and waits until they
    * have processed their backlog, so that they can reach a barrier.
+   *
+   * @param canRepeat whether to correct again if a shard stops at another record. The old jars may
+   *     find one among the rows that a fold has collected
    */
   private CompletableFuture<?> correctStoppedShards(
-      Change change, Deployment planned, Duration timeout) {
+      Change change, Deployment planned, Duration timeout, boolean canRepeat) {
     AdminClient admin = client.getAdminClient();
     Map<String, String> incompatibilities = change.jarIncompatibilities;
     return admin
@@ -122,7 +126,19 @@ public final class ReplacementClient {
               for (Sink sink : status.requireDeployment().topology().sinks()) {
                 result = result.thenCompose(done -> admin.waitUntilProcessed(sink.name(), timeout));
               }
-              return result;
+              CompletableFuture<Done> attempt = result.thenApply(done -> new Done());
+              return !canRepeat
+                  ? attempt
+                  : attempt.exceptionallyCompose(
+                      failure ->
+                          admin
+                              .getStatus()
+                              .thenCompose(
+                                  later ->
+                                      status.alarms().containsAll(later.alarms())
+                                          ? attempt
+                                          : correctStoppedShards(change, planned, timeout, false)
+                                              .thenApply(done -> new Done())));
             });
   }
 

@@ -3,6 +3,7 @@ package io.sealflow.engine;
 import io.sealflow.engine.feed.OriginEvaluator;
 import io.sealflow.engine.shard.ShardEngine;
 import io.sealflow.engine.snapshot.OlderSnapshots;
+import io.sealflow.model.Component;
 import io.sealflow.plan.Plan;
 import io.sealflow.plan.StoredPlans;
 import io.sealflow.protocol.engine.CompiledPipeline;
@@ -41,6 +42,12 @@ public final class PipelineCompiler implements CompiledPipeline.Compiler {
     @Override
     public CompiledPipeline startAfter(Map<String, Long> lastEventTimes) {
       return new Compiled(plan.startAfter(lastEventTimes), olderSnapshots);
+    }
+
+    @Override
+    public boolean isCustom(String component) {
+      return plan.graph().getPipeline().components().stream()
+          .anyMatch(each -> each instanceof Component.Custom && each.getName().equals(component));
     }
 
     @Override

@@ -1,12 +1,17 @@
 package io.sealflow.engine;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.sealflow.api.Schema;
 import io.sealflow.engine.local.LocalPipeline;
 import io.sealflow.model.RuleVersion;
 import io.sealflow.model.load.PipelineFiles;
 import io.sealflow.planner.Bundles;
+import io.sealflow.planner.change.ChangeAnalyzer;
+import io.sealflow.planner.change.ChangeReport;
 import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.engine.CompiledPipeline;
+import io.sealflow.protocol.metadata.ComponentStart;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
@@ -16,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** A pipeline over fixed sources with the fields {@code time, key, value}, run in process. */
 final class PipelineFixture {
@@ -59,6 +65,7 @@ final class PipelineFixture {
 
   Topology topology;
   LocalPipeline pipeline;
+  private Bundle bundle;
 
   PipelineFixture(String componentsAndSinks) {
     this(componentsAndSinks, Map.of("shards", "2"), Long.MAX_VALUE);
@@ -70,6 +77,7 @@ final class PipelineFixture {
 
   private PipelineFixture(Bundle bundle, long memoryLimitBytes) {
     this(new PipelineCompiler().compile(bundle), memoryLimitBytes);
+    this.bundle = bundle;
   }
 
   PipelineFixture(CompiledPipeline compiled, long memoryLimitBytes) {
@@ -87,7 +95,26 @@ final class PipelineFixture {
                 Bundles.create(
                     getText(componentsAndSinks), Map.of("shards", String.valueOf(shardCount))));
     topology = next.getTopology();
-    pipeline = pipeline.replace(next, Set.of(restoredComponents));
+    pipeline =
+        pipeline.replace(
+            next,
+            Arrays.stream(restoredComponents)
+                .collect(Collectors.toMap(name -> name, _ -> ComponentStart.RESTORED)));
+  }
+
+  /** Continues with another pipeline as the change analysis decides, which must refuse nothing. */
+  void applyChange(String componentsAndSinks, String... acceptedNames) throws IOException {
+    ChangeReport report =
+        ChangeAnalyzer.analyze(
+            new ChangeAnalyzer.Running(bundle, Map.of(), Map.of()),
+            Bundles.create(getText(componentsAndSinks), Map.of("shards", "2")),
+            Set.of(acceptedNames),
+            Set.of());
+    assertThat(report.getRefusals()).isEmpty();
+    bundle = report.bundle();
+    CompiledPipeline next = new PipelineCompiler().compile(bundle);
+    topology = next.getTopology();
+    pipeline = pipeline.replace(next, report.getHandoverStarts());
   }
 
   /** Returns the fixture of a complete pipeline file, which has sources of its own. */

@@ -78,7 +78,7 @@ class PoisonRecordTest {
       sources:
         events:
           fields: {time: timestamp, id: int64}
-          derived: {hour: "window(time, '1h')"}
+          derived: {hour: "window(time, '1h')", bucket: id / 1000}
           seal: [hour]
           producers: %d
           session_timeout: never
@@ -103,7 +103,10 @@ class PoisonRecordTest {
     SEAL("order_by: [id]\n    paths: [{from: events, to: out, label: OW, gate: [hour]}]"),
     FOLD(
         "paths: [{from: events, to: out, label: OW, gate: [hour], final: true, commutative: true}]"),
-    ORDER("paths: [{from: events, to: out, label: OW, gate: []}]");
+    ORDER("paths: [{from: events, to: out, label: OW, gate: []}]"),
+    /** A fold whose key is not only a time collects its rows before it applies them. */
+    KEYED_FOLD(
+        "paths: [{from: events, to: out, label: OW, gate: [bucket, hour], final: true, commutative: true}]");
 
     final String yaml;
 
@@ -112,7 +115,10 @@ class PoisonRecordTest {
     }
   }
 
-  /** Emits each id with its number in the partition, or under FOLD only the last number. */
+  /**
+   * Emits each id with its number in the partition, or under FOLD only the last number. KEYED_FOLD
+   * sums the releases that have processed the records.
+   */
   public abstract static class Counter implements Component {
     private final int release;
     private InputField id;
@@ -143,10 +149,11 @@ class PoisonRecordTest {
         throw new OutOfMemoryError("Requested array size exceeds VM limit");
       }
       if (count != null) {
-        state.setLong(count, state.getLong(count) + 1);
+        state.setLong(
+            count, state.getLong(count) + (placement == Placement.KEYED_FOLD ? release : 1));
         state.setObject(lastId, row.getLong(id));
       }
-      if (placement != Placement.FOLD) {
+      if (placement != Placement.FOLD && placement != Placement.KEYED_FOLD) {
         emitRow(row.getLong(id), state);
       }
     }
@@ -239,6 +246,37 @@ class PoisonRecordTest {
     assertThat(readColumn("subject.out", "release"))
         .filteredOn(release -> release.equals(1L))
         .hasSize(10);
+  }
+
+  /** A checkpoint falls between the record and the seal unless {@code sealDelaySeconds} is 0. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30})
+  void correctedJarFoldsOnlyThePoisonRecordOfTheCollectedRows(int sealDelaySeconds) {
+    assertThat(foldAndCorrect(20, sealDelaySeconds)).containsExactly(19L + CORRECTED_RELEASE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30})
+  void correctedJarFoldsFromTheCheckpointAfterSeveralPoisonRecords(int sealDelaySeconds) {
+    assertThat(foldAndCorrect(300, sealDelaySeconds)).containsExactly(300L * CORRECTED_RELEASE);
+  }
+
+  private List<Object> foldAndCorrect(int eventCount, int sealDelaySeconds) {
+    deployPipeline(Placement.KEYED_FOLD, Integer.MAX_VALUE, 1, 1);
+    producer = await(client.openProducer(ProducerOptions.of("events", "0")));
+    BatchBuilder events = new BatchBuilder(producer.getSchema());
+    LongStream.range(0, eventCount).forEach(id -> events.addRow(List.of(0L, id)));
+    await(producer.sendBatch(events.build()));
+    simulation.runFor(Duration.ofSeconds(sealDelaySeconds));
+    await(producer.seal(HOUR));
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(getAlarms()).hasSize(3);
+
+    replacePipeline(Placement.KEYED_FOLD, CORRECTED_RELEASE);
+
+    await(admin.waitUntilReplicated(Duration.ofMinutes(1)));
+    assertThat(getAlarms()).isEmpty();
+    return readColumn("subject.out", "number");
   }
 
   @Test

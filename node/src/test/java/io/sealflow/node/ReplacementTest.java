@@ -110,6 +110,41 @@ class ReplacementTest {
   }
 
   @Test
+  void addedAggregateStartsEmptyAlthoughAnEarlierCheckpointHoldsUnappliedRows() {
+    String text =
+        PIPELINE
+                .substring(0, PIPELINE.indexOf("  holds:"))
+                .replace("{amount: sum(amount)}", "{amount_count: count(distinct amount)}")
+            + "sinks: [totals]";
+    CheckedChange.Overrides overrides =
+        new CheckedChange.Overrides(Set.of("totals", "holds"), Set.of());
+    waitFor(replacements.replace(check(text, 1, overrides).change(), TIMEOUT));
+    send(0, 0, 1);
+    simulation.runFor(Duration.ofSeconds(30));
+    int nodeId = waitFor(admin.getStatus()).placements().getFirst().nodes().getFirst();
+    SimulatedNode absent =
+        simulation.getNodes().stream()
+            .filter(node -> node.getSpec().id() == nodeId)
+            .findFirst()
+            .orElseThrow();
+    absent.crash();
+    simulation.runFor(Duration.ofSeconds(5));
+
+    CheckedChange added =
+        check(
+            text.replace("compute: {", "compute: {amount: sum(amount), "),
+            1,
+            new CheckedChange.Overrides(Set.of("totals"), Set.of()));
+    waitFor(replacements.replace(added.change(), TIMEOUT));
+    absent.restart();
+    send(0, 0, 2);
+    waitFor(producer.seal(MINUTE));
+
+    assertThat(readAmounts(ConsumerOptions.of("totals"))).containsExactly(2L);
+    assertThat(waitFor(admin.waitUntilReplicated(TIMEOUT)).alarms()).isEmpty();
+  }
+
+  @Test
   void resizedStageSpreadsEvenlyAndKeepsTheNodesThatHoldItsKeys() {
     List<Integer> firstNodes =
         waitFor(admin.waitUntilReady(TIMEOUT)).placements().getFirst().nodes();

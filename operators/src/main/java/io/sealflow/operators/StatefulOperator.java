@@ -74,6 +74,16 @@ public interface StatefulOperator {
     return () -> true;
   }
 
+  /**
+   * Returns the work of removing the state that no longer affects this operator, and in which
+   * replicas may therefore differ. It is run as that of {@link #advanceInput}.
+   *
+   * @param timeMillis as for {@link #advanceTime}; {@code Long.MIN_VALUE} without release by prefix
+   */
+  default BooleanSupplier settleState(long timeMillis) {
+    return () -> true;
+  }
+
   /** Returns the whole state, to be stored, or to be restored into a new operator. */
   List<NamedTable> getTables();
 

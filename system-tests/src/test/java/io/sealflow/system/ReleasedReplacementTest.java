@@ -8,21 +8,21 @@ import io.sealflow.node.LocalCluster;
 import io.sealflow.protocol.topology.Bundle;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * Completes an upgrade: a crashed cluster of release c5113af gets today's plan, on other shards.
- */
+/** Completes an upgrade: a cluster of release c5113af gets today's plan, on other shards. */
 final class ReleasedReplacementTest {
   private static final Path DATA_DIRECTORY = Path.of("released-data");
 
   @TempDir private Path directory;
 
-  @Test
-  void replacementKeepsAllStateAndCursors() throws Exception {
-    ReleasedCluster released =
-        ReleasedCluster.extract(DATA_DIRECTORY.resolve("c5113af/crashed.zip"), directory);
+  /** The shards of the stopped cluster have no input after their checkpoints of the old format. */
+  @ParameterizedTest
+  @ValueSource(strings = {"c5113af/crashed.zip", "c5113af/stopped.zip"})
+  void replacementKeepsAllStateAndCursors(String archive) throws Exception {
+    ReleasedCluster released = ReleasedCluster.extract(DATA_DIRECTORY.resolve(archive), directory);
     try (LocalCluster cluster = LocalCluster.start(released.clusterFile());
         SealflowClient client = cluster.connect()) {
       AdminClient admin = client.getAdminClient();

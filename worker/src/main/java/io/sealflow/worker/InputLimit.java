@@ -5,6 +5,7 @@ import io.sealflow.worker.handover.BarrierParticipant;
 import io.sealflow.worker.progress.InputPosition;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.ShardContext;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,7 @@ final class InputLimit {
   private final Checkpointer checkpointer;
   private final BarrierParticipant barrier;
   private final boolean isSwitchPoint;
+  private final List<String> settledComponents;
   private boolean awaitsCheckpoint;
   private @Nullable InputPosition lastPosition;
   private int idleTickCount;
@@ -27,7 +29,7 @@ final class InputLimit {
   /**
    * Applies the first limit.
    *
-   * @param switchPoint where a corrected jar takes over, which ends the run; or null
+   * @param program its switch point, if it has one, ends the run
    * @param poisonBoundary the last boundary before a known poison record, or null. A checkpoint
    *     there lets later runs replay little.
    */
@@ -35,16 +37,18 @@ final class InputLimit {
       ShardContext context,
       ShardReplica replica,
       Checkpointer checkpointer,
-      @Nullable Frontier switchPoint,
+      ShardProgram program,
       @Nullable Frontier poisonBoundary) {
     this.context = context;
     this.replica = replica;
     this.checkpointer = checkpointer;
     barrier = new BarrierParticipant(context, replica, checkpointer);
-    isSwitchPoint = switchPoint != null;
+    isSwitchPoint = program.switchPoint() != null;
+    settledComponents =
+        isSwitchPoint ? ShardProgram.findCustomComponents(context, program.pipeline()) : List.of();
     awaitsCheckpoint = isSwitchPoint || poisonBoundary != null;
     if (awaitsCheckpoint) {
-      replica.setInputLimit(isSwitchPoint ? switchPoint : poisonBoundary);
+      replica.setInputLimit(isSwitchPoint ? program.switchPoint() : poisonBoundary);
     }
   }
 
@@ -76,9 +80,10 @@ final class InputLimit {
     idleTickCount = position.equals(lastPosition) ? idleTickCount + 1 : 0;
     lastPosition = position;
     if (replica.isAtInputLimit()) {
-      checkpointer.expediteCheckpoint();
+      checkpointer.expediteCheckpoint(settledComponents);
     }
-    boolean hasCheckpoint = replica.isAtInputLimit() && checkpointer.isCheckpointCurrent();
+    boolean hasCheckpoint =
+        replica.isAtInputLimit() && checkpointer.isCheckpointCurrent(settledComponents);
     if (!isSwitchPoint && (hasCheckpoint || idleTickCount > TIMEOUT_TICKS)) {
       awaitsCheckpoint = false;
       liftLimit();

@@ -69,16 +69,17 @@ final class PoisonRecords {
    * Returns the policy for an engine. A callback that cannot be aborted holds the event loop, so it
    * ends the node, after which the marker stops only this shard.
    */
-  CallbackPolicy createPolicy(Supplier<ShardReplica> replica) {
+  CallbackPolicy createPolicy(ShardProgram program, Supplier<ShardReplica> replica) {
     return new CallbackPolicy(
         timeout,
         decisions.stream()
             .filter(decision -> decision.correction() == null)
             .map(Decision::record)
             .toList(),
+        program.deferredRecords(),
         marker == null ? null : marker.stop.record(),
         failure -> {
-          recordFailure(failure, replica.get());
+          recordFailure(failure, program, replica.get());
           throw new IllegalStateException(
               failure.getMessage() + ". After a restart, only its shard is stopped", failure);
         });
@@ -87,11 +88,17 @@ final class PoisonRecords {
   /**
    * Stores {@code failure}, and returns whether its record was known. Runs that take rows in
    * different orders stop at different frontiers, and the marker's point includes them all.
+   *
+   * <p>A failure before a switch point shows that a fold had collected several poison records. Its
+   * point is that of the checkpoint, which precedes all of them.
    */
-  boolean recordFailure(PoisonRecordException failure, ShardReplica replica) {
+  boolean recordFailure(PoisonRecordException failure, ShardProgram program, ShardReplica replica) {
     Marker known =
         marker != null && marker.stop.record().equals(failure.getRecord()) ? marker : null;
-    InputPoint point = replica.getFrontier().toInputPoint();
+    Manifest manifest = store.getManifest();
+    Frontier checkpointed = manifest == null ? context.getInitialFrontier() : manifest.frontier();
+    InputPoint point =
+        (program.switchPoint() == null ? replica.getFrontier() : checkpointed).toInputPoint();
     marker =
         new Marker(
             new PoisonStop(

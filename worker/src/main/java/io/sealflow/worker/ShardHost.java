@@ -72,7 +72,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     this.resources = resources;
     this.pipeline = pipeline;
     context = contextFactory.apply(this);
-    program = new ShardProgram(context.getFingerprint(), pipeline, null);
+    program = new ShardProgram(context.getFingerprint(), pipeline, null, List.of());
     task = resources.scheduler().createTask(() -> callGuarded(this::runQuantum));
     checkpointTask = resources.scheduler().createTask(() -> callGuarded(this::continueCheckpoint));
     checkpointTask.setBackground(true);
@@ -301,7 +301,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
         store.getDirectory(),
         frontier,
         positions,
-        poisonRecords.createPolicy(() -> Objects.requireNonNull(state.replica())));
+        poisonRecords.createPolicy(program, () -> Objects.requireNonNull(state.replica())));
   }
 
   /**
@@ -309,7 +309,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
    * run stops before the callback.
    */
   private void onPoisonRecord(PoisonRecordException failure) {
-    if (poisonRecords.recordFailure(failure, Objects.requireNonNull(state.replica()))) {
+    if (poisonRecords.recordFailure(failure, program, Objects.requireNonNull(state.replica()))) {
       stopReplica(poisonRecords.describeMarker(), null, true);
     } else {
       LOGGER.warn("{}: {}", context.getDescription(), failure.getMessage());
@@ -342,8 +342,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
             resources.settings().checkpointInterval());
 
     InputLimit limit =
-        new InputLimit(
-            context, replica, checkpointer, program.switchPoint(), poisonRecords.getBoundary());
+        new InputLimit(context, replica, checkpointer, program, poisonRecords.getBoundary());
     state = new Running(replica, checkpointer, limit, null);
   }
 

@@ -1,6 +1,7 @@
 package io.sealflow.worker;
 
 import io.sealflow.protocol.engine.CompiledPipeline;
+import io.sealflow.protocol.id.PoisonRecord;
 import io.sealflow.protocol.metadata.Deployment;
 import io.sealflow.protocol.metadata.PoisonDecisions.Correction;
 import io.sealflow.protocol.metadata.PoisonDecisions.Decision;
@@ -9,6 +10,7 @@ import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.ShardContext;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +18,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param fingerprint that of the run's checkpoints; it counts the decisions that are in effect
  * @param switchPoint the end of the run, after which a corrected jar takes over; null if none does
+ * @param deferredRecords the poison records that wait for that jar
  */
-record ShardProgram(String fingerprint, CompiledPipeline pipeline, @Nullable Frontier switchPoint) {
+record ShardProgram(
+    String fingerprint,
+    CompiledPipeline pipeline,
+    @Nullable Frontier switchPoint,
+    List<PoisonRecord> deferredRecords) {
   /**
    * Returns the program for a replica with the checkpoint {@code manifest}, or with none. Returns
    * null if the replica may have processed a record that has been the subject of a decision since.
@@ -32,12 +39,10 @@ record ShardProgram(String fingerprint, CompiledPipeline pipeline, @Nullable Fro
         .allMatch(decision -> decision.stoppedNodes().contains(context.node().node().id()))) {
       return null;
     }
-    Frontier start = manifest == null ? context.getInitialFrontier() : manifest.frontier();
     Frontier switchPoint = null;
     for (; count < decisions.size(); count++) {
-      Correction correction = decisions.get(count).correction();
-      Frontier point = correction == null ? null : context.toFrontier(correction.switchPoint());
-      if (point != null && !context.hasReached(start, point)) {
+      Frontier point = findSwitchPoint(context, decisions.subList(count, decisions.size()));
+      if (point != null && !canSwitch(context, deployed, manifest, point)) {
         switchPoint = point;
         break;
       }
@@ -45,7 +50,46 @@ record ShardProgram(String fingerprint, CompiledPipeline pipeline, @Nullable Fro
     return new ShardProgram(
         context.getFingerprint(count),
         selectPipeline(context, deployed, decisions.subList(0, count)),
-        switchPoint);
+        switchPoint,
+        decisions.stream()
+            .skip(count)
+            .filter(decision -> decision.correction() != null)
+            .map(Decision::record)
+            .toList());
+  }
+
+  /** Returns the components that a run settles at its switch point. */
+  static List<String> findCustomComponents(ShardContext context, CompiledPipeline pipeline) {
+    return context.getStage().components().stream().filter(pipeline::isCustom).toList();
+  }
+
+  /**
+   * Returns null unless the first of {@code pending} is a correction. A later one has an earlier
+   * switch point if the old jars have failed on their way, and that point then replaces its own.
+   */
+  private static @Nullable Frontier findSwitchPoint(ShardContext context, List<Decision> pending) {
+    return pending.getFirst().correction() == null
+        ? null
+        : pending.stream()
+            .flatMap(decision -> Stream.ofNullable(decision.correction()))
+            .map(correction -> context.toFrontier(correction.switchPoint()))
+            .reduce((point, later) -> context.hasReached(point, later) ? later : point)
+            .orElseThrow();
+  }
+
+  /**
+   * A checkpoint at {@code point} must be settled. The initial frontier stands for any checkpoint,
+   * since the old jars may be unable to read it.
+   */
+  private static boolean canSwitch(
+      ShardContext context,
+      CompiledPipeline deployed,
+      @Nullable Manifest manifest,
+      Frontier point) {
+    return context.hasReached(context.getInitialFrontier(), point)
+        || (manifest != null
+            && context.hasReached(manifest.frontier(), point)
+            && manifest.settledComponents().containsAll(findCustomComponents(context, deployed)));
   }
 
   private static CompiledPipeline selectPipeline(

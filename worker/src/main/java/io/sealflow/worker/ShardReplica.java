@@ -7,6 +7,7 @@ import io.sealflow.protocol.engine.CallbackPolicy;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.InheritedState;
 import io.sealflow.protocol.engine.MemoryBudget;
+import io.sealflow.protocol.engine.Settlement;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.SnapshotWriter;
 import io.sealflow.protocol.engine.StageEngine;
@@ -29,6 +30,7 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -256,6 +258,11 @@ final class ShardReplica implements BarrierParticipant.Target {
   @Override
   public long getReceivedBytes() {
     return driver.getReceivedBytes();
+  }
+
+  @Override
+  public Settlement settleState(List<String> components) {
+    return engine.settleState(Set.copyOf(components), memoryBudget::isWindowStateExhausted);
   }
 
   @Override

@@ -186,6 +186,12 @@ final class ShardReport {
     if (state instanceof Stopped stopped) {
       return stopped.alarm();
     }
+    if (state instanceof Running running && running.checkpointer().isOutOfMemory()) {
+      return context.getDescription()
+          + " cannot pass its open windows to changed logic: they exceed the memory of node "
+          + context.node().node().name()
+          + ". Seal them before the replacement, or raise the setting memory and restart the workers";
+    }
     return diskWaitTickCount >= DISK_ALARM_TICKS ? getDiskAlarm() : null;
   }
 

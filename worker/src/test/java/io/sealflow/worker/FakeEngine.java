@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.engine.InheritedState;
+import io.sealflow.protocol.engine.Settlement;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.SnapshotWriter;
 import io.sealflow.protocol.engine.StageEngine;
@@ -20,6 +21,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -101,6 +104,11 @@ final class FakeEngine implements StageEngine {
     emitUnflushed();
     isInStep = !releasing.isEmpty();
     return !isInStep;
+  }
+
+  @Override
+  public Settlement settleState(Set<String> components, LongPredicate isMemoryFull) {
+    return () -> Settlement.Status.SETTLED;
   }
 
   @Override

@@ -11,6 +11,7 @@ import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.log.LogEntry;
+import io.sealflow.protocol.metadata.ComponentStart;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.seal.SealStep;
 import io.sealflow.protocol.topology.Sink;
@@ -130,13 +131,18 @@ public final class LocalPipeline {
   }
 
   /**
-   * Drains this pipeline and returns its successor, which runs {@code next} from the state of
-   * {@code restoredComponents}. Each new replica takes each old shard from a random replica. The
-   * successor's sinks start with this pipeline's rows.
+   * Drains this pipeline and returns its successor, which runs {@code next} from the state of the
+   * components that {@code starts} restores. Each new replica takes each old shard from a random
+   * replica. The successor's sinks start with this pipeline's rows.
    */
-  public LocalPipeline replace(CompiledPipeline next, Set<String> restoredComponents)
+  public LocalPipeline replace(CompiledPipeline next, Map<String, ComponentStart> starts)
       throws IOException {
     drain();
+    Set<String> restoredComponents =
+        starts.entrySet().stream()
+            .filter(entry -> entry.getValue().isRestored())
+            .map(Map.Entry::getKey)
+            .collect(Collectors.toSet());
     LocalPipeline successor = new LocalPipeline(next, directory.openDirectory("next"), settings);
     successor.predecessor = this;
     successor.closedSources.putAll(closedSources);
@@ -146,8 +152,11 @@ public final class LocalPipeline {
         for (Shard old : shards) {
           if (!Collections.disjoint(old.stage().components(), shard.stage().components())
               && old.keys().overlaps(shard.keys())) {
+            List<String> settled = ComponentStart.findSettled(old.stage().components(), starts);
             snapshots.add(
-                old.replicas().get(random.nextInt(old.replicas().size())).writeSnapshot());
+                old.replicas()
+                    .get(random.nextInt(old.replicas().size()))
+                    .writeSnapshot(Set.copyOf(settled)));
           }
         }
         Collections.shuffle(snapshots, random);

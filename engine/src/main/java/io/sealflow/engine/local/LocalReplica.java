@@ -7,6 +7,7 @@ import io.sealflow.protocol.batch.BatchDecoder;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.InheritedState;
 import io.sealflow.protocol.engine.MemoryBudget;
+import io.sealflow.protocol.engine.Settlement;
 import io.sealflow.protocol.engine.SnapshotWriter;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.env.Disk;
@@ -21,6 +22,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -102,9 +104,13 @@ final class LocalReplica {
     }
   }
 
-  InheritedState.Snapshot writeSnapshot() throws IOException {
+  InheritedState.Snapshot writeSnapshot(Set<String> settledComponents) throws IOException {
     if (pendingRestart != null) {
       finishRestart(pendingRestart, false);
+    }
+    Settlement settlement = engine.settleState(settledComponents, _ -> false);
+    for (boolean isComplete = false; !isComplete; ) {
+      isComplete = settlement.proceed() == Settlement.Status.SETTLED;
     }
     ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
     engine.writeSnapshot(new DataOutputStream(snapshot)).complete();

@@ -22,6 +22,7 @@ import io.sealflow.protocol.seal.SealMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -214,13 +215,20 @@ final class BufferedInput {
   SlicedTask advanceTime() {
     SlicedTask work = SlicedTask.DONE;
     for (Member member : members) {
-      String timeField = member.runner().getTask().timeField();
-      if (timeField != null) {
-        long closedTime = buffer.getRegion().getClosedTime(layout.requireColumn(timeField));
-        work = work.andThen(member.runner().advanceTime(closedTime));
+      OptionalLong closedTime = findClosedTime(member.runner());
+      if (closedTime.isPresent()) {
+        work = work.andThen(member.runner().advanceTime(closedTime.getAsLong()));
       }
     }
     return work;
+  }
+
+  /** Returns nothing unless {@code runner} is a member that is released by prefix. */
+  OptionalLong findClosedTime(TaskRunner runner) {
+    String timeField = runner.getTask().timeField();
+    return timeField != null && members.stream().map(Member::runner).anyMatch(runner::equals)
+        ? OptionalLong.of(buffer.getRegion().getClosedTime(layout.requireColumn(timeField)))
+        : OptionalLong.empty();
   }
 
   ClosingCondition getClosingCondition() {

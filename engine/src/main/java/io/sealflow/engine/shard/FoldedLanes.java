@@ -14,11 +14,13 @@ import io.sealflow.protocol.seal.SealMap;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
  * Collects the rows of tasks that fold them in any order, and applies them a lane at a time. The
- * tasks emit nothing before a partition closes, so the delay cannot be observed.
+ * tasks emit nothing before a partition closes, so only other logic can observe the delay; see
+ * {@link ShardSettlement}.
  */
 final class FoldedLanes implements AutoCloseable {
   /** With more, the columns of a lane would not fit the second-level cache. */
@@ -151,11 +153,19 @@ final class FoldedLanes implements AutoCloseable {
       return SlicedTask.DONE;
     }
     if (!budget.allowsIdleRows() || conditions.size() < runners.size()) {
-      return SlicedTask.forEachLane(lanes, this::applyLane, this::finishLanes);
+      return applyAllRows();
     }
     List<ClosedRegion> regions =
         conditions.stream().map(condition -> condition.resolve(sources)).toList();
     return SlicedTask.forEachLane(lanes, lane -> applyClosedRows(lane, regions), this::finishLanes);
+  }
+
+  SlicedTask applyAllRows() {
+    return SlicedTask.forEachLane(lanes, this::applyLane, this::finishLanes);
+  }
+
+  boolean hasRunner(Predicate<TaskRunner> predicate) {
+    return runners.stream().anyMatch(predicate);
   }
 
   private void applyClosedRows(int lane, List<ClosedRegion> regions) {

@@ -136,6 +136,11 @@ final class PostponedFold {
         slice -> member.runner().applyRows(member.input(), port.selectRows(slice.toBatch())));
   }
 
+  /** Folds some rows before their close. The buffer must not be empty. */
+  void foldBatch() {
+    member.runner().applyRows(member.input(), port.selectRows(buffer.removeBatch()));
+  }
+
   RowBuffer getBuffer() {
     return buffer;
   }

@@ -13,6 +13,7 @@ import io.sealflow.plan.Task;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.engine.InheritedState;
 import io.sealflow.protocol.engine.MemoryBudget;
+import io.sealflow.protocol.engine.Settlement;
 import io.sealflow.protocol.engine.ShardRange;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.SnapshotWriter;
@@ -27,8 +28,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -177,6 +180,7 @@ public final class ShardEngine implements StageEngine {
     addAction(outputs::flush);
     inputs.getFoldedLanes().forEach(lanes -> phases.add(() -> lanes.applyRows(sources)));
     getPostponedFolds().forEach(fold -> phases.add(() -> fold.release(sources)));
+    addAction(() -> runners.forEach(TaskRunner::releaseDeferredRecords));
     getHeldOutputs().forEach(held -> phases.add(() -> held.release(sources)));
     runners.forEach(runner -> phases.add(runner::finishPartitions));
     reads.forEach(input -> phases.add(() -> input.deliverClosedRows(sources)));
@@ -250,6 +254,18 @@ public final class ShardEngine implements StageEngine {
       work = phases.get(nextPhase++).get();
     }
     return false;
+  }
+
+  @Override
+  public Settlement settleState(Set<String> components, LongPredicate isMemoryFull) {
+    return new ShardSettlement(
+        runners,
+        inputs,
+        components,
+        () -> {
+          reportWindowState();
+          return isMemoryFull.test(reportedStateBytes);
+        });
   }
 
   @Override

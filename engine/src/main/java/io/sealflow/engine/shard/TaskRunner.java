@@ -23,6 +23,7 @@ import io.sealflow.plan.Task;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.StageEngine;
+import io.sealflow.protocol.id.PoisonRecord;
 import io.sealflow.protocol.seal.SealMap;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -56,6 +57,7 @@ final class TaskRunner {
   private final StatefulOperator operator;
   private final Sharing sharing;
   private final Map<Integer, PostponedFold> postponedFolds = new TreeMap<>();
+  private final Map<Integer, DeferredRecords> deferredRecords = new TreeMap<>();
 
   /** The tables that are divided into windows, without those of another task. */
   private final List<PartitionTable> windowTables;
@@ -122,6 +124,23 @@ final class TaskRunner {
             ? List.of()
             : operator.getTables().stream().map(NamedTable::table).toList();
     addPostponedFolds(context);
+    addDeferredRecords(context.callbackPolicy().deferredRecords());
+  }
+
+  private void addDeferredRecords(List<PoisonRecord> records) {
+    Set<Long> hashes =
+        records.stream()
+            .filter(record -> record.component().equals(task.getName()))
+            .map(PoisonRecord::hash)
+            .collect(Collectors.toSet());
+    for (Task.Input input : task.inputs()) {
+      if (input.handling() == Task.Handling.FOLD && !hashes.isEmpty()) {
+        deferredRecords.put(
+            input.index(),
+            new DeferredRecords(
+                new Member(this, input), hashes, factory.getReadColumns(input.index())));
+      }
+    }
   }
 
   private void addHeldOutputs(List<Schema> schemas, StageEngine.Context context) {
@@ -233,7 +252,8 @@ final class TaskRunner {
           orderOutput, RecordedOrder.createRows(component, input.index(), rows.toBatch()));
     }
     isApplyingWrites = input.handling() == Task.Handling.SORT;
-    operator.process(input.index(), rows);
+    DeferredRecords deferred = deferredRecords.get(input.index());
+    operator.process(input.index(), deferred == null ? rows : deferred.admitRows(rows));
     isApplyingWrites = false;
   }
 
@@ -246,6 +266,19 @@ final class TaskRunner {
 
   SlicedTask advanceTime(long timeMillis) {
     return () -> operator.advanceTime(timeMillis);
+  }
+
+  SlicedTask settleState(long timeMillis) {
+    return operator.settleState(timeMillis)::getAsBoolean;
+  }
+
+  Collection<DeferredRecords> getDeferredRecords() {
+    return deferredRecords.values();
+  }
+
+  void releaseDeferredRecords() {
+    deferredRecords.forEach(
+        (input, deferred) -> deferred.releaseRows(sources, rows -> operator.process(input, rows)));
   }
 
   Collection<PostponedFold> getPostponedFolds() {

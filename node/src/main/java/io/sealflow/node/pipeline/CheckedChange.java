@@ -75,7 +75,7 @@ public record CheckedChange(
             active.number(),
             report.bundle(),
             topology,
-            report.getStarts(),
+            report.getHandoverStarts(),
             report.futureDatedSources(),
             JarCompatibility.findIncompatibilities(
                 ReleasedBundles.addMissingPlan(activeBundle), report)),

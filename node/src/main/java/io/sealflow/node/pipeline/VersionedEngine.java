@@ -2,6 +2,7 @@ package io.sealflow.node.pipeline;
 
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.engine.InheritedState;
+import io.sealflow.protocol.engine.Settlement;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.SnapshotWriter;
 import io.sealflow.protocol.engine.StageEngine;
@@ -12,6 +13,8 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.function.LongPredicate;
 
 /** Gives an engine the feeds and the sources of its plan instead of the cluster's ids. */
 final class VersionedEngine implements StageEngine {
@@ -50,6 +53,11 @@ final class VersionedEngine implements StageEngine {
   @Override
   public boolean continueStep() {
     return engine.continueStep();
+  }
+
+  @Override
+  public Settlement settleState(Set<String> components, LongPredicate isMemoryFull) {
+    return engine.settleState(components, isMemoryFull);
   }
 
   @Override

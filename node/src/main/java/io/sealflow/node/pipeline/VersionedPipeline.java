@@ -67,6 +67,11 @@ final class VersionedPipeline implements CompiledPipeline {
   }
 
   @Override
+  public boolean isCustom(String component) {
+    return planned.isCustom(component);
+  }
+
+  @Override
   public CompiledPipeline withJars(List<byte[]> jars) {
     return new VersionedPipeline(planned.withJars(jars), versions);
   }

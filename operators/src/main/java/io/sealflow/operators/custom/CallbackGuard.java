@@ -1,15 +1,12 @@
 package io.sealflow.operators.custom;
 
-import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.model.Signature;
 import io.sealflow.operators.ErrorReporter;
 import io.sealflow.operators.guard.CallbackMonitor;
 import io.sealflow.operators.guard.GuardedCode;
 import io.sealflow.operators.row.Rows;
-import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.engine.CallbackPolicy;
-import io.sealflow.protocol.engine.Hashes;
 import io.sealflow.protocol.engine.PoisonRecordException;
 import io.sealflow.protocol.id.PoisonRecord;
 import java.time.Instant;
@@ -102,36 +99,12 @@ final class CallbackGuard implements GuardedCode {
     return invocation.callback == Invocation.Callback.RECORD ? invocation.record : invocation.key;
   }
 
-  /** The metadata stores this hash for skipped records, so it is part of that format. */
   private long computeHash() {
-    long hash =
-        switch (invocation.callback) {
-          case RECORD -> Hashes.combine(1, invocation.input);
-          case TIMER -> Hashes.combine(2, invocation.timeMillis);
-          case CLOSE, NONE -> 3;
-        };
-    ValuesView view = getView();
-    Rows rows = view.getRows();
-    for (int index = 0; index < rows.getColumnCount(); index++) {
-      if (rows.hasColumn(index)) {
-        hash = addValue(hash, view.getColumn(index), invocation.row);
-      }
-    }
-    return hash;
-  }
-
-  private static long addValue(long previous, Column column, int row) {
-    if (column.isNull(row)) {
-      return Hashes.combine(previous, 0);
-    }
-    long hash = Hashes.combine(previous, 1);
-    if (column.type() != FieldType.STRING) {
-      return Hashes.combine(hash, column.values()[row]);
-    }
-    String text = column.getString(row);
-    for (int index = 0; index < text.length(); index++) {
-      hash = Hashes.combine(hash, text.charAt(index));
-    }
-    return Hashes.combine(hash, -1L - text.length());
+    Rows rows = getView().getRows();
+    return switch (invocation.callback) {
+      case RECORD -> CallbackHashes.hashRecord(invocation.input, rows, invocation.row);
+      case TIMER -> CallbackHashes.hashTimer(invocation.timeMillis, rows, invocation.row);
+      case CLOSE, NONE -> CallbackHashes.hashClose(rows, invocation.row);
+    };
   }
 }

@@ -167,6 +167,13 @@ final class CustomLogic implements OperatorLogic {
   }
 
   @Override
+  public BooleanSupplier settleState(long timeMillis) {
+    return binding.getTimeToLiveMillis() > 0
+        ? sweep.advance(1, slots -> removeExpiredPartitions(slots, timeMillis))
+        : () -> true;
+  }
+
+  @Override
   public SlicedIo onRestore() {
     time.resumeSweep();
     long partitionCount = binding.hasTimers() ? table.getPartitionCount() : 0;

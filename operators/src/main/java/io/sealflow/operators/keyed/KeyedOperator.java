@@ -85,6 +85,11 @@ public class KeyedOperator implements StatefulOperator {
   }
 
   @Override
+  public BooleanSupplier settleState(long timeMillis) {
+    return logic.settleState(timeMillis);
+  }
+
+  @Override
   public void retractRows(Rows rows) {
     visitChunks(rows, logic::retractChunk);
   }

@@ -40,6 +40,11 @@ public interface OperatorLogic {
     return () -> true;
   }
 
+  /** See {@link io.sealflow.operators.StatefulOperator#settleState}. */
+  default BooleanSupplier settleState(long timeMillis) {
+    return () -> true;
+  }
+
   /** Rebuilds what derives from the tables, after a snapshot has been read into them. */
   default SlicedIo onRestore() {
     return SlicedIo.DONE;

@@ -10,12 +10,14 @@ import io.sealflow.operators.state.PartitionTable;
 import io.sealflow.operators.state.RowList;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;
+import io.sealflow.operators.state.TableSweep;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /**
@@ -72,6 +74,20 @@ public final class TopLogic implements OperatorLogic {
     }
   }
 
+  /** The surplus candidates depend on the input order, and the cutoff on how ties are broken. */
+  @Override
+  public BooleanSupplier settleState(long timeMillis) {
+    return new TableSweep(table)
+        .advance(
+            1,
+            slots -> {
+              for (int row = 0; row < slots.getCount(); row++) {
+                slots.setObject(row, rowsObject, selectBestRows(getRows(slots, row)));
+                slots.getWords(row)[slots.getOffset(row) + hasCutoff.word()] &= ~hasCutoff.mask();
+              }
+            });
+  }
+
   private RowList getRows(Slots slots, int row) {
     return (RowList) Objects.requireNonNull(slots.getObject(row, rowsObject));
   }
@@ -88,7 +104,7 @@ public final class TopLogic implements OperatorLogic {
   }
 
   private RowList selectBestRows(RowList candidates) {
-    return candidates.selectRows(sortRows(candidates), limit);
+    return candidates.selectRows(sortRows(candidates), Math.min(limit, candidates.size()));
   }
 
   /** Returns the indexes of {@code rows} in the order of their ranks. */

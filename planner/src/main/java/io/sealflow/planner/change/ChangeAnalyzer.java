@@ -115,7 +115,11 @@ public final class ChangeAnalyzer {
         List.copyOf(changes.values()),
         StoredPlans.attach(after.bundle(), plan),
         plan.graph(),
-        futureDatedSources);
+        futureDatedSources,
+        comparisons.keySet().stream()
+            .filter(name -> !losesState(name) && !details.hasEqualLogic(name))
+            .sorted()
+            .toList());
   }
 
   /** Returns the sources whose future events would delay the first window of {@code change}. */

@@ -6,6 +6,7 @@ import io.sealflow.model.Component;
 import io.sealflow.model.Signature;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.NamedExpression;
+import io.sealflow.plan.Task;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -60,6 +61,24 @@ final class ChangeDetails {
       details.add("the jars change");
     }
     return details;
+  }
+
+  /** Returns whether a component with state in both versions treats all rows and times alike. */
+  boolean hasEqualLogic(String name) {
+    return compareDefinitions(name).isEmpty()
+        && describeExecution(before, name).equals(describeExecution(after, name));
+  }
+
+  private static Object describeExecution(PlannedVersion version, String name) {
+    Task task = version.getTask(name);
+    return List.of(
+        version.analysis().pipeline().rules(),
+        task.inputs().stream()
+            .map(
+                input ->
+                    Definitions.describeSyntax(
+                        List.of(input.handling(), input.fields(), input.waitTerms())))
+            .toList());
   }
 
   /** Returns how the placement, the wait and the shard count of a component differ. */

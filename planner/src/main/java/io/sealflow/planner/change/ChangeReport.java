@@ -19,12 +19,14 @@ import java.util.TreeMap;
  * @param bundle the bundle to deploy if nothing is refused; its plan enforces the first windows
  * @param graph that of the bundle's plan
  * @param futureDatedSources the sources whose future events the first windows disregard
+ * @param settledComponents the restored components whose logic changes
  */
 public record ChangeReport(
     List<ComponentChange> components,
     Bundle bundle,
     StreamGraph graph,
-    List<String> futureDatedSources) {
+    List<String> futureDatedSources,
+    List<String> settledComponents) {
   /** Returns a sentence for each refused component, with the reason and the remedy. */
   public List<String> getRefusals() {
     return components.stream()
@@ -41,6 +43,13 @@ public record ChangeReport(
         starts.put(change.name(), change.start());
       }
     }
+    return starts;
+  }
+
+  /** As {@link #getStarts}, but tells apart the components whose state must be settled. */
+  public Map<String, ComponentStart> getHandoverStarts() {
+    Map<String, ComponentStart> starts = getStarts();
+    settledComponents.forEach(name -> starts.put(name, ComponentStart.RESTORED_SETTLED));
     return starts;
   }
 

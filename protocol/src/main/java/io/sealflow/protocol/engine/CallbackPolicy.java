@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param timeout for one callback; null to limit neither its time nor its memory
  * @param skippedRecords go to the sink {@code errors} without a callback
+ * @param deferredRecords are not folded, but wait in the snapshot for a corrected jar
  * @param knownRecord causes a {@link PoisonRecordException} at once, without a callback
  * @param onUninterruptible called on another thread if a callback cannot be aborted, in which case
  *     the engine's thread may never return
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public record CallbackPolicy(
     @Nullable Duration timeout,
     List<PoisonRecord> skippedRecords,
+    List<PoisonRecord> deferredRecords,
     @Nullable PoisonRecord knownRecord,
     Consumer<PoisonRecordException> onUninterruptible) {
   public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(5);
@@ -25,4 +27,13 @@ public record CallbackPolicy(
   /** For tests in process, which may run under a debugger. */
   public static final CallbackPolicy UNLIMITED =
       new CallbackPolicy(null, List.of(), null, unused -> {});
+
+  /** Creates a policy that defers no record. */
+  public CallbackPolicy(
+      @Nullable Duration timeout,
+      List<PoisonRecord> skippedRecords,
+      @Nullable PoisonRecord knownRecord,
+      Consumer<PoisonRecordException> onUninterruptible) {
+    this(timeout, skippedRecords, List.of(), knownRecord, onUninterruptible);
+  }
 }

@@ -41,6 +41,11 @@ public interface CompiledPipeline {
     return this;
   }
 
+  /** Returns whether {@code component} runs a class of the jars. */
+  default boolean isCustom(String component) {
+    return false;
+  }
+
   FeedEvaluator createEvaluator(LogGroup origin);
 
   StageEngine createEngine(int stage, int shard, StageEngine.Context context);

@@ -7,6 +7,8 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
+import java.util.function.LongPredicate;
 
 /**
  * The computation of one shard replica.
@@ -63,6 +65,18 @@ public interface StageEngine extends AutoCloseable {
    * emitted. No other method is called between {@link #beginStep} and that result.
    */
   boolean continueStep();
+
+  /**
+   * Starts, after a flush, to do the postponed work of {@code components}, so that their state
+   * depends only on the input and other logic can continue it. That emits nothing and changes no
+   * later output. Until the result has ended, the engine pauses as for a blocking snapshot.
+   *
+   * <p>Custom components always get their collected rows, so that a checkpoint that follows holds
+   * no poison record among those.
+   *
+   * @param isMemoryFull tests a result of {@link #getWindowStateBytes}
+   */
+  Settlement settleState(Set<String> components, LongPredicate isMemoryFull);
 
   /**
    * Starts to write the present state, after a flush, without changing later output. While the

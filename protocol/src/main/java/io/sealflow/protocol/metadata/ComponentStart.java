@@ -1,5 +1,8 @@
 package io.sealflow.protocol.metadata;
 
+import java.util.List;
+import java.util.Map;
+
 /** The state with which a component starts in a new pipeline version. */
 public enum ComponentStart {
   /** It continues with the state of the component that has its name in the previous version. */
@@ -7,5 +10,17 @@ public enum ComponentStart {
   /** It starts without state, and emits for all input after the barrier. */
   EMPTY,
   /** It starts without state, and emits only for windows that have no event before the barrier. */
-  COMPLETE_WINDOWS
+  COMPLETE_WINDOWS,
+  /** As RESTORED, with other logic. The previous version therefore settles its state first. */
+  RESTORED_SETTLED;
+
+  public boolean isRestored() {
+    return this == RESTORED || this == RESTORED_SETTLED;
+  }
+
+  /** Returns those of {@code components} that are RESTORED_SETTLED in {@code starts}. */
+  public static List<String> findSettled(
+      List<String> components, Map<String, ComponentStart> starts) {
+    return components.stream().filter(name -> starts.get(name) == RESTORED_SETTLED).toList();
+  }
 }

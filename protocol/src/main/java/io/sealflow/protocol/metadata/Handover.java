@@ -1,6 +1,7 @@
 package io.sealflow.protocol.metadata;
 
 import io.sealflow.protocol.seal.SealMap;
+import io.sealflow.protocol.wire.SinceRevision;
 import java.util.Map;
 
 /**
@@ -10,10 +11,19 @@ import java.util.Map;
  * @param closedSources by name, what the steps up to the barrier have closed of each source of the
  *     active version
  * @param components by name, the components of the active version
+ * @param requiresNamedSections whether two replicas of each old shard have reported a checkpoint
+ *     that another plan can read. Earlier releases did not ensure that
  */
-public record Handover(Map<String, SealMap> closedSources, Map<String, ComponentStart> components)
+public record Handover(
+    Map<String, SealMap> closedSources,
+    Map<String, ComponentStart> components,
+    @SinceRevision(3) boolean requiresNamedSections)
     implements MetadataRecord {
   public static final RecordKey KEY = RecordKey.of(RecordKey.Kind.HANDOVER, 0, 0);
+
+  public Handover(Map<String, SealMap> closedSources, Map<String, ComponentStart> components) {
+    this(closedSources, components, true);
+  }
 
   @Override
   public RecordKey getKey() {

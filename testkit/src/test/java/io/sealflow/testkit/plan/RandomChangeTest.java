@@ -149,10 +149,8 @@ class RandomChangeTest {
             new PipelineCompiler()
                 .compile(report.bundle())
                 .startAfter(findLastEventTimes(sources, workloads));
-        Set<String> restored = new HashSet<>(report.getStarts().keySet());
-        restored.removeIf(name -> report.getStarts().get(name) != ComponentStart.RESTORED);
         LocalPipeline previous = replaced;
-        replaced = previous.replace(next, restored);
+        replaced = previous.replace(next, report.getHandoverStarts());
         first
             .getTopology()
             .sinks()

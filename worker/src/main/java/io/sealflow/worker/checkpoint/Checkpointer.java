@@ -1,5 +1,6 @@
 package io.sealflow.worker.checkpoint;
 
+import io.sealflow.protocol.engine.Settlement;
 import io.sealflow.protocol.engine.SnapshotWriter;
 import io.sealflow.worker.checkpoint.Manifest.StoredFile;
 import io.sealflow.worker.shard.Frontier;
@@ -31,6 +32,9 @@ public final class Checkpointer {
 
   /** A running replica. */
   public interface Target {
+    /** Starts to settle {@code components}. The replica processes no input meanwhile. */
+    Settlement settleState(List<String> components);
+
     /** Starts to write the state. The replica processes no input while the result is blocking. */
     SnapshotWriter writeState(DataOutput output) throws IOException;
 
@@ -53,7 +57,11 @@ public final class Checkpointer {
       StateFileWriter writer,
       Frontier frontier,
       List<OutputPosition> outputs,
+      List<String> settledComponents,
       BooleanSupplier commitBarrier) {}
+
+  /** The work that precedes a snapshot. */
+  private record PendingSettlement(Settlement slices, List<String> components) {}
 
   private final ShardContext context;
   private final CheckpointStore store;
@@ -65,6 +73,11 @@ public final class Checkpointer {
   /** The files of the checkpoint in progress; empty if there is none. */
   private List<String> pendingNames = List.of();
 
+  /** The components that the due checkpoint is to settle. */
+  private List<String> dueComponents = List.of();
+
+  private @Nullable PendingSettlement settlement;
+  private boolean isOutOfMemory;
   private @Nullable Snapshot snapshot;
 
   /** The spill files that {@link #snapshot} refers to; null while the replica pauses for it. */
@@ -115,6 +128,11 @@ public final class Checkpointer {
     return hasReportedFullDisk;
   }
 
+  /** Returns whether an expedited checkpoint lacks the memory to settle its components. */
+  public boolean isOutOfMemory() {
+    return isOutOfMemory;
+  }
+
   /** Returns whether a checkpoint of this run has taken effect. */
   public boolean hasInstalledCheckpoint() {
     return hasInstalledCheckpoint;
@@ -139,6 +157,8 @@ public final class Checkpointer {
             && hasChanged();
 
     isRequested = false;
+    isOutOfMemory &= !dueComponents.isEmpty();
+    dueComponents = List.of();
   }
 
   /**
@@ -154,13 +174,27 @@ public final class Checkpointer {
               .flatMap(List::stream)
               .toList());
     }
-    if (isDue) {
-      isDue = false;
+    if (isDue && settlement == null) {
+      settlement = new PendingSettlement(target.settleState(dueComponents), dueComponents);
+    }
+    isDue = false;
+    if (settlement != null) {
+      List<String> components = settlement.components;
+      Settlement.Status status = settlement.slices.proceed();
+      if (status == Settlement.Status.RUNNING) {
+        return true;
+      }
+      settlement = null;
+      isOutOfMemory = status == Settlement.Status.OUT_OF_MEMORY;
+      if (isOutOfMemory) {
+        return false;
+      }
       snapshot =
           new Snapshot(
               store.createStateFile(target::writeState, context.listener()::onReady),
               target.getFrontier(),
               target.getOutputPositions(),
+              components,
               target.createCommitBarrier());
       snapshotNanos = 0;
       snapshotSpillNames = null;
@@ -199,15 +233,29 @@ public final class Checkpointer {
     return schedule.getRequestDelayNanos();
   }
 
-  /** Starts or installs a checkpoint of the present state without waiting for the schedule. */
-  public void expediteCheckpoint() {
+  /**
+   * Starts or installs a checkpoint for {@link #isCheckpointCurrent} without waiting for the
+   * schedule.
+   */
+  public void expediteCheckpoint(List<String> settledComponents) {
     installCandidate();
-    isDue |= pendingNames.isEmpty() && !hasReportedFullDisk && hasChanged();
+    if (pendingNames.isEmpty() && !hasReportedFullDisk && !isCheckpointCurrent(settledComponents)) {
+      isDue = true;
+      dueComponents = settledComponents;
+    }
   }
 
-  /** Returns whether the installed checkpoint holds the present state. */
-  public boolean isCheckpointCurrent() {
-    return pendingNames.isEmpty() && !hasChanged();
+  /**
+   * Returns whether the installed checkpoint holds the present state, in a form that another plan
+   * can read, and with {@code settledComponents} settled.
+   */
+  public boolean isCheckpointCurrent(List<String> settledComponents) {
+    Manifest manifest = store.getManifest();
+    return pendingNames.isEmpty()
+        && manifest != null
+        && !hasChanged()
+        && manifest.hasNamedSections()
+        && manifest.settledComponents().containsAll(settledComponents);
   }
 
   private void installCandidate() {
@@ -277,7 +325,13 @@ public final class Checkpointer {
         spillFiles -> {
           files.addAll(spillFiles);
           Manifest manifest =
-              new Manifest(fingerprint, checkpointedFrontier, checkpointedOutputs, files);
+              new Manifest(
+                  fingerprint,
+                  checkpointedFrontier,
+                  checkpointedOutputs,
+                  files,
+                  true,
+                  written.settledComponents);
           store.syncFiles(
               unsyncedNames,
               () -> durableCandidate = new Candidate(manifest, written.commitBarrier));

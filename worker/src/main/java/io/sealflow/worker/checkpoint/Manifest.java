@@ -1,5 +1,6 @@
 package io.sealflow.worker.checkpoint;
 
+import io.sealflow.protocol.wire.SinceRevision;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.OutputPosition;
 import java.util.List;
@@ -12,9 +13,16 @@ import java.util.stream.IntStream;
  * @param fingerprint identifies the pipeline version and the poison decisions that are in effect
  * @param outputs in the order of the stage's outputs
  * @param files the state file, followed by the engine's spill files
+ * @param hasNamedSections true only if an engine of another plan can read the state file
+ * @param settledComponents those whose state other logic can continue
  */
 public record Manifest(
-    String fingerprint, Frontier frontier, List<OutputPosition> outputs, List<StoredFile> files) {
+    String fingerprint,
+    Frontier frontier,
+    List<OutputPosition> outputs,
+    List<StoredFile> files,
+    @SinceRevision(3) boolean hasNamedSections,
+    @SinceRevision(3) List<String> settledComponents) {
   /** An immutable file with its CRC-32C. */
   public record StoredFile(String name, long sizeBytes, int checksum) {
     boolean hasSameContents(StoredFile other) {
@@ -30,8 +38,9 @@ public record Manifest(
     return files.stream().map(StoredFile::name).toList();
   }
 
+  /** The result is not settled, because it may hold records for a corrected jar. */
   public Manifest withFingerprint(String newFingerprint) {
-    return new Manifest(newFingerprint, frontier, outputs, files);
+    return new Manifest(newFingerprint, frontier, outputs, files, hasNamedSections, List.of());
   }
 
   public long getSizeBytes() {

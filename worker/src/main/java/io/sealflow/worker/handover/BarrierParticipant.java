@@ -4,6 +4,7 @@ import io.sealflow.protocol.control.BarrierStatus;
 import io.sealflow.protocol.control.ShardStatus.GroupOffsets;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.metadata.ComponentStart;
 import io.sealflow.protocol.metadata.LogEnd;
 import io.sealflow.protocol.metadata.Replacement;
 import io.sealflow.worker.checkpoint.Checkpointer;
@@ -77,7 +78,7 @@ public final class BarrierParticipant {
   /** Advances the checkpoint of the barrier if it is due. Called often during a replacement. */
   public void advanceCheckpoint() {
     if (current != null && hasAllInput(current, target.getFrontier())) {
-      checkpointer.expediteCheckpoint();
+      checkpointer.expediteCheckpoint(findSettledComponents(current));
       context.listener().onReady();
     }
   }
@@ -89,7 +90,8 @@ public final class BarrierParticipant {
     }
     Frontier frontier = target.getFrontier();
     BarrierStatus.State state = BarrierStatus.State.PAUSED;
-    if (hasEnded(current, frontier) && checkpointer.isCheckpointCurrent()) {
+    if (hasEnded(current, frontier)
+        && checkpointer.isCheckpointCurrent(findSettledComponents(current))) {
       state = BarrierStatus.State.CHECKPOINTED;
     } else if (isDrained(current, frontier)) {
       state = BarrierStatus.State.DRAINED;
@@ -107,6 +109,10 @@ public final class BarrierParticipant {
         context.getInputOffsets(frontier),
         frontier.step(),
         ends);
+  }
+
+  private List<String> findSettledComponents(Replacement replacement) {
+    return ComponentStart.findSettled(context.getStage().components(), replacement.components());
   }
 
   /** A shard that reads only sources need not wait until the other shards have drained. */

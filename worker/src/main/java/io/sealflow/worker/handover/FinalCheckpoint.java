@@ -2,6 +2,8 @@ package io.sealflow.worker.handover;
 
 import io.sealflow.protocol.engine.InheritedState;
 import io.sealflow.protocol.engine.SlicedIo;
+import io.sealflow.protocol.metadata.ComponentStart;
+import io.sealflow.protocol.metadata.Handover;
 import io.sealflow.protocol.metadata.PipelineVersion;
 import io.sealflow.worker.arrival.OutputDifference;
 import io.sealflow.worker.checkpoint.CheckpointDownload;
@@ -113,8 +115,19 @@ public final class FinalCheckpoint implements CheckpointEndpoint, CheckpointDown
     PipelineVersion next = context.metadata().getVersions().getVersion(version.number() + 1);
     return manifest != null
         && manifest.fingerprint().equals(context.getFingerprint())
+        && isPrepared(manifest)
         && new BarrierPosition(next.start(), context.getStage(), context.id().shard())
             .isFinal(manifest.frontier(), version.outputEnds());
+  }
+
+  private boolean isPrepared(Manifest manifest) {
+    Handover handover = context.metadata().getHandover();
+    return handover != null
+        && (manifest.hasNamedSections() || !handover.requiresNamedSections())
+        && manifest
+            .settledComponents()
+            .containsAll(
+                ComponentStart.findSettled(context.getStage().components(), handover.components()));
   }
 
   @Override

@@ -35,7 +35,8 @@ public final class Predecessors {
     closedSources.putAll(handover.closedSources());
     restoredComponents =
         context.getStage().components().stream()
-            .filter(name -> handover.components().get(name) == ComponentStart.RESTORED)
+            .filter(
+                name -> handover.components().getOrDefault(name, ComponentStart.EMPTY).isRestored())
             .collect(Collectors.toSet());
     ShardRange keys = new ShardRange(context.id().shard(), context.getStage().shardCount());
     PipelineVersions versions = context.metadata().getVersions();

@@ -1,0 +1,178 @@
+package io.sealflow.engine;
+
+import static io.sealflow.engine.PipelineFixture.HOUR;
+import static io.sealflow.engine.PipelineFixture.createRow;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealflow.api.Component;
+import io.sealflow.api.Configuration;
+import io.sealflow.api.InputField;
+import io.sealflow.api.LongSlot;
+import io.sealflow.api.Output;
+import io.sealflow.api.Row;
+import io.sealflow.api.State;
+import io.sealflow.protocol.seal.SealMap;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Changed logic continues the state of exactly the input before the switch. */
+class ChangedLogicTest {
+  private static final long MINUTE = HOUR / 60;
+
+  /** Sums {@code value} times the parameter {@code rate}. With an expiry, emits for each record. */
+  public static final class Fees implements Component {
+    private InputField value;
+    private LongSlot total;
+    private Output output;
+    private long rate;
+    private boolean hasExpiry;
+
+    @Override
+    public void configure(Configuration configuration) {
+      value = configuration.getInput("in").getField("value");
+      total = configuration.declareLong("total");
+      output = configuration.getOutput("out");
+      rate = ((Number) configuration.getParameters().get("rate")).longValue();
+      if (configuration.getParameters().get("expiry") instanceof Number minutes) {
+        configuration.setStateExpiry(Duration.ofMinutes(minutes.longValue()));
+        hasExpiry = true;
+      }
+    }
+
+    @Override
+    public void onRecord(Row row, State state) {
+      state.setLong(total, state.getLong(total) + rate * row.getLong(value));
+      if (hasExpiry) {
+        onClose(state);
+      }
+    }
+
+    @Override
+    public void onClose(State state) {
+      output.setLong(output.getField("total"), state.getLong(total)).emit();
+    }
+  }
+
+  /** Without a memory limit the rows are in lanes; with one byte they are postponed and spilled. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, Long.MAX_VALUE})
+  void parameterAppliesOnlyToLaterRecords(long memoryLimitBytes) throws IOException {
+    String text =
+        """
+        components:
+          fees:
+            type: custom
+            class: %s
+            parameters: {rate: 1}
+            inputs: {in: events}
+            outputs: {out: {total: int64}}
+            paths: [{from: in, to: out, label: OW, gate: [key, hour], final: true, commutative: true}]
+        sinks: [fees.out]
+        """
+            .formatted(Fees.class.getName());
+    PipelineFixture test = new PipelineFixture(text, Map.of(), memoryLimitBytes);
+    appendHours(test);
+
+    test.applyChange(text.replace("rate: 1", "rate: 10"));
+    appendHours(test);
+
+    assertThat(finishAndRead(test, "fees.out")).hasSize(6).containsOnly(createRow(22));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, Long.MAX_VALUE})
+  void addedAggregateStartsEmpty(long memoryLimitBytes) throws IOException {
+    String text = defineTotals("total: sum(value)");
+    PipelineFixture test = new PipelineFixture(text, Map.of(), memoryLimitBytes);
+    appendHours(test);
+
+    test.applyChange(defineTotals("total: sum(value), row_count: count(*)"), "totals");
+
+    assertThat(finishAndRead(test, "totals"))
+        .map(row -> row.subList(3, 5))
+        .hasSize(6)
+        .containsOnly(createRow(2, 0));
+  }
+
+  @Test
+  void topBreaksTiesAmongItsEarlierResultAndLaterRecords() throws IOException {
+    String text =
+        """
+        components:
+          rows: {type: map, input: events, select: {value: value, score: 100 - value, key: key, hour: hour}}
+          best: {type: top, input: rows, by: [hour], order_by: [key], limit: 2}
+        sinks: [best]
+        """;
+    PipelineFixture test = new PipelineFixture(text);
+    for (long time : new long[] {0, HOUR}) {
+      LongStream.of(10, 20, 30, 40, 15).forEach(value -> test.append("events", time, 0, value));
+    }
+
+    test.applyChange(text.replace("value: value, ", ""));
+    test.append("events", HOUR, 0, 12);
+
+    assertThat(finishAndRead(test, "best"))
+        .map(List::getFirst)
+        .containsExactlyInAnyOrder(85L, 90L, 85L, 88L);
+  }
+
+  @Test
+  void longerExpiryRestoresNoExpiredState() throws IOException {
+    String text =
+        """
+        components:
+          fees:
+            type: custom
+            class: %s
+            parameters: {rate: 1, expiry: 10}
+            inputs: {in: events}
+            outputs: {out: {total: int64}}
+            order_by: [time]
+            release: prefix
+            paths: [{from: in, to: out, label: OW, gate: [key]}]
+        sinks: [fees.out]
+        """
+            .formatted(Fees.class.getName());
+    PipelineFixture test = new PipelineFixture(text);
+    LongStream.range(0, 500).forEach(key -> test.append("events", 0, key, 1));
+    test.append("events", MINUTE, 500, 7);
+    test.pipeline.seal("events", SealMap.ofAllKeys(10 * MINUTE - 1000));
+    test.pipeline.seal("events", SealMap.ofAllKeys(10 * MINUTE));
+
+    test.applyChange(text.replace("expiry: 10", "expiry: 60"));
+    LongStream.rangeClosed(0, 500).forEach(key -> test.append("events", 30 * MINUTE, key, 1));
+
+    assertThat(finishAndRead(test, "fees.out"))
+        .hasSize(1002)
+        .containsOnly(createRow(1), createRow(7), createRow(8));
+  }
+
+  /** The distinct count keeps the feeds from combining the rows. */
+  private static String defineTotals(String results) {
+    return """
+        components:
+          totals: {type: aggregate, input: events, by: [key, hour], compute: {value_count: count(distinct value), %s}}
+        sinks: [totals]
+        """
+        .formatted(results);
+  }
+
+  /** Appends two records with the value 1 to each of six hours. */
+  private static void appendHours(PipelineFixture test) {
+    LongStream.range(0, 6)
+        .forEach(hour -> test.append("events", hour * HOUR, 0, 1, hour * HOUR, 0, 1));
+  }
+
+  private static List<List<Object>> finishAndRead(PipelineFixture test, String sink) {
+    test.pipeline.finish();
+    assertThat(test.pipeline.findDivergentOutputs()).isEmpty();
+    assertThat(test.drainAndRead("errors")).isEmpty();
+    return test.drainAndRead(sink);
+  }
+}
