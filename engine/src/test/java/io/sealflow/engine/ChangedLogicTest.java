@@ -14,11 +14,13 @@ import io.sealflow.api.State;
 import io.sealflow.protocol.seal.SealMap;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changed logic continues the state of exactly the input before the switch. */
@@ -151,6 +153,91 @@ class ChangedLogicTest {
     assertThat(finishAndRead(test, "fees.out"))
         .hasSize(1002)
         .containsOnly(createRow(1), createRow(7), createRow(8));
+  }
+
+  /** The aggregates of the first replacement are mergeable if the original ones are not. */
+  @ParameterizedTest
+  @CsvSource({
+    "count(distinct value), 0",
+    "count(distinct value), max(value)",
+    "0, count(distinct value)"
+  })
+  void slidingWindowsContinueWhenTheirAggregatesChange(String original, String replacement)
+      throws IOException {
+    String text =
+        """
+        components:
+          totals:
+            type: aggregate
+            input: events
+            by: [key]
+            sliding: {time: time, size: 3m, every: 1m}
+            compute: {total: sum(value), other: 0}
+        sinks: [totals]
+        """;
+    PipelineFixture reference = new PipelineFixture(text);
+    PipelineFixture test = new PipelineFixture(text.replace("other: 0", "other: " + original));
+    for (int minute = 0; minute < 5; minute++) {
+      for (PipelineFixture each : List.of(test, reference)) {
+        each.append(
+            "events",
+            minute * MINUTE,
+            0,
+            1 << minute,
+            (minute + 1) * MINUTE,
+            1 + minute,
+            3,
+            10 * (minute + 1) * MINUTE,
+            0,
+            5);
+        each.pipeline.seal("events", SealMap.ofAllKeys((minute + 1) * MINUTE));
+      }
+      test.applyChange(
+          text.replace("other: 0", "other: " + (minute % 2 == 0 ? replacement : original)),
+          "totals");
+    }
+
+    assertThat(finishAndRead(test, "totals"))
+        .map(row -> row.subList(0, 4))
+        .containsExactlyInAnyOrderElementsOf(
+            finishAndRead(reference, "totals").stream().map(row -> row.subList(0, 4)).toList());
+    assertThat(test.pipeline.getPartitionCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sum(value)", "count(value)", "max(value)"})
+  void addedAverageCoversOnlyLaterRecordsThroughFurtherReplacements(String kept)
+      throws IOException {
+    PipelineFixture test = new PipelineFixture(defineTotals("kept: " + kept));
+    test.append("events", 0, 1, 1000, 0, 2, 1000);
+    String results = "kept: " + kept + ", mean: avg(value)";
+
+    test.applyChange(defineTotals(results), "totals");
+    test.append("events", 0, 1, 10);
+    test.applyChange(defineTotals(results + ", key_total: sum(key)"), "totals");
+    test.append("events", 0, 1, 20);
+
+    assertThat(finishAndRead(test, "totals"))
+        .map(row -> row.subList(4, 6))
+        .containsExactlyInAnyOrder(List.of(15.0, 1L), Arrays.asList(null, null));
+  }
+
+  @Test
+  void groupThatSatisfiesANewConditionCrossesInEveryOrder() throws IOException {
+    String text =
+        """
+        components:
+          alerts: {type: threshold, input: events, by: [key], when: count(distinct value) = 5}
+        sinks: [alerts]
+        """;
+    PipelineFixture test = new PipelineFixture(text);
+    test.append("events", 0, 1, 1, 0, 1, 2, 0, 2, 1, 0, 2, 2, 0, 3, 1);
+
+    test.applyChange(text.replace("= 5", "= 2"));
+    test.applyChange(text.replace("= 5", "= 2"));
+    test.append("events", 0, 1, 1, 0, 1, 3, 0, 2, 3, 0, 2, 1, 0, 3, 1, 0, 4, 1);
+
+    assertThat(finishAndRead(test, "alerts")).containsExactlyInAnyOrder(createRow(1), createRow(2));
   }
 
   /** The distinct count keeps the feeds from combining the rows. */

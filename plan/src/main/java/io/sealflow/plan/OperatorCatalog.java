@@ -4,6 +4,7 @@ import io.sealflow.api.Schema;
 import io.sealflow.model.Component;
 import io.sealflow.model.Source;
 import io.sealflow.operators.OperatorFactory;
+import io.sealflow.operators.StateHistory;
 import io.sealflow.operators.StatelessOperator;
 import io.sealflow.operators.custom.ComponentJars;
 import io.sealflow.operators.factory.Operators;
@@ -19,16 +20,31 @@ public final class OperatorCatalog {
 
   private final ClassLoader classLoader;
   private final Map<String, String> options;
+  private final StateHistory history;
 
   /** Creates a catalog; {@code options} may hold the result of {@link #describeCustomReads}. */
   public OperatorCatalog(ClassLoader classLoader, Map<String, String> options) {
+    this(classLoader, options, StateHistory.NONE);
+  }
+
+  private OperatorCatalog(
+      ClassLoader classLoader, Map<String, String> options, StateHistory history) {
+    this.history = history;
     this.classLoader = classLoader;
     this.options = options;
   }
 
   /** Returns a catalog that loads the custom classes from {@code jars}. */
   public OperatorCatalog withJars(List<byte[]> jars) {
-    return new OperatorCatalog(ComponentJars.createClassLoader(jars), options);
+    return new OperatorCatalog(ComponentJars.createClassLoader(jars), options, history);
+  }
+
+  public OperatorCatalog withHistory(StateHistory newHistory) {
+    return new OperatorCatalog(classLoader, options, newHistory);
+  }
+
+  public StateHistory getHistory() {
+    return history;
   }
 
   /** Configures each custom class, and returns options that list the fields that it reads. */
@@ -59,7 +75,7 @@ public final class OperatorCatalog {
   public OperatorFactory createFactory(Component component) {
     return Operators.isStateless(component)
         ? new StatelessOperatorFactory(component)
-        : Operators.createFactory(component, classLoader);
+        : Operators.createFactory(component, classLoader, history);
   }
 
   /** Returns the operator of an inline stream, or of a source's derived fields, or else null. */

@@ -8,10 +8,13 @@ import io.sealflow.model.RuleVersion;
 import io.sealflow.model.load.AnnotationResolver;
 import io.sealflow.model.load.PipelineFiles;
 import io.sealflow.model.load.PipelineLoader;
+import io.sealflow.operators.StateHistory;
 import io.sealflow.operators.custom.ComponentJars;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.protocol.topology.Topology;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The form in which a {@link Bundle} holds its plan: JSON, with the names of the records'
@@ -31,12 +34,14 @@ public final class StoredPlans {
       Topology topology,
       List<StagePlan> stages,
       List<Plan.FeedPlan> feeds,
-      List<String> keptShardings) {}
+      List<String> keptShardings,
+      @Nullable StateHistory history) {}
 
   private StoredPlans() {}
 
   /** Returns {@code bundle} with {@code plan}. Equal plans give equal text. */
   public static Bundle attach(Bundle bundle, Plan plan) {
+    StateHistory history = plan.catalog().getHistory();
     Document document =
         new Document(
             FORMAT_VERSION,
@@ -45,7 +50,8 @@ public final class StoredPlans {
             plan.topology(),
             plan.stages(),
             plan.feeds(),
-            plan.keptShardings());
+            plan.keptShardings(),
+            history.equals(StateHistory.NONE) ? null : history);
     try {
       return bundle.withPlan(MAPPER.writeValueAsString(document));
     } catch (JacksonException exception) {
@@ -69,7 +75,8 @@ public final class StoredPlans {
           MAPPER.reader().withAttribute(Pipeline.class, pipeline).treeToValue(json, Document.class);
       return new Plan(
           new StreamGraph(pipeline, document.graph()),
-          new OperatorCatalog(classLoader, bundle.options()),
+          new OperatorCatalog(classLoader, bundle.options())
+              .withHistory(Objects.requireNonNullElse(document.history(), StateHistory.NONE)),
           document.topology(),
           document.stages(),
           document.feeds(),

@@ -19,10 +19,19 @@ import java.util.stream.Stream;
 public final class AggregateFactories {
   private AggregateFactories() {}
 
-  public static OperatorFactory createAggregate(Component.Aggregate component) {
+  /** Returns the names by which state identifies the aggregates of {@code component}. */
+  public static List<String> getAggregateNames(Component.Aggregate component) {
+    return AggregateList.of(getExpressions(component.compute())).declared().stream()
+        .map(ExpressionText::format)
+        .toList();
+  }
+
+  /** Creates a factory whose aggregates {@code addedNames} were added to existing state. */
+  public static OperatorFactory createAggregate(
+      Component.Aggregate component, List<String> addedNames) {
     Gate gate = Gate.of(component.signature());
     List<Expression> compute = getExpressions(component.compute());
-    AggregateList list = AggregateList.of(compute);
+    AggregateList list = AggregateList.of(compute, addedNames);
     SlidingWindow sliding = component.sliding();
     if (sliding != null) {
       return new SlidingFactory(component, sliding, list, getReadColumns(gate, compute));
@@ -41,7 +50,12 @@ public final class AggregateFactories {
         context -> new AggregateLogic(component, list, context));
   }
 
-  public static OperatorFactory createThreshold(Component.Threshold component) {
+  /**
+   * Creates a factory; with {@code hasChangedCondition}, an uncrossed group may satisfy {@code
+   * when}.
+   */
+  public static OperatorFactory createThreshold(
+      Component.Threshold component, boolean hasChangedCondition) {
     Gate gate = Gate.of(component.signature());
     List<Expression> select = getExpressions(component.select());
     List<Expression> all = Stream.concat(Stream.of(component.when()), select.stream()).toList();
@@ -63,14 +77,15 @@ public final class AggregateFactories {
         isCombinable
             ? () -> new GroupCombiner(gate, list, new ThresholdPrefilter(component))
             : null,
-        context -> new ThresholdLogic(component, list, isSelectConstant, context));
+        context ->
+            new ThresholdLogic(component, list, isSelectConstant, hasChangedCondition, context));
   }
 
   /** A distinct is a threshold that every record satisfies. */
   public static OperatorFactory createDistinct(Component.Distinct component) {
     Expression always = new Expression.Literal(FieldType.BOOL, true);
     return createThreshold(
-        new Component.Threshold(component.signature(), component.by(), always, List.of()));
+        new Component.Threshold(component.signature(), component.by(), always, List.of()), false);
   }
 
   /**

@@ -17,16 +17,50 @@ import java.util.Objects;
 /**
  * The distinct aggregates of a component, each with its own accumulator. An average is replaced by
  * a sum and a count, which other aggregates may share.
+ *
+ * @param added the declared aggregates that lack the rows before a replacement
  */
-record AggregateList(List<Aggregate> declared, List<Aggregate> accumulated) {
+record AggregateList(List<Aggregate> declared, List<Aggregate> accumulated, List<Aggregate> added) {
   static AggregateList of(List<Expression> expressions) {
+    return of(expressions, List.of());
+  }
+
+  /** As {@link #of(List)}; {@code addedNames} are results of {@link ExpressionText#format}. */
+  static AggregateList of(List<Expression> expressions, List<String> addedNames) {
     List<Aggregate> declared =
         expressions.stream()
             .flatMap(expression -> Expressions.getAggregates(expression).stream())
             .distinct()
             .toList();
+    List<Aggregate> added =
+        declared.stream().filter(each -> addedNames.contains(ExpressionText.format(each))).toList();
     return new AggregateList(
-        declared, declared.stream().flatMap(each -> getParts(each).stream()).distinct().toList());
+        declared,
+        declared.stream()
+            .flatMap(each -> getParts(isolateIfAdded(each, added)).stream())
+            .distinct()
+            .toList(),
+        added);
+  }
+
+  /**
+   * Gives an added aggregate a filter that is always true and that names its function. Its
+   * accumulators then have names of their own, and are null in a group without a later row.
+   */
+  private static Aggregate isolateIfAdded(Aggregate aggregate, List<Aggregate> added) {
+    if (!added.contains(aggregate)) {
+      return aggregate;
+    }
+    Expression marker =
+        new Expression.Not(
+            new Expression.IsNull(
+                new Expression.Literal(FieldType.STRING, "$added " + aggregate.function().name())));
+    Expression filter = aggregate.filter();
+    return new Aggregate(
+        aggregate.function(),
+        aggregate.argument(),
+        filter == null ? marker : new Expression.And(List.of(filter, marker)),
+        aggregate.type());
   }
 
   /** Returns whether evaluating a filter or an argument can fail. */
@@ -40,12 +74,12 @@ record AggregateList(List<Aggregate> declared, List<Aggregate> accumulated) {
 
   /** Returns whether the states of two sets of rows give that of their union. */
   boolean isMergeable() {
-    return accumulated.stream()
-        .noneMatch(
-            aggregate ->
-                aggregate.function() == AggregateFunction.COUNT_DISTINCT
-                    || (aggregate.function() == AggregateFunction.SUM
-                        && aggregate.type() == FieldType.FLOAT64));
+    return accumulated.stream().allMatch(AggregateList::isMergeable);
+  }
+
+  static boolean isMergeable(Aggregate aggregate) {
+    return aggregate.function() != AggregateFunction.COUNT_DISTINCT
+        && (aggregate.function() != AggregateFunction.SUM || aggregate.type() != FieldType.FLOAT64);
   }
 
   /** Returns the values of the declared aggregates over no rows. */
@@ -65,7 +99,9 @@ record AggregateList(List<Aggregate> declared, List<Aggregate> accumulated) {
   /** Compiles the functions from the accumulated values to each declared aggregate's value. */
   List<ValueEvaluator> compileDeclared() {
     ExpressionCompiler compiler = new ExpressionCompiler(accumulated);
-    return declared.stream().map(each -> compiler.compileValue(expandAverage(each))).toList();
+    return declared.stream()
+        .map(each -> compiler.compileValue(expandAverage(isolateIfAdded(each, added))))
+        .toList();
   }
 
   private static Expression expandAverage(Aggregate aggregate) {

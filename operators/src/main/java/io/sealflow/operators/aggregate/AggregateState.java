@@ -206,6 +206,18 @@ final class AggregateState {
     return isRunning ? buildDeclared(running, rows) : List.of();
   }
 
+  /**
+   * Adds the mergeable aggregates of {@code source}, which has the same layout, to {@code slots}.
+   */
+  void mergeSlots(Slots slots, Slots source) {
+    for (int index = 0; index < aggregates.size(); index++) {
+      if (AggregateList.isMergeable(aggregates.get(index))) {
+        Accumulator accumulator = accumulators.get(index);
+        accumulator.mergePartials(slots, accumulator.readPartials(source), null);
+      }
+    }
+  }
+
   /** Returns the values of the declared aggregates. */
   List<ValueVector> readValues(Slots slots) {
     List<ValueVector> values = new ArrayList<>();

@@ -25,6 +25,7 @@ final class PaneMerger {
 
   private final Panes panes;
   private final PartitionTable paneTable;
+  private final PartitionTable inheritedWindows;
   private final AggregateState paneAggregates;
   private final SlidingResults results;
   private final Schema keySchema;
@@ -46,10 +47,12 @@ final class PaneMerger {
       AggregateList list,
       Panes panes,
       PartitionTable paneTable,
+      PartitionTable inheritedWindows,
       AggregateState paneAggregates,
       SlidingResults results) {
     this.panes = panes;
     this.paneTable = paneTable;
+    this.inheritedWindows = inheritedWindows;
     this.paneAggregates = paneAggregates;
     this.results = results;
     keySchema = Gate.of(component.signature()).getSchema();
@@ -75,17 +78,23 @@ final class PaneMerger {
 
   /** Returns false if no window before {@code toWindow} has a record. */
   private boolean planNextWindow(long toWindow) {
+    long inheritedWindow = findNumberFrom(inheritedWindows, nextWindow);
+    long firstPane = findPaneFrom(nextWindow);
     long window =
-        Math.max(nextWindow, findPaneFrom(nextWindow) - panes.sliding().getPaneCount() + 1);
-    if (window >= toWindow || findPaneFrom(window) == Long.MAX_VALUE) {
+        firstPane == Long.MAX_VALUE
+            ? inheritedWindow
+            : Math.clamp(
+                firstPane - panes.sliding().getPaneCount() + 1, nextWindow, inheritedWindow);
+    if (window >= toWindow) {
       return false;
     }
     long end = window + panes.sliding().getPaneCount();
     for (long pane = findPaneFrom(Math.max(window, mergedEnd));
         pane < end;
         pane = findPaneFrom(pane + 1)) {
-      planMerge(pane, 1);
+      planMerge(paneTable, pane, 1);
     }
+    planMerge(inheritedWindows, window, 1);
     // The scan can be planned only when the totals have their final size.
     slices.add(() -> planScan(window));
     mergedEnd = aggregates.isInvertible() ? end : Long.MIN_VALUE;
@@ -95,15 +104,21 @@ final class PaneMerger {
 
   /** Returns {@code Long.MAX_VALUE} if there is no such pane. */
   private long findPaneFrom(long pane) {
-    Batch values = paneTable.findWindowFrom(Panes.createWindowValues(pane));
+    return findNumberFrom(paneTable, pane);
+  }
+
+  private static long findNumberFrom(PartitionTable table, long number) {
+    Batch values = table.findWindowFrom(Panes.createWindowValues(number));
     return values == null ? Long.MAX_VALUE : values.getColumn(0).values()[0];
   }
 
-  /** Adds {@code pane} to the totals, or subtracts it for a {@code sign} of -1. */
-  private void planMerge(long pane, int sign) {
+  /**
+   * Adds the pane or window {@code number} to the totals, or subtracts it for a {@code sign} of -1.
+   */
+  private void planMerge(PartitionTable table, long number, int sign) {
     slices.addAll(
-        paneTable.planVisit(
-            Panes.createWindowValues(pane),
+        table.planVisit(
+            Panes.createWindowValues(number),
             (paneSlots, keys) -> {
               Slots slots = totals.findOrInsert(keys.get());
               List<Column> partials =
@@ -151,7 +166,8 @@ final class PaneMerger {
           });
     }
     if (aggregates.isInvertible()) {
-      planMerge(window, -1);
+      planMerge(paneTable, window, -1);
+      planMerge(inheritedWindows, window, -1);
     } else {
       slices.add(totals::clear);
     }

@@ -1,5 +1,6 @@
 package io.sealflow.operators.aggregate;
 
+import io.sealflow.api.FieldType;
 import io.sealflow.model.Component;
 import io.sealflow.operators.expression.Failures;
 import io.sealflow.operators.keyed.OperatorContext;
@@ -11,13 +12,20 @@ import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.engine.SlicedIo;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A sliding aggregate. If its states can be merged, a record updates only its pane, and {@link
  * PaneMerger} computes the windows. Otherwise a record updates each of its windows.
+ *
+ * <p>A replacement can change which applies, so both tables exist. Inherited panes are added to
+ * their windows, and inherited windows to the merged panes.
  */
 final class SlidingLogic implements OperatorLogic {
   private final OperatorContext context;
@@ -25,7 +33,12 @@ final class SlidingLogic implements OperatorLogic {
   private final AggregateState aggregates;
   private final SlidingResults results;
   private final PartitionTable table;
+
+  /** The table that records do not update. */
+  private final PartitionTable inheritedTable;
+
   private final @Nullable PaneMerger merger;
+  private long firstOpenWindow = Long.MIN_VALUE;
 
   /** Creates the logic; {@code context} has the signature of {@link Panes#extendSignature}. */
   SlidingLogic(
@@ -36,13 +49,14 @@ final class SlidingLogic implements OperatorLogic {
     aggregates = new AggregateState(list, layout, "", context);
     results = new SlidingResults(component, list, panes, context);
     // A pane's state must not be restored as a window's.
+    inheritedTable = context.createTable(list.isMergeable() ? "windows" : "panes", layout, null);
     table =
         list.isMergeable()
             ? context.createTable("panes", layout, null)
             : context.createTable("windows", layout, this::emitWindow);
     merger =
         list.isMergeable()
-            ? new PaneMerger(component, list, panes, table, aggregates, results)
+            ? new PaneMerger(component, list, panes, table, inheritedTable, aggregates, results)
             : null;
   }
 
@@ -92,12 +106,42 @@ final class SlidingLogic implements OperatorLogic {
   public BooleanSupplier advanceInput(int input, long previousMillis, long timeMillis) {
     long fromWindow = panes.getFirstOpenWindow(previousMillis);
     long toWindow = panes.getFirstOpenWindow(timeMillis);
+    firstOpenWindow = toWindow;
     if (fromWindow == toWindow) {
       return () -> true;
     }
     BooleanSupplier merge = merger == null ? () -> true : merger.emitWindows(fromWindow, toWindow);
     BooleanSupplier close = context.closePartitions(new EarlierWindows(toWindow), false);
     return () -> merge.getAsBoolean() && close.getAsBoolean();
+  }
+
+  @Override
+  public SlicedIo onRestore() {
+    if (merger != null) {
+      return SlicedIo.DONE;
+    }
+    return SlicedIo.forEach(
+            inheritedTable.getFirstWindows(Integer.MAX_VALUE),
+            pane ->
+                SlicedIo.forEach(
+                    inheritedTable.planVisit(pane, this::expandPane),
+                    slice -> SlicedIo.of(slice::run)))
+        .andThen(() -> SlicedIo.of(inheritedTable::clear));
+  }
+
+  /** Adds some groups of one pane to each open window that contains it. */
+  private void expandPane(Slots paneSlots, Supplier<Batch> keySupplier) {
+    List<Column> columns = new ArrayList<>(keySupplier.get().columns());
+    long pane = columns.getLast().values()[0];
+    for (int offset = 0;
+        offset < panes.sliding().getPaneCount() && pane - offset >= firstOpenWindow;
+        offset++) {
+      long[] windows = new long[paneSlots.getCount()];
+      Arrays.fill(windows, pane - offset);
+      columns.set(columns.size() - 1, Column.of(FieldType.TIMESTAMP, windows));
+      aggregates.mergeSlots(
+          table.findOrInsert(new Batch(windows.length, List.copyOf(columns))), paneSlots);
+    }
   }
 
   private void emitWindow(Slots slots, Batch keys) {

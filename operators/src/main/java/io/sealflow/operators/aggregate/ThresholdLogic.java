@@ -42,12 +42,16 @@ final class ThresholdLogic implements OperatorLogic {
   /** If so, a failure of {@code select} names the group, because the crossing record may vary. */
   private final boolean isSelectConstantInGroup;
 
+  private final boolean hasChangedCondition;
+
   ThresholdLogic(
       Component.Threshold component,
       AggregateList list,
       boolean isSelectConstantInGroup,
+      boolean hasChangedCondition,
       OperatorContext context) {
     this.context = context;
+    this.hasChangedCondition = hasChangedCondition;
     prefilter = new ThresholdPrefilter(component);
     this.isSelectConstantInGroup = isSelectConstantInGroup;
     SharedTable sharedTable = context.getOptions().sharedTable();
@@ -85,9 +89,11 @@ final class ThresholdLogic implements OperatorLogic {
       if (aggregates.hasDistinctCounts()) {
         excludeCrossedGroups(slots, arguments.masks());
       }
+      long[] satisfiedRows =
+          hasChangedCondition ? findSatisfiedRows(slots, arguments.rows()) : null;
       Scope scope = new Scope(arguments.rows(), aggregates.addRows(slots, arguments, true));
       Failures whenFailures = new Failures(keys.rowCount());
-      int[] crossings = findCrossings(slots, scope, whenFailures);
+      int[] crossings = findCrossings(slots, scope, satisfiedRows, whenFailures);
       failures.addSelected(whenFailures, arguments.inputRows());
       selectFailures.addSelected(emitCrossings(scope, crossings), arguments.inputRows());
     }
@@ -132,7 +138,7 @@ final class ThresholdLogic implements OperatorLogic {
             gate.expandKeys(keys, context.getInputSchema(0).size()),
             aggregates.mergePartials(slots, batch, gateSize, true));
     // A threshold has a combiner only if none of its expressions can fail.
-    emitCrossings(scope, findCrossings(slots, scope, new Failures(keys.rowCount())));
+    emitCrossings(scope, findCrossings(slots, scope, null, new Failures(keys.rowCount())));
   }
 
   /** Stops the value sets of groups that have emitted from growing. */
@@ -146,13 +152,26 @@ final class ThresholdLogic implements OperatorLogic {
     }
   }
 
+  /**
+   * Returns the bitmap of the rows whose group satisfies {@code when} before the chunk. Under
+   * {@code count(x) = 5}, its crossing would otherwise depend on whether its next row raises the
+   * count.
+   */
+  private long[] findSatisfiedRows(Slots slots, Rows rows) {
+    TruthVector truth = when.evaluate(new Scope(rows, aggregates.readValues(slots)));
+    return truth.failures().removeFailedRows(truth.trueRows().clone());
+  }
+
   /** Returns each group's first row that makes {@code when} true. Later rows cannot fail. */
-  private int[] findCrossings(Slots slots, Scope scope, Failures failures) {
+  private int[] findCrossings(
+      Slots slots, Scope scope, long @Nullable [] satisfiedRows, Failures failures) {
     TruthVector truth = when.evaluate(scope);
+    long[] trueRows =
+        satisfiedRows == null ? truth.trueRows() : Bitmaps.unite(satisfiedRows, truth.trueRows());
     int rowCount = scope.getRowCount();
     int[] rows =
         truth.failures().isEmpty()
-            ? Bitmaps.toIndexes(truth.trueRows(), rowCount)
+            ? Bitmaps.toIndexes(trueRows, rowCount)
             : IntStream.range(0, rowCount).toArray();
     int count = 0;
     for (int row : rows) {
@@ -160,7 +179,7 @@ final class ThresholdLogic implements OperatorLogic {
       if (!hasCrossed.isSet(words, slots.getOffset(row))) {
         ErrorCode code = truth.failures().getCode(row);
         failures.add(row, code);
-        if (code == null && Bitmaps.isSet(truth.trueRows(), row)) {
+        if (code == null && Bitmaps.isSet(trueRows, row)) {
           hasCrossed.setIfClear(words, slots.getOffset(row));
           rows[count++] = row;
         }

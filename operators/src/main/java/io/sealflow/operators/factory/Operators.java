@@ -7,6 +7,7 @@ import io.sealflow.model.Source;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.NamedExpression;
 import io.sealflow.operators.OperatorFactory;
+import io.sealflow.operators.StateHistory;
 import io.sealflow.operators.StatelessOperator;
 import io.sealflow.operators.aggregate.AggregateFactories;
 import io.sealflow.operators.custom.CustomFactory;
@@ -73,10 +74,20 @@ public final class Operators {
    * @throws InvalidComponentException if the class is missing or cannot be configured
    */
   public static OperatorFactory createFactory(Component component, ClassLoader classLoader) {
+    return createFactory(component, classLoader, StateHistory.NONE);
+  }
+
+  /** As {@link #createFactory(Component, ClassLoader)}, for state with {@code history}. */
+  public static OperatorFactory createFactory(
+      Component component, ClassLoader classLoader, StateHistory history) {
     Signature signature = component.signature();
     return switch (component) {
-      case Component.Aggregate aggregate -> AggregateFactories.createAggregate(aggregate);
-      case Component.Threshold threshold -> AggregateFactories.createThreshold(threshold);
+      case Component.Aggregate aggregate ->
+          AggregateFactories.createAggregate(
+              aggregate, history.getAddedAggregates(component.getName()));
+      case Component.Threshold threshold ->
+          AggregateFactories.createThreshold(
+              threshold, history.changedThresholds().contains(component.getName()));
       case Component.Distinct distinct -> AggregateFactories.createDistinct(distinct);
       case Component.Join join -> JoinLogic.createFactory(join);
       case Component.Top top ->

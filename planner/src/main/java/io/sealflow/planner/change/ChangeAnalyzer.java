@@ -100,10 +100,15 @@ public final class ChangeAnalyzer {
             .map(name -> findWindowStart(Objects.requireNonNull(changes.get(name))))
             .flatMap(Stream::ofNullable)
             .toList();
+    List<String> restoredNames =
+        comparisons.keySet().stream().filter(name -> !losesState(name)).sorted().toList();
     Plan plan =
         Planner.createPlan(
                 after.analysis(),
-                after.plan().catalog(),
+                after
+                    .plan()
+                    .catalog()
+                    .withHistory(StateHistories.extendHistory(before, after, restoredNames)),
                 PlannerOptions.parse(after.bundle().options()),
                 windowStarts)
             .withKeptShardings(
@@ -116,10 +121,7 @@ public final class ChangeAnalyzer {
         StoredPlans.attach(after.bundle(), plan),
         plan.graph(),
         futureDatedSources,
-        comparisons.keySet().stream()
-            .filter(name -> !losesState(name) && !details.hasEqualLogic(name))
-            .sorted()
-            .toList());
+        restoredNames.stream().filter(name -> !details.hasEqualLogic(name)).toList());
   }
 
   /** Returns the sources whose future events would delay the first window of {@code change}. */
