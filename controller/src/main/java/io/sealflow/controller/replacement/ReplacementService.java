@@ -78,7 +78,8 @@ public final class ReplacementService {
         metadata.getVersions().versions(),
         ReplacementStatus.of(metadata.getReplacement()),
         activator.getLastEventTimes(),
-        activator.getPresentTimes());
+        activator.getPresentTimes(),
+        activator.getUnboundedSources());
   }
 
   private Done storeChunk(BundleChunk chunk, Transaction transaction) {

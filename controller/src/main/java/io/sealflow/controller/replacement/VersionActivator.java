@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** Writes the metadata changes by which a {@link Replacement} takes effect. */
 public final class VersionActivator {
@@ -109,6 +110,14 @@ public final class VersionActivator {
       }
     }
     return times;
+  }
+
+  List<String> getUnboundedSources() {
+    List<Source> sources = metadata.getVersions().topology().sources();
+    return IntStream.range(0, sources.size())
+        .filter(progress::hasUnknownEventTimes)
+        .mapToObj(source -> sources.get(source).name())
+        .toList();
   }
 
   private long getLastClosedTime(int source) {

@@ -81,14 +81,22 @@ public final class SealProgress {
    * c5113af recorded no event times, so its events count as not later than the wall clock.
    */
   public long getMaxEventTime(int source) {
+    long maxTime = getEventTimeBound(source).maxTime();
+    return hasUnknownEventTimes(source)
+        ? Math.max(maxTime, context.getLoop().getWallClockMillis())
+        : maxTime;
+  }
+
+  /** Returns whether a source that is sealed on time may have events of release c5113af. */
+  public boolean hasUnknownEventTimes(int source) {
     SealSpec seal = sources.get(source).getSource().seal();
-    EventTimeBound bound =
-        sources.get(source).getProducers().stream()
-            .map(producer -> producer.eventTimes)
-            .reduce(EventTimeBound.EMPTY, EventTimeBound::union);
-    return bound.isComplete() || seal == null || !seal.isTimed()
-        ? bound.maxTime()
-        : Math.max(bound.maxTime(), context.getLoop().getWallClockMillis());
+    return seal != null && seal.isTimed() && !getEventTimeBound(source).isComplete();
+  }
+
+  private EventTimeBound getEventTimeBound(int source) {
+    return sources.get(source).getProducers().stream()
+        .map(producer -> producer.eventTimes)
+        .reduce(EventTimeBound.EMPTY, EventTimeBound::union);
   }
 
   public List<ClusterStatus.SourceStatus> getSourceStatuses() {

@@ -50,7 +50,9 @@ public record CheckedChange(
             new ChangeAnalyzer.Running(
                 ReleasedBundles.addMissingPlan(activeBundle),
                 active.lastEventTimes(),
-                futureEventTimes),
+                futureEventTimes,
+                versions.topology().sources().stream().map(Source::name).toList(),
+                status.unboundedSources()),
             bundle,
             overrides.accepted,
             overrides.reset);
@@ -91,7 +93,12 @@ public record CheckedChange(
       Source source = next.topology().sources().get(id);
       Source declared = planned.sources().get(index);
       if (!activeIds.contains(id)) {
-        lines.add("Source " + source.name() + " is new.");
+        lines.add(
+            "Source "
+                + source.name()
+                + (id < versions.topology().sources().size()
+                    ? " returns, with its producers and seals."
+                    : " is new."));
         continue;
       }
       List<String> fields = source.schema().getNames();

@@ -27,20 +27,24 @@ public final class ExpressionProperties {
 
   /** Returns false only if no row can fail. The accumulation of aggregates is not considered. */
   public static boolean canFail(Expression expression) {
-    boolean canNodeFail =
-        switch (expression) {
-          case Expression.Arithmetic arithmetic -> !isSafeDivision(arithmetic);
-          case Expression.Negate negate -> negate.type() == FieldType.INT64;
-          case Expression.Cast cast ->
-              cast.operand().type() == FieldType.STRING
-                  || (cast.operand().type() == FieldType.FLOAT64
-                      && cast.type() != FieldType.STRING
-                      && cast.type() != FieldType.FLOAT64);
-          case Expression.Call call -> canFunctionFail(call.function());
-          case Expression.Window _ -> true;
-          default -> false;
-        };
-    return canNodeFail || expression.getOperands().stream().anyMatch(ExpressionProperties::canFail);
+    return canNodeFail(expression)
+        || expression.getOperands().stream().anyMatch(ExpressionProperties::canFail);
+  }
+
+  /** As {@link #canFail}, if the operands of {@code expression} succeed. */
+  public static boolean canNodeFail(Expression expression) {
+    return switch (expression) {
+      case Expression.Arithmetic arithmetic -> !isSafeDivision(arithmetic);
+      case Expression.Negate negate -> negate.type() == FieldType.INT64;
+      case Expression.Cast cast ->
+          cast.operand().type() == FieldType.STRING
+              || (cast.operand().type() == FieldType.FLOAT64
+                  && cast.type() != FieldType.STRING
+                  && cast.type() != FieldType.FLOAT64);
+      case Expression.Call call -> canFunctionFail(call.function());
+      case Expression.Window _ -> true;
+      default -> false;
+    };
   }
 
   /** Returns whether the value derives from an int64 sum, which may exceed 64 bits. */

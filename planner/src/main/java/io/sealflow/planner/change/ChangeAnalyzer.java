@@ -3,6 +3,7 @@ package io.sealflow.planner.change;
 import io.sealflow.analyzer.ComponentAnalysis;
 import io.sealflow.analyzer.SealTerms;
 import io.sealflow.model.SealTerm;
+import io.sealflow.model.Signature;
 import io.sealflow.model.Source;
 import io.sealflow.plan.Plan;
 import io.sealflow.plan.StoredPlans;
@@ -38,14 +39,28 @@ public final class ChangeAnalyzer {
    * @param lastEventTimes those of the barrier at which it started; see {@link
    *     StreamGraph#startAfter}
    * @param futureEventTimes the last event time of each source that has an event far in the future
+   * @param earlierSources those of earlier versions, which a source of the same name continues
+   * @param unboundedSources those with events whose times were not recorded
    */
   public record Running(
-      Bundle bundle, Map<String, Long> lastEventTimes, Map<String, Long> futureEventTimes) {}
+      Bundle bundle,
+      Map<String, Long> lastEventTimes,
+      Map<String, Long> futureEventTimes,
+      List<String> earlierSources,
+      List<String> unboundedSources) {
+    /** Creates a version that has all sources of its cluster, and knows their event times. */
+    public Running(
+        Bundle bundle, Map<String, Long> lastEventTimes, Map<String, Long> futureEventTimes) {
+      this(bundle, lastEventTimes, futureEventTimes, List.of(), List.of());
+    }
+  }
 
   private final PlannedVersion before;
   private final PlannedVersion after;
   private final StreamGraph runningGraph;
   private final Map<String, Long> futureEventTimes;
+  private final List<String> earlierSources;
+  private final List<String> unboundedSources;
   private final Set<String> acceptedNames;
   private final Set<String> resetNames;
   private final ChangeDetails details;
@@ -54,6 +69,8 @@ public final class ChangeAnalyzer {
   private ChangeAnalyzer(
       Running running, Bundle bundle, Set<String> acceptedNames, Set<String> resetNames) {
     futureEventTimes = running.futureEventTimes();
+    earlierSources = running.earlierSources();
+    unboundedSources = running.unboundedSources();
     this.acceptedNames = acceptedNames;
     this.resetNames = resetNames;
     Map<Object, Integer> definitionIds = new HashMap<>();
@@ -89,7 +106,7 @@ public final class ChangeAnalyzer {
     }
     List<String> futureDatedSources =
         changes.values().stream().flatMap(this::findFutureDatedSources).distinct().toList();
-    changes.replaceAll((_, change) -> addFutureEventRisk(change));
+    changes.replaceAll((_, change) -> addUnknownTimeRisk(addFutureEventRisk(change)));
     for (String name : before.analysis().components().keySet()) {
       changes.computeIfAbsent(name, this::analyzeDropped);
     }
@@ -126,11 +143,12 @@ public final class ChangeAnalyzer {
 
   /** Returns the sources whose future events would delay the first window of {@code change}. */
   private Stream<String> findFutureDatedSources(ComponentChange change) {
+    return findWindowSources(change).filter(futureEventTimes::containsKey);
+  }
+
+  private Stream<String> findWindowSources(ComponentChange change) {
     return change.start() == ComponentStart.COMPLETE_WINDOWS
-        ? after.analysis().getComponent(change.name()).partitionTerms().stream()
-            .map(SealTerm::source)
-            .distinct()
-            .filter(futureEventTimes::containsKey)
+        ? findWindowTerms(change.name()).stream().map(SealTerm::source).distinct()
         : Stream.empty();
   }
 
@@ -152,6 +170,20 @@ public final class ChangeAnalyzer {
                 "a later window would lack its events from before the switch, because the source "
                     + String.join(" and ", events),
                 "--accept " + change.name() + " emits such windows without those events"));
+  }
+
+  private ComponentChange addUnknownTimeRisk(ComponentChange change) {
+    List<String> sources = findWindowSources(change).filter(unboundedSources::contains).toList();
+    return sources.isEmpty()
+        ? change
+        : change.addRisk(
+            new Risk(
+                "a later window would lack any event of "
+                    + sources
+                    + " that release 0.1.0 saved with a time after the present, because that release recorded no event times",
+                "--accept "
+                    + change.name()
+                    + " emits the windows after the present, without such events"));
   }
 
   private boolean keepsSharding(ComponentChange change) {
@@ -219,6 +251,12 @@ public final class ChangeAnalyzer {
     after.findUpstream(name, upstream -> !after.hasState(upstream)).stream()
         .filter(this::losesState)
         .forEach(upstream -> reasons.add("'" + upstream + "' loses its state and pending output"));
+    if (reasons.isEmpty()) {
+      after.findUpstream(name, _ -> true).stream()
+          .filter(upstream -> !upstream.equals(name) && hasPartialResults(upstream))
+          .forEach(
+              upstream -> reasons.add("they depend on the partial results of '" + upstream + "'"));
+    }
     return reasons.isEmpty()
         ? null
         : new Risk(
@@ -236,6 +274,11 @@ public final class ChangeAnalyzer {
         : null;
   }
 
+  private boolean hasPartialResults(String name) {
+    StateComparison comparison = comparisons.get(name);
+    return comparison != null && (losesState(name) || comparison.hasOtherInput());
+  }
+
   private boolean losesState(String name) {
     StateComparison comparison = comparisons.get(name);
     return comparison != null
@@ -250,22 +293,48 @@ public final class ChangeAnalyzer {
 
   private boolean needsEarlierInput(String name) {
     return after.hasState(name)
-        && after.findUpstream(name, _ -> true).stream().anyMatch(before::hasSource);
+        && after.findUpstream(name, _ -> true).stream()
+            .anyMatch(upstream -> before.hasSource(upstream) || earlierSources.contains(upstream));
   }
 
   /** Returns the finest field of the gate that every awaited term closes, or null. */
   private @Nullable String findWindowField(String name) {
     ComponentAnalysis component = after.analysis().getComponent(name);
-    if (!component.partitionTerms().stream().allMatch(this::hasEventTime)) {
+    List<SealTerm> terms = findWindowTerms(name);
+    if (!terms.stream().allMatch(this::hasEventTime)) {
       return null;
     }
-    return SealTerms.getCommonTimeFields(component.partitionTerms()).stream()
+    return SealTerms.getCommonTimeFields(terms).stream()
         .filter(
             field ->
                 component.component().getInputs().stream()
                     .allMatch(input -> input.schema().indexOf(field) >= 0))
         .findFirst()
         .orElse(null);
+  }
+
+  /**
+   * Returns the terms of the writers, and those of the readers that close the same windows. An
+   * unsealed reader has no complete window.
+   */
+  private List<SealTerm> findWindowTerms(String name) {
+    ComponentAnalysis component = after.analysis().getComponent(name);
+    List<SealTerm> terms = new ArrayList<>(component.partitionTerms());
+    for (Signature.Input input : component.component().getInputs()) {
+      if (terms.isEmpty() || component.writers().contains(input.name())) {
+        continue;
+      }
+      for (SealTerm term : after.analysis().getStream(input.stream()).terms()) {
+        SealTerm restricted = term.restrictTo(component.gate());
+        if (restricted != null && hasEventTime(restricted) && !terms.contains(restricted)) {
+          terms.add(restricted);
+          if (SealTerms.getCommonTimeFields(terms).isEmpty()) {
+            terms.removeLast();
+          }
+        }
+      }
+    }
+    return terms;
   }
 
   /** A sliding window can end with an untimed seal, but the barrier has no time of that source. */
@@ -278,7 +347,7 @@ public final class ChangeAnalyzer {
   private @Nullable WindowStart findWindowStart(ComponentChange change) {
     String name = change.name();
     if (change.start() == ComponentStart.COMPLETE_WINDOWS) {
-      List<SealTerm> terms = after.analysis().getComponent(name).partitionTerms();
+      List<SealTerm> terms = findWindowTerms(name);
       return new WindowStart(name, Objects.requireNonNull(findWindowField(name)), terms, null);
     }
     return change.start() == ComponentStart.RESTORED ? runningGraph.findWindowStart(name) : null;

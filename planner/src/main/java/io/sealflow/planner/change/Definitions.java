@@ -1,15 +1,20 @@
 package io.sealflow.planner.change;
 
 import io.sealflow.analyzer.Analysis;
+import io.sealflow.api.FieldType;
 import io.sealflow.model.Component;
 import io.sealflow.model.ComponentPath;
 import io.sealflow.model.Signature;
 import io.sealflow.model.Source;
 import io.sealflow.model.expression.Expression;
+import io.sealflow.model.expression.Expressions;
 import io.sealflow.model.expression.NamedExpression;
+import io.sealflow.operators.expression.ExpressionProperties;
 import java.lang.reflect.RecordComponent;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -42,6 +47,7 @@ final class Definitions {
   private static final Set<String> RULE_PARTS = Set.of("rules", "hasStrictSyntax");
 
   private final Analysis analysis;
+  private final boolean identifiesBranches;
   private final Map<Object, Integer> ids;
   private final Map<Object, Object> definitions = new HashMap<>();
 
@@ -52,8 +58,64 @@ final class Definitions {
    *     grow exponentially along a chain of components.
    */
   Definitions(Analysis analysis, Map<Object, Integer> ids) {
+    this(analysis, ids, true);
+  }
+
+  private Definitions(Analysis analysis, Map<Object, Integer> ids, boolean identifiesBranches) {
+    this.identifiesBranches = identifiesBranches;
     this.analysis = analysis;
     this.ids = ids;
+  }
+
+  /**
+   * Returns definitions in which a field of a union does not depend on the rows of its branches.
+   */
+  Definitions ignoreBranchRows() {
+    return new Definitions(analysis, ids, false);
+  }
+
+  /**
+   * Returns the operations of the stateless components and sources before {@code stream} that can
+   * fail, and so remove a row. Those that yield timestamps fail only at the limits of that type,
+   * and are left out.
+   */
+  Set<Object> describeFailures(String stream) {
+    Set<Object> failures = new HashSet<>();
+    Set<String> visited = new HashSet<>(Set.of(stream));
+    for (Deque<String> pending = new ArrayDeque<>(visited); !pending.isEmpty(); ) {
+      String current = pending.remove();
+      Component component = findStatelessProducer(current);
+      if (analysis.getStream(current).component() == null) {
+        analysis
+            .pipeline()
+            .getSource(current)
+            .derived()
+            .forEach(field -> addFailures(field.expression(), current, failures));
+      } else if (component instanceof Component.Mapping mapping) {
+        String input = mapping.getInputs().getFirst().stream();
+        mapping.fields().forEach(field -> addFailures(field.expression(), input, failures));
+      }
+      if (component != null) {
+        component.getInputs().stream()
+            .map(Signature.Input::stream)
+            .filter(visited::add)
+            .forEach(pending::add);
+      }
+    }
+    return failures;
+  }
+
+  private void addFailures(Expression expression, String input, Set<Object> failures) {
+    boolean isTimeArithmetic =
+        expression.type() == FieldType.TIMESTAMP && !(expression instanceof Expression.Cast);
+    if (ExpressionProperties.canNodeFail(expression) && !isTimeArithmetic) {
+      failures.add(
+          describeValue(
+              expression,
+              Constants.IGNORED,
+              field -> describeField(input, field, Constants.IGNORED)));
+    }
+    expression.getOperands().forEach(operand -> addFailures(operand, input, failures));
   }
 
   /** Returns the definition of the set of rows that {@code stream} has. */
@@ -136,25 +198,47 @@ final class Definitions {
           List.of(field, lookup.on().stream().map(describeInput).toList());
       case Component.Filter _, Component.Lookup _ -> describeInput.apply(field);
       case Component.Union _ -> describeUnionField(component, field, constants);
-      case Component.Aggregate aggregate -> describeResult(stream, field, aggregate.compute());
-      case Component.Threshold threshold -> describeResult(stream, field, threshold.select());
+      case Component.Aggregate aggregate ->
+          describeResult(stream, field, aggregate.compute(), constants, describeInput);
+      case Component.Threshold threshold ->
+          describeResult(stream, field, threshold.select(), constants, describeInput);
       default -> describeCopy(component, stream, field, constants);
     };
   }
 
+  /**
+   * Pairs each definition with the rows of its branch. Branches with equal rows keep their order.
+   */
   private Object describeUnionField(Component union, String field, Constants constants) {
     Set<Object> branches = new HashSet<>();
-    union
-        .getInputs()
-        .forEach(input -> branches.add(describeField(input.stream(), field, constants)));
-    return branches.size() == 1 ? branches.iterator().next() : branches;
+    Map<Object, List<Object>> branchesByRows = new HashMap<>();
+    for (Signature.Input input : union.getInputs()) {
+      Object definition = describeField(input.stream(), field, constants);
+      branches.add(definition);
+      branchesByRows
+          .computeIfAbsent(describeRows(input.stream()), _ -> new ArrayList<>())
+          .add(definition);
+    }
+    if (branches.size() == 1) {
+      return branches.iterator().next();
+    }
+    return identifiesBranches ? branchesByRows : branches;
   }
 
-  private static Object describeResult(String stream, String field, List<NamedExpression> results) {
+  /** The constants within aggregates always count, because they select the state. */
+  private static Object describeResult(
+      String stream,
+      String field,
+      List<NamedExpression> results,
+      Constants constants,
+      Function<String, Object> describeInput) {
+    Expression result = findExpression(results, field);
     return List.of(
         stream,
         field,
-        describeValue(findExpression(results, field), Constants.IGNORED, name -> name));
+        describeValue(
+            result, constants, constants == Constants.COMPARED ? describeInput : name -> name),
+        describeSyntax(result == null ? null : List.copyOf(Expressions.getAggregates(result))));
   }
 
   /** A field that all emitting paths copy has the meaning of the originals. */
@@ -172,7 +256,7 @@ final class Definitions {
         originals.add(describeField(input, original, constants));
       }
     }
-    return originals.size() == 1 ? originals.iterator().next() : List.of(stream, field);
+    return originals.size() == 1 ? originals.iterator().next() : List.of(stream, field, originals);
   }
 
   private @Nullable Component findStatelessProducer(String stream) {
@@ -186,6 +270,12 @@ final class Definitions {
     return fields.stream()
         .filter(field -> field.name().equals(name))
         .map(NamedExpression::expression)
+        // Since V2, the loader adds such a cast to remove -0.0.
+        .map(
+            value ->
+                value instanceof Expression.Cast cast && cast.type() == cast.operand().type()
+                    ? cast.operand()
+                    : value)
         .findFirst()
         .orElse(null);
   }
@@ -198,6 +288,7 @@ final class Definitions {
       case null -> Optional.empty();
       case Expression.FieldReference reference -> describeField.apply(reference.field().name());
       case Expression.Literal literal when constants == Constants.IGNORED -> literal.type();
+
       case Record record -> describeRecord(record, Set.of(), describePart);
       case List<?> list -> list.stream().map(describePart).toList();
       default -> value;

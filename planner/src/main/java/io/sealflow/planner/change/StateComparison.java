@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -36,6 +37,7 @@ final class StateComparison {
   private final String name;
   private final Set<String> conflicts = new LinkedHashSet<>();
   private final Set<String> meaningChanges = new LinkedHashSet<>();
+  private boolean hasOtherInput;
 
   /** Compares the component {@code name}, which has state in {@code before}. */
   StateComparison(PlannedVersion before, PlannedVersion after, String name) {
@@ -70,6 +72,16 @@ final class StateComparison {
     return List.copyOf(meaningChanges);
   }
 
+  /** Returns whether a meaning change may affect any result, rather than only added fields. */
+  boolean hasOtherInput() {
+    return hasOtherInput;
+  }
+
+  private void addInputChange(String reason) {
+    meaningChanges.add(reason);
+    hasOtherInput = true;
+  }
+
   private static Object describeFixedParts(Component component) {
     return Definitions.describeSyntax((Record) component, REPLACEABLE_PARTS);
   }
@@ -78,7 +90,7 @@ final class StateComparison {
     List<String> previousInputs = getInputNames(previous);
     List<String> nextInputs = getInputNames(next);
     if (!Set.copyOf(previousInputs).equals(Set.copyOf(nextInputs))) {
-      meaningChanges.add("its inputs change from " + previousInputs + " to " + nextInputs);
+      addInputChange("its inputs change from " + previousInputs + " to " + nextInputs);
     }
     for (Task.Input input : previous.inputs()) {
       String inputName = previousInputs.get(input.index());
@@ -157,11 +169,14 @@ final class StateComparison {
   private void compareRows(Task previous, Task.Input input, Task next, Task.Input nextInput) {
     Signature.Input oldInput = previous.component().getInputs().get(input.index());
     Signature.Input newInput = next.component().getInputs().get(nextInput.index());
-    if (!before
+    if (!hasEqualRows(oldInput, newInput)) {
+      addInputChange("its input '" + newInput.stream() + "' selects other rows");
+    } else if (!before
         .definitions()
-        .describeRows(oldInput.stream())
-        .equals(after.definitions().describeRows(newInput.stream()))) {
-      meaningChanges.add("its input '" + newInput.stream() + "' selects other rows");
+        .describeFailures(oldInput.stream())
+        .containsAll(after.definitions().describeFailures(newInput.stream()))) {
+      addInputChange(
+          "its input '" + newInput.stream() + "' lacks the rows for which a new expression fails");
     }
     // A fold collects rows before it applies them.
     boolean storesRows =
@@ -179,16 +194,32 @@ final class StateComparison {
     }
   }
 
+  private boolean hasEqualRows(Signature.Input oldInput, Signature.Input newInput) {
+    return before
+        .definitions()
+        .describeRows(oldInput.stream())
+        .equals(after.definitions().describeRows(newInput.stream()));
+  }
+
   private void compareField(
       Signature.Input oldInput, Signature.Input newInput, String field, boolean isKey) {
     Constants constants = isKey ? Constants.COMPARED : Constants.IGNORED;
+    // Other rows are reported by themselves, and do not make a key unusable.
+    UnaryOperator<Definitions> select =
+        hasEqualRows(oldInput, newInput) ? UnaryOperator.identity() : Definitions::ignoreBranchRows;
     if (!hasEqualType(oldInput.schema(), newInput.schema(), field)) {
       conflicts.add("the type of its field '" + field + "' changes");
-    } else if (!before
-        .definitions()
+    } else if (!select
+        .apply(before.definitions())
         .describeField(oldInput.stream(), field, constants)
-        .equals(after.definitions().describeField(newInput.stream(), field, constants))) {
-      (isKey ? conflicts : meaningChanges).add("its field '" + field + "' is computed differently");
+        .equals(
+            select.apply(after.definitions()).describeField(newInput.stream(), field, constants))) {
+      String reason = "its field '" + field + "' is computed differently";
+      if (isKey) {
+        conflicts.add(reason);
+      } else {
+        addInputChange(reason);
+      }
     }
   }
 
@@ -251,7 +282,7 @@ final class StateComparison {
                     filter instanceof AddedFilter.Relevance && filter.component().equals(name));
     if (hasIgnoredRows
         && !ConditionImplication.implies(findRelevantRows(next), findRelevantRows(previous))) {
-      meaningChanges.add("its state omits rows that could not affect the previous 'when'");
+      addInputChange("its state omits rows that could not affect the previous 'when'");
     }
   }
 

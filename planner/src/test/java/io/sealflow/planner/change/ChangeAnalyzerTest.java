@@ -87,7 +87,6 @@ class ChangeAnalyzerTest {
       quoteCharacter = '"',
       textBlock =
           """
-          value > 0 | value > 5 | totals | RESTORED | selects other rows
           value * 100 | value + 100 | buckets | RESTORED | 'cents' is computed differently
           sum: sum(cents) | sum: max(cents) | buckets | RESTORED | new aggregate
           >= 900 | >= 800 | peaks | RESTORED | omits rows
@@ -115,6 +114,25 @@ class ChangeAnalyzerTest {
     ChangeReport accepted = analyze(text, Set.of(component), Set.of());
     assertThat(accepted.getRefusals()).isEmpty();
     assertThat(accepted.getStarts()).containsEntry(component, start);
+  }
+
+  @Test
+  void otherRowsAreRefusedForEveryComponentDownstream() {
+    String text = PIPELINE.replace("value > 0", "value > 5");
+
+    assertThat(analyze(text, Set.of("ranks"), Set.of()).getRefusals())
+        .singleElement()
+        .asString()
+        .startsWith("totals: ")
+        .contains("selects other rows", "--accept totals");
+    assertThat(analyze(text, Set.of("totals"), Set.of()).getRefusals())
+        .singleElement()
+        .asString()
+        .startsWith("ranks: ")
+        .contains("partial results of 'totals'", "--accept ranks");
+    ChangeReport accepted = analyze(text, Set.of("totals", "ranks"), Set.of());
+    assertThat(accepted.getRefusals()).isEmpty();
+    assertThat(findNames(accepted, ComponentStart.RESTORED)).contains("totals", "ranks");
   }
 
   @Test

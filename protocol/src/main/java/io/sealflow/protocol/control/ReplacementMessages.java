@@ -67,13 +67,15 @@ public final class ReplacementMessages implements MessageCatalog {
    * @param lastEventTimes what {@link PipelineVersion#lastEventTimes} would be for a barrier now
    * @param presentTimes for each source with an event far in the future, the time that would
    *     replace its last event time if it is one of {@link Replacement#futureDatedSources}
+   * @param unboundedSources those whose last event time is only assumed
    */
   public record VersionStatus(
       Deployment deployment,
       List<PipelineVersion> versions,
       @Nullable ReplacementStatus replacement,
       Map<String, Long> lastEventTimes,
-      Map<String, Long> presentTimes) {
+      Map<String, Long> presentTimes,
+      List<String> unboundedSources) {
     public PipelineVersions getVersions() {
       return new PipelineVersions(deployment.topology(), versions);
     }

@@ -1,0 +1,133 @@
+package io.sealflow.planner.change;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealflow.planner.Bundles;
+import io.sealflow.protocol.metadata.ComponentStart;
+import io.sealflow.protocol.topology.Bundle;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Changes that affect a component through other components, inputs or versions. */
+class PartialResultsTest {
+  private static final long HOUR = 3_600_000;
+  private static final String PIPELINE =
+      """
+      pipeline: test
+      sources:
+        events:
+          fields: {time: timestamp, key: int64, value: int64}
+          derived: {hour: "window(time, '1h')", day: "window(time, '1d')"}
+          seal: [time]
+        others:
+          fields: {time: timestamp, key: int64}
+          derived: {hour: "window(time, '1h')"}
+          seal: [time]
+      components:
+        scaled: {type: map, input: events, add: {cents: value * 100}}
+        hours: {type: aggregate, input: scaled, by: [key, hour, day], compute: {bucket: sum(cents) / 7}}
+        buckets: {type: aggregate, input: hours, by: [bucket, day], compute: {hour_count: count(*)}}
+        days: {type: aggregate, input: buckets, by: [day], compute: {bucket_count: count(*)}}
+        positive: {type: filter, input: events, where: value > 0}
+        sales: {type: map, input: positive, select: {hour: hour, code: key + 1, amount: value}}
+        refunds: {type: map, input: events, select: {hour: hour, code: key, amount: -value}}
+        fees: {type: map, input: scaled, select: {hour: hour, code: value, amount: value}}
+        entries: {type: union, inputs: [sales, refunds, fees]}
+        balances: {type: aggregate, input: entries, by: [code, hour], compute: {total: sum(amount)}}
+        # more
+      sinks: [days, balances, others]
+      """;
+  private static final String JOIN =
+      "added: {type: join, kind: anti, inputs: {left: events, right: others}, on: [key, hour]}";
+  private static final Bundle BUNDLE = Bundles.create(PIPELINE, Map.of());
+  private static final ChangeAnalyzer.Running RUNNING =
+      new ChangeAnalyzer.Running(BUNDLE, Map.of(), Map.of());
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          / 7 | / 70 | buckets | 'bucket' is computed differently
+          * 100 | * 1000 | buckets | 'bucket' is computed differently
+          code: value, amount: value | code: value, amount: -value | balances | 'amount' is computed differently
+          value > 0 | value > 1 | balances | keeps the state as it is
+          add: { | add: {price: value / key, | hours | a new expression fails
+          day: "window | price: value / key, day: "window | hours | a new expression fails
+          """)
+  void indirectChangeIsRefused(String from, String to, String component, String reason) {
+    assertThat(analyze(RUNNING, PIPELINE.replace(from, to)).getRefusals())
+        .filteredOn(refusal -> refusal.startsWith(component + ": "))
+        .singleElement()
+        .asString()
+        .contains(reason);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          [sales, refunds, fees] | [refunds, sales, fees]
+          add: { | add: {half: value / 2, minute: "window(time - 5, '1m')",
+          """)
+  void changeThatKeepsEveryRowIsNotRefused(String from, String to) {
+    assertThat(analyze(RUNNING, PIPELINE.replace(from, to)).getRefusals()).isEmpty();
+  }
+
+  @Test
+  void resetIsRefusedBeyondAnAcceptedReader() {
+    assertThat(
+            ChangeAnalyzer.analyze(RUNNING, BUNDLE, Set.of("buckets"), Set.of("hours"))
+                .getRefusals())
+        .singleElement()
+        .asString()
+        .startsWith("days: ")
+        .contains("'hours'");
+  }
+
+  @Test
+  void firstWindowOfAJoinFollowsTheEventsOfItsReadingInput() {
+    assertThat(
+            analyze(RUNNING, PIPELINE.replace("# more", JOIN))
+                .render(Map.of("events", HOUR, "others", 0L)))
+        .contains("first complete window: hour = 1970-01-01T02:00:00Z");
+  }
+
+  @Test
+  void sourceOfAnEarlierVersionHasEarlierInput() {
+    String text =
+        PIPELINE
+            .replace(
+                "sources:\n", "sources:\n  returned: {fields: {hour: timestamp}, seal: [hour]}\n")
+            .replace(
+                "# more",
+                "added: {type: aggregate, input: returned, by: [hour], compute: {row_count: count(*)}}");
+    var running =
+        new ChangeAnalyzer.Running(BUNDLE, Map.of(), Map.of(), List.of("returned"), List.of());
+
+    assertThat(analyze(running, text).getStarts())
+        .containsEntry("added", ComponentStart.COMPLETE_WINDOWS);
+  }
+
+  @Test
+  void addedComponentIsRefusedIfEventTimesAreUnknown() {
+    var running =
+        new ChangeAnalyzer.Running(BUNDLE, Map.of(), Map.of(), List.of(), List.of("events"));
+
+    assertThat(analyze(running, PIPELINE.replace("# more", JOIN)).getRefusals())
+        .singleElement()
+        .asString()
+        .contains("added: ", "recorded no event times", "--accept added");
+  }
+
+  private static ChangeReport analyze(ChangeAnalyzer.Running running, String text) {
+    return ChangeAnalyzer.analyze(running, Bundles.create(text, Map.of()), Set.of(), Set.of());
+  }
+}
