@@ -240,6 +240,37 @@ class ChangedLogicTest {
     assertThat(finishAndRead(test, "alerts")).containsExactlyInAnyOrder(createRow(1), createRow(2));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"sliding: {time: time, size: 3m, every: 1m}", "order_by: [time], emit: running"})
+  void longerWaitRepeatsNoOutput(String definition) throws IOException {
+    String text =
+        """
+        components:
+          unique: {type: deduplicate, input: local, by: [value, day], force_order: true}
+          counts: {type: aggregate, input: unique, by: [key], %s, compute: {row_count: count(*)}}
+        sinks: [counts]
+        """
+            .formatted(definition);
+    PipelineFixture reference = new PipelineFixture(text);
+    PipelineFixture test = new PipelineFixture(text, Map.of("shards", "1"), 1);
+    for (PipelineFixture each : List.of(test, reference)) {
+      each.append(
+          "local",
+          LongStream.range(0, 20)
+              .flatMap(index -> LongStream.of(index * 10_000, 0, index))
+              .toArray());
+      each.pipeline.seal("local", SealMap.ofAllKeys(2 * MINUTE));
+    }
+    assertThat(test.drainAndRead("counts")).isNotEmpty();
+
+    test.applyChange(text.replace(", force_order: true", ""));
+    test.applyChange(text.replace(", force_order: true", ""));
+
+    assertThat(finishAndRead(test, "counts"))
+        .containsExactlyElementsOf(finishAndRead(reference, "counts"));
+  }
+
   /** The distinct count keeps the feeds from combining the rows. */
   private static String defineTotals(String results) {
     return """

@@ -11,7 +11,6 @@ import io.sealflow.planner.change.ChangeAnalyzer;
 import io.sealflow.planner.change.ChangeReport;
 import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.engine.CompiledPipeline;
-import io.sealflow.protocol.metadata.ComponentStart;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
@@ -21,7 +20,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /** A pipeline over fixed sources with the fields {@code time, key, value}, run in process. */
 final class PipelineFixture {
@@ -95,11 +93,7 @@ final class PipelineFixture {
                 Bundles.create(
                     getText(componentsAndSinks), Map.of("shards", String.valueOf(shardCount))));
     topology = next.getTopology();
-    pipeline =
-        pipeline.replace(
-            next,
-            Arrays.stream(restoredComponents)
-                .collect(Collectors.toMap(name -> name, _ -> ComponentStart.RESTORED)));
+    pipeline = pipeline.replace(next, Set.of(restoredComponents));
   }
 
   /** Continues with another pipeline as the change analysis decides, which must refuse nothing. */

@@ -130,6 +130,15 @@ public final class LocalPipeline {
     }
   }
 
+  /** As {@link #replace(CompiledPipeline, Map)}, for components whose logic is unchanged. */
+  public LocalPipeline replace(CompiledPipeline next, Set<String> restoredComponents)
+      throws IOException {
+    return replace(
+        next,
+        restoredComponents.stream()
+            .collect(Collectors.toMap(name -> name, _ -> ComponentStart.RESTORED)));
+  }
+
   /**
    * Drains this pipeline and returns its successor, which runs {@code next} from the state of the
    * components that {@code starts} restores. Each new replica takes each old shard from a random

@@ -20,10 +20,10 @@ public record ClosedRegion(List<Part> parts) {
    *
    * @param hasOptionalKeys whether one of {@code keyColumns} may be null
    */
-  record Part(List<Integer> keyColumns, boolean hasOptionalKeys, List<Bound> bounds) {}
+  public record Part(List<Integer> keyColumns, boolean hasOptionalKeys, List<Bound> bounds) {}
 
   /** For each key, the least value of {@code timeColumn} that is still open. */
-  record Bound(int timeColumn, SealMap times) {}
+  public record Bound(int timeColumn, SealMap times) {}
 
   /** Returns the time before which {@code timeColumn}, a bound of every part, is closed. */
   public long getClosedTime(int timeColumn) {

@@ -240,8 +240,7 @@ final class BufferedInput {
   }
 
   Section.WaitingRows describe() {
-    return columns.describe(
-        false, new Section.Spill(buffer.getOrder().keys(), buffer.getSpilledRuns()));
+    return columns.describe(false, Section.Spill.of(buffer));
   }
 
   SnapshotFormat.Contents getWaitingContents() {

@@ -90,7 +90,7 @@ final class HeldOutputBuffer {
         output.stream(),
         output.schema().getNames(),
         nextRowNumber,
-        new Section.Spill(buffer.getOrder().keys(), buffer.getSpilledRuns()));
+        Section.Spill.of(buffer));
   }
 
   SnapshotFormat.Contents getContents() {

@@ -8,7 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
-/** The least time that an input can still deliver, as of the last step. */
+/**
+ * The least time that an input can still deliver, as of the last step. It never decreases, although
+ * the terms of a replacement may give an earlier time.
+ */
 final class InputProgress {
   private final Task.Input input;
   private long timeMillis = SealMap.OPEN;
@@ -25,6 +28,14 @@ final class InputProgress {
         .toList();
   }
 
+  Task.Input getInput() {
+    return input;
+  }
+
+  long getTimeMillis() {
+    return timeMillis;
+  }
+
   boolean canAdvance(Map<String, SealMap> sources) {
     return computeTime(sources) > timeMillis;
   }
@@ -34,14 +45,19 @@ final class InputProgress {
    */
   SlicedTask advance(StatefulOperator operator, Map<String, SealMap> sources) {
     long previousMillis = timeMillis;
-    timeMillis = computeTime(sources);
+    timeMillis = Math.max(timeMillis, computeTime(sources));
     return operator.advanceInput(input.index(), previousMillis, timeMillis)::getAsBoolean;
   }
 
   /** Takes over restored sources. The operator learns the time, without any work to do. */
   void restore(StatefulOperator operator, Map<String, SealMap> sources) {
-    timeMillis = computeTime(sources);
-    advance(operator, sources);
+    raiseTime(operator, computeTime(sources));
+  }
+
+  /** As {@link #restore}, for a time up to which the restored state has been processed. */
+  void raiseTime(StatefulOperator operator, long restoredMillis) {
+    timeMillis = Math.max(timeMillis, restoredMillis);
+    operator.advanceInput(input.index(), timeMillis, timeMillis);
   }
 
   private long computeTime(Map<String, SealMap> sources) {

@@ -147,10 +147,7 @@ final class PostponedFold {
 
   Section.WaitingRows describe() {
     return new Section.WaitingRows(
-        List.of(member.describe(0)),
-        layout.fields(),
-        false,
-        new Section.Spill(buffer.getOrder().keys(), buffer.getSpilledRuns()));
+        List.of(member.describe(0)), layout.fields(), false, Section.Spill.of(buffer));
   }
 
   SnapshotFormat.Contents getContents() {

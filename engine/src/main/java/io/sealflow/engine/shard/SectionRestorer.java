@@ -60,9 +60,12 @@ final class SectionRestorer implements SnapshotFormat.SnapshotReader {
    */
   private record RestoreTarget(PartitionTable table, int copyNumber) {}
 
-  /** Takes the batches of a section. Spilled ones may have rows that were released. */
+  /**
+   * Takes the batches of a section. Those that an earlier release has spilled may have released
+   * rows.
+   */
   private interface RowTarget {
-    void accept(Batch stored, boolean isSpilled);
+    void accept(Batch stored, boolean hasReleasedRows);
   }
 
   private final List<TaskRunner> runners;
@@ -163,7 +166,8 @@ final class SectionRestorer implements SnapshotFormat.SnapshotReader {
             && origin.isOwnShard()
             && hasEqualFormat(section, postponed.describe())) {
           postponed.getBuffer().adoptRuns(runs);
-          return readRows(List.of(), blocks, List.of((rows, _) -> postponed.getBuffer().add(rows)));
+          return readRows(
+              List.of(), null, blocks, List.of((rows, _) -> postponed.getBuffer().add(rows)));
         }
         if (!input.handling().isBuffered()) {
           Member member = new Member(runner, input);
@@ -179,7 +183,7 @@ final class SectionRestorer implements SnapshotFormat.SnapshotReader {
         }
       }
     }
-    return readRows(runs, blocks, targets);
+    return readRows(runs, section.spill().released(), blocks, targets);
   }
 
   private static boolean hasEqualFormat(Section.WaitingRows stored, Section.WaitingRows own) {
@@ -221,7 +225,7 @@ final class SectionRestorer implements SnapshotFormat.SnapshotReader {
     ClosedRegion released = condition.resolve(sources);
     Layout storedLayout = new Layout(section.fields(), List.of());
     return Optional.of(
-        (stored, isSpilled) -> {
+        (stored, hasReleasedRows) -> {
           Batch rows =
               Batches.appendColumn(
                   converter.convertFields(stored),
@@ -231,7 +235,7 @@ final class SectionRestorer implements SnapshotFormat.SnapshotReader {
           rows =
               layout.selectRows(
                   members.size() == 1 ? Batches.removeLastColumn(rows) : rows, rows, -1);
-          passRows(rows, isSpilled ? released : null, consumer);
+          passRows(rows, hasReleasedRows ? released : null, consumer);
         });
   }
 
@@ -252,17 +256,17 @@ final class SectionRestorer implements SnapshotFormat.SnapshotReader {
         StoredRows converter =
             new StoredRows(section.fields(), held.getOutput().schema().fields(), own.fields());
         targets.add(
-            (stored, isSpilled) -> {
+            (stored, hasReleasedRows) -> {
               Batch rows =
                   Batches.appendColumn(converter.convertFields(stored), stored.columns().getLast());
               passRows(
                   Batches.select(rows, findOwnOutput(runner, rows, held.getCopiedFields())),
-                  isSpilled ? held.getBuffer().getRegion() : null,
+                  hasReleasedRows ? held.getBuffer().getRegion() : null,
                   held.getBuffer()::add);
             });
       }
     }
-    return readRows(runs, blocks, targets);
+    return readRows(runs, section.spill().released(), blocks, targets);
   }
 
   /** Passes on the rows, except those in {@code released}. */
@@ -314,12 +318,16 @@ final class SectionRestorer implements SnapshotFormat.SnapshotReader {
   }
 
   private SlicedIo readRows(
-      List<SpilledRun> runs, SnapshotFormat.Blocks blocks, List<RowTarget> targets) {
+      List<SpilledRun> runs,
+      @Nullable ClosedRegion released,
+      SnapshotFormat.Blocks blocks,
+      List<RowTarget> targets) {
     if (targets.isEmpty()) {
       return readBlocks(blocks, List.of());
     }
     BiConsumer<Batch, Boolean> consumer =
-        (batch, isSpilled) -> targets.forEach(target -> target.accept(batch, isSpilled));
+        (batch, hasReleasedRows) ->
+            targets.forEach(target -> target.accept(batch, hasReleasedRows));
     return SlicedIo.forEach(
             runs,
             run ->
@@ -328,8 +336,10 @@ final class SectionRestorer implements SnapshotFormat.SnapshotReader {
                     block ->
                         SlicedIo.of(
                             () ->
-                                consumer.accept(
-                                    run.readBlock(origin.spillDirectory(), block), true))))
+                                passRows(
+                                    run.readBlock(origin.spillDirectory(), block),
+                                    released,
+                                    rows -> consumer.accept(rows, released == null)))))
         .andThen(
             () ->
                 readBlocks(

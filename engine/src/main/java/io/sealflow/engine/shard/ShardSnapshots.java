@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Writes the sections of one engine, and restores it from sections. */
@@ -62,7 +63,13 @@ final class ShardSnapshots {
         runner -> runner.getPostponedFolds().forEach(fold -> sections.add(fold::getContents)));
     runners.forEach(
         runner -> runner.getHeldOutputs().forEach(held -> sections.add(held::getContents)));
-    return new SnapshotEncoder(new SnapshotFormat.Header(keys, sources), sections, tables, output);
+    runners.forEach(
+        runner ->
+            runner.getDeferredRecords().forEach(deferred -> sections.add(deferred::getContents)));
+    List<SnapshotFormat.InputTime> inputTimes =
+        runners.stream().flatMap(runner -> runner.getInputTimes().stream()).toList();
+    return new SnapshotEncoder(
+        new SnapshotFormat.Header(keys, sources, inputTimes), sections, tables, output);
   }
 
   SlicedIo readSnapshot(DataInput input, OlderSnapshots olderSnapshots) throws IOException {
@@ -74,7 +81,9 @@ final class ShardSnapshots {
           .readSnapshot(version, input, new UpgradeTarget(restorer))
           .andThen(this::finishRestore);
     }
-    restoreSources(SnapshotFormat.readHeader(input, version).closedSources());
+    SnapshotFormat.Header header = SnapshotFormat.readHeader(input, version);
+    restoreSources(header.closedSources());
+    restoreInputTimes(header, _ -> true);
     return SnapshotFormat.readContents(input, version, restorer).andThen(this::finishRestore);
   }
 
@@ -85,10 +94,11 @@ final class ShardSnapshots {
             snapshot -> {
               int version = snapshot.input().readInt();
               SnapshotFormat.requireVersion(version);
-              ShardRange oldKeys = SnapshotFormat.readHeader(snapshot.input(), version).keys();
+              SnapshotFormat.Header header = SnapshotFormat.readHeader(snapshot.input(), version);
+              restoreInputTimes(header, inherited.restoredComponents()::contains);
               var origin =
                   new SectionRestorer.Origin(
-                      oldKeys,
+                      header.keys(),
                       snapshot.spillDirectory(),
                       false,
                       inherited.restoredComponents()::contains);
@@ -105,6 +115,14 @@ final class ShardSnapshots {
     sources.replaceAll(closedSources::getOrDefault);
     inputs.getBufferedInputs().forEach(input -> input.restoreRegion(sources));
     runners.forEach(TaskRunner::restoreRegions);
+  }
+
+  private void restoreInputTimes(SnapshotFormat.Header header, Predicate<String> isRestored) {
+    for (TaskRunner runner : runners) {
+      if (isRestored.test(runner.getTask().getName())) {
+        header.inputTimes().forEach(runner::restoreInputTime);
+      }
+    }
   }
 
   private SlicedIo finishRestore() {

@@ -4,6 +4,7 @@ import io.sealflow.api.Schema;
 import io.sealflow.engine.batch.Batches;
 import io.sealflow.engine.progress.ClosingCondition;
 import io.sealflow.engine.snapshot.Section;
+import io.sealflow.engine.snapshot.SnapshotFormat;
 import io.sealflow.model.Component;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
@@ -356,6 +357,22 @@ final class TaskRunner {
     heldOutputs.values().forEach(held -> held.restoreRegion(sources));
     inputProgress.forEach(progress -> progress.restore(operator, sources));
     postponedFolds.values().forEach(fold -> fold.restoreRegion(sources));
+  }
+
+  List<SnapshotFormat.InputTime> getInputTimes() {
+    return inputProgress.stream()
+        .map(
+            progress ->
+                new SnapshotFormat.InputTime(
+                    new Member(this, progress.getInput()).describe(0), progress.getTimeMillis()))
+        .toList();
+  }
+
+  /** Takes over {@code stored} if it is that of one of the task's inputs. */
+  void restoreInputTime(SnapshotFormat.InputTime stored) {
+    inputProgress.stream()
+        .filter(progress -> new Member(this, progress.getInput()).continues(stored.input()))
+        .forEach(progress -> progress.raiseTime(operator, stored.timeMillis()));
   }
 
   SlicedIo finishRestore() {

@@ -1,9 +1,13 @@
 package io.sealflow.engine.snapshot;
 
+import io.sealflow.engine.buffer.RowBuffer;
 import io.sealflow.engine.buffer.SpilledRun;
+import io.sealflow.engine.progress.ClosedRegion;
 import io.sealflow.operators.expression.RowOrder;
 import io.sealflow.plan.Task;
+import io.sealflow.protocol.wire.SinceRevision;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The description of rows in a snapshot. It names what its blocks hold, so that an engine of
@@ -42,9 +46,22 @@ public sealed interface Section {
    * The rows of a buffer that are on disk. They include rows that have been released.
    *
    * @param order how each run is sorted
+   * @param released the released rows; null without runs, and in the snapshots of earlier releases
    */
-  record Spill(List<RowOrder.Key> order, List<SpilledRun> runs) {
+  record Spill(
+      List<RowOrder.Key> order,
+      List<SpilledRun> runs,
+      @SinceRevision(3) @Nullable ClosedRegion released) {
     public static final Spill NONE = new Spill(List.of(), List.of());
+
+    public Spill(List<RowOrder.Key> order, List<SpilledRun> runs) {
+      this(order, runs, null);
+    }
+
+    public static Spill of(RowBuffer buffer) {
+      List<SpilledRun> runs = buffer.getSpilledRuns();
+      return new Spill(buffer.getOrder().keys(), runs, runs.isEmpty() ? null : buffer.getRegion());
+    }
   }
 
   /**

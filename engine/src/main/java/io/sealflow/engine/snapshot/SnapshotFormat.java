@@ -8,6 +8,7 @@ import io.sealflow.protocol.engine.ShardRange;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.wire.RecordCodec;
+import io.sealflow.protocol.wire.SinceRevision;
 import java.io.DataInput;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -49,7 +50,13 @@ public final class SnapshotFormat {
   static final RecordCodec<StoredTable> TABLE_CODEC = RecordCodec.of(StoredTable.class);
 
   /** The keys of the shard, and by source name what its last step has closed. */
-  public record Header(ShardRange keys, Map<String, SealMap> closedSources) {}
+  public record Header(
+      ShardRange keys,
+      Map<String, SealMap> closedSources,
+      @SinceRevision(3) List<InputTime> inputTimes) {}
+
+  /** The least time that an operator still expects of an input. */
+  public record InputTime(Section.Reader input, long timeMillis) {}
 
   /** A section, and a supplier of its blocks and then of null. */
   public record Contents(Section section, Supplier<byte @Nullable []> blocks) {
