@@ -62,7 +62,7 @@ public final class Analyzer {
     for (Component component : pipeline.components()) {
       ComponentAnalysis result = analyzeComponent(component);
       components.put(component.getName(), result);
-      diagnostics.addAll(new DiagnosticRules(result, streams, rules).findDiagnostics());
+      diagnostics.addAll(new DiagnosticRules(result, streams, graph, rules).findDiagnostics());
     }
     return new Analysis(
         pipeline,
@@ -87,7 +87,8 @@ public final class Analyzer {
         signature.getWriters().stream().map(Signature.Input::name).toList(),
         placement.partitionTerms(),
         placement.prefixTerms(),
-        new TimeRangeRule(component, seals::getTerms).getProgressTerms(placement, rules),
+        new PlacementRule(component, seals::getTerms, rules).getReaderTerms(placement),
+        new TimeRangeRule(component, seals::getTerms, rules).getProgressTerms(placement),
         placement.orderBy(),
         CanonicalOrderRule.getTieOrder(component, rules),
         byPartition && CanonicalOrderRule.canFoldOnArrival(labelling.paths(), rules),

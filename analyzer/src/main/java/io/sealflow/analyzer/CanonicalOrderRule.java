@@ -6,8 +6,10 @@ import io.sealflow.model.RuleVersion;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
 import io.sealflow.model.SortKey;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 
 /**
  * Decides in which order the writes of a sealed partition are applied.
@@ -20,24 +22,55 @@ final class CanonicalOrderRule {
 
   /**
    * Returns the finest time field that all writers have (of equals, the first in the schema), if
-   * any.
+   * any. A source that sends a window, such as a day, declares no size for it. So a field is as
+   * coarse as any term shows it to be, and one on which a partition's records tie comes last.
    */
   static List<SortKey> getDefaultOrder(
-      Signature signature, Function<String, List<SealTerm>> streamTerms) {
+      Signature signature, Function<String, List<SealTerm>> streamTerms, RuleVersion rules) {
     List<Signature.Input> writers = signature.getWriters();
-    String finest = null;
-    long finestMillis = Long.MAX_VALUE;
-    for (String name : writers.getFirst().schema().getNames()) {
-      long millis = 0;
-      for (Signature.Input writer : writers) {
-        millis = Math.max(millis, getWindowMillis(name, streamTerms.apply(writer.stream())));
-      }
-      if (millis < finestMillis) {
-        finest = name;
-        finestMillis = millis;
-      }
+    List<List<SealTerm>> writerTerms =
+        writers.stream().map(writer -> streamTerms.apply(writer.stream())).toList();
+    ToLongFunction<String> windowMillis =
+        name ->
+            writerTerms.stream()
+                .mapToLong(terms -> getWindowMillis(name, terms))
+                .max()
+                .orElseThrow();
+    Comparator<String> order = Comparator.comparingLong(windowMillis);
+    if (rules.isAtLeast(RuleVersion.V3)) {
+      List<SealTerm> terms = writerTerms.stream().flatMap(List::stream).toList();
+      List<String> gate = signature.getEffectiveGate();
+      order =
+          Comparator.<String, Boolean>comparing(name -> isWindowOfGate(name, terms, gate))
+              .thenComparingLong(name -> getMaxWindowMillis(name, terms))
+              .thenComparing(order);
     }
-    return finest == null ? List.of() : List.of(new SortKey(finest, false));
+    return writers.getFirst().schema().getNames().stream()
+        .filter(name -> windowMillis.applyAsLong(name) < Long.MAX_VALUE)
+        .sorted(order)
+        .limit(1)
+        .map(name -> new SortKey(name, false))
+        .toList();
+  }
+
+  /** Returns whether each term that has {@code name} has a gate field that is at least as fine. */
+  private static boolean isWindowOfGate(String name, List<SealTerm> terms, List<String> gate) {
+    return terms.stream()
+        .filter(term -> term.findTimeField(name) != null)
+        .map(List::of)
+        .allMatch(
+            term ->
+                gate.stream()
+                    .anyMatch(
+                        field -> getWindowMillis(field, term) <= getWindowMillis(name, term)));
+  }
+
+  private static long getMaxWindowMillis(String name, List<SealTerm> terms) {
+    return terms.stream()
+        .filter(term -> term.findTimeField(name) != null)
+        .mapToLong(term -> term.getTimeField(name).window().getGranularityMillis())
+        .max()
+        .orElseThrow();
   }
 
   private static long getWindowMillis(String name, List<SealTerm> terms) {

@@ -8,6 +8,9 @@ import io.sealflow.model.SealTerm;
 import io.sealflow.model.SortKey;
 import io.sealflow.model.TimerRules;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * @param prefixTerms under release PREFIX, all inputs' terms restricted to the first {@code
  *     orderBy} field: a record is released when all are closed for it. For an interval join, those
  *     that close a left record's matches. Otherwise empty
+ * @param readerTerms under release PARTITION, if the gate covers every input, the terms of each
+ *     reader by its name. A read also waits for them, so that the same step releases it on every
+ *     replica. Otherwise empty
  * @param progressTerms for each input, terms that tell the operator the least time that it can
  *     still get there; each has at most one time field. Empty unless that completes results or
  *     frees state
@@ -51,6 +57,7 @@ public record ComponentAnalysis(
     List<String> writers,
     List<SealTerm> partitionTerms,
     List<SealTerm> prefixTerms,
+    Map<String, List<SealTerm>> readerTerms,
     List<List<SealTerm>> progressTerms,
     List<SortKey> orderBy,
     List<String> tieOrder,
@@ -67,12 +74,19 @@ public record ComponentAnalysis(
    * Returns the terms that must be closed before {@code path} emits; none if it emits on arrival.
    */
   public List<SealTerm> getAwaitedTerms(ComponentPath path) {
-    return (path.isFinal() || release == Release.PARTITION) ? partitionTerms : prefixTerms;
+    List<SealTerm> terms =
+        (path.isFinal() || release == Release.PARTITION) ? partitionTerms : prefixTerms;
+    return Stream.concat(terms.stream(), readerTerms.getOrDefault(path.from(), List.of()).stream())
+        .toList();
   }
 
-  /** Returns the terms that any path waits for. */
+  /** Returns the terms that any path waits for, those of readers restricted to the gate. */
   public List<SealTerm> getAwaitedTerms() {
-    return paths.stream().flatMap(path -> getAwaitedTerms(path).stream()).distinct().toList();
+    return paths.stream()
+        .flatMap(path -> getAwaitedTerms(path).stream())
+        .map(term -> readerTerms.isEmpty() ? term : Objects.requireNonNull(term.restrictTo(gate)))
+        .distinct()
+        .toList();
   }
 
   /** Returns whether all paths are CR. */

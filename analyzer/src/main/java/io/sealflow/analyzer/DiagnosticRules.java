@@ -17,7 +17,10 @@ import java.util.stream.Stream;
 
 /** Finds the errors and warnings of one placed component. */
 record DiagnosticRules(
-    ComponentAnalysis component, Map<String, StreamAnalysis> streams, RuleVersion rules) {
+    ComponentAnalysis component,
+    Map<String, StreamAnalysis> streams,
+    DependencyGraph graph,
+    RuleVersion rules) {
   private static final long LARGE_BUFFER_MILLIS = 3_600_000;
 
   List<Diagnostic> findDiagnostics() {
@@ -65,6 +68,13 @@ record DiagnosticRules(
 
   /** Arrival order would silently replace the event time by which a latest join is ordered. */
   private Optional<Diagnostic> checkDefaultOrder() {
+    if (LatestJoinRule.lacksOrder(component, graph, rules)) {
+      return createError(
+          "AMBIGUOUS_TIME",
+          "cannot tell which record of `"
+              + getSignature().inputs().getLast().stream()
+              + "` is the newest, because that stream is sealed without a time; name a field of both inputs in `order_by`, use `kind: left` if each key has one record, or set `force_order: true` to accept arrival order");
+    }
     if (component.coordination() != Coordination.ORDER
         || !LatestJoinRule.needsDefaultOrder(component.component(), this::getTerms, rules)) {
       return Optional.empty();

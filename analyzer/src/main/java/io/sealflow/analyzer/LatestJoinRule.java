@@ -1,6 +1,7 @@
 package io.sealflow.analyzer;
 
 import io.sealflow.model.Component;
+import io.sealflow.model.Release;
 import io.sealflow.model.RuleVersion;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
@@ -61,6 +62,29 @@ final class LatestJoinRule {
                             .count()
                         == 1);
     return isUnique ? List.of(new SortKey(candidates.getFirst(), false)) : List.of();
+  }
+
+  /**
+   * Returns whether {@code analysis} is a latest join that would sort several right records of a
+   * key by their values, because they are sealed without a time.
+   */
+  static boolean lacksOrder(ComponentAnalysis analysis, DependencyGraph graph, RuleVersion rules) {
+    if (!rules.isAtLeast(RuleVersion.V3)
+        || !isLatestJoin(analysis.component())
+        || analysis.release() != Release.PARTITION
+        || !analysis.orderBy().isEmpty()) {
+      return false;
+    }
+    Signature.Input right = analysis.component().getInputs().getLast();
+    DependencyGraph.Origin origin = graph.findOrigin(right.stream());
+    List<String> uniqueKey =
+        switch (origin == null ? null : origin.component()) {
+          case Component.Aggregate aggregate when !aggregate.running() -> aggregate.by();
+          case Component.Threshold threshold -> threshold.by();
+          case Component.Deduplicate deduplicate -> deduplicate.by();
+          case null, default -> right.schema().getNames();
+        };
+    return !analysis.gate().containsAll(uniqueKey);
   }
 
   private static boolean isFinest(SealTerm term, String name) {

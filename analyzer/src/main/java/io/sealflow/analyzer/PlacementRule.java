@@ -11,8 +11,10 @@ import io.sealflow.model.SortKey;
 import io.sealflow.model.expression.TimeMapping;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,7 +64,7 @@ final class PlacementRule {
   }
 
   Placement placeComponent(boolean confluent) {
-    TimeRangeRule timeRanges = new TimeRangeRule(component, streamTerms);
+    TimeRangeRule timeRanges = new TimeRangeRule(component, streamTerms, rules);
     JoinInterval interval = component.interval();
     List<SealTerm> matchTerms = interval == null ? List.of() : timeRanges.getMatchTerms(interval);
     if (interval != null && !matchTerms.isEmpty() && !confluent && !signature.forceOrder()) {
@@ -116,11 +118,24 @@ final class PlacementRule {
         prefixOrder);
   }
 
+  /** Returns {@link ComponentAnalysis#readerTerms}. */
+  Map<String, List<SealTerm>> getReaderTerms(Placement placement) {
+    if (placement.release() != Release.PARTITION
+        || restrictTerms(signature.inputs(), gate).isEmpty()) {
+      return Map.of();
+    }
+    return signature.inputs().stream()
+        .filter(input -> !signature.getWriters().contains(input))
+        .collect(
+            Collectors.toUnmodifiableMap(
+                Signature.Input::name, input -> streamTerms.apply(input.stream())));
+  }
+
   /** A sliding aggregate applies its panes one after the other. */
   private List<SortKey> getDefaultOrder() {
     SlidingWindow sliding = component.sliding();
     return sliding == null
-        ? CanonicalOrderRule.getDefaultOrder(signature, streamTerms)
+        ? CanonicalOrderRule.getDefaultOrder(signature, streamTerms, rules)
         : List.of(new SortKey(sliding.timeField(), false));
   }
 
@@ -170,7 +185,7 @@ final class PlacementRule {
         result.add(restricted);
       }
     }
-    return SealTerms.removeImpliedTerms(result);
+    return SealTerms.removeImpliedTerms(result, rules);
   }
 
   /**
@@ -188,10 +203,10 @@ final class PlacementRule {
         for (SealTerm prefixTerm : prefixTerms) {
           result.add(
               Objects.requireNonNull(
-                  SealTerms.extendTerm(prefixTerm, writerTerm, names).restrictTo(gate)));
+                  SealTerms.extendTerm(prefixTerm, writerTerm, names, rules).restrictTo(gate)));
         }
       }
     }
-    return SealTerms.removeImpliedTerms(result);
+    return SealTerms.removeImpliedTerms(result, rules);
   }
 }

@@ -112,7 +112,7 @@ final class SealPropagation {
     if (carried.isEmpty()) {
       return new SealLoss("no path emits to `" + output.stream() + "`", null);
     }
-    termsByStream.put(output.stream(), SealTerms.removeImpliedTerms(carried));
+    termsByStream.put(output.stream(), SealTerms.removeImpliedTerms(carried, rules));
     return null;
   }
 
@@ -133,7 +133,7 @@ final class SealPropagation {
     SlidingWindow sliding = component.sliding();
     if (sliding != null) {
       // A time in `by` says nothing about the windows in which its group is emitted.
-      carried.addAll(new TimeRangeRule(component, this::getTerms).getWindowTerms(sliding));
+      carried.addAll(new TimeRangeRule(component, this::getTerms, rules).getWindowTerms(sliding));
       return null;
     }
     List<SealTerm> required = new ArrayList<>(inputTerms);
@@ -156,7 +156,8 @@ final class SealPropagation {
                       SealTerms.extendTerm(
                           addTimeField(awaited, related, commonTimeFields),
                           related,
-                          commonTimeFields)));
+                          commonTimeFields,
+                          rules)));
     }
     Map<String, Lineage> lineage = SealTerms.getLineage(component, path, rules);
     for (SealTerm term : required) {
@@ -206,7 +207,7 @@ final class SealPropagation {
     List<String> timeFields = SealTerms.getCommonTimeFields(ownTerms);
     JoinInterval interval = join.interval();
     if (interval != null && index == 0 && timeFields.contains(interval.leftField())) {
-      return new TimeRangeRule(join, this::getTerms).getMatchTerms(interval);
+      return new TimeRangeRule(join, this::getTerms, rules).getMatchTerms(interval);
     }
     return !timeFields.isEmpty() && partnerTerms.stream().allMatch(SealTerm::isEndOfStream)
         ? partnerTerms

@@ -138,7 +138,8 @@ public final class SealTerms {
    * that wait. If records wait for their hour, a minute closes when the hour that contains it does.
    * Without a time field of {@code awaited} among {@code names}, nothing is added.
    */
-  static SealTerm extendTerm(SealTerm awaited, SealTerm related, List<String> names) {
+  static SealTerm extendTerm(
+      SealTerm awaited, SealTerm related, List<String> names, RuleVersion rules) {
     TimeField anchor =
         awaited.timeFields().stream()
             .filter(field -> names.contains(field.name()))
@@ -151,7 +152,10 @@ public final class SealTerms {
         anchor
             .closing()
             .append(Objects.requireNonNull(related.findTimeField(anchor.name())).window().invert());
-    List<TimeField> timeFields = new ArrayList<>(awaited.timeFields());
+    List<TimeField> timeFields =
+        new ArrayList<>(
+            (rules.isAtLeast(RuleVersion.V3) ? copyWindows(awaited, related) : awaited)
+                .timeFields());
     for (TimeField field : related.timeFields()) {
       if (names.contains(field.name()) && awaited.findTimeField(field.name()) == null) {
         timeFields.add(
@@ -162,25 +166,39 @@ public final class SealTerms {
   }
 
   /**
+   * Returns {@code awaited} with the windows of {@code related}, a term of the records that wait.
+   * The awaited stream may derive the same field from its own timestamp differently, as with the
+   * hour of last week's total.
+   */
+  public static SealTerm copyWindows(SealTerm awaited, SealTerm related) {
+    List<TimeField> timeFields = new ArrayList<>();
+    for (TimeField field : awaited.timeFields()) {
+      TimeField own = Objects.requireNonNullElse(related.findTimeField(field.name()), field);
+      timeFields.add(new TimeField(field.name(), own.window(), field.closing()));
+    }
+    return new SealTerm(awaited.source(), awaited.keyCopies(), timeFields);
+  }
+
+  /**
    * Removes duplicates, and terms that are closed whenever another one with the same time fields
    * is.
    */
-  static List<SealTerm> removeImpliedTerms(List<SealTerm> terms) {
+  static List<SealTerm> removeImpliedTerms(List<SealTerm> terms, RuleVersion rules) {
     if (terms.size() < 2) {
       return List.copyOf(terms);
     }
     Map<String, List<SealTerm>> termsBySource = new LinkedHashMap<>();
     for (SealTerm term : terms) {
       List<SealTerm> kept = termsBySource.computeIfAbsent(term.source(), _ -> new ArrayList<>());
-      if (kept.stream().noneMatch(other -> implies(other, term))) {
-        kept.removeIf(other -> implies(term, other));
+      if (kept.stream().noneMatch(other -> implies(other, term, rules))) {
+        kept.removeIf(other -> implies(term, other, rules));
         kept.add(term);
       }
     }
     return termsBySource.values().stream().flatMap(List::stream).toList();
   }
 
-  private static boolean implies(SealTerm stronger, SealTerm weaker) {
+  private static boolean implies(SealTerm stronger, SealTerm weaker, RuleVersion rules) {
     boolean keysImplied =
         stronger.keyCopies().isEmpty() || stronger.keyCopies().equals(weaker.keyCopies());
     if (!keysImplied || stronger.timeFields().size() != weaker.timeFields().size()) {
@@ -190,7 +208,7 @@ public final class SealTerms {
       TimeField other = weaker.findTimeField(field.name());
       if (other == null
           || !other.window().equals(field.window())
-          || !isNeverAhead(field.closing(), other.closing())) {
+          || !isNeverAhead(field.closing(), other.closing(), rules)) {
         return false;
       }
     }
@@ -198,9 +216,10 @@ public final class SealTerms {
   }
 
   /** Returns true only if {@code first} is at most {@code second} at every time. */
-  private static boolean isNeverAhead(TimeMapping first, TimeMapping second) {
+  private static boolean isNeverAhead(TimeMapping first, TimeMapping second, RuleVersion rules) {
     return first.equals(second)
         || first.equals(TimeMapping.END_OF_STREAM)
-        || second.appendWindow(first.getGranularityMillis()).equals(first);
+        || second.appendWindow(first.getGranularityMillis()).equals(first)
+        || (rules.isAtLeast(RuleVersion.V3) && TimeMappingOrder.isAtMost(first, second));
   }
 }

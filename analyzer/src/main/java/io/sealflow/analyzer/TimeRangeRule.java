@@ -23,7 +23,8 @@ import java.util.stream.Stream;
  * sealed before 10:10 misses an approval of exactly 10:10 on the replicas that have not received it
  * yet.
  */
-record TimeRangeRule(Component component, Function<String, List<SealTerm>> streamTerms) {
+record TimeRangeRule(
+    Component component, Function<String, List<SealTerm>> streamTerms, RuleVersion rules) {
   private static final int LEFT = 0;
   private static final int RIGHT = 1;
 
@@ -90,11 +91,12 @@ record TimeRangeRule(Component component, Function<String, List<SealTerm>> strea
     return SealTerms.removeImpliedTerms(
         Stream.concat(
                 getMatchTerms(interval).stream(), getTimeTerms(LEFT, interval.leftField()).stream())
-            .toList());
+            .toList(),
+        rules);
   }
 
   /** Returns {@link ComponentAnalysis#progressTerms}. */
-  List<List<SealTerm>> getProgressTerms(PlacementRule.Placement placement, RuleVersion rules) {
+  List<List<SealTerm>> getProgressTerms(PlacementRule.Placement placement) {
     JoinInterval interval = component.interval();
     boolean isInnerJoin =
         component instanceof Component.Join join && join.kind() == Component.JoinKind.INNER;
@@ -143,7 +145,8 @@ record TimeRangeRule(Component component, Function<String, List<SealTerm>> strea
                 .map(
                     term ->
                         new SealTerm(term.source(), List.of(), List.of(term.getTimeField(field))))
-                .toList())
+                .toList(),
+            rules)
         : List.of();
   }
 

@@ -63,6 +63,7 @@ class PlanCheckerTest {
             old.writers(),
             partitionTerms,
             old.prefixTerms(),
+            Map.of(),
             old.progressTerms(),
             old.orderBy(),
             old.tieOrder(),

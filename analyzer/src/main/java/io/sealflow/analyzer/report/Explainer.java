@@ -16,11 +16,12 @@ import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
 import io.sealflow.model.SlidingWindow;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Collectors;
 
 /** Puts the analysis of one component into words. */
 final class Explainer {
@@ -247,11 +248,14 @@ final class Explainer {
   }
 
   private List<AwaitedSource> getAwaitedSources() {
-    Map<String, List<SealTerm>> termsBySource =
-        component.paths().stream()
-            .flatMap(path -> component.getAwaitedTerms(path).stream())
-            .collect(
-                Collectors.groupingBy(SealTerm::source, LinkedHashMap::new, Collectors.toList()));
+    Map<String, List<SealTerm>> termsBySource = new LinkedHashMap<>();
+    Map<String, Long> waitMillis = new HashMap<>();
+    for (ComponentPath path : component.paths()) {
+      for (SealTerm term : component.getAwaitedTerms(path)) {
+        termsBySource.computeIfAbsent(term.source(), _ -> new ArrayList<>()).add(term);
+        waitMillis.merge(term.source(), waits.getWaitMillis(component, path, term), Math::max);
+      }
+    }
     List<AwaitedSource> sources = new ArrayList<>();
     termsBySource.forEach(
         (source, terms) -> {
@@ -262,8 +266,7 @@ final class Explainer {
                   ? "per key range of " + Phrases.formatKey(first.getKeyFields())
                   : "for all keys";
           String duration =
-              new Wait(terms.stream().mapToLong(waits::getWaitMillis).max().orElseThrow(), null)
-                  .describeDuration();
+              new Wait(Objects.requireNonNull(waitMillis.get(source)), null).describeDuration();
           String caveat =
               (perKeyRange && !first.isTimed())
                   ? ", even a producer that has no records for it"

@@ -2,23 +2,30 @@ package io.sealflow.analyzer.report;
 
 import io.sealflow.analyzer.Analysis;
 import io.sealflow.analyzer.ComponentAnalysis;
+import io.sealflow.analyzer.SealTerms;
 import io.sealflow.analyzer.StreamAnalysis;
 import io.sealflow.model.ComponentPath;
 import io.sealflow.model.PathLabel;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
+import io.sealflow.model.expression.TimeMapping;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * Computes the longest wait on the way to each stream. Of equal waits, the first one is the cause.
  */
 final class Waits {
+  private final Analysis analysis;
   private final SealDelays delays;
   private final Map<String, Wait> waits = new HashMap<>();
+  private final Map<String, Collection<SealTerm>> windowTerms = new HashMap<>();
 
   Waits(Analysis analysis) {
+    this.analysis = analysis;
     delays = new SealDelays(analysis.pipeline());
     // The streams are in topological order, so only cycles need further passes.
     boolean changed = true;
@@ -42,9 +49,26 @@ final class Waits {
     return waits.getOrDefault(stream, Wait.NONE);
   }
 
-  /** Returns how long {@code term} stays open after a record has arrived, at most. */
-  long getWaitMillis(SealTerm term) {
-    return delays.getDelayMillis(term);
+  /**
+   * Returns how long {@code term} stays open after a record of {@code path} has arrived, at most.
+   */
+  long getWaitMillis(ComponentAnalysis component, ComponentPath path, SealTerm term) {
+    String stream = component.component().signature().getInput(path.from()).stream();
+    return windowTerms.computeIfAbsent(stream, this::getTermsWithDistinctWindows).stream()
+        .mapToLong(own -> delays.getDelayMillis(SealTerms.copyWindows(term, own)))
+        .max()
+        .orElseGet(() -> delays.getDelayMillis(term));
+  }
+
+  private Collection<SealTerm> getTermsWithDistinctWindows(String stream) {
+    Map<Map<String, TimeMapping>, SealTerm> terms = new HashMap<>();
+    for (SealTerm term : analysis.getStream(stream).terms()) {
+      terms.putIfAbsent(
+          term.timeFields().stream()
+              .collect(Collectors.toMap(SealTerm.TimeField::name, SealTerm.TimeField::window)),
+          term);
+    }
+    return terms.values();
   }
 
   private Wait computeWait(ComponentAnalysis component, String stream) {
@@ -68,7 +92,7 @@ final class Waits {
       }
       long pathMillis =
           component.getAwaitedTerms(path).stream()
-              .mapToLong(this::getWaitMillis)
+              .mapToLong(term -> getWaitMillis(component, path, term))
               .max()
               .orElse(path.isFinal() ? Wait.FOREVER : 0);
       ownMillis = Math.max(ownMillis, pathMillis);

@@ -250,7 +250,10 @@ public final class Planner {
   /** Leaves out the fields that no feed needs, unless a failure could depend on them. */
   private Schema chooseStoredSchema(String origin) {
     Schema schema = graph.getStreams().getSchema(origin);
-    if (pipeline.rules() == RuleVersion.V1 || isSink(origin) || needsErrorOutput(origin, true)) {
+    if (pipeline.rules() == RuleVersion.V1
+        || schema.size() == 0
+        || isSink(origin)
+        || needsErrorOutput(origin, true)) {
       return schema;
     }
     List<String> names = FieldDemand.findShippedFields(graph, tasks, origin);

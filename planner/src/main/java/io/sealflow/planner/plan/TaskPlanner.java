@@ -118,12 +118,9 @@ final class TaskPlanner {
           foldsOnArrival() ? Handling.FOLD : Handling.SORT,
           foldsEarly() ? getPrefixTerms(signature.getWriters()) : analysis.partitionTerms());
     }
-    // Waiting for the reader's own terms makes the step that releases a row the same everywhere.
-    return coversAllInputs()
-        ? createInput(
-            input,
-            Handling.READ,
-            concatenate(analysis.partitionTerms(), graph.getTerms(input.stream())))
+    List<SealTerm> readerTerms = analysis.readerTerms().get(input.name());
+    return readerTerms != null
+        ? createInput(input, Handling.READ, concatenate(analysis.partitionTerms(), readerTerms))
         : createInput(input, Handling.UNSEALED_READ, analysis.partitionTerms());
   }
 

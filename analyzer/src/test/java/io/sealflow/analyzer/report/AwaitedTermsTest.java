@@ -1,0 +1,111 @@
+package io.sealflow.analyzer.report;
+
+import static io.sealflow.analyzer.TestPipelines.analyzeComponents;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealflow.analyzer.Analysis;
+import io.sealflow.model.SealTerm;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class AwaitedTermsTest {
+  private static final long HOUR = 3_600_000;
+
+  @Test
+  void waitIncludesTheShiftOfTheWaitingRecords() {
+    Analysis analysis =
+        analyzeComponents(
+            """
+            due: {type: map, input: events, select: {card: card, hour: hour + 86400000}}
+            unpaid: {type: join, kind: anti, inputs: {left: due, right: by_hour}, on: [card, hour]}
+            """);
+
+    assertThat(new Waits(analysis).getWait("unpaid").millis()).isEqualTo(25 * HOUR);
+  }
+
+  @Test
+  void waitIncludesTheSealOfAReader() {
+    Analysis analysis =
+        analyzeComponents(
+            "unmatched: {type: join, kind: anti, inputs: {left: by_merchant, right: events}, on: [merchant, hour]}");
+
+    assertThat(analysis.getComponent("unmatched").getAwaitedTerms())
+        .extracting(SealTerm::source)
+        .containsExactly("events", "by_merchant");
+    assertThat(new Waits(analysis).getWait("unmatched").millis())
+        .isEqualTo(Wait.UNTIL_KEY_IS_SEALED);
+  }
+
+  @Test
+  void timerGetsTheWindowOfItsOwnTimeAfterAShiftedJoin() {
+    Analysis analysis =
+        analyzeComponents(
+            """
+            totals: {type: aggregate, input: events, by: [card, hour], compute: {total: sum(amount)}}
+            previous: {type: map, input: totals, select: {card: card, hour: hour + 3600000}}
+            compared: {type: join, kind: left, inputs: {left: events, right: previous}, on: [card, hour]}
+            holds: {type: threshold, input: compared, by: [card, hour], when: sum(amount) > 9, select: {event_time: event_time}}
+            review:
+              type: custom
+              inputs: {holds: holds}
+              order_by: [event_time]
+              outputs: {out: {event_time: timestamp, hour: timestamp}}
+              paths: [{from: holds, to: out, label: OW, gate: [card], preserves: [event_time, hour]}]
+            """);
+
+    assertThat(
+            analysis
+                .getComponent("review")
+                .timerRules()
+                .outputTimes()
+                .get("out")
+                .get("hour")
+                .apply(HOUR + 5))
+        .isEqualTo(HOUR);
+  }
+
+  @Test
+  void chainOfWindowsThatDoNotNestKeepsOneTerm() {
+    StringBuilder text =
+        new StringBuilder(
+            """
+            step0:
+              type: map
+              input: events
+              add:
+                day: window(event_time, '1d', 'America/New_York')
+                week: window(event_time - 345600000, '7d') + 345600000
+                lesson: window(event_time, '45m')
+            """);
+    List<String> windows = List.of("hour", "day", "week", "lesson");
+    for (int index = 0; index < 10; index++) {
+      text.append(
+          "step%d: {type: deduplicate, input: step%d, by: [card, %s]}%n"
+              .formatted(index + 1, index, windows.get(index % windows.size())));
+    }
+
+    assertThat(analyzeComponents(text.toString()).getStream("step10").terms().size()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "by_merchant, '', true",
+    "by_merchant, 'order_by: [event_time]', false",
+    "totals, '', false"
+  })
+  void latestJoinNeedsAnOrderOfItsRightRecords(String right, String options, boolean isRefused) {
+    Analysis analysis =
+        analyzeComponents(
+            """
+            totals: {type: aggregate, input: by_merchant, by: [merchant], compute: {total: sum(amount)}}
+            priced: {type: join, kind: latest, inputs: {left: events, right: %s}, on: [merchant], %s}
+            """
+                .formatted(right, options));
+
+    assertThat(
+            analysis.diagnostics().stream().anyMatch(each -> each.code().equals("AMBIGUOUS_TIME")))
+        .isEqualTo(isRefused);
+  }
+}
