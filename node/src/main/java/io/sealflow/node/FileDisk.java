@@ -56,10 +56,12 @@ final class FileDisk implements Disk {
 
   private final class OpenFile implements DiskFile {
     private final FileChannel channel;
+    private final BadBlockHandler blocks;
     private final BackgroundQueue queue = new BackgroundQueue();
 
-    OpenFile(FileChannel channel) {
+    OpenFile(Path path, FileChannel channel) {
       this.channel = channel;
+      blocks = new BadBlockHandler(path, channel::read, channel::write);
     }
 
     @Override
@@ -68,7 +70,7 @@ final class FileDisk implements Disk {
       for (long next = position; source.position() < limit; ) {
         long chunkPosition = next;
         source.limit(source.position() + Math.min(limit - source.position(), MAX_TRANSFER_BYTES));
-        next += callUnchecked(() -> channel.write(source, chunkPosition));
+        next += callUnchecked(() -> blocks.writeBytes(source, chunkPosition));
       }
     }
 
@@ -78,7 +80,7 @@ final class FileDisk implements Disk {
       int limit = target.limit();
       for (int count = 0; count >= 0 && target.position() < limit; ) {
         target.limit(target.position() + Math.min(limit - target.position(), MAX_TRANSFER_BYTES));
-        count = callUnchecked(() -> channel.read(target, position + target.position() - start));
+        count = callUnchecked(() -> blocks.readBytes(target, position + target.position() - start));
       }
       target.limit(limit);
       return target.position() - start;
@@ -152,6 +154,7 @@ final class FileDisk implements Disk {
   @Override
   public DiskFile openFile(String name) {
     return new OpenFile(
+        directory.resolve(name),
         callUnchecked(
             () ->
                 FileChannel.open(
