@@ -38,6 +38,7 @@ import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.DiskIdentity;
 import io.sealflow.protocol.metadata.MetadataChange;
 import io.sealflow.protocol.metadata.MetadataDelta;
 import io.sealflow.protocol.metadata.MetadataScope;
@@ -186,6 +187,16 @@ public final class ControllerRole implements AutoCloseable {
     @Override
     public void restoreSnapshot(byte[] snapshot) {
       stateMachine.restoreSnapshot(snapshot);
+    }
+
+    @Override
+    public DiskIdentity getDiskIdentity() {
+      return agent.getDiskIdentity();
+    }
+
+    @Override
+    public boolean isDiskAccepted() {
+      return agent.isRegistered();
     }
 
     @Override

@@ -12,6 +12,8 @@ import io.sealflow.controller.agent.NodeMessages;
 import io.sealflow.protocol.control.AdminRequests;
 import io.sealflow.protocol.metadata.BundleChunk;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.DiskIdentity;
+import io.sealflow.protocol.metadata.HistoryPosition;
 import io.sealflow.protocol.metadata.MetadataScope;
 import io.sealflow.protocol.metadata.MetadataSnapshot;
 import io.sealflow.protocol.metadata.NodeRecord;
@@ -97,7 +99,7 @@ class DeploymentTest {
             () ->
                 cluster.call(
                     Principal.Role.ADMIN,
-                    new NodeMessages.RegisterNode(cluster.specs.get(3), 0, 1, 0)))
+                    new NodeMessages.RegisterNode(cluster.specs.get(3), DiskIdentity.EMPTY, 1, 0)))
         .hasMessageContaining("the role ADMIN may not call RegisterNode");
   }
 
@@ -109,9 +111,27 @@ class DeploymentTest {
     cluster.waitUntil(() -> cluster.getMetadata().getNode(4).incarnation() != first);
 
     cluster.call(
-        Principal.Role.NODE, new NodeMessages.RegisterNode(cluster.specs.get(4), 0, first, 0));
+        Principal.Role.NODE,
+        new NodeMessages.RegisterNode(cluster.specs.get(4), DiskIdentity.EMPTY, first, 0));
     assertThat(cluster.getMetadata().getNode(4).incarnation())
         .isEqualTo(cluster.simulation.getNode(4).getContext().incarnation());
+  }
+
+  @Test
+  void aDiskThatHasSeenACommitBeforeTheLeaderIsAccepted() {
+    SimulatedControlPlane cluster = new SimulatedControlPlane(1, 3, 3);
+    cluster.runForSeconds(5);
+    HistoryPosition latest = HistoryPosition.getLatest(cluster.getMetadata());
+    DiskIdentity disk =
+        new DiskIdentity(
+            cluster.getMetadata().getClusterId(),
+            new HistoryPosition(latest.timeline(), latest.version() + 1));
+
+    NodeMessages.Registration registration =
+        cluster.call(
+            Principal.Role.NODE, new NodeMessages.RegisterNode(cluster.specs.get(1), disk, 1, 0));
+
+    assertThat(registration.refusal()).isNull();
   }
 
   @Test

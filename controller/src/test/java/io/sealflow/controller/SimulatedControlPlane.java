@@ -75,6 +75,10 @@ final class SimulatedControlPlane {
   final Simulation simulation;
   final InMemoryConsensusGroup consensus = new InMemoryConsensusGroup(CONTROLLER_IDS.size());
   final List<NodeSpec> specs = new ArrayList<>();
+
+  /** By node id, a declaration with which the node starts only its agent. */
+  final Map<Integer, NodeSpec> changedSpecs = new TreeMap<>();
+
   final Map<Integer, NodeAgent> agents = new TreeMap<>();
   final Map<Integer, IngestRole> ingestRoles = new TreeMap<>();
   final AdminClient admin;
@@ -230,6 +234,18 @@ final class SimulatedControlPlane {
 
   private void startNode(NodeContext context) {
     int nodeId = context.node().id();
+    if (changedSpecs.containsKey(nodeId)) {
+      new NodeAgent(
+          new NodeContext(
+              changedSpecs.get(nodeId),
+              context.incarnation(),
+              context.loop(),
+              context.network(),
+              context.disk(),
+              context.metrics()),
+          CONTROLLER_IDS);
+      return;
+    }
     ScriptedLoadLoop loop = new ScriptedLoadLoop(context.loop());
     NodeAgent agent = new NodeAgent(loop.replaceLoop(context), CONTROLLER_IDS);
     agents.put(nodeId, agent);

@@ -2,6 +2,7 @@ package io.sealflow.node;
 
 import io.sealflow.client.SealflowClient;
 import io.sealflow.controller.ratis.RatisConsensus;
+import io.sealflow.controller.store.ReplayedMetadata;
 import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.gateway.http.GatewayHandler;
 import io.sealflow.logclient.writer.FailoverWarmUp;
@@ -130,7 +131,8 @@ public final class NodeServer {
                 new RatisConsensus(
                     context,
                     cluster.getNodeIds(NodeRole.CONTROLLER),
-                    directory.getPath().resolve("raft")),
+                    directory.getPath().resolve("raft"),
+                    ReplayedMetadata::new),
             this::compilePipeline,
             backgroundThreads,
             JournalSettings.DEFAULT.withBudgetBytes(settings.diskBudgetBytes()),

@@ -14,7 +14,9 @@ import io.sealflow.storage.feed.FeedServer;
 import io.sealflow.storage.journal.JournalSettings;
 import io.sealflow.worker.WorkerSettings;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -22,6 +24,7 @@ import java.util.stream.IntStream;
 final class AssembledCluster {
   private final Simulation simulation;
   private final List<NodeSpec> nodes;
+  private final Set<SimulatedNode> nodesWithoutBackup = new HashSet<>();
   private InMemoryConsensusGroup consensus = new InMemoryConsensusGroup(3);
 
   AssembledCluster(Simulation simulation, List<NodeSpec> nodes) {
@@ -75,17 +78,24 @@ final class AssembledCluster {
             .toList());
   }
 
+  /** Lets {@code node} keep running on its disk when a backup is restored. */
+  void excludeFromBackups(SimulatedNode node) {
+    nodesWithoutBackup.add(node);
+  }
+
   /** Copies all disks, and returns the action that restarts every node from the copy. */
   Runnable takeBackup() {
     InMemoryConsensusGroup savedLog = consensus.copyLog();
+    List<SimulatedNode> savedNodes =
+        simulation.getNodes().stream().filter(node -> !nodesWithoutBackup.contains(node)).toList();
     List<SimulatedDisk.Snapshot> disks =
-        simulation.getNodes().stream().map(node -> node.getDisk().takeSnapshot()).toList();
+        savedNodes.stream().map(node -> node.getDisk().takeSnapshot()).toList();
     return () -> {
       consensus = savedLog.copyLog();
       for (int index = 0; index < disks.size(); index++) {
-        simulation.getNodes().get(index).getDisk().restore(disks.get(index));
+        savedNodes.get(index).getDisk().restore(disks.get(index));
       }
-      simulation.getNodes().forEach(SimulatedNode::restart);
+      savedNodes.forEach(SimulatedNode::restart);
     };
   }
 

@@ -9,6 +9,7 @@ import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.PipelineVersion;
+import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.ShardPlacement;
 import io.sealflow.protocol.topology.Topology;
 import io.sealflow.worker.checkpoint.CheckpointEndpoint;
@@ -184,10 +185,18 @@ final class LocalShards {
   /** A shard of the active version that has no placement yet may still get one here. */
   private boolean isRemoved(ShardId id) {
     return id.stage() < getTopology().stages().size()
-        && !isPlacedHere(id)
+        && !isStoredHere(id)
         && findEndpoint(id) == null
         && !finishedShards.containsKey(id)
         && !(getVersion(id).isActive() && metadata.getShardNodes(id.stage(), id.shard()).isEmpty());
+  }
+
+  private boolean isStoredHere(ShardId id) {
+    ShardPlacement placement =
+        metadata.getRecord(
+            RecordKey.of(RecordKey.Kind.SHARD_PLACEMENT, id.stage(), id.shard()),
+            ShardPlacement.class);
+    return placement != null && placement.getStoringNodes().contains(node.node().id());
   }
 
   private boolean isPlacedHere(ShardId id) {

@@ -201,6 +201,11 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     resources.journal().sync(store.guardCallback(install));
   }
 
+  @Override
+  public void onCorruptSpillFile() {
+    start();
+  }
+
   /** Does a bounded amount of work; returns whether there may be more. */
   private boolean runQuantum() {
     task.setWeight(state instanceof Restoring ? RESTORE_WEIGHT : 1);

@@ -177,6 +177,10 @@ final class ShardReport {
   }
 
   private long getRebuildProgress(@Nullable ShardReplica replica) {
+    if (rebuildWorkCount == 0 && replica != null && !replica.isOutputComplete()) {
+      // It has its own checkpoint, but lacks committed output that only a peer can supply.
+      return 1 + replica.getRepairedEntryCount();
+    }
     return rebuildWorkCount == 0 || replica == null
         ? rebuildWorkCount
         : rebuildWorkCount + replica.getRepairedEntryCount();

@@ -40,6 +40,9 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
 
     /** The store has the staged files of {@code manifest}. */
     void onDownloaded(Manifest manifest);
+
+    /** A spill file of the checkpoint, which the running state may also use, is corrupt. */
+    void onCorruptSpillFile();
   }
 
   private final ShardContext context;
@@ -71,6 +74,12 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
   @Override
   public @Nullable CheckpointDownload getDownload() {
     return owner.getState().download();
+  }
+
+  /** A running replica without a checkpoint writes a new one from its state. */
+  @Override
+  public void onCorruptionReport(Manifest.StoredFile stateFile) {
+    store.discardIfCorrupt(stateFile, owner::onCorruptSpillFile);
   }
 
   void onTick(boolean isDiskShort) {

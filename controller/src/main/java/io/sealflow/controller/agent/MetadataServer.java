@@ -1,6 +1,7 @@
 package io.sealflow.controller.agent;
 
 import io.sealflow.logclient.control.MetadataFollower;
+import io.sealflow.protocol.control.MetadataMessages;
 import io.sealflow.protocol.control.MetadataMessages.FetchSnapshot;
 import io.sealflow.protocol.control.MetadataMessages.Follow;
 import io.sealflow.protocol.control.MetadataMessages.MetadataUpdate;
@@ -11,6 +12,7 @@ import io.sealflow.protocol.env.Network;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.HistoryPosition;
 import io.sealflow.protocol.metadata.MetadataChange;
 import io.sealflow.protocol.metadata.MetadataScope;
 import io.sealflow.protocol.metadata.MetadataSnapshot;
@@ -88,7 +90,18 @@ final class MetadataServer {
   private void handleFollow(Peer peer, Follow follow) {
     boolean isSameCluster =
         follow.clusterId() == 0 || follow.clusterId() == metadata.getClusterId();
-    if (!isPermitted(peer, follow.scope()) || !isSameCluster) {
+    if (!isPermitted(peer, follow.scope())) {
+      return;
+    }
+    if (follow.scope() == MetadataScope.NODE && !canContinue(peer, follow)) {
+      // This node may only lag, so the leader decides whether the follower must stop.
+      subscribers.remove(peer);
+      if (follower.isConnected() && metadata.getVersion() > 0) {
+        peer.send(new MetadataMessages.HistoryMismatch());
+      }
+      return;
+    }
+    if (!isSameCluster) {
       return;
     }
     Subscriber subscriber = subscribers.get(peer);
@@ -109,6 +122,17 @@ final class MetadataServer {
       pushUpdate(peer, subscriber, true);
     }
     subscriber.expectedVersion = subscriber.sentVersion;
+  }
+
+  /** Returns false if this node's later deltas may not apply to the follower's metadata. */
+  private boolean canContinue(Peer peer, Follow follow) {
+    // Only another controller can have applied a command before the leader.
+    NodeRecord node = metadata.getNode(peer.getNodeId());
+    boolean mayBeAhead =
+        follower.getLeaderStatus().contactAgeMillis() > 0
+            || (node != null && node.hasRole(NodeRole.CONTROLLER));
+    return new HistoryPosition(follow.timeline(), follow.version()).isContainedIn(metadata)
+        && (mayBeAhead || follow.version() <= metadata.getVersion());
   }
 
   private boolean needsSnapshot(Subscriber subscriber) {

@@ -8,6 +8,7 @@ import io.sealflow.logclient.control.ControllerClient;
 import io.sealflow.logclient.control.MetadataFollower;
 import io.sealflow.protocol.control.AdminRequests.GetNodeStatus;
 import io.sealflow.protocol.control.AdminRequests.NodeStatus;
+import io.sealflow.protocol.control.MetadataMessages;
 import io.sealflow.protocol.control.NodeLoad;
 import io.sealflow.protocol.control.ShardStatus;
 import io.sealflow.protocol.control.WorkerStatusSource;
@@ -20,6 +21,8 @@ import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.ProducerProgress;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.DiskIdentity;
+import io.sealflow.protocol.metadata.HistoryPosition;
 import io.sealflow.protocol.metadata.MetadataScope;
 import io.sealflow.protocol.metadata.NodeRecord;
 import java.time.Duration;
@@ -50,6 +53,8 @@ public final class NodeAgent {
   private final ControllerClient controllers;
   private final MetadataFollower follower;
   private final MetadataServer server;
+  private final DiskIdentityStore identityStore;
+  private final NodeRegistrar registrar;
   private final Throttle sendThrottle;
   private final Deque<NodeReport> queuedReports = new ArrayDeque<>();
   private Supplier<NodeLoad.Ingest> ingestLoadSource = () -> NodeLoad.Ingest.NONE;
@@ -70,6 +75,11 @@ public final class NodeAgent {
     RelayTree tree = new RelayTree(nodeId);
     controllers = new ControllerClient(loop, network, controllerIds);
     follower = new MetadataFollower(loop, network, controllers, MetadataScope.NODE, tree, nodeId);
+    identityStore = new DiskIdentityStore(loop, context.disk());
+    // The first listener, so that the position is written before any role acts on a change.
+    follower
+        .getMetadata()
+        .addListener(_ -> identityStore.advancePosition(HistoryPosition.getLatest(getMetadata())));
     follower.getMetadata().addListener(tree::handleChange);
     server = new MetadataServer(loop, network, follower);
     progressReporter = new ProgressReporter(loop, follower.getMetadata(), List::of);
@@ -80,7 +90,18 @@ public final class NodeAgent {
     network.setHandler(ResendMarks.class, (_, resend) -> progressReporter.resetLog(resend.log()));
     network.setHandler(GetNodeStatus.class, this::handleStatusQuery);
     context.metrics().addCollector(this::collectMetrics);
-    new NodeRegistrar(context, controllers, this::startReporting).registerNode(0);
+    registrar = new NodeRegistrar(context, controllers, identityStore, this::startReporting);
+    network.setHandler(MetadataMessages.HistoryMismatch.class, (_, _) -> registrar.verifyDisk());
+    registrar.registerNode(0);
+  }
+
+  public DiskIdentity getDiskIdentity() {
+    return identityStore.getIdentity();
+  }
+
+  /** Returns whether a leader has accepted the disk with which this node started. */
+  public boolean isRegistered() {
+    return registrar.isRegistered();
   }
 
   public ClusterMetadata getMetadata() {

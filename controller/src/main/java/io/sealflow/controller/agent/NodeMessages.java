@@ -7,6 +7,7 @@ import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.EventTimeBound;
 import io.sealflow.protocol.log.MarkPosition;
+import io.sealflow.protocol.metadata.DiskIdentity;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCatalog;
@@ -19,12 +20,10 @@ public final class NodeMessages implements MessageCatalog {
   /**
    * Records {@code incarnation} if the node's recorded one is {@code previousIncarnation}, so that
    * a delayed call of an earlier start has no effect.
-   *
-   * @param clusterId the cluster to which the node's disk belongs, or 0 for a new disk
    */
   @MessageType(id = 240)
   public record RegisterNode(
-      NodeSpec spec, long clusterId, long incarnation, long previousIncarnation)
+      NodeSpec spec, DiskIdentity disk, long incarnation, long previousIncarnation)
       implements ControlRequest<Registration> {
     @Override
     public Class<Registration> getReplyType() {
@@ -32,8 +31,13 @@ public final class NodeMessages implements MessageCatalog {
     }
   }
 
-  /** The node's recorded incarnation after a {@link RegisterNode}. */
-  public record Registration(long clusterId, long incarnation) {}
+  /**
+   * The node's recorded incarnation after a {@link RegisterNode}.
+   *
+   * @param refusal why the node must stop, or null. It is a reply, which follows a commit, so that
+   *     a deposed leader with outdated metadata stops no node.
+   */
+  public record Registration(long clusterId, long incarnation, @Nullable String refusal) {}
 
   /** Reports on their way to the leader. {@code hopCount} ends a transient routing cycle. */
   @MessageType(id = 241)

@@ -3,35 +3,62 @@ package io.sealflow.controller.agent;
 import io.sealflow.controller.agent.NodeMessages.RegisterNode;
 import io.sealflow.controller.agent.NodeMessages.Registration;
 import io.sealflow.logclient.control.ControllerClient;
-import io.sealflow.protocol.env.Disk;
+import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.env.NodeContext;
-import java.util.HexFormat;
-import java.util.List;
+import java.util.function.Consumer;
 
 /**
- * Registers this start of a node, and binds the node's disk to the cluster. The cluster id is the
- * name of a directory, whose creation is atomic.
+ * Registers this start of a node, and stops the node if its disk is not of the cluster's history.
  */
 final class NodeRegistrar {
   private final NodeContext context;
   private final ControllerClient controllers;
   private final Runnable onRegistered;
-  private final Disk clusterIdDirectory;
+  private final DiskIdentityStore identityStore;
+  private boolean isRegistered;
+  private boolean isVerifying;
 
-  NodeRegistrar(NodeContext context, ControllerClient controllers, Runnable onRegistered) {
+  NodeRegistrar(
+      NodeContext context,
+      ControllerClient controllers,
+      DiskIdentityStore identityStore,
+      Runnable onRegistered) {
     this.context = context;
     this.controllers = controllers;
     this.onRegistered = onRegistered;
-    clusterIdDirectory = context.disk().openDirectory("cluster-id");
+    this.identityStore = identityStore;
+  }
+
+  boolean isRegistered() {
+    return isRegistered;
   }
 
   void registerNode(long previousIncarnation) {
-    List<String> names = clusterIdDirectory.listNames();
-    long clusterId = names.isEmpty() ? 0 : HexFormat.fromHexDigitsToLong(names.getFirst());
+    sendRegistration(previousIncarnation, this::handleRegistration);
+  }
+
+  /** Has the leader check the disk again, because the controllers may have been restored. */
+  void verifyDisk() {
+    if (isRegistered && !isVerifying) {
+      isVerifying = true;
+      sendRegistration(0, _ -> isVerifying = false);
+    }
+  }
+
+  private void sendRegistration(long previousIncarnation, Consumer<Registration> onAccepted) {
     controllers.call(
-        new RegisterNode(context.node(), clusterId, context.incarnation(), previousIncarnation),
+        new RegisterNode(
+            context.node(),
+            identityStore.getIdentity(),
+            context.incarnation(),
+            previousIncarnation),
         ControllerClient.NO_TIMEOUT,
-        this::handleRegistration,
+        registration -> {
+          if (registration.refusal() != null) {
+            throw new ControlException(ControlException.Code.CONFLICT, registration.refusal());
+          }
+          onAccepted.accept(registration);
+        },
         failure -> {
           throw failure;
         });
@@ -42,7 +69,8 @@ final class NodeRegistrar {
       registerNode(registration.incarnation());
       return;
     }
-    clusterIdDirectory.openDirectory(HexFormat.of().toHexDigits(registration.clusterId()));
+    identityStore.storeClusterId(registration.clusterId());
+    isRegistered = true;
     onRegistered.run();
   }
 }

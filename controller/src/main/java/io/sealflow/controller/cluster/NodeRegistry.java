@@ -5,6 +5,7 @@ import io.sealflow.controller.agent.NodeMessages.RegisterNode;
 import io.sealflow.controller.agent.NodeMessages.Registration;
 import io.sealflow.controller.agent.RelayTree;
 import io.sealflow.controller.leader.CallTransactions;
+import io.sealflow.controller.leader.HistoryChecks;
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.store.Transaction;
 import io.sealflow.logclient.control.MetadataFollower;
@@ -13,13 +14,18 @@ import io.sealflow.protocol.control.AdminRequests.SetDraining;
 import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.control.ControlException.Code;
 import io.sealflow.protocol.env.Metrics;
+import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.metadata.ClusterIdentity;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.HistorySummary;
 import io.sealflow.protocol.metadata.NodeRecord;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,11 +48,7 @@ public final class NodeRegistry {
   public NodeRegistry(LeaderContext context) {
     this.context = context;
     metadata = context.getMetadata();
-    context.setCallHandler(
-        RegisterNode.class,
-        (request, call) ->
-            CallTransactions.commitAndReply(
-                context.getStore(), call, transaction -> registerNode(request, transaction)));
+    context.setCallHandler(RegisterNode.class, this::handleRegistration);
     context.setCallHandler(
         SetDraining.class,
         (request, call) ->
@@ -70,18 +72,35 @@ public final class NodeRegistry {
     return true;
   }
 
+  private void handleRegistration(
+      RegisterNode request, LeaderContext.IncomingCall<Registration> call) {
+    HistoryChecks.checkHistory(
+        context,
+        history -> history.contains(request.disk()),
+        isContained -> {
+          if (isContained) {
+            CallTransactions.commitAndReply(
+                context.getStore(), call, transaction -> registerNode(request, transaction));
+          } else {
+            String refusal =
+                HistorySummary.of(metadata).describeMismatch(request.spec().name(), request.disk());
+            call.reply(new Registration(metadata.getClusterId(), 0, refusal));
+          }
+        });
+  }
+
   private Registration registerNode(RegisterNode request, Transaction transaction) {
     NodeSpec spec = request.spec();
     long clusterId = metadata.getClusterId();
-    if (request.clusterId() != 0 && request.clusterId() != clusterId) {
-      throw new ControlException(
-          Code.CONFLICT,
-          ("the data directory of node %s belongs to cluster %016x, but the controllers hold %s;"
-                  + " restore the controllers' data, or start the node on an empty directory")
-              .formatted(
-                  spec.name(),
-                  request.clusterId(),
-                  clusterId == 0 ? "no data" : "cluster %016x".formatted(clusterId)));
+    NodeRole missingRole = findMissingRole(spec);
+    if (missingRole != null) {
+      return new Registration(
+          clusterId,
+          0,
+          ("node %s holds replicas for the role '%s', which the cluster file no longer gives it;"
+                  + " restore the role, run 'sealflow cluster drain %1$s', and remove the role once"
+                  + " the node is drained")
+              .formatted(spec.name(), missingRole.name().toLowerCase(Locale.ROOT)));
     }
     if (clusterId == 0) {
       clusterId = context.getLoop().getRandom().nextLong() | 1;
@@ -89,12 +108,31 @@ public final class NodeRegistry {
     }
     NodeRecord node = metadata.getNode(spec.id());
     if (node != null && node.incarnation() != request.previousIncarnation()) {
-      return new Registration(clusterId, node.incarnation());
+      return new Registration(clusterId, node.incarnation(), null);
     }
     transaction.put(
         new NodeRecord(spec, request.incarnation(), true, node != null && node.draining()));
     lastReportTicks.put(spec.id(), tick);
-    return new Registration(clusterId, request.incarnation());
+    return new Registration(clusterId, request.incarnation(), null);
+  }
+
+  /** Returns a role that {@code spec} lacks although the node holds replicas for it, or null. */
+  private @Nullable NodeRole findMissingRole(NodeSpec spec) {
+    NodeRecord node = metadata.getNode(spec.id());
+    Predicate<NodeRole> isDropped =
+        role -> node != null && node.hasRole(role) && !spec.roles().contains(role);
+    if (isDropped.test(NodeRole.WORKER)
+        && metadata.getShardPlacements().stream()
+            .anyMatch(placement -> placement.getStoringNodes().contains(spec.id()))) {
+      return NodeRole.WORKER;
+    }
+    if (isDropped.test(NodeRole.INGEST)
+        && metadata.getWrittenLogs().stream()
+            .flatMap(log -> log.segments().stream())
+            .anyMatch(segment -> segment.getNodeIds().contains(spec.id()))) {
+      return NodeRole.INGEST;
+    }
+    return null;
   }
 
   private Done setDraining(SetDraining request, Transaction transaction) {

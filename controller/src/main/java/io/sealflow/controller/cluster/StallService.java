@@ -14,7 +14,9 @@ import io.sealflow.protocol.control.StallRequests.Stall;
 import io.sealflow.protocol.control.StallRequests.StalledShard;
 import io.sealflow.protocol.control.StallRequests.Stalls;
 import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.id.Replication;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.NodeRecord;
 import io.sealflow.protocol.metadata.ShardPlacement;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
@@ -86,13 +88,32 @@ public final class StallService {
       }
     }
     stalls.addAll(stallsByStage.values());
+    if (topology != null && lacksWorkersForPlacement()) {
+      stalls.add(
+          new Stall(
+              topology.name(),
+              "No shard runs, because fewer than three workers are live and not drained.",
+              "Start or add workers, or run 'sealflow cluster drain NAME --cancel'."));
+    }
     return stalls;
+  }
+
+  private boolean lacksWorkersForPlacement() {
+    return metadata.getActivePlacements().isEmpty()
+        && !metadata.getVersions().getActive().stages().isEmpty()
+        && metadata.getNodes().stream().filter(node -> node.isEligibleFor(NodeRole.WORKER)).count()
+            < Replication.REPLICA_COUNT;
+  }
+
+  private boolean isLiveWorker(int nodeId) {
+    NodeRecord node = metadata.getNode(nodeId);
+    return node != null && node.live() && node.hasRole(NodeRole.WORKER);
   }
 
   /** A shard commits output only while two replicas advance. */
   private @Nullable Stall findStall(Stage stage, ShardPlacement placement) {
     StalledShard shard = new StalledShard(placement.stage(), placement.shard());
-    List<Integer> liveNodes = placement.nodes().stream().filter(metadata::isLive).toList();
+    List<Integer> liveNodes = placement.nodes().stream().filter(this::isLiveWorker).toList();
     long stalledCount =
         liveNodes.stream()
             .map(reportsByNode::get)
@@ -104,7 +125,9 @@ public final class StallService {
           stage.name(),
           "%s commits no output, because %d of its workers are live."
               .formatted(subject, liveNodes.size()),
-          "Start the workers that are down.");
+          placement.nodes().stream().filter(metadata::isLive).count() > liveNodes.size()
+              ? "Restore the role 'worker' of its nodes in the cluster file, and restart them."
+              : "Start the workers that are down.");
     }
     if (stage.mode().readsCuts()
         && metadata.getNodes().stream()

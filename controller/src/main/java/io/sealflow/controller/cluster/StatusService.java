@@ -87,7 +87,8 @@ public final class StatusService {
 
   private ClusterStatus createStatus() {
     List<ShardPlacement> placements = metadata.getShardPlacements();
-    Map<Integer, Integer> shardCounts = countByNode(placements.stream().map(ShardPlacement::nodes));
+    Map<Integer, Integer> shardCounts =
+        countByNode(placements.stream().map(ShardPlacement::getStoringNodes));
     Map<Integer, Integer> segmentCounts =
         countByNode(
             metadata.getWrittenLogs().stream()

@@ -1,6 +1,6 @@
 package io.sealflow.controller.cluster;
 
-import io.sealflow.controller.leader.CallTransactions;
+import io.sealflow.controller.leader.HistoryChecks;
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.store.Transaction;
 import io.sealflow.protocol.control.SubscriptionRequests;
@@ -41,16 +41,12 @@ public final class TimelineService {
             });
   }
 
-  /** A deposed leader lacks later timelines, so only a commit can confirm that one is lost. */
   private void checkHistory(
       SubscriptionRequests.CheckHistory request,
       LeaderContext.IncomingCall<SubscriptionRequests.HistoryCheck> call) {
-    SubscriptionRequests.HistoryCheck result =
-        new SubscriptionRequests.HistoryCheck(request.position().isContainedIn(metadata));
-    if (result.isContained()) {
-      call.reply(result);
-    } else {
-      CallTransactions.commitAndReply(context.getStore(), call, _ -> result);
-    }
+    HistoryChecks.checkHistory(
+        context,
+        history -> history.containsPosition(request.position()),
+        isContained -> call.reply(new SubscriptionRequests.HistoryCheck(isContained)));
   }
 }

@@ -1,9 +1,12 @@
 package io.sealflow.controller.consensus;
 
+import io.sealflow.protocol.metadata.DiskIdentity;
+import io.sealflow.protocol.metadata.HistorySummary;
+
 /** A replicated sequence of commands. All calls, in both directions, are on the event loop. */
 public interface Consensus extends AutoCloseable {
-  /** The replicated state machine and the observer of leadership. */
-  interface Listener {
+  /** The replicated state. */
+  interface StateMachine {
     /** Applies the next committed command. */
     void applyCommand(byte[] command);
 
@@ -12,6 +15,20 @@ public interface Consensus extends AutoCloseable {
 
     /** Advances the state to a snapshot of any member. */
     void restoreSnapshot(byte[] snapshot);
+  }
+
+  /** A separate state into which a stored log is replayed, including its uncommitted commands. */
+  interface ReplayedState extends StateMachine {
+    HistorySummary getHistorySummary();
+  }
+
+  /** The replicated state machine and the observer of leadership. */
+  interface Listener extends StateMachine {
+    /** Returns the committed history that this member's disk has seen. */
+    DiskIdentity getDiskIdentity();
+
+    /** Returns whether a leader has confirmed that the group's history contains this disk. */
+    boolean isDiskAccepted();
 
     /** Says that this member leads, and has applied all commands of earlier leaders. */
     void onLeadershipGained(long term);

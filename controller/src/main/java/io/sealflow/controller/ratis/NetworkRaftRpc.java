@@ -10,6 +10,7 @@ import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -20,6 +21,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -40,6 +42,7 @@ import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.jspecify.annotations.Nullable;
 
@@ -77,6 +80,13 @@ public final class NetworkRaftRpc implements RaftServerRpc, ServerFactory {
           new ArrayBlockingQueue<>(MAX_QUEUED_REQUEST_COUNT),
           Thread.ofPlatform().name("raft-requests").daemon().factory(),
           new ThreadPoolExecutor.DiscardPolicy());
+  private final AtomicLong lastCallId =
+      new AtomicLong(ThreadLocalRandom.current().nextLong(Long.MAX_VALUE / 2));
+
+  /** By sender, the call id of its latest append. Only the request thread uses it. */
+  private final Map<ByteString, Long> lastAppendCallIds = new HashMap<>();
+
+  private volatile boolean isSuspended;
   private volatile @Nullable RaftServer server;
   private volatile Runnable admissionCheck = () -> {};
 
@@ -98,6 +108,11 @@ public final class NetworkRaftRpc implements RaftServerRpc, ServerFactory {
    */
   void checkAdmission() {
     admissionCheck.run();
+  }
+
+  /** Makes all outgoing calls fail while {@code suspended}, so that the peers elect a leader. */
+  void setSuspended(boolean suspended) {
+    isSuspended = suspended;
   }
 
   boolean hasRepliedWithin(SessionId peer, Duration duration) {
@@ -128,7 +143,8 @@ public final class NetworkRaftRpc implements RaftServerRpc, ServerFactory {
       MessageLite reply =
           switch (request.method()) {
             case REQUEST_VOTE -> target.requestVote(RequestVoteRequestProto.parseFrom(body));
-            case APPEND_ENTRIES -> target.appendEntries(AppendEntriesRequestProto.parseFrom(body));
+            case APPEND_ENTRIES ->
+                serveAppend(target, request.callId(), AppendEntriesRequestProto.parseFrom(body));
             case INSTALL_SNAPSHOT ->
                 target.installSnapshot(InstallSnapshotRequestProto.parseFrom(body));
             case START_ELECTION ->
@@ -140,10 +156,26 @@ public final class NetworkRaftRpc implements RaftServerRpc, ServerFactory {
     }
   }
 
+  /**
+   * Ratis forgets the configurations from the first index of each append, even if it keeps their
+   * entries. After a late duplicate it would therefore count outdated voters.
+   */
+  private AppendEntriesReplyProto serveAppend(
+      RaftServer target, long callId, AppendEntriesRequestProto append) throws IOException {
+    ByteString senderId = append.getServerRequest().getRequestorId();
+    if (lastAppendCallIds.merge(senderId, callId, Math::max) > callId) {
+      throw new IOException("append " + callId + " arrived after a later one");
+    }
+    return target.appendEntries(append);
+  }
+
   private byte[] sendRequest(Method method, RaftRpcRequestProto header, MessageLite body)
       throws IOException {
+    if (isSuspended) {
+      throw new IOException(method + " is suspended until the local log is synced");
+    }
     SessionId target = SessionId.parse(RaftPeerId.valueOf(header.getReplyId()));
-    long callId = ThreadLocalRandom.current().nextLong();
+    long callId = lastCallId.incrementAndGet();
     RaftRequest request = new RaftRequest(callId, target.session(), method, body.toByteArray());
     CompletableFuture<RaftReply> call = new CompletableFuture<>();
     pendingCalls.put(callId, call);

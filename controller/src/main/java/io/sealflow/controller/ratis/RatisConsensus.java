@@ -11,6 +11,7 @@ import io.sealflow.controller.ratis.RatisMessages.SessionStateReply;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.env.Peer;
+import io.sealflow.protocol.metadata.DiskIdentity;
 import io.sealflow.protocol.wire.Message;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,6 +27,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.apache.ratis.util.function.CheckedRunnable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,6 +45,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The leader of three voters removes one that is gone. Every commit then needs both others, so
  * if one of them restarts, the other holds all commands, and the two found a group by themselves.
+ *
+ * <p>A member deletes its earlier logs, so it joins only a group whose history contains its disk.
  *
  * <p>A running session ends, and the next one waits, when too few voters are left for an election.
  */
@@ -78,6 +82,9 @@ public final class RatisConsensus implements Consensus {
   /** The other participants of the poll that made this session a founder. */
   private List<SessionId> awaitedSessions = List.of();
 
+  /** The founder whose group this session has joined at its start. */
+  private @Nullable SessionId invitingFounder;
+
   private SessionDirectories.@Nullable Contents waitingContents;
   private @Nullable RatisServer server;
   // The server that the executor has started and not closed; it runs ahead of the field above.
@@ -94,10 +101,14 @@ public final class RatisConsensus implements Consensus {
   private volatile boolean isClosed;
 
   /** Reads {@code directory}, and throws if it has an unknown format version. */
-  public RatisConsensus(NodeContext context, List<Integer> controllerIds, Path directory) {
+  public RatisConsensus(
+      NodeContext context,
+      List<Integer> controllerIds,
+      Path directory,
+      Supplier<ReplayedState> stateFactory) {
     this.context = context;
     this.controllerIds = List.copyOf(controllerIds);
-    directories = new SessionDirectories(directory);
+    directories = new SessionDirectories(directory, stateFactory);
     session = context.loop().getRandom().nextLong();
     try {
       waitingContents = directories.readContents();
@@ -189,6 +200,8 @@ public final class RatisConsensus implements Consensus {
     return new SessionState(
         session,
         waitingContents == null ? null : waitingContents.summary(),
+        Objects.requireNonNull(listener).getDiskIdentity(),
+        Objects.requireNonNull(listener).isDiskAccepted(),
         waitingContents == null ? null : partnerId,
         server != null && server.isVoter(),
         server != null && server.isLeader() ? server.getGeneration() : null,
@@ -202,6 +215,9 @@ public final class RatisConsensus implements Consensus {
   private void checkSession() {
     if (!isClosed && server != null && !server.isRunning()) {
       restartSession("Ratis has stopped its server");
+    }
+    if (!isClosed && server != null) {
+      server.checkLog();
     }
     leaderlessCheckCount = getLeaderId() == NO_LEADER ? leaderlessCheckCount + 1 : 0;
     leaderHeardNanos = leaderlessCheckCount == 0 ? null : leaderHeardNanos;
@@ -286,7 +302,11 @@ public final class RatisConsensus implements Consensus {
   }
 
   private void handleStateQuery(Peer peer, GetSessionState query) {
-    SessionId partner = server == null ? null : server.findPartner();
+    // Until it is admitted, a joining session has no configuration that names the founder.
+    SessionId partner =
+        server == null
+            ? null
+            : server.hasSeenSeveralVoters() ? server.findPartner() : invitingFounder;
     if (partner != null
         && partner.nodeId() == peer.getNodeId()
         && partner.session() != query.session()) {
@@ -311,7 +331,10 @@ public final class RatisConsensus implements Consensus {
 
   private void followLeader(Peer leader, Generation generation, List<Long> invitedSessions) {
     if (waitingContents != null) {
-      if (invitedSessions.isEmpty() || invitedSessions.contains(session)) {
+      if (invitedSessions.contains(session)) {
+        invitingFounder = new SessionId(leader.getNodeId(), generation.founderSession());
+        startServer(generation, null);
+      } else if (invitedSessions.isEmpty() && mayJoinRunningGroup()) {
         startServer(generation, null);
       }
     } else if (server != null && server.getGeneration().equals(generation)) {
@@ -326,6 +349,11 @@ public final class RatisConsensus implements Consensus {
                 && generation.number() > server.getGeneration().number()))) {
       restartSession("another group has a leader");
     }
+  }
+
+  private boolean mayJoinRunningGroup() {
+    Listener member = Objects.requireNonNull(listener);
+    return member.isDiskAccepted() || member.getDiskIdentity().equals(DiskIdentity.EMPTY);
   }
 
   /**
@@ -416,6 +444,7 @@ public final class RatisConsensus implements Consensus {
     endLeadership();
     RatisServer stopped = Objects.requireNonNull(server);
     server = null;
+    invitingFounder = null;
     leaderHeardNanos = null;
     isChangingVoters = false;
     joiningSessions.clear();
@@ -485,7 +514,9 @@ public final class RatisConsensus implements Consensus {
       if (waitingContents != null) {
         awaitedSessions =
             participants.stream().filter(other -> other.nodeId() != context.node().id()).toList();
-        startServer(new Generation(generationNumber, session), waitingContents.history());
+        startServer(
+            new Generation(generationNumber, session),
+            waitingContents.replay().createFoundingHistory());
       }
     }
   }

@@ -1,5 +1,7 @@
 package io.sealflow.controller.ratis;
 
+import io.sealflow.protocol.metadata.DiskIdentity;
+import io.sealflow.protocol.metadata.HistorySummary;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCatalog;
 import io.sealflow.protocol.wire.MessageType;
@@ -53,7 +55,10 @@ public final class RatisMessages implements MessageCatalog {
    */
   public record Generation(long number, long founderSession) {}
 
-  /** How far a stored log reaches. A greater position includes all that a lesser one committed. */
+  /**
+   * How far a stored log reaches. Within one history, a greater position includes all that a lesser
+   * one committed.
+   */
   public record Position(long generation, long term, long index) implements Comparable<Position> {
     static final Position EMPTY = new Position(0, 0, 0);
 
@@ -69,12 +74,14 @@ public final class RatisMessages implements MessageCatalog {
   }
 
   /** What a controller's disk holds while its Ratis server is stopped. */
-  public record DiskSummary(Position position, long highestGeneration, boolean damaged) {}
+  public record DiskSummary(
+      Position position, long highestGeneration, boolean damaged, HistorySummary history) {}
 
   /**
    * The state of a controller's session, which is one Ratis peer id.
    *
    * @param disk set only while the session waits; a session never waits a second time
+   * @param accepted whether a leader has accepted {@code identity} since the process started
    * @param partnerId set only while the session waits, if this process was one of the only two
    *     voters of the last group and so holds all committed commands; the other voter's node
    * @param voter whether the session is in its group's committed configuration
@@ -84,6 +91,8 @@ public final class RatisMessages implements MessageCatalog {
   public record SessionState(
       long session,
       @Nullable DiskSummary disk,
+      DiskIdentity identity,
+      boolean accepted,
       @Nullable Integer partnerId,
       boolean voter,
       @Nullable Generation ledGeneration,

@@ -27,17 +27,26 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.function.CheckedSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The Ratis server of one session. Starting and closing block; the other methods do not. */
 final class RatisServer implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RatisServer.class);
+  private static final Duration SNAPSHOT_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration MAJORITY_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration PARTNER_TIMEOUT = Duration.ofMillis(500);
+
+  /** About 5 s. A stall is counted in checks, so a pause of this process does not add to it. */
+  private static final int MAX_STALLED_CHECK_COUNT = 20;
 
   private final SessionId id;
   private final Generation generation;
@@ -48,6 +57,8 @@ final class RatisServer implements AutoCloseable {
   private final RaftGroupId groupId;
   private final ClientId clientId = ClientId.randomId();
   private long callCount;
+  private long lastFlushIndex;
+  private long stalledCheckCount;
 
   /** Starts on an empty directory: a founder as the only member, any other with no peers. */
   RatisServer(
@@ -215,6 +226,34 @@ final class RatisServer implements AutoCloseable {
   void advanceAdmission() {
     var _ = submitCommand(new byte[0]);
     rpc.checkAdmission();
+  }
+
+  /** Called four times a second, to bound the size of the log and to detect a stalled disk. */
+  void checkLog() {
+    if (stateMachine.pollSnapshotDue()) {
+      SnapshotManagementRequest request =
+          SnapshotManagementRequest.newCreate(
+              clientId, server.getId(), groupId, ++callCount, SNAPSHOT_TIMEOUT.toMillis(), 1);
+      // The call takes the server's lock, which Ratis may hold during an fsync.
+      Thread.startVirtualThread(
+          () -> {
+            var _ = server.snapshotManagementAsync(request);
+          });
+    }
+    // A leader commits nothing beyond its own synced index, yet its heartbeats prevent an election.
+    RaftLog log = division.getRaftLog();
+    long flushIndex = log.getFlushIndex();
+    boolean isWaiting = flushIndex == lastFlushIndex && flushIndex < log.getNextIndex() - 1;
+    lastFlushIndex = flushIndex;
+    stalledCheckCount =
+        isWaiting && (stalledCheckCount > 0 || division.getInfo().isLeader())
+            ? stalledCheckCount + 1
+            : 0;
+    if (stalledCheckCount == MAX_STALLED_CHECK_COUNT) {
+      LOGGER.warn(
+          "An fsync of the Raft log has stalled; this controller does not lead until it returns");
+    }
+    rpc.setSuspended(stalledCheckCount >= MAX_STALLED_CHECK_COUNT);
   }
 
   /** Returns the command in {@code entry}, or null if it has none. */

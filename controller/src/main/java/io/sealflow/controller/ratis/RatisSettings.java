@@ -24,6 +24,9 @@ final class RatisSettings {
 
   static final int SNAPSHOT_ENTRY_COUNT = 4096;
 
+  /** The bytes of commands after which a snapshot is taken, unless the state is larger. */
+  static final long SNAPSHOT_LOG_BYTES = 32 << 20;
+
   private RatisSettings() {}
 
   static RaftProperties createProperties(Path directory, boolean isFounder) {

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.ratis.io.MD5Hash;
@@ -58,6 +59,8 @@ final class RatisStateMachine extends BaseStateMachine {
   private long commandCount;
   private @Nullable RaftStorageDirectory sessionDirectory;
   private Set<Path> durableLogFiles = Set.of();
+  private final AtomicLong commandBytesSinceSnapshot = new AtomicLong();
+  private volatile long snapshotBytes;
   private volatile boolean isPaused;
   private @Nullable History undeliveredHistory;
   private volatile RaftConfigurationProto configuration =
@@ -74,6 +77,16 @@ final class RatisStateMachine extends BaseStateMachine {
   /** Returns the last configuration that is known to be committed. */
   RaftConfigurationProto getConfiguration() {
     return configuration;
+  }
+
+  /** Returns true once each time the commands since the last snapshot exceed their byte limit. */
+  boolean pollSnapshotDue() {
+    boolean isDue =
+        commandBytesSinceSnapshot.get() > Math.max(RatisSettings.SNAPSHOT_LOG_BYTES, snapshotBytes);
+    if (isDue) {
+      commandBytesSinceSnapshot.set(0);
+    }
+    return isDue;
   }
 
   @Override
@@ -163,6 +176,7 @@ final class RatisStateMachine extends BaseStateMachine {
     if (command != null) {
       deliverHistory();
       delivery.addCommand(++commandCount, command);
+      commandBytesSinceSnapshot.addAndGet(command.length);
     }
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     return CompletableFuture.completedFuture(Message.EMPTY);
@@ -194,6 +208,8 @@ final class RatisStateMachine extends BaseStateMachine {
   private void writeSnapshot(History history, TermIndex position) throws IOException {
     File file = storage.getSnapshotFile(position.getTerm(), position.getIndex());
     history.writeFile(file.toPath());
+    snapshotBytes = history.state().length;
+    commandBytesSinceSnapshot.set(0);
     MD5Hash digest = MD5FileUtil.computeAndSaveMd5ForFile(file);
     DurableFiles.syncWithAncestors(file.toPath(), root);
     storage.updateLatestSnapshot(

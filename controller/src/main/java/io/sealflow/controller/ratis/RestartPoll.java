@@ -1,6 +1,5 @@
 package io.sealflow.controller.ratis;
 
-import io.sealflow.controller.ratis.RatisMessages.DiskSummary;
 import io.sealflow.controller.ratis.RatisMessages.GetSessionState;
 import io.sealflow.controller.ratis.RatisMessages.SessionState;
 import io.sealflow.controller.ratis.RatisMessages.SessionStateReply;
@@ -9,7 +8,6 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -124,26 +122,14 @@ final class RestartPoll {
   }
 
   private void electFounder() {
-    int founderId = -1;
-    DiskSummary best = null;
-    long highestGeneration = 0;
-    boolean hasDamage = false;
-    for (Map.Entry<Integer, SessionState> entry : previousStates.entrySet()) {
-      DiskSummary disk = Objects.requireNonNull(entry.getValue().disk());
-      if (best == null || disk.position().compareTo(best.position()) > 0) {
-        best = disk;
-        founderId = entry.getKey();
-      }
-      highestGeneration = Math.max(highestGeneration, disk.highestGeneration());
-      hasDamage |= disk.damaged();
+    FounderElection election = new FounderElection(previousStates);
+    String refusal = election.findRefusal(context.node());
+    if (refusal != null) {
+      throw new IllegalStateException(refusal);
     }
-    if (hasDamage && Objects.requireNonNull(best).position().equals(RatisMessages.Position.EMPTY)) {
-      throw new IllegalStateException(
-          "the controller data is damaged on every controller that has any; restore one from a copy");
-    }
-    if (founderId == context.node().id()) {
+    if (election.getFounderId() == context.node().id() && election.containsAllDisks()) {
       listener.onElectedFounder(
-          highestGeneration + 1,
+          election.getHighestGeneration() + 1,
           previousStates.entrySet().stream()
               .map(entry -> new SessionId(entry.getKey(), entry.getValue().session()))
               .toList());

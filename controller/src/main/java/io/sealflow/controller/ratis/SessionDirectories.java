@@ -1,16 +1,16 @@
 package io.sealflow.controller.ratis;
 
+import io.sealflow.controller.consensus.Consensus;
 import io.sealflow.controller.ratis.RatisMessages.DiskSummary;
-import io.sealflow.controller.ratis.RatisMessages.Position;
 import io.sealflow.protocol.env.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
@@ -30,11 +30,13 @@ final class SessionDirectories {
   private static final Logger LOGGER = LoggerFactory.getLogger(SessionDirectories.class);
 
   /** The most advanced log of all sessions, as the start of a new generation. */
-  record Contents(DiskSummary summary, History history) {}
+  record Contents(DiskSummary summary, LogReplay replay) {}
 
   private final Path root;
+  private final Supplier<Consensus.ReplayedState> stateFactory;
 
-  SessionDirectories(Path root) {
+  SessionDirectories(Path root, Supplier<Consensus.ReplayedState> stateFactory) {
+    this.stateFactory = stateFactory;
     this.root = root.toAbsolutePath();
   }
 
@@ -57,22 +59,28 @@ final class SessionDirectories {
   /** Reads all sessions; no Ratis server may be running. A damaged log ends before the damage. */
   Contents readContents() throws IOException {
     DurableFiles.createDirectories(root);
-    History best = History.EMPTY;
+    LogReplay best = createEmptyReplay();
     long highestGeneration = 0;
     boolean isDamaged = false;
     for (Path directory : listDirectories()) {
       long generation = Long.parseLong(directory.getFileName().toString().split("-", 2)[0]);
       highestGeneration = Math.max(highestGeneration, generation);
       try {
-        History history = readSession(directory, generation);
-        best = history.origin().compareTo(best.origin()) > 0 ? history : best;
+        LogReplay replay = readSession(directory, generation);
+        best = replay.getPosition().compareTo(best.getPosition()) > 0 ? replay : best;
       } catch (IOException failure) {
         LOGGER.warn(
             "Ignoring the damaged controller data in {}: {}", directory, failure.toString());
         isDamaged = true;
       }
     }
-    return new Contents(new DiskSummary(best.origin(), highestGeneration, isDamaged), best);
+    return new Contents(
+        new DiskSummary(best.getPosition(), highestGeneration, isDamaged, best.getHistorySummary()),
+        best);
+  }
+
+  private LogReplay createEmptyReplay() {
+    return new LogReplay(stateFactory.get(), 0, History.EMPTY, TermIndex.valueOf(0, 0));
   }
 
   private List<Path> listDirectories() throws IOException {
@@ -83,7 +91,7 @@ final class SessionDirectories {
     }
   }
 
-  private static History readSession(Path directory, long generation) throws IOException {
+  private LogReplay readSession(Path directory, long generation) throws IOException {
     List<Path> files;
     try (Stream<Path> paths = Files.walk(directory)) {
       files = paths.filter(Files::isRegularFile).toList();
@@ -99,49 +107,38 @@ final class SessionDirectories {
             .max(Comparator.comparing(SessionDirectories::getTermIndex))
             .orElse(null);
     if (snapshotFile == null) {
-      return History.EMPTY;
+      return createEmptyReplay();
     }
-    History snapshot = History.readFile(snapshotFile);
-    TermIndex last = getTermIndex(snapshotFile);
-    List<byte[]> commands = new ArrayList<>(snapshot.commands());
-    Map<Long, LogEntryProto> entries = readEntries(files);
-    for (LogEntryProto entry = entries.get(last.getIndex() + 1);
-        entry != null && entry.getTerm() >= last.getTerm();
-        entry = entries.get(last.getIndex() + 1)) {
-      last = TermIndex.valueOf(entry);
-      byte[] command = RatisServer.getCommand(entry);
-      if (command != null) {
-        commands.add(command);
-      }
-    }
-    long commandCount = snapshot.stateCommandCount() + commands.size();
-    // A generation without a command may never have formed, so it ranks as the log that founded it.
-    Position position =
-        commandCount == snapshot.originCommandCount()
-            ? snapshot.origin()
-            : new Position(generation, last.getTerm(), last.getIndex());
-    return new History(
-        position, commandCount, snapshot.stateCommandCount(), snapshot.state(), commands);
+    LogReplay replay =
+        new LogReplay(
+            stateFactory.get(),
+            generation,
+            History.readFile(snapshotFile),
+            getTermIndex(snapshotFile));
+    readEntries(files, replay::applyEntry);
+    return replay;
   }
 
   private static TermIndex getTermIndex(Path snapshotFile) {
     return SimpleStateMachineStorage.getTermIndexFromSnapshotFile(snapshotFile.toFile());
   }
 
-  private static Map<Long, LogEntryProto> readEntries(List<Path> files) throws IOException {
-    Map<Long, LogEntryProto> entries = new HashMap<>();
-    for (Path file : files) {
-      LogSegmentPath segment = LogSegmentPath.matchLogSegment(file);
-      if (segment != null) {
-        LogSegment.readSegmentFile(
-            file.toFile(),
-            segment.getStartEnd(),
-            RatisSettings.MAX_APPEND_SIZE,
-            CorruptionPolicy.WARN_AND_RETURN,
-            null,
-            entry -> entries.put(entry.getIndex(), entry));
-      }
+  private static void readEntries(List<Path> files, Consumer<LogEntryProto> consumer)
+      throws IOException {
+    List<LogSegmentPath> segments =
+        files.stream()
+            .map(LogSegmentPath::matchLogSegment)
+            .filter(Objects::nonNull)
+            .sorted(Comparator.comparing(LogSegmentPath::getStartEnd))
+            .toList();
+    for (LogSegmentPath segment : segments) {
+      LogSegment.readSegmentFile(
+          segment.getPath().toFile(),
+          segment.getStartEnd(),
+          RatisSettings.MAX_APPEND_SIZE,
+          CorruptionPolicy.WARN_AND_RETURN,
+          null,
+          consumer);
     }
-    return entries;
   }
 }

@@ -4,6 +4,7 @@ import static io.sealflow.protocol.id.Replication.REPLICA_COUNT;
 
 import io.sealflow.controller.store.Transaction;
 import io.sealflow.protocol.env.EventLoop;
+import io.sealflow.protocol.id.Replication;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.ShardPlacement;
 import java.time.Duration;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,10 +37,7 @@ final class ReplicaMoves {
    * without input never takes one, so it qualifies once its latest move is old.
    */
   boolean canMove(ShardPlacement placement, int nodeId) {
-    List<ShardReports.Report> peers =
-        reports.getHealthyReports(placement).stream()
-            .filter(report -> report.nodeId() != nodeId)
-            .toList();
+    List<ShardReports.Report> peers = getHealthyPeers(placement, nodeId);
 
     boolean isIdle =
         reports.getReports(placement).stream()
@@ -46,6 +45,12 @@ final class ReplicaMoves {
             && !hasMovedWithin(placement, IDLE_TIMEOUT);
     return peers.size() == REPLICA_COUNT - 1
         && (isIdle || peers.stream().allMatch(report -> report.status().checkpoint() != null));
+  }
+
+  private List<ShardReports.Report> getHealthyPeers(ShardPlacement placement, int nodeId) {
+    return reports.getHealthyReports(placement).stream()
+        .filter(report -> report.nodeId() != nodeId)
+        .toList();
   }
 
   /** Returns whether both peers of the replica on {@code nodeId} have applied {@code step}. */
@@ -78,6 +83,13 @@ final class ReplicaMoves {
     loads.addReplicas(placement.stage(), targetId, 1);
     loads.addBusyShare(targetId, cost);
     lastMoveNanos.put(placement.getKey(), loop.getMonotonicNanos());
-    transaction.put(new ShardPlacement(placement.stage(), placement.shard(), List.copyOf(nodes)));
+    List<Integer> formerNodes =
+        getHealthyPeers(placement, nodeId).size() >= Replication.QUORUM
+            ? List.of()
+            : Stream.concat(placement.formerNodes().stream(), Stream.of(nodeId))
+                .filter(formerId -> formerId != targetId)
+                .toList();
+    transaction.put(
+        new ShardPlacement(placement.stage(), placement.shard(), List.copyOf(nodes), formerNodes));
   }
 }

@@ -37,6 +37,7 @@ public final class ShardPlacer {
   private final List<NodeSpec> declaredWorkers;
   private final NodeOutages outages;
   private final ReplicaMoves moves;
+  private final FormerReplicas formerReplicas;
   private final ShardRebalancer rebalancer;
   private long placementDeadlineNanos = Long.MAX_VALUE;
   private long nextRebalanceNanos;
@@ -48,6 +49,7 @@ public final class ShardPlacer {
     metadata = context.getMetadata();
     outages = context.getOutages();
     moves = new ReplicaMoves(context.getLoop(), reports);
+    formerReplicas = new FormerReplicas(context, reports, moves);
     rebalancer = new ShardRebalancer(context, moves);
     declaredWorkers =
         declaredNodes.stream().filter(node -> node.roles().contains(NodeRole.WORKER)).toList();
@@ -117,6 +119,9 @@ public final class ShardPlacer {
 
   private void replaceReplica(
       ShardPlacement placement, WorkerLoads loads, Transaction transaction) {
+    if (formerReplicas.updatePlacement(placement, loads, transaction)) {
+      return;
+    }
     for (int nodeId : placement.nodes()) {
       NodeRecord node = Objects.requireNonNull(metadata.getNode(nodeId));
       boolean isRetired = node.draining() || !node.hasRole(NodeRole.WORKER);

@@ -33,8 +33,8 @@ public final class ShardRepairCheck {
   static boolean canResume(ClusterMetadata metadata, ShardStatus status) {
     PipelineVersion version = metadata.getVersions().getVersionOfStage(status.stage());
     if (!version.isActive()) {
-      // The replica only stores its output logs.
-      return !status.hasPendingWork();
+      // The replica only stores its output logs. Reports to the leader omit hasPendingWork.
+      return !status.hasPendingWork() && status.rebuildProgress() == 0;
     }
     if (status.checkpoint() == null && version.number() > 1) {
       return false;

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -36,10 +37,18 @@ final class VersionPlacer {
     this.topology = topology;
     // The measured load is that of the shards that are being replaced.
     loads.clearBusyShares();
+    // A draining worker without replicas counts as drained, and may have been stopped for good.
+    Set<Integer> placedNodes =
+        metadata.getActivePlacements().stream()
+            .flatMap(placement -> placement.nodes().stream())
+            .collect(Collectors.toSet());
     candidates =
         loads.getEligibleWorkers().size() >= REPLICA_COUNT
             ? loads.getEligibleWorkers()
-            : metadata.getNodes().stream().filter(node -> node.hasRole(NodeRole.WORKER)).toList();
+            : metadata.getNodes().stream()
+                .filter(node -> node.hasRole(NodeRole.WORKER))
+                .filter(node -> !node.draining() || placedNodes.contains(node.spec().id()))
+                .toList();
     runningShards =
         metadata.getActivePlacements().stream()
             .collect(
@@ -49,7 +58,7 @@ final class VersionPlacer {
 
   /** Returns no placement if there are too few workers. */
   List<ShardPlacement> placeShards(PipelineVersion version) {
-    if (candidates.size() < REPLICA_COUNT) {
+    if (candidates.size() < REPLICA_COUNT || candidates.stream().noneMatch(NodeRecord::live)) {
       return List.of();
     }
     List<ShardPlacement> kept = new ArrayList<>();
@@ -83,7 +92,12 @@ final class VersionPlacer {
   private ShardPlacement addReplicas(ShardPlacement kept) {
     List<Integer> nodes = new ArrayList<>(kept.nodes());
     while (nodes.size() < REPLICA_COUNT) {
-      nodes.add(requireNonNull(loads.selectWorker(kept.stage(), nodes, candidates)).id());
+      List<NodeRecord> liveCandidates =
+          candidates.stream()
+              .filter(node -> node.live() && !nodes.contains(node.spec().id()))
+              .toList();
+      List<NodeRecord> preferred = liveCandidates.isEmpty() ? candidates : liveCandidates;
+      nodes.add(requireNonNull(loads.selectWorker(kept.stage(), nodes, preferred)).id());
       loads.addReplicas(kept.stage(), nodes.getLast(), 1);
     }
     if (kept.nodes().isEmpty()) {

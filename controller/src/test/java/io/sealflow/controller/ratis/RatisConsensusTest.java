@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealflow.controller.consensus.Consensus;
+import io.sealflow.protocol.metadata.DiskIdentity;
+import io.sealflow.protocol.wire.Message;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +50,7 @@ class RatisConsensusTest {
   private final List<Long> acknowledged = new ArrayList<>();
   private List<Integer> nodeIds =
       IntStream.range(0, Integer.getInteger("sealflow.controllerCount", 3)).boxed().toList();
+  private final Map<Integer, DiskIdentity> identities = new HashMap<>();
   private long nextValue;
 
   @BeforeEach
@@ -369,12 +373,182 @@ class RatisConsensusTest {
     assertThat(listFiles(0, ".*")).isEqualTo(files);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMoreAdvancedLogOfAnotherHistoryIsRefusedAndChangesNothing(boolean isOtherCluster)
+      throws IOException {
+    DiskIdentity abandoned = forkHistory(isOtherCluster);
+    nodeIds.forEach(nodeId -> identities.put(nodeId, group.get(nodeId).getLatestIdentity()));
+    nodeIds.forEach(this::stopNode);
+    List<Path> files = installAbandonedDisk(abandoned);
+
+    nodeIds.forEach(this::startNode);
+
+    assertThat(waitForFailure())
+        .hasMessageContainingAll("node node-2", "a history that the controllers lack");
+    assertThat(listFiles(2, ".*")).isEqualTo(files);
+    stopNode(2);
+    failures.clear();
+    FileUtils.deleteFully(getDirectory(2));
+    identities.remove(2);
+    startNode(2);
+    verifyAllNodes();
+  }
+
+  @Test
+  void noGroupFormsFromTwoHistoriesAndAnEmptyDisk() throws IOException {
+    DiskIdentity abandoned = forkHistory(false);
+    identities.put(0, group.get(0).getLatestIdentity());
+    nodeIds.forEach(this::stopNode);
+    FileUtils.deleteFully(getDirectory(1));
+    installAbandonedDisk(abandoned);
+    List<Path> files = listFiles(0, ".*");
+
+    nodeIds.forEach(this::startNode);
+
+    assertThat(waitForFailure()).hasMessageContaining("[[0, 1], [1, 2]]");
+    assertThat(listFiles(0, ".*")).isEqualTo(files);
+  }
+
+  @Test
+  void aDiskThatNoLeaderHasAcceptedDoesNotJoinARunningGroup() throws IOException {
+    DiskIdentity abandoned = forkHistory(false);
+    stopNode(2);
+    List<Path> files = installAbandonedDisk(abandoned);
+
+    startNode(2);
+    commitValuesFor(Duration.ofSeconds(3));
+
+    assertThat(listFiles(2, ".*")).isEqualTo(files);
+  }
+
+  /** Node 0 founds the group of two, because it has the lower id and an equal log. */
+  @Test
+  void aFounderMayRestartBeforeItHasAdmittedItsOnlyPartner() throws Exception {
+    stopNode(2);
+    commitValuesFor(Duration.ofSeconds(2));
+    verifyAllNodes();
+    stopNode(0);
+    List<Path> logDirectories = listFiles(1, "current");
+    group.get(1).setDropsRaftRequests(true);
+    startNode(0);
+    waitUntil(() -> getDirectory(1).toFile().list().length > logDirectories.size());
+
+    stopNode(0);
+    group.get(1).setDropsRaftRequests(false);
+    startNode(0);
+
+    verifyAllNodes();
+  }
+
+  @Test
+  void aLateAppendDoesNotMakeAFollowerForgetTheThirdVoter() throws Exception {
+    stopNode(2);
+    commitValuesFor(Duration.ofSeconds(2));
+    int leaderId = findLeader();
+    ThreadedController follower = group.get(1 - leaderId);
+    List<Message> earlierMessages = new CopyOnWriteArrayList<>();
+    follower.setMessageListener(earlierMessages::add);
+    commitValues(1);
+    follower.setMessageListener(_ -> {});
+    startNode(2);
+    verifyAllNodes();
+    follower.setIsolated(true);
+    earlierMessages.stream()
+        .filter(RatisMessages.RaftRequest.class::isInstance)
+        .forEach(message -> follower.receiveMessage(leaderId, message));
+    waitUntil(() -> !follower.isLeader());
+    commitValues(5);
+
+    stopNode(leaderId);
+    stopNode(2);
+    FileUtils.deleteFully(getDirectory(leaderId));
+    startNode(leaderId);
+    follower.setIsolated(false);
+    Thread.sleep(3000);
+    assertThat(group.values()).noneMatch(ThreadedController::isLeader);
+    startNode(2);
+    verifyAllNodes();
+  }
+
+  @Test
+  void theFoundingSnapshotHoldsTheStateInsteadOfAllCommands() throws IOException {
+    int commandBytes = 1 << 20;
+    while ((long) acknowledged.size() * commandBytes < RatisSettings.SNAPSHOT_LOG_BYTES * 3 / 2) {
+      if (group.get(findLeader()).proposeValue(nextValue++, commandBytes).join()) {
+        acknowledged.add(nextValue - 1);
+      }
+    }
+    verifyAllNodes();
+    nodeIds.forEach(this::stopNode);
+    nodeIds.forEach(this::startNode);
+    verifyAllNodes();
+    nodeIds.forEach(this::stopNode);
+
+    assertThat(listFiles(0, "snapshot\\.\\d+_\\d+"))
+        .isNotEmpty()
+        .allMatch(file -> file.toFile().length() < commandBytes);
+  }
+
+  /**
+   * Saves a disk of node 2 from a later generation, and returns its identity. The group continues
+   * from an earlier backup, or from empty disks if {@code isOtherCluster}.
+   */
+  private DiskIdentity forkHistory(boolean isOtherCluster) throws IOException {
+    nodeIds.forEach(this::stopNode);
+    for (int nodeId : nodeIds) {
+      copyTree(getDirectory(nodeId), directory.resolve("backup" + nodeId));
+    }
+    int backupCount = isOtherCluster ? 0 : acknowledged.size();
+    DiskIdentity abandoned = DiskIdentity.EMPTY;
+    for (int restart = 0; restart < 2; restart++) {
+      nodeIds.forEach(this::startNode);
+      verifyAllNodes();
+      abandoned = group.get(2).getLatestIdentity();
+      nodeIds.forEach(this::stopNode);
+    }
+    copyTree(getDirectory(2), directory.resolve("abandoned"));
+    for (int nodeId : nodeIds) {
+      FileUtils.deleteFully(getDirectory(nodeId));
+      if (!isOtherCluster) {
+        copyTree(directory.resolve("backup" + nodeId), getDirectory(nodeId));
+      }
+    }
+    acknowledged.subList(backupCount, acknowledged.size()).clear();
+    nodeIds.forEach(this::startNode);
+    verifyAllNodes();
+    return abandoned;
+  }
+
+  private List<Path> installAbandonedDisk(DiskIdentity identity) throws IOException {
+    FileUtils.deleteFully(getDirectory(2));
+    copyTree(directory.resolve("abandoned"), getDirectory(2));
+    identities.put(2, identity);
+    return listFiles(2, ".*");
+  }
+
+  private Throwable waitForFailure() {
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    while (failures.isEmpty()) {
+      assertThat(group.values()).noneMatch(ThreadedController::isLeader);
+      assertThat(System.nanoTime()).isLessThan(deadlineNanos);
+      LockSupport.parkNanos(10_000_000);
+    }
+    return failures.getFirst();
+  }
+
   private Path getDirectory(int nodeId) {
     return directory.resolve("node" + nodeId);
   }
 
   private void startNode(int nodeId) {
-    new ThreadedController(nodeId, nodeIds, getDirectory(nodeId), group, failures);
+    new ThreadedController(
+        nodeId,
+        nodeIds,
+        getDirectory(nodeId),
+        identities.getOrDefault(nodeId, DiskIdentity.EMPTY),
+        group,
+        failures);
   }
 
   private void stopNode(int nodeId) {

@@ -5,6 +5,7 @@ import io.sealflow.protocol.env.Network;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.Peer;
+import io.sealflow.protocol.metadata.DiskIdentity;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.Principal;
 import io.sealflow.simulator.Simulation;
@@ -12,25 +13,27 @@ import io.sealflow.transport.NettyEventLoop;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /**
  * One start of a {@link RatisConsensus} on its own thread and an in-process network. Its state is
  * the list of the numbers that were committed.
  */
-final class ThreadedController implements Consensus.Listener, Network, AutoCloseable {
+final class ThreadedController extends ValueState
+    implements Consensus.Listener, Network, AutoCloseable {
   private final int nodeId;
   private final Map<Integer, ThreadedController> group;
   private final Map<Class<?>, BiConsumer<Peer, Message>> handlers = new HashMap<>();
   private final NettyEventLoop loop;
   private final RatisConsensus consensus;
-  private final List<Long> values = new ArrayList<>();
+  private final DiskIdentity identity;
   private final Map<Long, CompletableFuture<Boolean>> proposals = new HashMap<>();
+  private volatile Consumer<Message> messageListener = _ -> {};
   private volatile boolean isLeader;
   private volatile boolean isIsolated;
   private volatile boolean dropsRaftRequests;
@@ -40,16 +43,18 @@ final class ThreadedController implements Consensus.Listener, Network, AutoClose
       int nodeId,
       List<Integer> nodeIds,
       Path directory,
+      DiskIdentity identity,
       Map<Integer, ThreadedController> group,
       List<Throwable> failures) {
     this.nodeId = nodeId;
+    this.identity = identity;
     this.group = group;
     loop = new NettyEventLoop("controller-" + nodeId, failures::add);
     NodeContext context =
         new NodeContext(
             Simulation.createNodeSpec(nodeId, NodeRole.CONTROLLER), 1, loop, this, null, _ -> {});
     try {
-      consensus = new RatisConsensus(context, nodeIds, directory);
+      consensus = new RatisConsensus(context, nodeIds, directory, ValueState::new);
     } catch (RuntimeException failure) {
       loop.close();
       throw failure;
@@ -72,6 +77,26 @@ final class ThreadedController implements Consensus.Listener, Network, AutoClose
 
   void setSendDelay(Duration delay) {
     sendDelay = delay;
+  }
+
+  /** Sets the listener that sees each message that this controller receives. */
+  void setMessageListener(Consumer<Message> listener) {
+    messageListener = listener;
+  }
+
+  void receiveMessage(int senderId, Message message) {
+    messageListener.accept(message);
+    loop.execute(() -> handlers.get(message.getClass()).accept(getPeer(senderId), message));
+  }
+
+  /** Returns the identity that a disk has after all values that this controller has applied. */
+  DiskIdentity getLatestIdentity() {
+    return new DiskIdentity(
+        0,
+        CompletableFuture.supplyAsync(this::getHistorySummary, loop)
+            .join()
+            .timelineEnds()
+            .getLast());
   }
 
   void setIsolated(boolean isolated) {
@@ -103,7 +128,7 @@ final class ThreadedController implements Consensus.Listener, Network, AutoClose
 
   @Override
   public void applyCommand(byte[] command) {
-    values.add(ByteBuffer.wrap(command).getLong());
+    super.applyCommand(command);
     CompletableFuture<Boolean> proposal = proposals.remove(values.getLast());
     if (proposal != null) {
       proposal.complete(true);
@@ -111,18 +136,13 @@ final class ThreadedController implements Consensus.Listener, Network, AutoClose
   }
 
   @Override
-  public byte[] createSnapshot() {
-    ByteBuffer bytes = ByteBuffer.allocate(values.size() * Long.BYTES);
-    values.forEach(bytes::putLong);
-    return bytes.array();
+  public DiskIdentity getDiskIdentity() {
+    return identity;
   }
 
   @Override
-  public void restoreSnapshot(byte[] snapshot) {
-    values.clear();
-    for (ByteBuffer bytes = ByteBuffer.wrap(snapshot); bytes.hasRemaining(); ) {
-      values.add(bytes.getLong());
-    }
+  public boolean isDiskAccepted() {
+    return false;
   }
 
   @Override
@@ -189,12 +209,7 @@ final class ThreadedController implements Consensus.Listener, Network, AutoClose
           && !receiver.isIsolated
           && !sender.isIsolated
           && !(receiver.dropsRaftRequests && message instanceof RatisMessages.RaftRequest)) {
-        receiver.loop.execute(
-            () ->
-                receiver
-                    .handlers
-                    .get(message.getClass())
-                    .accept(receiver.getPeer(sender.nodeId), message));
+        receiver.receiveMessage(sender.nodeId, message);
       }
     }
 

@@ -7,6 +7,7 @@ import io.sealflow.protocol.control.MetadataMessages.MetadataUpdate;
 import io.sealflow.protocol.control.MetadataMessages.SnapshotChunk;
 import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.HistoryPosition;
 import io.sealflow.protocol.metadata.MetadataDelta;
 import io.sealflow.protocol.metadata.MetadataScope;
 import io.sealflow.protocol.metadata.MetadataSnapshot;
@@ -34,7 +35,13 @@ final class MetadataReceiver {
 
   /** Renews the subscription at {@code upstream} and resumes a stalled snapshot transfer. */
   void sendFollow(Peer upstream, boolean hasGap) {
-    upstream.send(new Follow(metadata.getClusterId(), scope, getVersion(), hasGap));
+    upstream.send(
+        new Follow(
+            metadata.getClusterId(),
+            scope,
+            HistoryPosition.getLatest(metadata).timeline(),
+            getVersion(),
+            hasGap));
     if (snapshotVersion > getVersion() && !isSnapshotAdvancing) {
       upstream.send(new FetchSnapshot(scope, snapshotVersion, snapshotBytes.size()));
     }

@@ -1,6 +1,7 @@
 package io.sealflow.protocol.control;
 
 import io.sealflow.protocol.metadata.MetadataScope;
+import io.sealflow.protocol.metadata.Timeline;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCatalog;
 import io.sealflow.protocol.wire.MessageType;
@@ -13,13 +14,19 @@ public final class MetadataMessages implements MessageCatalog {
    * Starts or renews a subscription to the changes after {@code version}.
    *
    * @param clusterId 0 if the sender has no metadata yet
+   * @param timeline the latest timeline that the sender has
    * @param hasGap whether the sender has missed an update
    */
   @MessageType(
       id = 220,
       senders = {Role.PRODUCER, Role.CONSUMER})
-  public record Follow(long clusterId, MetadataScope scope, long version, boolean hasGap)
+  public record Follow(
+      long clusterId, MetadataScope scope, Timeline timeline, long version, boolean hasGap)
       implements Message {}
+
+  /** Answers the {@link Follow} of a node that has metadata which the sender lacks. */
+  @MessageType(id = 229)
+  public record HistoryMismatch() implements Message {}
 
   /** Asks for a {@link LeaderStatus} without subscribing. */
   @MessageType(

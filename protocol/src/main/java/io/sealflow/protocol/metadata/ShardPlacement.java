@@ -1,14 +1,28 @@
 package io.sealflow.protocol.metadata;
 
+import io.sealflow.protocol.wire.SinceRevision;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The workers that run a shard.
  *
  * @param nodes three distinct nodes. One at a time is replaced, at the same list index; the new
  *     node starts from a peer's checkpoint.
+ * @param formerNodes the nodes that were replaced while fewer than two replicas could resume. They
+ *     keep their files, which may be the last copies, until two replicas can.
  */
-public record ShardPlacement(int stage, int shard, List<Integer> nodes) implements MetadataRecord {
+public record ShardPlacement(
+    int stage, int shard, List<Integer> nodes, @SinceRevision(3) List<Integer> formerNodes)
+    implements MetadataRecord {
+  public ShardPlacement(int stage, int shard, List<Integer> nodes) {
+    this(stage, shard, nodes, List.of());
+  }
+
+  /** Returns the nodes that must keep the shard's files. */
+  public List<Integer> getStoringNodes() {
+    return Stream.concat(nodes.stream(), formerNodes.stream()).toList();
+  }
 
   @Override
   public RecordKey getKey() {

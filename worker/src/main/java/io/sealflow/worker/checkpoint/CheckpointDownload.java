@@ -118,7 +118,7 @@ public final class CheckpointDownload {
       return;
     }
     if (reply.bytes().length == 0) {
-      abandonManifest("the file " + reply.file().name() + " is too short");
+      reportCorruption(copied, "the file " + reply.file().name() + " is too short");
       return;
     }
     if (reply.bytes().length > store.getUsableBytes()) {
@@ -197,7 +197,7 @@ public final class CheckpointDownload {
 
   private void onVerified(Manifest copied, boolean isIntact) {
     if (!isIntact) {
-      abandonManifest("a file is corrupt");
+      reportCorruption(copied, "a file is corrupt");
     } else if (listener.isUsable(copied)) {
       LOGGER.info("Copied the checkpoint of {} from node {}", shard, sourceNode);
       listener.onDownloaded(copied);
@@ -212,6 +212,13 @@ public final class CheckpointDownload {
     for (; requestedPosition < endPosition; requestedPosition += CheckpointMessages.CHUNK_BYTES) {
       node.network().getPeer(sourceNode).send(new ChunkRequest(shard, file, requestedPosition));
     }
+  }
+
+  private void reportCorruption(Manifest copied, String reason) {
+    node.network()
+        .getPeer(sourceNode)
+        .send(new CheckpointMessages.CorruptionReport(shard, copied.getStateFile()));
+    abandonManifest(reason);
   }
 
   private void abandonManifest(String reason) {

@@ -18,6 +18,9 @@ public interface CheckpointEndpoint {
 
   @Nullable CheckpointDownload getDownload();
 
+  /** Handles a {@link CheckpointMessages.CorruptionReport}. */
+  default void onCorruptionReport(Manifest.StoredFile stateFile) {}
+
   /** Passes each of {@link CheckpointMessages} to the endpoint of its shard, if there is one. */
   static void setHandlers(
       Network network, Function<ShardId, @Nullable CheckpointEndpoint> endpoints) {
@@ -39,6 +42,11 @@ public interface CheckpointEndpoint {
         ChunkRequest.class,
         (peer, request) ->
             withServer.accept(request.shard(), server -> server.onChunkRequest(peer, request)));
+    network.setHandler(
+        CheckpointMessages.CorruptionReport.class,
+        (_, report) ->
+            Optional.ofNullable(endpoints.apply(report.shard()))
+                .ifPresent(endpoint -> endpoint.onCorruptionReport(report.stateFile())));
     network.setHandler(
         ManifestReply.class,
         (peer, reply) ->

@@ -16,6 +16,10 @@ public final class CheckpointMessages implements MessageCatalog {
   @MessageType(id = 421)
   public record ManifestReply(ShardId shard, Manifest manifest) implements Message {}
 
+  /** Reports that a download of the checkpoint with {@code stateFile} had wrong contents. */
+  @MessageType(id = 424)
+  public record CorruptionReport(ShardId shard, StoredFile stateFile) implements Message {}
+
   /** Asks for {@link #CHUNK_BYTES} of a file. The peer keeps its checkpoint while these arrive. */
   @MessageType(id = 422)
   public record ChunkRequest(ShardId shard, StoredFile file, long position) implements Message {

@@ -10,6 +10,7 @@ import io.sealflow.worker.checkpoint.Manifest.StoredFile;
 import java.io.DataInput;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -98,6 +99,36 @@ public final class CheckpointStore {
       directory.syncDirectory(
           guardCallback(() -> renameStagedFiles(staged, () -> verifyManifest(staged, onLoaded))));
     }
+  }
+
+  /**
+   * Verifies the current checkpoint if it has {@code stateFile}. A corrupt one counts as none from
+   * then on.
+   *
+   * @param onCorruptSpillFile runs if a file other than {@code stateFile} is corrupt
+   */
+  public void discardIfCorrupt(StoredFile stateFile, Runnable onCorruptSpillFile) {
+    Manifest suspected = manifest;
+    if (suspected == null || !suspected.getStateFile().equals(stateFile)) {
+      return;
+    }
+    describeFiles(
+        suspected.getFileNames(),
+        files -> {
+          List<StoredFile> corruptFiles = new ArrayList<>(suspected.files());
+          corruptFiles.removeAll(Set.copyOf(files));
+          // The files of a checkpoint that was replaced during the scan may have been deleted.
+          if (!corruptFiles.isEmpty() && suspected.equals(manifest)) {
+            LOGGER.warn(
+                "{}: the checkpoint file {} is corrupt",
+                description,
+                corruptFiles.getFirst().name());
+            manifest = null;
+            if (!corruptFiles.equals(List.of(stateFile))) {
+              onCorruptSpillFile.run();
+            }
+          }
+        });
   }
 
   /** Drops the callbacks of all running operations, so that none affects a later run. */

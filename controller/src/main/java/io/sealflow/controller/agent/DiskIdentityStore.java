@@ -1,0 +1,109 @@
+package io.sealflow.controller.agent;
+
+import io.sealflow.protocol.env.Disk;
+import io.sealflow.protocol.env.DiskFile;
+import io.sealflow.protocol.env.EventLoop;
+import io.sealflow.protocol.metadata.DiskIdentity;
+import io.sealflow.protocol.metadata.HistoryPosition;
+import io.sealflow.protocol.metadata.Timeline;
+import io.sealflow.protocol.wire.Checksums;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+
+/**
+ * Stores the {@link DiskIdentity} of a node. The cluster id is the name of a directory, whose
+ * creation is atomic. The position is overwritten within one sector.
+ *
+ * <pre>history-position: timeline number(4) timeline id(8) metadata version(8) checksum(4)</pre>
+ */
+final class DiskIdentityStore {
+  private static final int POSITION_BYTES = Integer.BYTES + 2 * Long.BYTES;
+  private static final int FILE_BYTES = POSITION_BYTES + Integer.BYTES;
+  private static final Duration SYNC_INTERVAL = Duration.ofSeconds(1);
+
+  private final Disk disk;
+  private final Disk clusterIdDirectory;
+  private final DiskFile positionFile;
+  private final Throttle syncThrottle;
+  private long clusterId;
+  private HistoryPosition position;
+  private boolean isSyncing;
+
+  DiskIdentityStore(EventLoop loop, Disk disk) {
+    this.disk = disk;
+    clusterIdDirectory = disk.openDirectory("cluster-id");
+    List<String> names = clusterIdDirectory.listNames();
+    clusterId = names.isEmpty() ? 0 : HexFormat.fromHexDigitsToLong(names.getFirst());
+    positionFile = disk.openFile("history-position");
+    disk.syncDirectory(() -> {});
+    position = readPosition(positionFile);
+    syncThrottle = new Throttle(loop, SYNC_INTERVAL, this::syncPosition);
+  }
+
+  DiskIdentity getIdentity() {
+    return new DiskIdentity(clusterId, position);
+  }
+
+  void storeClusterId(long registeredId) {
+    clusterIdDirectory.openDirectory(HexFormat.of().toHexDigits(registeredId));
+    clusterId = registeredId;
+  }
+
+  /** Writes {@code latest} unless it is outdated. A new timeline is synced without a delay. */
+  void advancePosition(HistoryPosition latest) {
+    if (latest.version() <= position.version()) {
+      return;
+    }
+    boolean isNewTimeline = !latest.timeline().equals(position.timeline());
+    // Only the first write needs space, and a full disk stores no other data either.
+    if (position.equals(HistoryPosition.UNKNOWN) && disk.getFreeBytes() < FILE_BYTES) {
+      return;
+    }
+    position = latest;
+    ByteBuffer bytes = ByteBuffer.allocate(FILE_BYTES);
+    bytes
+        .putInt(latest.timeline().number())
+        .putLong(latest.timeline().id())
+        .putLong(latest.version());
+    positionFile.write(0, bytes.putInt(computeChecksum(bytes)).flip());
+    if (isNewTimeline) {
+      syncPosition();
+    } else {
+      syncThrottle.requestRun();
+    }
+  }
+
+  private void syncPosition() {
+    if (isSyncing) {
+      return;
+    }
+    isSyncing = true;
+    HistoryPosition synced = position;
+    positionFile.sync(
+        () -> {
+          isSyncing = false;
+          if (!synced.timeline().equals(position.timeline())) {
+            syncPosition();
+          } else if (!synced.equals(position)) {
+            syncThrottle.requestRun();
+          }
+        });
+  }
+
+  /** A damaged file counts as absent, as in a directory of an earlier release. */
+  private static HistoryPosition readPosition(DiskFile file) {
+    ByteBuffer bytes = ByteBuffer.allocate(FILE_BYTES);
+    if (file.read(0, bytes) < FILE_BYTES
+        || bytes.getInt(POSITION_BYTES) != computeChecksum(bytes)) {
+      return HistoryPosition.UNKNOWN;
+    }
+    bytes.flip();
+    return new HistoryPosition(new Timeline(bytes.getInt(), bytes.getLong()), bytes.getLong());
+  }
+
+  private static int computeChecksum(ByteBuffer bytes) {
+    return Checksums.computeCrc32c(bytes.array(), 0, POSITION_BYTES);
+  }
+}

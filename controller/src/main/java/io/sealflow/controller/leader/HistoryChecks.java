@@ -1,0 +1,28 @@
+package io.sealflow.controller.leader;
+
+import io.sealflow.controller.store.MetadataStore;
+import io.sealflow.protocol.metadata.HistorySummary;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Decides whether the cluster's history contains what a node or a client has seen. */
+public final class HistoryChecks {
+  private HistoryChecks() {}
+
+  /**
+   * Passes the result of {@code isContained} to {@code onResult}. A deposed leader lacks later
+   * commands, and a follower may apply one before the leader does. A negative result therefore
+   * counts only if it is computed after a further commit.
+   */
+  public static void checkHistory(
+      LeaderContext context, Predicate<HistorySummary> isContained, Consumer<Boolean> onResult) {
+    BooleanSupplier check = () -> isContained.test(HistorySummary.of(context.getMetadata()));
+    if (check.getAsBoolean()) {
+      onResult.accept(true);
+    } else {
+      MetadataStore store = context.getStore();
+      store.commit(store.beginTransaction(), _ -> onResult.accept(check.getAsBoolean()));
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package io.sealflow.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealflow.client.AdminClient;
+import io.sealflow.client.ReplacementClient;
+import io.sealflow.client.SealflowClient;
+import io.sealflow.node.pipeline.CheckedChange;
+import io.sealflow.planner.Bundles;
+import io.sealflow.planner.plan.PlannerOptions;
+import io.sealflow.protocol.control.ReplacementMessages.VersionStatus;
+import io.sealflow.simulator.SimulatedDisk;
+import io.sealflow.simulator.Simulation;
+import io.sealflow.worker.checkpoint.CheckpointMessages;
+import io.sealflow.worker.computed.ComputedLogMessages;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Shards keep their state and output when replicas move while only one of them is healthy. */
+class ShardMoveTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(120);
+
+  private final Simulation simulation = new Simulation(1);
+  private final AssembledCluster cluster =
+      new AssembledCluster(simulation, new ClusterLayout(3, 3, 6).createNodes());
+  private final SealflowClient client = cluster.connect(simulation.addClient());
+  private final AdminClient admin = client.getAdminClient();
+  private final HourlyTotalsJob job = cluster.deployJob();
+
+  @BeforeEach
+  void produceAndTruncateInput() {
+    job.produceHour();
+    job.sendHour();
+    simulation.runFor(Duration.ofSeconds(15));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void formerWorkersResumeTheShardAfterTheLastPeerLosesItsDisk(boolean hasRetiredVersion) {
+    if (hasRetiredVersion) {
+      replacePipeline(2);
+      simulation.runFor(Duration.ofSeconds(15));
+    }
+    List<Integer> nodeIds = getFirstShardNodes();
+    simulation
+        .getNetwork()
+        .setFilter(
+            (_, _, message) ->
+                !(message instanceof CheckpointMessages.ChunkReply
+                    || message instanceof ComputedLogMessages.RepairReply));
+    crashAndWaitForMoves(nodeIds.subList(0, 2));
+    simulation.getNode(nodeIds.getLast()).getDisk().wipe();
+    simulation.getNetwork().setFilter((_, _, _) -> true);
+
+    nodeIds.forEach(nodeId -> simulation.getNode(nodeId).restart());
+    simulation.runFor(Duration.ofSeconds(30));
+
+    job.produceHour();
+    job.verifySinks();
+  }
+
+  @Test
+  void theLastPeerRewritesItsCorruptCheckpoint() {
+    List<Integer> nodeIds = getFirstShardNodes();
+    SimulatedDisk disk = simulation.getNode(nodeIds.getLast()).getDisk();
+    assertThat(listStateFiles(disk)).isNotEmpty();
+    listStateFiles(disk).forEach(path -> disk.corrupt(path, 0));
+
+    crashAndWaitForMoves(nodeIds.subList(0, 2));
+
+    job.produceHour();
+    job.verifySinks();
+  }
+
+  @Test
+  void formerCopiesAreDeletedOnceTheShardHasRecovered() {
+    List<Integer> formerIds = getFirstShardNodes().subList(0, 2);
+    formerIds.forEach(nodeId -> simulation.getNode(nodeId).crash());
+    simulation.runFor(Duration.ofSeconds(5));
+    formerIds.forEach(this::drainNode);
+    crashAndWaitForMoves(formerIds);
+
+    formerIds.forEach(nodeId -> simulation.getNode(nodeId).restart());
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(formerIds)
+        .allMatch(nodeId -> listStateFiles(simulation.getNode(nodeId).getDisk()).isEmpty());
+  }
+
+  @Test
+  void aReplacementPlacesNoShardOnDrainedWorkers() {
+    List<Integer> drainedIds = getFirstShardNodes();
+    drainedIds.forEach(this::drainNode);
+    simulation.runFor(Duration.ofSeconds(60));
+    assertThat(getFirstShardNodes()).doesNotContainAnyElementsOf(drainedIds);
+    drainedIds.forEach(nodeId -> simulation.getNode(nodeId).crash());
+    simulation.getNode(getFirstShardNodes().getLast()).crash();
+    simulation.runFor(Duration.ofSeconds(10));
+
+    replacePipeline(4);
+
+    assertThat(waitFor(admin.getStatus()).placements())
+        .allMatch(placement -> Collections.disjoint(placement.nodes(), drainedIds));
+    job.produceHour();
+    job.verifySinks();
+  }
+
+  private void crashAndWaitForMoves(List<Integer> nodeIds) {
+    nodeIds.forEach(nodeId -> simulation.getNode(nodeId).crash());
+    simulation.runFor(Duration.ofSeconds(80));
+    assertThat(getFirstShardNodes()).doesNotContainAnyElementsOf(nodeIds);
+  }
+
+  private void drainNode(int nodeId) {
+    waitFor(admin.setDraining(simulation.getNode(nodeId).getSpec().name(), true));
+  }
+
+  private void replacePipeline(int shardCount) {
+    ReplacementClient replacements = new ReplacementClient(client);
+    VersionStatus status = waitFor(replacements.getStatus());
+    CheckedChange checked =
+        CheckedChange.check(
+            status,
+            waitFor(admin.downloadBundle(status.deployment())),
+            Bundles.create(
+                HourlyTotalsJob.PIPELINE,
+                Map.of(PlannerOptions.SHARDS, String.valueOf(shardCount))),
+            CheckedChange.Overrides.NONE);
+    waitFor(replacements.replace(checked.change(), TIMEOUT));
+  }
+
+  private List<Integer> getFirstShardNodes() {
+    return waitFor(admin.getStatus()).placements().getFirst().nodes();
+  }
+
+  private static List<String> listStateFiles(SimulatedDisk disk) {
+    return disk.getFileSizes().keySet().stream().filter(path -> path.contains("/state-")).toList();
+  }
+
+  private <T> T waitFor(CompletableFuture<T> future) {
+    return simulation.runUntilDone(future, TIMEOUT);
+  }
+}
