@@ -63,6 +63,18 @@ record DiagnosticRules(
                   .orElseThrow()
               + "; join on a sealed field or within an `interval` of a sealed time, or set `force_order: true` to accept \"no match has arrived yet\"");
     }
+    if (rules.isAtLeast(RuleVersion.V3)
+        && component.component() instanceof Component.Join join
+        && (join.kind() == Component.JoinKind.LEFT || join.kind() == Component.JoinKind.ANTI)
+        && join.interval() == null
+        && component.release() == Release.PREFIX
+        && getSignature().release() != Release.PREFIX) {
+      return createError(
+          "NEVER_FINAL",
+          "can never know that no match exists, because "
+              + SealPreconditions.findPartitionViolation(component, streams).orElseThrow()
+              + "; join on a sealed field or within an `interval` of a sealed time, or set `release: prefix` to accept \"no match is earlier in `order_by`\"");
+    }
     return Optional.empty();
   }
 

@@ -1,10 +1,12 @@
 package io.sealflow.analyzer;
 
 import io.sealflow.analyzer.range.ExpressionRanges;
+import io.sealflow.analyzer.range.FiniteFloats;
 import io.sealflow.analyzer.range.Monotonicity;
 import io.sealflow.analyzer.range.Range;
 import io.sealflow.api.FieldType;
 import io.sealflow.model.Component;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.model.expression.AggregateFunction;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expression.Aggregate;
@@ -37,7 +39,7 @@ final class MonotoneThresholdRule {
     this.ranges = ranges;
     this.strictBounds =
         Set.copyOf(ThresholdBounds.findStrictBounds(threshold.when(), threshold.by()));
-    this.monotonicity = new Monotonicity(ranges, threshold.by());
+    this.monotonicity = new Monotonicity(ranges, threshold.by(), threshold.rules());
   }
 
   /** Returns why the threshold depends on order, or nothing if it is confluent. */
@@ -81,7 +83,12 @@ final class MonotoneThresholdRule {
             && count.function() != AggregateFunction.COUNT_DISTINCT)) {
       return false;
     }
-    return !ranges.assume(count, Range.of(0, 0)).mayBeTrue(condition);
+    return !ranges
+        .assume(count, Range.of(0, 0))
+        .mayBeTrue(
+            threshold.rules().isAtLeast(RuleVersion.V3)
+                ? ExpressionRanges.removeNegations(condition, false)
+                : condition);
   }
 
   private boolean readsCurrentRecord(Expression expression) {
@@ -114,7 +121,9 @@ final class MonotoneThresholdRule {
       }
       isNextUniform &= !isLazy || isConstantInGroup(operand);
     }
-    return ranges.canOperationFail(expression);
+    return ranges.canOperationFail(expression)
+        && !(threshold.rules().isAtLeast(RuleVersion.V3)
+            && FiniteFloats.isAlwaysFinite(expression));
   }
 
   private String describeViolation() {

@@ -118,7 +118,11 @@ public sealed interface Component {
    * when} true. Aggregates include that record, and fields outside aggregates are that record's.
    */
   record Threshold(
-      Signature signature, List<String> by, Expression when, List<NamedExpression> select)
+      Signature signature,
+      List<String> by,
+      Expression when,
+      List<NamedExpression> select,
+      RuleVersion rules)
       implements Component {
     /** Returns the form of {@code when} to evaluate; see {@link ThresholdBounds}. */
     public Expression getStrictCondition() {

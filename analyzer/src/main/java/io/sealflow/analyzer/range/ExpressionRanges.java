@@ -12,6 +12,7 @@ import io.sealflow.model.expression.Expression.Literal;
 import io.sealflow.model.expression.Expressions;
 import java.math.BigInteger;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -80,6 +81,31 @@ public record ExpressionRanges(Map<String, Range> fields, Map<Expression, Range>
               .intersect(getSatisfying(comparison.operator(), getRange(comparison.right())))
               .isEmpty();
       default -> true;
+    };
+  }
+
+  /**
+   * Returns {@code condition}, or its negation, without the NOT and {@code <>} that hide ranges.
+   */
+  public static Expression removeNegations(Expression condition, boolean isNegated) {
+    return switch (condition) {
+      case Expression.And _, Expression.Or _ -> {
+        List<Expression> operands =
+            condition.getOperands().stream().map(each -> removeNegations(each, isNegated)).toList();
+        yield (condition instanceof Expression.And) == isNegated
+            ? new Expression.Or(operands)
+            : new Expression.And(operands);
+      }
+      case Expression.Not not -> removeNegations(not.operand(), !isNegated);
+      case Expression.In in -> removeNegations(expandCandidates(in), isNegated);
+      case Comparison comparison when isNegated -> removeNegations(comparison.negate(), false);
+      case Comparison(var operator, var left, var right)
+          when operator == ComparisonOperator.NOT_EQUAL ->
+          new Expression.Or(
+              List.of(
+                  new Comparison(ComparisonOperator.LESS, left, right),
+                  new Comparison(ComparisonOperator.GREATER, left, right)));
+      default -> isNegated ? new Expression.Not(condition) : condition;
     };
   }
 

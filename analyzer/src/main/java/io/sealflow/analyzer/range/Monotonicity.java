@@ -1,6 +1,7 @@
 package io.sealflow.analyzer.range;
 
 import io.sealflow.api.FieldType;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expression.Aggregate;
 import io.sealflow.model.expression.Expression.Arithmetic;
@@ -14,7 +15,7 @@ import java.util.List;
  *
  * @param by the fields of the group
  */
-public record Monotonicity(ExpressionRanges ranges, List<String> by) {
+public record Monotonicity(ExpressionRanges ranges, List<String> by, RuleVersion rules) {
   /** How a value changes. Unless that is UNKNOWN, it depends only on the multiset of records. */
   private enum Direction {
     CONSTANT,
@@ -90,6 +91,9 @@ public record Monotonicity(ExpressionRanges ranges, List<String> by) {
       case Aggregate aggregate -> getAggregateDirection(aggregate);
       case Arithmetic arithmetic when arithmetic.type() != FieldType.FLOAT64 ->
           getArithmeticDirection(arithmetic);
+      case Arithmetic arithmetic
+          when rules.isAtLeast(RuleVersion.V3) && FiniteFloats.isAlwaysFinite(arithmetic) ->
+          getArithmeticDirection(arithmetic);
       case Expression.Negate negate when negate.type() != FieldType.FLOAT64 ->
           getDirection(negate.operand()).reverse();
       case Expression.Cast cast
@@ -125,14 +129,23 @@ public record Monotonicity(ExpressionRanges ranges, List<String> by) {
       case ADD -> left.combine(right);
       case SUBTRACT -> left.combine(right.reverse());
       case MULTIPLY ->
-          left.scale(ranges.getRange(arithmetic.right()))
-              .combine(right.scale(ranges.getRange(arithmetic.left())));
+          left.scale(getFactorRange(arithmetic.right()))
+              .combine(right.scale(getFactorRange(arithmetic.left())));
       case DIVIDE ->
           right == Direction.CONSTANT
-              ? left.scale(ranges.getRange(arithmetic.right()))
+              ? left.scale(getFactorRange(arithmetic.right()))
               : Direction.UNKNOWN;
       case MODULO -> Direction.UNKNOWN;
     };
+  }
+
+  /** Returns a range with the signs that {@code factor} can have. */
+  private Range getFactorRange(Expression factor) {
+    double constant = FiniteFloats.getConstant(factor);
+    long sign = (long) Math.signum(constant);
+    return factor.type() == FieldType.FLOAT64 && sign != 0
+        ? Range.of(sign, sign)
+        : ranges.getRange(factor);
   }
 
   /** The default comes first, so it must not be beyond any later value. */

@@ -91,6 +91,24 @@ class AwaitedTermsTest {
 
   @ParameterizedTest
   @CsvSource({
+    "anti, '', true",
+    "left, '', true",
+    "anti, 'release: prefix', false",
+    "latest, '', false"
+  })
+  void joinThatMissesLaterMatchesMustAskForPrefixRelease(
+      String kind, String options, boolean isRefused) {
+    Analysis analysis =
+        analyzeComponents(
+            "joined: {type: join, kind: %s, inputs: {left: events, right: by_hour}, on: [card], order_by: [event_time], %s}"
+                .formatted(kind, options));
+
+    assertThat(analysis.diagnostics().stream().anyMatch(each -> each.code().equals("NEVER_FINAL")))
+        .isEqualTo(isRefused);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
     "by_merchant, '', true",
     "by_merchant, 'order_by: [event_time]', false",
     "totals, '', false"

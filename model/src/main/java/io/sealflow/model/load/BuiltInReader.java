@@ -297,7 +297,8 @@ final class BuiltInReader {
         createProjection(concatenate(createReferences(by), select), PathLabel.OW, by, false, false),
         by,
         when,
-        select);
+        select,
+        values.parser().getRules());
   }
 
   private Component readTop() {

@@ -2,6 +2,7 @@ package io.sealflow.operators.aggregate;
 
 import io.sealflow.api.FieldType;
 import io.sealflow.model.Component;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.model.SlidingWindow;
 import io.sealflow.model.expression.AggregateFunction;
 import io.sealflow.model.expression.Expression;
@@ -69,6 +70,8 @@ public final class AggregateFactories {
             && list.isCombinable()
             && isSelectConstant
             && readsOnlyGate(gate, all);
+    // An earlier deployment that can fail has committed such overflows to its errors.
+    boolean hasWideFunctions = !canFail || component.rules().isAtLeast(RuleVersion.V3);
     return new BuiltInFactory(
         component.signature(),
         List.of(getReadColumns(gate, all)),
@@ -78,14 +81,17 @@ public final class AggregateFactories {
             ? () -> new GroupCombiner(gate, list, new ThresholdPrefilter(component))
             : null,
         context ->
-            new ThresholdLogic(component, list, isSelectConstant, hasChangedCondition, context));
+            new ThresholdLogic(
+                component, list, isSelectConstant, hasWideFunctions, hasChangedCondition, context));
   }
 
   /** A distinct is a threshold that every record satisfies. */
   public static OperatorFactory createDistinct(Component.Distinct component) {
     Expression always = new Expression.Literal(FieldType.BOOL, true);
     return createThreshold(
-        new Component.Threshold(component.signature(), component.by(), always, List.of()), false);
+        new Component.Threshold(
+            component.signature(), component.by(), always, List.of(), RuleVersion.CURRENT),
+        false);
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.sealflow.operators.aggregate;
 
 import io.sealflow.model.Component;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.operators.SharedTable;
 import io.sealflow.operators.Speculation;
 import io.sealflow.operators.expression.Bitmaps;
@@ -42,18 +43,23 @@ final class ThresholdLogic implements OperatorLogic {
   /** If so, a failure of {@code select} names the group, because the crossing record may vary. */
   private final boolean isSelectConstantInGroup;
 
+  /** Whether a record whose {@code select} fails leaves the crossing to a later record. */
+  private final boolean retriesFailedSelect;
+
   private final boolean hasChangedCondition;
 
   ThresholdLogic(
       Component.Threshold component,
       AggregateList list,
       boolean isSelectConstantInGroup,
+      boolean hasWideFunctions,
       boolean hasChangedCondition,
       OperatorContext context) {
     this.context = context;
     this.hasChangedCondition = hasChangedCondition;
     prefilter = new ThresholdPrefilter(component);
     this.isSelectConstantInGroup = isSelectConstantInGroup;
+    retriesFailedSelect = !isSelectConstantInGroup && component.rules().isAtLeast(RuleVersion.V3);
     SharedTable sharedTable = context.getOptions().sharedTable();
     table = sharedTable == null ? new SharedTable() : sharedTable;
     hasCrossed = table.getLayout().addFlag("crossed");
@@ -71,7 +77,9 @@ final class ThresholdLogic implements OperatorLogic {
       table.attachOwner(context.createTable(table.getLayout(), null), (_, _) -> {});
     }
     ExpressionCompiler compiler = new ExpressionCompiler(list.declared());
-    when = compiler.compileCondition(component.getStrictCondition());
+    when =
+        new ExpressionCompiler(list.declared(), hasWideFunctions)
+            .compileCondition(component.getStrictCondition());
     projection =
         new GroupProjection(
             context.getInputSchema(0), component.by(), component.select(), compiler);
@@ -162,7 +170,28 @@ final class ThresholdLogic implements OperatorLogic {
     return truth.failures().removeFailedRows(truth.trueRows().clone());
   }
 
-  /** Returns each group's first row that makes {@code when} true. Later rows cannot fail. */
+  /** Returns the failures of {@code select} that keep any of {@code rows} from crossing. */
+  private Failures findSelectFailures(Slots slots, Scope scope, int[] rows) {
+    Failures failures = new Failures(scope.getRowCount());
+    if (!retriesFailedSelect || rows.length == 0) {
+      return failures;
+    }
+    int[] candidates =
+        Arrays.stream(rows)
+            .filter(row -> !hasCrossed.isSet(slots.getWords(row), slots.getOffset(row)))
+            .toArray();
+    if (candidates.length > 0) {
+      Failures selected = new Failures(candidates.length);
+      projection.computeRows(scope.select(candidates), selected);
+      failures.addSelected(selected, candidates);
+    }
+    return failures;
+  }
+
+  /**
+   * Returns each group's rows that make {@code when} true, up to the one that crosses. Later rows
+   * cannot fail.
+   */
   private int[] findCrossings(
       Slots slots, Scope scope, long @Nullable [] satisfiedRows, Failures failures) {
     TruthVector truth = when.evaluate(scope);
@@ -173,6 +202,7 @@ final class ThresholdLogic implements OperatorLogic {
         truth.failures().isEmpty()
             ? Bitmaps.toIndexes(trueRows, rowCount)
             : IntStream.range(0, rowCount).toArray();
+    Failures selectFailures = findSelectFailures(slots, scope, rows);
     int count = 0;
     for (int row : rows) {
       long[] words = slots.getWords(row);
@@ -180,7 +210,9 @@ final class ThresholdLogic implements OperatorLogic {
         ErrorCode code = truth.failures().getCode(row);
         failures.add(row, code);
         if (code == null && Bitmaps.isSet(trueRows, row)) {
-          hasCrossed.setIfClear(words, slots.getOffset(row));
+          if (selectFailures.getCode(row) == null) {
+            hasCrossed.setIfClear(words, slots.getOffset(row));
+          }
           rows[count++] = row;
         }
       }

@@ -12,6 +12,7 @@ import io.sealflow.operators.row.ErrorCode;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 
 /** Translates typed expressions into trees of column loops. */
 public final class ExpressionCompiler {
@@ -19,10 +20,17 @@ public final class ExpressionCompiler {
   public static final ExpressionCompiler SCALAR = new ExpressionCompiler(List.of());
 
   private final List<Aggregate> aggregates;
+  private final boolean hasWideFunctions;
 
   /** Creates a compiler whose evaluators read {@code aggregates} from {@link Scope#aggregates}. */
   public ExpressionCompiler(List<Aggregate> aggregates) {
+    this(aggregates, false);
+  }
+
+  /** If {@code hasWideFunctions}, {@link WideFunctionEvaluator} computes the functions of sums. */
+  public ExpressionCompiler(List<Aggregate> aggregates, boolean hasWideFunctions) {
     this.aggregates = aggregates;
+    this.hasWideFunctions = hasWideFunctions;
   }
 
   public ValueEvaluator compileValue(Expression expression) {
@@ -56,9 +64,10 @@ public final class ExpressionCompiler {
               compileValue(conditional.otherwise()));
       case Expression.Coalesce coalesce ->
           ConditionalEvaluators.createCoalesce(coalesce.type(), compileValues(coalesce.operands()));
-      case Expression.Cast cast -> compileCast(cast);
+      case Expression.Cast cast ->
+          compileFunction(cast, operands -> createCast(cast, operands.getFirst()));
       case Expression.Window window -> compileWindow(window);
-      case Expression.Call call -> compileCall(call);
+      case Expression.Call call -> compileFunction(call, arguments -> createCall(call, arguments));
     };
   }
 
@@ -142,24 +151,30 @@ public final class ExpressionCompiler {
         new Expression.Arithmetic(ArithmeticOperator.SUBTRACT, zero, operand, FieldType.INT64));
   }
 
-  private ValueEvaluator compileCast(Expression.Cast cast) {
-    Expression operand = cast.operand();
+  private ValueEvaluator compileFunction(
+      Expression expression, Function<List<ValueEvaluator>, ValueEvaluator> factory) {
+    List<ValueEvaluator> arguments = compileValues(expression.getOperands());
+    return hasWideFunctions && ExpressionProperties.containsIntegerSum(expression)
+        ? WideFunctionEvaluator.create(expression, arguments, factory)
+        : factory.apply(arguments);
+  }
+
+  private static ValueEvaluator createCast(Expression.Cast cast, ValueEvaluator operand) {
     FieldType to = cast.type();
-    FieldType from = operand.type();
+    FieldType from = cast.operand().type();
     if (from != FieldType.STRING && to != FieldType.STRING) {
-      return NumericFunctions.createCast(compileValue(operand), from, to);
+      return NumericFunctions.createCast(operand, from, to);
     }
     return new StringFunctionEvaluator(
         from == FieldType.STRING
             ? values -> cast.parseText((String) values[0])
             : values -> ValueText.formatValue(from, values[0]),
-        List.of(compileValue(operand)),
+        List.of(operand),
         to,
         ErrorCode.INVALID_CAST);
   }
 
-  private ValueEvaluator compileCall(Expression.Call call) {
-    List<ValueEvaluator> arguments = compileValues(call.arguments());
+  private static ValueEvaluator createCall(Expression.Call call, List<ValueEvaluator> arguments) {
     if (call.arguments().getFirst().type() != FieldType.STRING) {
       return NumericFunctions.createCall(call.function(), arguments, call.type());
     }

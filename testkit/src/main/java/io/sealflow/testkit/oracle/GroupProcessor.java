@@ -5,6 +5,7 @@ import io.sealflow.model.Component;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expressions;
 import io.sealflow.model.expression.NamedExpression;
+import io.sealflow.model.expression.ThresholdBounds;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -34,6 +35,7 @@ final class GroupProcessor implements Processor {
 
   private final Trigger trigger;
   private final List<NamedExpression> fields;
+  private final boolean areFieldsConstantInGroup;
 
   /** A threshold's {@code when}, or an aggregate's {@code having}. */
   private final Expression condition;
@@ -53,6 +55,9 @@ final class GroupProcessor implements Processor {
       Emitter emitter) {
     this.trigger = trigger;
     this.fields = fields;
+    areFieldsConstantInGroup =
+        fields.stream()
+            .allMatch(field -> ThresholdBounds.isConstantInGroup(field.expression(), by));
     this.condition = condition;
     this.emitter = emitter;
     key = Processor.findIndexes(component.getInputs().getFirst().schema(), by);
@@ -105,9 +110,11 @@ final class GroupProcessor implements Processor {
       emitAggregate(group);
     } else if (trigger == Trigger.CROSSING) {
       Interpreter interpreter = group.aggregates.createInterpreter(row);
-      if (interpreter.isTrue(condition)) {
-        group.hasCrossed = true;
+      if (interpreter.withWideFunctions().isTrue(condition)) {
+        // After a failure, another record can cross only if it may select other values.
+        group.hasCrossed = areFieldsConstantInGroup;
         emitter.emit(0, row.project(key).concatenate(interpreter.evaluateFields(fields)));
+        group.hasCrossed = true;
       }
     }
   }

@@ -4,6 +4,7 @@ import io.sealflow.api.FieldType;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expression.Aggregate;
 import io.sealflow.model.expression.NamedExpression;
+import io.sealflow.model.expression.ScalarFunction;
 import io.sealflow.model.expression.StoredZone;
 import io.sealflow.model.text.ValueText;
 import java.math.BigInteger;
@@ -21,8 +22,18 @@ import org.jspecify.annotations.Nullable;
  * passed to a function.
  *
  * @param aggregates returns the current value of an aggregate
+ * @param hasWideFunctions whether casts, least, greatest and sign take such a sum as it is
  */
-record Interpreter(Tuple row, Function<Aggregate, @Nullable Object> aggregates) {
+record Interpreter(
+    Tuple row, Function<Aggregate, @Nullable Object> aggregates, boolean hasWideFunctions) {
+  Interpreter(Tuple row, Function<Aggregate, @Nullable Object> aggregates) {
+    this(row, aggregates, false);
+  }
+
+  Interpreter withWideFunctions() {
+    return new Interpreter(row, aggregates, true);
+  }
+
   /** Returns an interpreter for expressions without aggregates. */
   static Interpreter of(Tuple row) {
     return new Interpreter(
@@ -152,9 +163,16 @@ record Interpreter(Tuple row, Function<Aggregate, @Nullable Object> aggregates) 
 
   private @Nullable Object evaluateCast(Expression.Cast cast) {
     boolean isToFloat = cast.type() == FieldType.FLOAT64;
-    Object value = isToFloat ? evaluate(cast.operand()) : evaluateNarrow(cast.operand());
+    Object value = evaluateArgument(cast.operand(), isToFloat || hasWideFunctions);
     if (value == null) {
       return null;
+    }
+    if (value instanceof BigInteger && !isToFloat) {
+      return switch (cast.type()) {
+        case STRING -> value.toString();
+        case BOOL -> true;
+        default -> value;
+      };
     }
     if (value instanceof String text) {
       return cast.parseText(text);
@@ -167,10 +185,22 @@ record Interpreter(Tuple row, Function<Aggregate, @Nullable Object> aggregates) 
     };
   }
 
+  /** Returns a {@link BigInteger} only if {@code allowsWide} and the value exceeds 64 bits. */
+  private @Nullable Object evaluateArgument(Expression argument, boolean allowsWide) {
+    Object value = evaluate(argument);
+    return value instanceof BigInteger wide && !(allowsWide && wide.bitLength() >= Long.SIZE)
+        ? (Object) wide.longValueExact()
+        : value;
+  }
+
   private @Nullable Object evaluateCall(Expression.Call call) {
+    boolean allowsWide =
+        hasWideFunctions
+            && List.of(ScalarFunction.LEAST, ScalarFunction.GREATEST, ScalarFunction.SIGN)
+                .contains(call.function());
     List<@Nullable Object> arguments = new ArrayList<>();
     for (Expression argument : call.arguments()) {
-      arguments.add(evaluateNarrow(argument));
+      arguments.add(evaluateArgument(argument, allowsWide));
     }
     List<Object> present = new ArrayList<>();
     for (Object argument : arguments) {
@@ -178,6 +208,15 @@ record Interpreter(Tuple row, Function<Aggregate, @Nullable Object> aggregates) 
         return null;
       }
       present.add(argument);
+    }
+    if (present.stream().anyMatch(BigInteger.class::isInstance)) {
+      List<Number> sorted =
+          present.stream().map(Number.class::cast).sorted(Numbers::compareNumbers).toList();
+      return switch (call.function()) {
+        case LEAST -> sorted.getFirst();
+        case GREATEST -> sorted.getLast();
+        default -> Long.valueOf(((BigInteger) sorted.getFirst()).signum());
+      };
     }
     return Functions.applyFunction(call.function(), present);
   }
