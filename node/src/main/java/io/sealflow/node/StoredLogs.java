@@ -6,6 +6,7 @@ import io.sealflow.protocol.log.CommittedLogs;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.NodeRecord;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -54,5 +55,10 @@ final class StoredLogs implements CommittedLogs {
       offset = Math.max(offset, roles[index].getCommittedOffset(log));
     }
     return offset;
+  }
+
+  @Override
+  public boolean isJournalFull() {
+    return Arrays.stream(roles).anyMatch(CommittedLogs::isJournalFull);
   }
 }

@@ -42,6 +42,12 @@ public interface FeedReader {
    */
   boolean isLagging();
 
+  /** Returns whether a replica of a log that does not advance has recently had a full journal. */
+  boolean isJournalFull();
+
+  /** Keeps {@link #isJournalFull} current until the next chunk is taken, even if chunks wait. */
+  void requestProbes();
+
   /** Returns whether an unread entry lies below the truncation offset of its log. */
   boolean isExpired();
 

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class RoutedReader implements FeedReader {
   private static final int MIN_STREAM_WINDOW_BYTES = 2 << 20;
 
+  /** The probe rounds for which a report of a full journal stays valid. */
+  private static final int FULL_JOURNAL_PROBE_ROUNDS = 4;
+
   private final FeedClient client;
   private final long id;
   private final FeedView view;
@@ -44,6 +47,7 @@ final class RoutedReader implements FeedReader {
   /** Whether the last request for a chunk got none. */
   private boolean isWaiting;
 
+  private int fullJournalRoundCount;
   private boolean isClosed;
 
   RoutedReader(
@@ -113,6 +117,16 @@ final class RoutedReader implements FeedReader {
   }
 
   @Override
+  public boolean isJournalFull() {
+    return fullJournalRoundCount > 0;
+  }
+
+  @Override
+  public void requestProbes() {
+    isWaiting = true;
+  }
+
+  @Override
   public boolean isExpired() {
     return routes.isExpired();
   }
@@ -166,6 +180,9 @@ final class RoutedReader implements FeedReader {
 
   void onProbeReply(int nodeId, ProbeReply reply) {
     routes.recordReply(nodeId, reply);
+    if (reply.isJournalFull()) {
+      fullJournalRoundCount = FULL_JOURNAL_PROBE_ROUNDS * policy.roundsPerProbe();
+    }
   }
 
   /** Makes the decisions that must not wait for a round, which is long with many servers. */
@@ -180,6 +197,7 @@ final class RoutedReader implements FeedReader {
   }
 
   void onRound(long round) {
+    fullJournalRoundCount = Math.max(0, fullJournalRoundCount - 1);
     // A server that says that it lacks entries is not merely slow, so no timeout has to pass.
     boolean hasMissingEntries = openStreams.stream().anyMatch(ReaderStream::hasMissingEntries);
     boolean isProbeRound = round % policy.roundsPerProbe() == 0 || hasMissingEntries;

@@ -32,6 +32,16 @@ public interface LogWriter {
   /** Returns whether the writer is open, its window has room, and two replicas have disk space. */
   boolean hasCredit();
 
+  /** Returns whether the replicas give no credit, whatever room the window has. */
+  default boolean isJournalFull() {
+    return false;
+  }
+
+  /** As {@link #hasCredit}, for rows that may use the reserve of a full journal. */
+  default boolean hasWindowCapacity() {
+    return hasCredit();
+  }
+
   /**
    * Appends {@code entry} and returns its offset. Allowed after {@link Listener#onOpened}. Append
    * rows and events only with credit; marks, step markers and cuts need none. Replica failures and

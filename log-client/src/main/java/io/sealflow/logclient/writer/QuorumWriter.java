@@ -123,6 +123,16 @@ public final class QuorumWriter implements LogWriter {
   }
 
   @Override
+  public boolean isJournalFull() {
+    return !hasReplicaCredit();
+  }
+
+  @Override
+  public boolean hasWindowCapacity() {
+    return phase != Phase.OPENING && phase != Phase.CLOSED && window.hasCapacity();
+  }
+
+  @Override
   public long append(LogEntry entry) {
     if (phase == Phase.OPENING || phase == Phase.CLOSED) {
       throw new IllegalStateException("append to a log writer in phase " + phase);

@@ -4,6 +4,7 @@ import io.sealflow.model.TimerRules;
 import io.sealflow.operators.expression.CanonicalOrder;
 import io.sealflow.operators.row.Rows;
 import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.BatchSizes;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class TimeState {
   /** The initial value of a word. */
   static final long NO_TIME = 0;
+
+  private static final int MAX_SPARE_ENTRY_COUNT = 4096;
 
   private final long timeToLiveMillis;
   private final int timerWord;
@@ -134,9 +137,23 @@ final class TimeState {
     long timer = getTimer(state);
     if (timer != Long.MAX_VALUE && timer < encodeTime(state.getWord(queuedWord))) {
       state.putWord(queuedWord, encodeTime(timer));
-      // The entry outlives the arrays of the chunk.
-      queue.add(new Entry(timer, keys.toBatch().gather(new int[] {row}, 0, 1)));
+      // The entry outlives the arrays and the dictionaries of the chunk.
+      queue.add(
+          new Entry(
+              timer, BatchSizes.trimDictionaries(keys.toBatch().gather(new int[] {row}, 0, 1))));
     }
+  }
+
+  /**
+   * Empties the queue if most of its entries must be obsolete, and returns whether it did. The
+   * caller then enqueues the timer of each partition again.
+   */
+  boolean clearObsoleteQueue(long partitionCount) {
+    boolean isObsolete = queue.size() > 2 * partitionCount + MAX_SPARE_ENTRY_COUNT;
+    if (isObsolete) {
+      queue.clear();
+    }
+    return isObsolete;
   }
 
   void clearQueuedTime(StateView state) {

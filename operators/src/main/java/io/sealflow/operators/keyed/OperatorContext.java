@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -85,11 +86,27 @@ public final class OperatorContext {
       StateLayout layout,
       PartitionCloser.@Nullable Finisher finisher,
       Field... extraFields) {
-    PartitionTable table =
-        new PartitionTable(
-            Stream.concat(gate.fields().stream(), Stream.of(extraFields)).toList(),
-            options.windowFields().stream().mapToInt(gate.getSchema()::requireIndex).toArray(),
-            layout);
+    return createTable(name, layout, finisher, List.of(extraFields), false);
+  }
+
+  /**
+   * If {@code areWindowFields}, then {@code extraFields} divide the windows of the gate further.
+   */
+  public PartitionTable createTable(
+      String name,
+      StateLayout layout,
+      PartitionCloser.@Nullable Finisher finisher,
+      List<Field> extraFields,
+      boolean areWindowFields) {
+    List<Field> fields = Stream.concat(gate.fields().stream(), extraFields.stream()).toList();
+    int[] windowColumns =
+        IntStream.concat(
+                options.windowFields().stream().mapToInt(gate.getSchema()::requireIndex),
+                areWindowFields
+                    ? IntStream.range(gate.fields().size(), fields.size())
+                    : IntStream.empty())
+            .toArray();
+    PartitionTable table = new PartitionTable(fields, windowColumns, layout);
     tables.add(new RegisteredTable(new NamedTable(name, table, layout), finisher));
     return table;
   }

@@ -40,6 +40,12 @@ final class IntervalSide {
    */
   private static final int INTERVALS_PER_BUCKET = 5;
 
+  /**
+   * From this length on, each bucket is a window of the table, which can spill. A window has a
+   * fixed cost.
+   */
+  private static final long MIN_WINDOW_MILLIS = 5000;
+
   /** The slots of each probed key are those from its value of {@code starts} to before the next. */
   record Candidates(Slots slots, int[] starts) {}
 
@@ -82,7 +88,13 @@ final class IntervalSide {
                 .toList());
     StateLayout layout = new StateLayout();
     rows = new JoinSide(layout, name, fields, key, layout.addRowList(name + " rows", fields));
-    table = context.createTable(name + " rows", layout, null, Field.of("$bucket", FieldType.INT64));
+    table =
+        context.createTable(
+            name + " rows",
+            layout,
+            null,
+            List.of(Field.of("$bucket", FieldType.INT64)),
+            bucketMillis >= MIN_WINDOW_MILLIS);
     sweep = new TableSweep(table);
   }
 
@@ -149,7 +161,13 @@ final class IntervalSide {
                 / (double) Math.max(1, Math.max(rowCount, table.getPartitionCount())),
             elapsedMillis / (double) Math.max(intervalMillis, MIN_ROUND_MILLIS));
     unsweptRowCount = 0;
-    return sweep.advance(share, slots -> removeRowsBelow(slots, minTime));
+    long lastBucket = Math.floorDiv(minTime, bucketMillis);
+    return sweep.advance(
+        share,
+        window ->
+            bucketMillis < MIN_WINDOW_MILLIS
+                || window.columns().getLast().values()[0] <= lastBucket,
+        slots -> removeRowsBelow(slots, minTime));
   }
 
   /** An expired row in a slot stays as long as the slot does. */
@@ -159,7 +177,7 @@ final class IntervalSide {
       RowList list = rows.findList(slots, row);
       if (list != null) {
         rowCount -= list.size();
-        list.removeRowsBelow(timeIndex, minTime);
+        rows.removeRowsBelow(slots, row, list, timeIndex, minTime);
         rowCount += list.size();
       }
       if (inlineTimes[row] < minTime && (list == null || list.size() == 0)) {

@@ -77,6 +77,17 @@ final class JoinSide {
     inlineRow.writeRows(slots, rows.project(inlineColumns), inlinedRows, rows.rowCount());
   }
 
+  /**
+   * Calls {@link RowList#removeRowsBelow} on {@code list}, which is that of the slot at {@code
+   * row}.
+   */
+  void removeRowsBelow(Slots slots, int row, RowList list, int column, long minValue) {
+    // The table accounts for the size of an object when it is stored.
+    slots.setObject(row, listObject, null);
+    list.removeRowsBelow(column, minValue);
+    slots.setObject(row, listObject, list);
+  }
+
   void removeList(Slots slots, int row) {
     if (findList(slots, row) != null) {
       slots.setObject(row, listObject, null);

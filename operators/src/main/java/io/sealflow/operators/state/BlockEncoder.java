@@ -20,16 +20,18 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * block:   windowPartitionCount(4) bytes(batch of keys and words) objects...
- * objects: bytes((row(4) bytes(value))...)         one list for each object of a slot
+ * objects: bytes((row(4) object)...)               one list for each object of a slot
+ * object:  [-fragmentCount(4) firstFragment(4)] bytes(rest of the value)
+ * fragment: -1(4) byte...                          precedes its block
  * bytes:   byteCount(4) byte...
  * </pre>
  */
 final class BlockEncoder {
+  /** Bounds the slots of a block, so that it is transposed within the cache. */
+  private static final int MAX_BLOCK_WORD_COUNT = 1 << 14;
+
   /** The size of the objects after which a block ends. */
   private static final int MAX_OBJECT_BYTES = 1 << 20;
-
-  /** The encoding of the first {@code slotCount} slots. */
-  record Block(byte[] bytes, int slotCount) {}
 
   private final PartitionTable table;
   private final SlotStore store;
@@ -48,11 +50,18 @@ final class BlockEncoder {
     codecs = sharers.getFirst().layout().getCodecs();
   }
 
-  /** Encodes at least one of {@code slots}, which are live and belong to {@code window}. */
-  Block encodeBlock(WindowTable window, int[] slots) throws IOException {
+  /**
+   * Writes a block of some leading {@code slots}, which are live and belong to {@code window}.
+   * Returns their number.
+   */
+  int writeBlock(WindowTable window, int[] slots, TableSnapshot.BlockSink sink) throws IOException {
     List<ByteArrayOutputStream> objectBytes =
         codecs.stream().map(_ -> new ByteArrayOutputStream()).toList();
-    int slotCount = encodeObjects(slots, objectBytes.stream().map(DataOutputStream::new).toList());
+    int slotCount =
+        encodeObjects(
+            slots,
+            objectBytes.stream().map(DataOutputStream::new).toList(),
+            new ObjectFragments(sink));
     List<byte[]> parts = new ArrayList<>();
     parts.add(encodeKeysAndWords(window, Arrays.copyOf(slots, slotCount)));
     objectBytes.forEach(bytes -> parts.add(bytes.toByteArray()));
@@ -60,26 +69,37 @@ final class BlockEncoder {
     ByteBuffer block = ByteBuffer.allocate(Integer.BYTES + byteCount);
     block.putInt(window.getLiveCount());
     parts.forEach(part -> block.putInt(part.length).put(part));
-    return new Block(block.array(), slotCount);
+    sink.writeBlock(block.array());
+    return slotCount;
+  }
+
+  /** Writes all of {@code slots}; see {@link #writeBlock}. */
+  void writeBlocks(WindowTable window, int[] slots, TableSnapshot.BlockSink sink)
+      throws IOException {
+    for (int from = 0; from < slots.length; ) {
+      int to = Math.min(slots.length, from + getMaxSlotCount());
+      from += writeBlock(window, Arrays.copyOfRange(slots, from, to), sink);
+    }
+  }
+
+  int getMaxSlotCount() {
+    return Math.max(Slots.CHUNK_ROW_COUNT, MAX_BLOCK_WORD_COUNT / store.stride);
   }
 
   /** Returns the number of slots whose objects were encoded. */
-  private int encodeObjects(int[] slots, List<DataOutputStream> outputs) throws IOException {
-    ByteArrayOutputStream valueBytes = new ByteArrayOutputStream();
-    DataOutputStream valueOutput = new DataOutputStream(valueBytes);
+  private int encodeObjects(int[] slots, List<DataOutputStream> outputs, ObjectFragments fragments)
+      throws IOException {
     long byteCount = 0;
     int row = 0;
     for (; row < slots.length && byteCount < MAX_OBJECT_BYTES; row++) {
       for (int index = 0; store.mayHaveObjects(slots[row]) && index < codecs.size(); index++) {
         Object value = store.getObject(slots[row], index);
         if (value != null) {
-          valueBytes.reset();
-          codecs.get(index).write(value, valueOutput);
           DataOutputStream output = outputs.get(index);
+          int previousSize = output.size();
           output.writeInt(row);
-          output.writeInt(valueBytes.size());
-          valueBytes.writeTo(output);
-          byteCount += valueBytes.size();
+          fragments.writeObject(codecs.get(index), value, output);
+          byteCount += output.size() - previousSize;
         }
       }
     }

@@ -7,11 +7,17 @@ import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchDecoder;
 import io.sealflow.protocol.batch.Column;
 import java.io.ByteArrayInputStream;
-import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.SequenceInputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Inserts the partitions of stored blocks into one table, for the components that share it. */
@@ -23,6 +29,10 @@ public final class BlockRestorer {
   private final int[] keyColumns;
   private final NamedTable.KeyFilter filter;
   private final double sizeRatio;
+  private final Map<String, String> sharedStrings = new HashMap<>();
+
+  /** The fragments of the next block's objects. */
+  private final List<InputStream> fragments = new ArrayList<>();
 
   /**
    * Creates a restorer.
@@ -41,6 +51,10 @@ public final class BlockRestorer {
 
   /** Restores a block of a {@link TableSnapshot}. */
   public void restoreBlock(byte[] bytes) throws IOException {
+    if (ObjectFragments.isFragment(bytes)) {
+      fragments.add(ObjectFragments.openFragment(bytes));
+      return;
+    }
     ArrayArena arena = ARENA.get();
     arena.reset();
     ByteBuffer block = ByteBuffer.wrap(bytes);
@@ -50,6 +64,7 @@ public final class BlockRestorer {
     while (block.hasRemaining()) {
       objects.add(decodeObjects(readPart(block), objects.size(), batch.rowCount()));
     }
+    fragments.clear();
     List<Column> words = batch.columns().subList(keyColumns.length, batch.columns().size());
     restoreRows(
         new StateBlock(batch.project(keyColumns), new Batch(batch.rowCount(), words), objects),
@@ -115,19 +130,37 @@ public final class BlockRestorer {
     return null;
   }
 
-  private static @Nullable Object[] decodeObjects(
+  private @Nullable Object[] decodeObjects(
       byte[] bytes, Codec<Object> codec, String fieldName, int rowCount) throws IOException {
     @Nullable Object[] values = new Object[rowCount];
     for (ByteBuffer entries = ByteBuffer.wrap(bytes); entries.hasRemaining(); ) {
       int row = entries.getInt();
-      ByteArrayInputStream value = new ByteArrayInputStream(readPart(entries));
-      values[row] = codec.read(new DataInputStream(value));
-      if (value.available() > 0) {
+      StateInput value = new StateInput(openObject(entries), sharedStrings);
+      try {
+        values[row] =
+            Codec.STRING.equals((Object) codec) ? StateInput.readString(value) : codec.read(value);
+      } catch (UncheckedIOException exception) {
+        // Unchecked, it would pass for a disk error, which stops the node.
+        throw new IOException("the codec of the " + fieldName + " threw " + exception, exception);
+      }
+      if (value.read() >= 0) {
         throw new IOException(
             "the codec of the %s wrote %d more bytes than it read"
-                .formatted(fieldName, value.available()));
+                .formatted(fieldName, 1 + value.transferTo(OutputStream.nullOutputStream())));
       }
     }
     return values;
+  }
+
+  private InputStream openObject(ByteBuffer entries) {
+    if (entries.getInt(entries.position()) >= 0) {
+      return new ByteArrayInputStream(readPart(entries));
+    }
+    int fragmentCount = -entries.getInt();
+    int firstFragment = entries.getInt();
+    List<InputStream> parts =
+        new ArrayList<>(fragments.subList(firstFragment, firstFragment + fragmentCount));
+    parts.add(new ByteArrayInputStream(readPart(entries)));
+    return new SequenceInputStream(Collections.enumeration(parts));
   }
 }

@@ -36,6 +36,10 @@ final class KeyStrings {
     return byteCount;
   }
 
+  int getByteCount(int page) {
+    return pageBytes[page].length;
+  }
+
   void setPageCapacity(int pageCount) {
     int oldCount = pageBytes.length;
     pageBytes = Arrays.copyOf(pageBytes, pageCount);

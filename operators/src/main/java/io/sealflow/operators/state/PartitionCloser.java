@@ -69,8 +69,13 @@ public final class PartitionCloser {
     }
     boolean isWhole = match == PartitionSelector.Match.ALL;
     if (finisher != null && isFinishing) {
+      table.accessWindow(window, window.getPartitionCount());
       planFinalOutput(window, selectSlots(window, StateLayout.FINISHED, isWhole), finisher);
       window.isFinished = isWhole;
+      // Ends the call even if no partition matches, so that the loaded windows can spill again.
+      if (slices.isEmpty() && isStateRetained) {
+        slices.add(() -> {});
+      }
     }
     if (!isStateRetained && isWhole) {
       slices.add(() -> table.removeWindow(window));
@@ -98,6 +103,7 @@ public final class PartitionCloser {
   }
 
   private void removeMatchingPartitions(WindowTable window) {
+    table.accessWindow(window, window.getPartitionCount());
     int[] slots = selectSlots(window, 0, false);
     table.getStore().preserveSlots(slots, slots.length);
     for (int slot : slots) {

@@ -3,13 +3,16 @@ package io.sealflow.operators.state;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.operators.expression.CanonicalOrder;
+import io.sealflow.operators.row.PartitionSelector;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +40,16 @@ public final class PartitionTable {
   private int[] offsets = {};
   private long[] hashes = {};
 
+  /** The rows that have been probed or closed; the clock by which windows become idle. */
+  private long accessCount;
+
+  /** The bytes that probes have loaded from disk and that later rows have not yet paid for. */
+  private long loadDebtBytes;
+
+  // The heap that spilled open windows took, and that retained windows take.
+  private long spilledBytes;
+  private long retainedBytes;
+
   /**
    * Creates an empty table.
    *
@@ -61,7 +74,8 @@ public final class PartitionTable {
   public void applyLayout(StateLayout layout) {
     store =
         new SlotStore(
-            SlotFormat.of(Arrays.stream(keyColumns).mapToObj(fields::get).toList(), layout));
+            SlotFormat.of(Arrays.stream(keyColumns).mapToObj(fields::get).toList(), layout),
+            new ObjectSizes(layout.getCodecs()));
     prober = new ChunkProber(store);
     absentWindow = new WindowTable(Batch.of(1), store);
   }
@@ -77,7 +91,7 @@ public final class PartitionTable {
   }
 
   public long getPartitionCount() {
-    return windows.values().stream().mapToLong(WindowTable::getLiveCount).sum();
+    return windows.values().stream().mapToLong(WindowTable::getPartitionCount).sum();
   }
 
   /** Calls {@code visitor} with the slots and keys of all partitions, in chunks, in any order. */
@@ -88,9 +102,42 @@ public final class PartitionTable {
   /** Visits the partitions in a range of each window's slots, given as fractions from 0 to 1. */
   public void visitPartitions(
       double fromFraction, double toFraction, BiConsumer<Slots, Supplier<Batch>> visitor) {
+    visitPartitions(fromFraction, toFraction, _ -> true, visitor);
+  }
+
+  /** A spilled window is visited as a whole, at the end of a round. */
+  void visitPartitions(
+      double fromFraction,
+      double toFraction,
+      Predicate<Batch> windowFilter,
+      BiConsumer<Slots, Supplier<Batch>> visitor) {
     for (WindowTable window : getWindows()) {
-      visitWindow(window, fromFraction, toFraction, visitor);
+      if (!windowFilter.test(window.windowValues)) {
+        continue;
+      }
+      if (window.spills.isEmpty()) {
+        // It stays in memory until the round has ended.
+        accessWindow(window, 0);
+        visitWindow(window, fromFraction, toFraction, visitor);
+      } else if (toFraction == 1) {
+        visitSpilledWindow(window, visitor);
+      }
+      if (windowColumns.length > 0 && window.getPartitionCount() == 0) {
+        removeWindow(window);
+      }
     }
+  }
+
+  private void visitSpilledWindow(WindowTable window, BiConsumer<Slots, Supplier<Batch>> visitor) {
+    SpilledPartitions previous = window.spills.getFirst();
+    previous.file().addReference();
+    accessWindow(window, 0);
+    visitWindow(window, 0, 1, visitor);
+    if (window.getLiveCount() > 0) {
+      spillWindow(
+          window, SpilledPartitions.writeWindow(previous.sharers(), window, previous.file()));
+    }
+    previous.file().removeReference();
   }
 
   /**
@@ -109,11 +156,15 @@ public final class PartitionTable {
     if (window == null) {
       return List.of();
     }
-    int count = Math.ceilDiv(window.getCapacity(), SLOTS_PER_SLICE);
+    int count =
+        Math.ceilDiv(Math.max(window.getCapacity(), window.getPartitionCount()), SLOTS_PER_SLICE);
     return IntStream.range(0, count)
         .<Runnable>mapToObj(
             slice ->
-                () -> visitWindow(window, (double) slice / count, (slice + 1.0) / count, visitor))
+                () -> {
+                  accessWindow(window, Math.ceilDiv(window.getPartitionCount(), count));
+                  visitWindow(window, (double) slice / count, (slice + 1.0) / count, visitor);
+                })
         .toList();
   }
 
@@ -137,9 +188,80 @@ public final class PartitionTable {
     }
   }
 
-  /** Returns an estimate of the heap of the partitions. It assumes that objects are small. */
+  /** Returns an estimate of the heap of the partitions, except those of {@link #retainWindows}. */
   public long estimateBytes() {
-    return store.estimateBytes();
+    return Math.max(0, store.estimateBytes() - retainedBytes);
+  }
+
+  /** Returns what {@link #estimateBytes} would add if the spilled windows were loaded. */
+  public long getSpilledBytes() {
+    return spilledBytes;
+  }
+
+  /** Declares that the windows which {@code selector} matches completely will never be freed. */
+  public void retainWindows(PartitionSelector selector) {
+    retainedBytes = 0;
+    for (WindowTable window : windows.values()) {
+      if (!window.isRetained
+          && selector.matchWindow(window.windowValues) == PartitionSelector.Match.ALL) {
+        countSpills(window, -1);
+        window.isRetained = true;
+      }
+      retainedBytes += window.isRetained ? window.estimateBytes() : 0;
+    }
+  }
+
+  /**
+   * Returns, least recently used first, the windows in memory that no access has reached while
+   * others got half as many rows as they have partitions. No sliced task holds their slot numbers.
+   */
+  List<WindowTable> findIdleWindows() {
+    return windows.values().stream()
+        .filter(window -> !window.isRetained && window.getLiveCount() > 0)
+        .filter(window -> accessCount - window.lastAccessCount > window.getLiveCount() / 2)
+        .sorted(Comparator.comparingLong(window -> window.lastAccessCount))
+        .toList();
+  }
+
+  boolean isThrashing() {
+    return loadDebtBytes > 0;
+  }
+
+  /** Replaces the partitions of {@code window} that are in memory by {@code spilled}. */
+  void spillWindow(WindowTable window, SpilledPartitions spilled) {
+    window.spills.add(spilled);
+    if (window.isRetained) {
+      retainedBytes -= spilled.heapBytes();
+    } else {
+      spilledBytes += spilled.heapBytes();
+    }
+    store.dropSparePages();
+    window.freePages();
+  }
+
+  /**
+   * Loads {@code window} if it is on disk, and records an access to {@code rowCount} of its rows.
+   */
+  void accessWindow(WindowTable window, int rowCount) {
+    if (!window.spills.isEmpty()) {
+      boolean isFinished = window.isFinished;
+      long previousAccessCount = accessCount;
+      long previousBytes = store.estimateBytes();
+      countSpills(window, -1);
+      window.spills.forEach(SpilledPartitions::loadPartitions);
+      window.spills.clear();
+      window.isFinished = isFinished;
+      accessCount = previousAccessCount;
+      retainedBytes += window.isRetained ? store.estimateBytes() - previousBytes : 0;
+    }
+    accessCount += rowCount;
+    window.lastAccessCount = accessCount;
+  }
+
+  private void countSpills(WindowTable window, int sign) {
+    if (!window.isRetained) {
+      window.spills.forEach(spilled -> spilledBytes += sign * spilled.heapBytes());
+    }
   }
 
   /**
@@ -173,8 +295,15 @@ public final class PartitionTable {
   Slots insertRestoredKeys(Batch keys, int expectedWindowSize) {
     int rowCount = keys.rowCount();
     reserveRows(rowCount);
-    WindowTable window = getWindow(keys.project(windowColumns), 0, true);
+    Batch windowValues = keys.project(windowColumns);
+    if (!EncodedKeys.encode(windowFields, windowValues, hashes).isConstant(rowCount)) {
+      // The stored table had fewer window fields.
+      return new Slots(store, Arrays.copyOf(findOrInsert(keys).slots, rowCount));
+    }
+    WindowTable window = getWindow(windowValues, 0, true);
     window.reservePartitions(expectedWindowSize);
+    accessCount += rowCount;
+    window.lastAccessCount = accessCount;
     EncodedKeys encoded =
         EncodedKeys.encode(store.format.keyFields(), keys.project(keyColumns), hashes);
     encoded.computeHashes(rowCount);
@@ -197,6 +326,8 @@ public final class PartitionTable {
   /** Removes a window. Its pages are kept for the next new window, in place of an earlier one's. */
   void removeWindow(WindowTable window) {
     windows.remove(window.windowValues);
+    countSpills(window, -1);
+    window.spills.forEach(spilled -> spilled.file().removeReference());
     store.dropSparePages();
     window.freePages();
   }
@@ -227,6 +358,12 @@ public final class PartitionTable {
   private Slots probeKeys(Batch keys, boolean isInserting) {
     int rowCount = keys.rowCount();
     reserveRows(rowCount);
+    accessCount += rowCount;
+    loadDebtBytes =
+        Math.max(0, loadDebtBytes - (long) WindowSpiller.LOADED_BYTES_PER_ROW * rowCount);
+    if (windowColumns.length > 0) {
+      store.sampleObjects(rowCount);
+    }
     WindowTable[] rowWindows = resolveWindows(keys.project(windowColumns), isInserting);
     Batch keyValues = keys.project(keyColumns);
     if (rowWindows.length == 1 && hasSmallDictionary(keyValues)) {
@@ -282,7 +419,7 @@ public final class PartitionTable {
             ? null
             : EncodedKeys.encode(windowFields, values, hashes);
     if (encoded == null || encoded.isConstant(rowCount)) {
-      return new WindowTable[] {getWindow(values, 0, isInserting)};
+      return new WindowTable[] {loadWindow(values, 0, isInserting)};
     }
     WindowTable[] rowWindows = new WindowTable[rowCount];
     int[] recentRows = new int[RECENT_WINDOW_COUNT];
@@ -296,7 +433,7 @@ public final class PartitionTable {
         rowWindows[row] = rowWindows[recentRows[recent]];
       } else {
         recentRows[lookupCount++ % RECENT_WINDOW_COUNT] = row;
-        rowWindows[row] = getWindow(values, row, isInserting);
+        rowWindows[row] = loadWindow(values, row, isInserting);
       }
     }
     return rowWindows;
@@ -306,8 +443,16 @@ public final class PartitionTable {
   private void predictSize(WindowTable window) {
     Map.Entry<Batch, WindowTable> previous = windows.lowerEntry(window.windowValues);
     if (previous != null && windows.higherKey(window.windowValues) == null) {
-      window.expectPartitions(previous.getValue().getLiveCount());
+      window.expectPartitions(previous.getValue().getPartitionCount());
     }
+  }
+
+  private WindowTable loadWindow(Batch values, int row, boolean isInserting) {
+    WindowTable window = getWindow(values, row, isInserting);
+    long previousSpilledBytes = spilledBytes;
+    accessWindow(window, 0);
+    loadDebtBytes += previousSpilledBytes - spilledBytes;
+    return window;
   }
 
   private WindowTable getWindow(Batch values, int row, boolean isInserting) {

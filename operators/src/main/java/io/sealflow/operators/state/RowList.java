@@ -45,7 +45,7 @@ public final class RowList {
           for (int cell = 0; cell < rows.values.length; cell++) {
             int tag = input.readByte();
             if (tag == STRING_TAG) {
-              rows.setString(cell, Codec.STRING.read(input));
+              rows.setString(cell, StateInput.readString(input));
             } else {
               rows.values[cell] = input.readLong();
             }
@@ -53,10 +53,12 @@ public final class RowList {
               rows.setNull(cell);
             }
           }
+          rows.stringBytes = input instanceof StateInput state ? state.getNewStringBytes() : 0;
           return rows;
         }
       };
 
+  private static final int HEADER_BYTES = 64;
   private static final int VALUE_TAG = 0;
   private static final int NULL_TAG = 1;
   private static final int STRING_TAG = 2;
@@ -66,6 +68,9 @@ public final class RowList {
   private long[] values;
   private @Nullable String @Nullable [] strings;
   private boolean @Nullable [] nulls;
+
+  /** The heap of the strings; of those that several rows of a batch share, only a part. */
+  private long stringBytes;
 
   public RowList(int width) {
     this.width = width;
@@ -79,7 +84,9 @@ public final class RowList {
       rows = new RowList(batch.columns().size());
       slots.setObject(row, object, rows);
     }
+    long previousBytes = rows.estimateBytes();
     rows.appendRow(batch, row);
+    slots.addObjectBytes(row, rows.estimateBytes() - previousBytes);
     return rows;
   }
 
@@ -87,10 +94,16 @@ public final class RowList {
     return size;
   }
 
+  long estimateBytes() {
+    int cellBytes = Long.BYTES + (strings == null ? 0 : Integer.BYTES) + (nulls == null ? 0 : 1);
+    return HEADER_BYTES + (long) cellBytes * values.length + stringBytes;
+  }
+
   public void appendRow(Batch batch, int row) {
     int first = size * width;
     if (values.length < first + width) {
-      values = Arrays.copyOf(values, Math.max(width, 2 * first));
+      // A restored list thus reaches the same capacities as one that has grown row by row.
+      values = Arrays.copyOf(values, width * Math.max(1, 2 * Integer.highestOneBit(size)));
       strings = strings == null ? null : Arrays.copyOf(strings, values.length);
       nulls = nulls == null ? null : Arrays.copyOf(nulls, values.length);
     }
@@ -99,7 +112,13 @@ public final class RowList {
       if (column.isNull(row)) {
         setNull(first + index);
       } else if (column.type() == FieldType.STRING) {
-        setString(first + index, column.getString(row));
+        String text = column.getString(row);
+        setString(first + index, text);
+        stringBytes +=
+            Math.ceilDiv(
+                ObjectSizes.estimateBytes(text)
+                    * Math.min(column.dictionary().length, batch.rowCount()),
+                batch.rowCount());
       } else {
         values[first + index] = column.values()[row];
       }
@@ -130,6 +149,7 @@ public final class RowList {
     if (nulls != null) {
       Arrays.fill(nulls, count * width, size * width, false);
     }
+    stringBytes = stringBytes * count / Math.max(1, size);
     size = count;
   }
 
@@ -195,6 +215,7 @@ public final class RowList {
   public RowList selectRows(int[] indexes, int count) {
     RowList selected = new RowList(width);
     selected.size = count;
+    selected.stringBytes = stringBytes * count / Math.max(1, size);
     selected.values = new long[2 * count * width];
     selected.strings = strings == null ? null : new String[selected.values.length];
     selected.nulls = nulls == null ? null : new boolean[selected.values.length];
@@ -276,6 +297,7 @@ public final class RowList {
   RowList selectColumns(int[] sources) {
     RowList selected = new RowList(sources.length);
     selected.size = size;
+    selected.stringBytes = stringBytes;
     selected.values = new long[size * sources.length];
     for (int cell = 0; cell < selected.values.length; cell++) {
       int column = sources[cell % sources.length];

@@ -25,7 +25,7 @@ final class SlotStore {
   private static final int MAX_PAGE_WORD_COUNT = 1 << 13;
   private static final int MAX_PAGE_SLOT_COUNT = 1 << 9;
   private static final int INDEX_BYTES_PER_SLOT = 10;
-  private static final int ESTIMATED_OBJECT_BYTES = 64;
+  private static final long REFERENCE_BYTES = 4;
   private static final int MAX_ARRAY_WORD_COUNT = 1 << 18;
   private static final long[] NO_PAGE = {};
 
@@ -63,9 +63,16 @@ final class SlotStore {
 
   private int pageCount = 1;
   private long slotCount;
-  private long objectCount;
 
-  SlotStore(SlotFormat format) {
+  // The heap of the objects of known size and of all references, and the number of other objects.
+  private final ObjectSizes objectSizes;
+  private long[] pageObjectBytes = new long[1];
+  private int[] pageOpaqueCounts = new int[1];
+  private long objectBytes;
+  private long opaqueCount;
+
+  SlotStore(SlotFormat format, ObjectSizes objectSizes) {
+    this.objectSizes = objectSizes;
     this.format = format;
     stride = format.stride();
     objectStride = format.objectCount();
@@ -184,6 +191,8 @@ final class SlotStore {
       owners = Arrays.copyOf(owners, 2 * pageCount);
       pageStarts = Arrays.copyOf(pageStarts, 2 * pageCount);
       pageSlotCounts = Arrays.copyOf(pageSlotCounts, 2 * pageCount);
+      pageObjectBytes = Arrays.copyOf(pageObjectBytes, 2 * pageCount);
+      pageOpaqueCounts = Arrays.copyOf(pageOpaqueCounts, 2 * pageCount);
       keyStrings.setPageCapacity(2 * pageCount);
     }
     pages[pageCount] = NO_PAGE;
@@ -198,13 +207,19 @@ final class SlotStore {
       setPage(page, Arrays.copyOf(pages[page], newCount * stride), 0, newCount);
       @Nullable Object[] objects = objectPages[page];
       objectPages[page] = objects == null ? null : Arrays.copyOf(objects, newCount * objectStride);
-      objectCount += objects == null ? 0 : (long) newCount * objectStride - objects.length;
+      addObjectBytes(
+          page,
+          objects == null
+              ? 0
+              : REFERENCE_BYTES * ((long) newCount * objectStride - objects.length));
     }
   }
 
   void freePage(int page) {
 
-    objectCount -= objectPages[page] == null ? 0 : objectPages[page].length;
+    addObjectBytes(page, -pageObjectBytes[page]);
+    opaqueCount -= pageOpaqueCounts[page];
+    pageOpaqueCounts[page] = 0;
     if (pageSlotCounts[page] > slotMask) {
       sparePages.push(new Extent(pages[page], pageStarts[page]));
     }
@@ -216,9 +231,40 @@ final class SlotStore {
   }
 
   long estimateBytes() {
-    return slotCount * ((long) Long.BYTES * stride + INDEX_BYTES_PER_SLOT)
-        + objectCount * ESTIMATED_OBJECT_BYTES
-        + keyStrings.getByteCount();
+    return estimateBytes(slotCount, opaqueCount) + objectBytes + keyStrings.getByteCount();
+  }
+
+  private long estimateBytes(long slots, long opaqueObjects) {
+    return slots * ((long) Long.BYTES * stride + INDEX_BYTES_PER_SLOT)
+        + opaqueObjects * objectSizes.getMeanOpaqueBytes();
+  }
+
+  long estimatePageBytes(int page) {
+    return estimateBytes(pageSlotCounts[page], pageOpaqueCounts[page])
+        + pageObjectBytes[page]
+        + keyStrings.getByteCount(page);
+  }
+
+  /** Keeps the estimate current while {@code rowCount} rows may change objects in place. */
+  void sampleObjects(int rowCount) {
+    if (opaqueCount > 0) {
+      objectSizes.sampleObjects(this, rowCount);
+    }
+  }
+
+  void addObjectBytes(int page, long deltaBytes) {
+    pageObjectBytes[page] += deltaBytes;
+    objectBytes += deltaBytes;
+  }
+
+  private void countObject(int page, @Nullable Object value, int sign) {
+    long byteCount = ObjectSizes.estimateBytes(value);
+    if (byteCount == ObjectSizes.OPAQUE) {
+      pageOpaqueCounts[page] += sign;
+      opaqueCount += sign;
+    } else {
+      addObjectBytes(page, sign * byteCount);
+    }
   }
 
   void dropSparePages() {
@@ -244,9 +290,12 @@ final class SlotStore {
       }
       objects = new Object[pageSlotCounts[page] * objectStride];
       objectPages[page] = objects;
-      objectCount += objects.length;
+      addObjectBytes(page, REFERENCE_BYTES * objects.length);
     }
-    objects[(slot & slotMask) * objectStride + index] = value;
+    int position = (slot & slotMask) * objectStride + index;
+    countObject(page, objects[position], -1);
+    countObject(page, value, 1);
+    objects[position] = value;
   }
 
   void clearSlot(int slot) {

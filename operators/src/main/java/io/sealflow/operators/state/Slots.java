@@ -166,4 +166,9 @@ public final class Slots {
   public void removePartition(int row) {
     store.getOwner(slots[row]).removeSlot(slots[row]);
   }
+
+  /** Records that an object of the row's partition has grown in place. */
+  void addObjectBytes(int row, long deltaBytes) {
+    store.addObjectBytes(slots[row] >>> pageShift, deltaBytes);
+  }
 }

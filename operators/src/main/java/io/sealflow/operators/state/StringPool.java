@@ -1,5 +1,6 @@
 package io.sealflow.operators.state;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,7 +20,10 @@ public final class StringPool {
 
   private final Map<String, Integer> codes = new HashMap<>();
 
-  /** Returns {@link #NO_CODE} if the string is too long, or new while the pool is full. */
+  /**
+   * Returns {@link #NO_CODE} if the string is too long, new while the pool is full, or not
+   * encodable in UTF-8, in which snapshots store the pool.
+   */
   public int getOrAddCode(String string) {
     if (string.length() > MAX_STRING_LENGTH) {
       return NO_CODE;
@@ -28,7 +32,8 @@ public final class StringPool {
     if (code != null) {
       return code;
     }
-    if (strings.size() + 1 == 1 << CODE_BITS) {
+    if (strings.size() + 1 == 1 << CODE_BITS
+        || !StandardCharsets.UTF_8.newEncoder().canEncode(string)) {
       return NO_CODE;
     }
     strings.add(string.intern());

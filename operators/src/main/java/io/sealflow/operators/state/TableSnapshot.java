@@ -1,11 +1,13 @@
 package io.sealflow.operators.state;
 
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,8 +17,6 @@ import org.jspecify.annotations.Nullable;
  * (journal/sliced-checkpoints.md).
  */
 public final class TableSnapshot implements AutoCloseable {
-  /** Bounds the slots of a block, so that it is transposed within the cache. */
-  private static final int MAX_BLOCK_WORD_COUNT = 1 << 14;
 
   /** Receives the encoded blocks. It must not access the table. */
   public interface BlockSink {
@@ -33,11 +33,16 @@ public final class TableSnapshot implements AutoCloseable {
     }
   }
 
+  private record SpilledBlock(ScratchFile file, ScratchFile.Block block) {}
+
   private final SlotStore store;
   private final BlockEncoder encoder;
   private final BlockSink sink;
   private final int blockSlotCount;
   private final Map<WindowTable, WindowScan> scans = new LinkedHashMap<>();
+
+  /** The blocks that were on disk at the start. Each holds a reference to its file. */
+  private final Queue<SpilledBlock> spilledBlocks = new ArrayDeque<>();
 
   /** One bit for each slot number of the start; it is clear once the slot needs no writing. */
   private final long[] pendingBits;
@@ -51,22 +56,28 @@ public final class TableSnapshot implements AutoCloseable {
     this.sink = sink;
     store = table.getStore();
     encoder = new BlockEncoder(sharers);
-    blockSlotCount = Math.max(Slots.CHUNK_ROW_COUNT, MAX_BLOCK_WORD_COUNT / store.stride);
+    blockSlotCount = encoder.getMaxSlotCount();
     pendingBits = new long[Math.ceilDiv(store.getSlotNumberLimit(), Long.SIZE)];
     Arrays.fill(pendingBits, -1);
     excludeSlot(SlotStore.NO_SLOT);
     for (WindowTable window : table.getWindows()) {
       scans.put(window, new WindowScan(window.getPagesByLane()));
+      for (SpilledPartitions spilled : window.spills) {
+        for (ScratchFile.Block block : spilled.blocks()) {
+          spilled.file().addReference();
+          spilledBlocks.add(new SpilledBlock(spilled.file(), block));
+        }
+      }
     }
     store.snapshot = this;
   }
 
   /** Writes at most one block; returns true when all partitions have been written. */
   public boolean writeNextBlock() throws IOException {
-    if (failure instanceof IOException exception) {
-      throw exception;
-    } else if (failure instanceof RuntimeException exception) {
-      throw exception;
+    throwFailure(failure);
+    if (!spilledBlocks.isEmpty()) {
+      copySpilledBlock();
+      return false;
     }
     Iterator<Map.Entry<WindowTable, WindowScan>> remaining = scans.entrySet().iterator();
     if (remaining.hasNext()) {
@@ -81,9 +92,30 @@ public final class TableSnapshot implements AutoCloseable {
     return scans.isEmpty();
   }
 
+  static void throwFailure(@Nullable Exception failure) throws IOException {
+    if (failure instanceof IOException exception) {
+      throw exception;
+    } else if (failure instanceof RuntimeException exception) {
+      throw exception;
+    }
+  }
+
+  /** No other block may come between fragments and their block. */
+  private void copySpilledBlock() throws IOException {
+    byte[] bytes;
+    do {
+      SpilledBlock spilled = spilledBlocks.remove();
+      bytes = spilled.file.readBlock(spilled.block);
+      spilled.file.removeReference();
+      sink.writeBlock(bytes);
+    } while (ObjectFragments.isFragment(bytes));
+  }
+
   /** Stops observing the table. */
   @Override
   public void close() {
+    spilledBlocks.forEach(spilled -> spilled.file.removeReference());
+    spilledBlocks.clear();
     if (this.equals(store.snapshot)) {
       store.snapshot = null;
     }
@@ -152,10 +184,7 @@ public final class TableSnapshot implements AutoCloseable {
         slots[otherCount++] = slots[index];
       }
     }
-    for (int from = 0; from < ownCount; ) {
-      int to = Math.min(ownCount, from + blockSlotCount);
-      from += writeBlock(window, Arrays.copyOfRange(own, from, to));
-    }
+    encoder.writeBlocks(window, Arrays.copyOf(own, ownCount), sink);
     return otherCount;
   }
 
@@ -173,18 +202,12 @@ public final class TableSnapshot implements AutoCloseable {
       slots[count] = slots[index];
       count += getPendingBit(slots[index]);
     }
-    int writtenCount = count == 0 ? 0 : writeBlock(window, Arrays.copyOf(slots, count));
+    int writtenCount =
+        count == 0 ? 0 : encoder.writeBlock(window, Arrays.copyOf(slots, count), sink);
     for (int index = 0; index < writtenCount; index++) {
       excludeSlot(slots[index]);
     }
     scan.nextIndex += writtenCount == count ? pageCount : 0;
     return scan.nextIndex == scan.pages.length;
-  }
-
-  /** Returns the number of leading {@code slots} that the block holds. */
-  private int writeBlock(WindowTable window, int[] slots) throws IOException {
-    BlockEncoder.Block block = encoder.encodeBlock(window, slots);
-    sink.writeBlock(block.bytes());
-    return block.slotCount();
   }
 }

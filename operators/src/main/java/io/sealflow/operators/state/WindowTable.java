@@ -1,7 +1,9 @@
 package io.sealflow.operators.state;
 
 import io.sealflow.protocol.batch.Batch;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntFunction;
 
 /**
@@ -24,6 +26,15 @@ final class WindowTable {
   /** Whether every partition has the flag FINISHED. */
   boolean isFinished;
 
+  /** Whether the window is closed, and no step will free it. */
+  boolean isRetained;
+
+  /** The partitions that are on disk. Only during a restore can others be in memory. */
+  final List<SpilledPartitions> spills = new ArrayList<>();
+
+  /** The table's count of accessed rows after the last access to this window. */
+  long lastAccessCount;
+
   /** Consumes the loads that only fetch buckets into the cache, so that the compiler keeps them. */
   long prefetchSink;
 
@@ -39,6 +50,20 @@ final class WindowTable {
 
   int getLiveCount() {
     return liveCount;
+  }
+
+  /** Includes the partitions that are on disk. */
+  int getPartitionCount() {
+    int count = liveCount;
+    for (SpilledPartitions spilled : spills) {
+      count += spilled.partitionCount();
+    }
+    return count;
+  }
+
+  /** Returns an estimate of the heap of the partitions that are in memory. */
+  long estimateBytes() {
+    return Arrays.stream(pages, 0, pageCount).mapToLong(store::estimatePageBytes).sum();
   }
 
   /** Returns the number of positions in the window's pages. */
@@ -103,10 +128,7 @@ final class WindowTable {
     store.preserveWindow(this);
     int[] oldSlots = getLiveSlots(0);
     int[] oldPages = Arrays.copyOf(pages, pageCount);
-    indexes = new KeyIndex[] {new KeyIndex()};
-    denseKeys = new DenseKeyCache();
-    pageCount = 0;
-    liveCount = 0;
+    resetIndexes();
     for (int oldSlot : oldSlots) {
       denseKeys.includeKey(store.getPage(oldSlot)[store.getOffset(oldSlot)]);
       store.copySlot(oldSlot, addSlot(store.computeHash(oldSlot)));
@@ -115,12 +137,20 @@ final class WindowTable {
     store.dropSparePages();
   }
 
-  /** Returns all pages to the store. The table must not be used afterwards. */
+  private void resetIndexes() {
+    indexes = new KeyIndex[] {new KeyIndex()};
+    denseKeys = new DenseKeyCache();
+    pageCount = 0;
+    liveCount = 0;
+  }
+
+  /** Returns all pages to the store, which removes the partitions that are in memory. */
   void freePages() {
     store.preserveWindow(this);
     for (int index = 0; index < pageCount; index++) {
       store.freePage(pages[index]);
     }
+    resetIndexes();
   }
 
   /** Returns the live slots whose header has none of {@code excludedFlags}. */

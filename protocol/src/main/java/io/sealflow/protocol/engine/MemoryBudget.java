@@ -4,7 +4,9 @@ import io.sealflow.protocol.env.Disk;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
 
 /**
@@ -14,6 +16,9 @@ import java.util.function.LongSupplier;
 public final class MemoryBudget {
   /** The most memory that one spill moves to disk, which bounds the size of its file. */
   public static final long MAX_SPILL_BYTES = 64 << 20;
+
+  /** Starts the names of the files in a spill directory that the engine deletes by itself. */
+  public static final String SCRATCH_PREFIX = "scratch-";
 
   /** A buffer that can move rows to disk. */
   public interface Spillable {
@@ -63,7 +68,13 @@ public final class MemoryBudget {
   private final List<Spillable> buffers = new ArrayList<>();
   private long usedBytes;
   private long unspillableBytes;
+
+  /** By spill directory, the disk space for which a window waits. */
+  private final Map<Disk, Long> spillRequests = new HashMap<>();
+
+  // The state of open windows, and the part of it that is on disk.
   private long windowStateBytes;
+  private long spilledWindowBytes;
 
   public MemoryBudget(long limitBytes) {
     this(limitBytes, () -> Long.MAX_VALUE);
@@ -119,6 +130,7 @@ public final class MemoryBudget {
    */
   public boolean isExhausted(Disk spillDirectory, double limitFactor) {
     spillExcess();
+
     return (double) usedBytes > limitFactor * (double) limitBytes
         && buffers.stream()
             .filter(buffer -> buffer.getSpillDirectory().equals(spillDirectory))
@@ -132,6 +144,53 @@ public final class MemoryBudget {
   /** Adds to the state of open windows, which does not count as usage. */
   public void addWindowState(long deltaBytes) {
     windowStateBytes += deltaBytes;
+  }
+
+  /** Adds to the part of {@link #addWindowState} that is on disk. */
+  public void addSpilledWindowState(long deltaBytes) {
+    spilledWindowBytes += deltaBytes;
+  }
+
+  /** Returns how much window state should move to disk now. Spills are large enough to be rare. */
+  public long getExcessWindowBytes() {
+    long excessBytes = windowStateBytes - spilledWindowBytes - limitBytes;
+    return excessBytes > limitBytes / 4 ? Math.min(MAX_SPILL_BYTES, excessBytes) : 0;
+  }
+
+  /** Returns whether the window state in memory has reached the last limit that the heap allows. */
+  public boolean isWindowHeapFull() {
+    return (windowStateBytes - spilledWindowBytes) / 2 > limitBytes;
+  }
+
+  /**
+   * Returns whether the disk has space for a window. A refusal counts in {@link
+   * #awaitsWindowSpill}.
+   */
+  public boolean requestSpillSpace(Disk spillDirectory, long byteCount) {
+    if (byteCount > spillSpaceBytes.getAsLong()) {
+      spillRequests.put(spillDirectory, byteCount);
+      return false;
+    }
+    cancelSpillRequest(spillDirectory);
+    return true;
+  }
+
+  public void cancelSpillRequest(Disk spillDirectory) {
+    spillRequests.remove(spillDirectory);
+  }
+
+  /**
+   * Returns whether the engine with {@code spillDirectory} must take no rows until the disk has
+   * space.
+   */
+  public boolean awaitsWindowSpill(Disk spillDirectory) {
+    Long requestedBytes = isWindowHeapFull() ? spillRequests.get(spillDirectory) : null;
+    return requestedBytes != null && !requestSpillSpace(spillDirectory, requestedBytes);
+  }
+
+  /** Returns how much window state a restore on another thread may add before it is reported. */
+  public long getUnreportedWindowBytes() {
+    return limitBytes / 8;
   }
 
   /** Returns whether engines should open no window before its rows are needed. */

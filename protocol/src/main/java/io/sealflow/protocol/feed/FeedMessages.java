@@ -141,8 +141,13 @@ public final class FeedMessages implements MessageCatalog {
   public record Probe(long subscriptionId, Positions positions, boolean isWatching)
       implements Message {}
 
-  /** The committed offset of each probed log. */
+  /**
+   * The committed offset of each probed log.
+   *
+   * @param isJournalFull whether the server's writers wait for truncation
+   */
   @MessageType(id = 304)
-  public record ProbeReply(long subscriptionId, int[] logIndexes, long[] committedOffsets)
+  public record ProbeReply(
+      long subscriptionId, int[] logIndexes, long[] committedOffsets, boolean isJournalFull)
       implements Message {}
 }

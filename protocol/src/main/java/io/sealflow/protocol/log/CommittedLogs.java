@@ -16,4 +16,9 @@ public interface CommittedLogs {
    * #getCommittedOffset} that it has not confirmed since its start.
    */
   boolean isRecovering(LogId log);
+
+  /** Returns whether the journal of these logs has no space for further rows. */
+  default boolean isJournalFull() {
+    return false;
+  }
 }

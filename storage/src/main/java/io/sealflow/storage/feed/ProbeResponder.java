@@ -80,7 +80,11 @@ final class ProbeResponder {
         committedOffsets,
         slot -> getAvailableOffset(getLog(positions, slot), positions.offsets()[slot]));
     subscriber.reader.send(
-        new ProbeReply(subscriber.subscriptionId, positions.logIndexes(), committedOffsets));
+        new ProbeReply(
+            subscriber.subscriptionId,
+            positions.logIndexes(),
+            committedOffsets,
+            logs.isJournalFull()));
   }
 
   /** A recovering replica never reports an offset that a reader could take for the log's end. */

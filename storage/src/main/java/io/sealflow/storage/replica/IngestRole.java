@@ -302,4 +302,9 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
         Map.of(),
         (double) gapFiller.getFetchedEntryCount());
   }
+
+  @Override
+  public boolean isJournalFull() {
+    return !journal.hasCredit();
+  }
 }

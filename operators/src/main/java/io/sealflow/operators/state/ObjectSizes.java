@@ -1,0 +1,90 @@
+package io.sealflow.operators.state;
+
+import io.sealflow.api.Codec;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Estimates the heap of the objects in a {@link SlotStore}. An object of an unknown class is
+ * opaque: a component may change it in place, so all count as the mean of a continuous sample of
+ * their encodings.
+ */
+final class ObjectSizes {
+  static final long OPAQUE = -1;
+
+  private static final int HEADER_BYTES = 16;
+  private static final int STRING_HEADER_BYTES = 40;
+  private static final int OPAQUE_HEADER_BYTES = 64;
+  private static final int HEAP_BYTES_PER_ENCODED_BYTE = 2;
+  private static final int MAX_SAMPLE_COUNT = 256;
+
+  // Each probed row pays for some encoded bytes, so sampling has a bounded cost for each row.
+  private static final int CREDIT_BYTES_PER_ROW = 4;
+  private static final int FIXED_SAMPLE_COST_BYTES = 256;
+
+  private final List<Codec<Object>> codecs;
+  private final SplittableRandom random = new SplittableRandom(0);
+  private long creditBytes;
+  private int sampleCount;
+  private double meanEncodedBytes;
+
+  ObjectSizes(List<Codec<Object>> codecs) {
+    this.codecs = codecs;
+  }
+
+  /** Returns {@link #OPAQUE} for an object of an unknown class. */
+  static long estimateBytes(@Nullable Object value) {
+    return switch (value) {
+      case null -> 0;
+      case RowList rows -> rows.estimateBytes();
+      case String text -> estimateBytes(text);
+      case byte[] bytes -> HEADER_BYTES + (long) bytes.length;
+      case long[] words -> HEADER_BYTES + (long) Long.BYTES * words.length;
+      case Long _ -> HEADER_BYTES;
+      default -> OPAQUE;
+    };
+  }
+
+  /** The middle character stands for all in deciding whether each takes one byte or two. */
+  static long estimateBytes(String text) {
+    boolean isWide = !text.isEmpty() && text.charAt(text.length() / 2) > 0xFF;
+    return STRING_HEADER_BYTES + (isWide ? 2L : 1L) * text.length();
+  }
+
+  long getMeanOpaqueBytes() {
+    return OPAQUE_HEADER_BYTES + (long) (HEAP_BYTES_PER_ENCODED_BYTE * meanEncodedBytes);
+  }
+
+  /** Encodes the opaque objects of as many random slots as {@code rowCount} probed rows pay for. */
+  void sampleObjects(SlotStore store, int rowCount) {
+    creditBytes += (long) CREDIT_BYTES_PER_ROW * rowCount;
+    for (; creditBytes > 0; creditBytes -= FIXED_SAMPLE_COST_BYTES) {
+      int page = random.nextInt(store.getSlotNumberLimit() >>> store.pageShift);
+      int slot =
+          (page << store.pageShift) + random.nextInt(Math.max(1, store.getPageSlotCount(page)));
+      for (int index = 0; index < codecs.size(); index++) {
+        Object value = store.getObject(slot, index);
+        if (value != null && estimateBytes(value) == OPAQUE) {
+          int encodedBytes = measureEncoding(codecs.get(index), value);
+          sampleCount = Math.min(MAX_SAMPLE_COUNT, sampleCount + 1);
+          meanEncodedBytes += (encodedBytes - meanEncodedBytes) / sampleCount;
+          creditBytes -= encodedBytes;
+        }
+      }
+    }
+  }
+
+  private static int measureEncoding(Codec<Object> codec, Object value) {
+    DataOutputStream output = new DataOutputStream(OutputStream.nullOutputStream());
+    try {
+      codec.write(value, output);
+    } catch (IOException | RuntimeException _) {
+      // The next checkpoint reports the failure, if the object is still in the state.
+    }
+    return output.size();
+  }
+}

@@ -1,0 +1,43 @@
+package io.sealflow.operators.state;
+
+import io.sealflow.api.Codec;
+import java.io.DataInput;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Map;
+
+/**
+ * The encoding of one stored object. Rows that arrive together share the strings of their batch's
+ * dictionary, so restored state has the same size only if it shares equal strings too.
+ */
+final class StateInput extends DataInputStream {
+  private static final int MAX_SHARED_STRING_COUNT = 1 << 16;
+
+  private final Map<String, String> sharedStrings;
+  private long newStringBytes;
+
+  StateInput(InputStream bytes, Map<String, String> sharedStrings) {
+    super(bytes);
+    this.sharedStrings = sharedStrings;
+  }
+
+  /** Reads a value of {@link Codec#STRING}. A {@code StateInput} returns recent strings again. */
+  static String readString(DataInput input) throws IOException {
+    String text = Codec.STRING.read(input);
+    if (!(input instanceof StateInput state)) {
+      return text;
+    }
+    if (state.sharedStrings.size() == MAX_SHARED_STRING_COUNT) {
+      state.sharedStrings.clear();
+    }
+    String known = state.sharedStrings.putIfAbsent(text, text);
+    state.newStringBytes += known == null ? ObjectSizes.estimateBytes(text) : 0;
+    return known == null ? text : known;
+  }
+
+  /** Returns the heap of the strings that were read and are not those of an earlier object. */
+  long getNewStringBytes() {
+    return newStringBytes;
+  }
+}
