@@ -1,13 +1,14 @@
 # Disks of another cluster or of an abandoned history were used
 
 Cases: `foreign-controller-directory`, `old-controller-disk-after-restore`, `old-ingest-disk-after-restore`,
-`restore-adopts-entries-of-abandoned-history`. Independent, model-run tests of the operator's tools and of the logs found them. A
+`restore-adopts-entries-of-abandoned-history`, `restore-accepts-commit-of-abandoned-cursor`. Independent, model-run tests of the operator's tools and of the logs found them. A
 model-run review noticed that two error messages advised restoring only the controllers, which has the same effect.
 
 ## How it showed
 
 One controller with such a disk founded the next group, and the two intact ones deleted their logs. An ingest node with such
-a disk served events of the abandoned history in place of acknowledged ones. The status stayed healthy.
+a disk served events of the abandoned history in place of acknowledged ones. The status stayed healthy. A consumer that
+outlived a restore committed its old offsets, and the sink deleted new records unread.
 
 ## Cause
 
@@ -22,6 +23,7 @@ identities. The cluster id was compared only after the group had formed.
 - A running node names its timeline in `Follow`. It gets no deltas of another history, and has the leader check it again.
 - Waiting controllers publish their identity and a `HistorySummary` of their log. `FounderElection` ranks logs by the disks that they contain, and
   only then by position. No group forms until it contains all participants. A controller joins a running group only after its registration.
+- The commit of a subscription names the position of its cursor, and the leader checks it in the same way.
 - The manual has the steps of a backup and a restore, and no message advises a partial one.
 
 ## Failed attempt
@@ -47,5 +49,5 @@ metadata change after the copy. A node that kept running serves its old entries 
 
 ## Tests
 
-`AbandonedHistoryTest`, and in `RatisConsensusTest`: `aMoreAdvancedLogOfAnotherHistoryIsRefusedAndChangesNothing`,
+`AbandonedHistoryTest`, `CursorHistoryTest.commitOfACursorFromAfterABackupIsRefusedAndDeletesNothing`, and in `RatisConsensusTest`: `aMoreAdvancedLogOfAnotherHistoryIsRefusedAndChangesNothing`,
 `noGroupFormsFromTwoHistoriesAndAnEmptyDisk` and `aDiskThatNoLeaderHasAcceptedDoesNotJoinARunningGroup`.

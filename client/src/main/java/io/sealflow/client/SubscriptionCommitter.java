@@ -48,7 +48,7 @@ final class SubscriptionCommitter {
             positions,
             cursor.toString().getBytes(StandardCharsets.UTF_8));
     controllers.call(
-        new CommitSubscription(proposed),
+        new CommitSubscription(proposed, cursor.getHistory()),
         timeout,
         stored -> {
           if (isConflict(proposed, stored)) {

@@ -17,6 +17,7 @@ import io.sealflow.protocol.control.SubscriptionRequests.GetSubscription;
 import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.HistoryPosition;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.RetentionClock;
 import io.sealflow.protocol.metadata.RetentionSample;
@@ -345,6 +346,8 @@ class TruncationTest {
     List<LogPosition> positions = List.of(new LogPosition(OUTPUT_GROUP.getLog(0), offset));
     return cluster.call(
         Principal.Role.CONSUMER,
-        new CommitSubscription(new SinkSubscription(0, name, revision, positions, new byte[0])));
+        new CommitSubscription(
+            new SinkSubscription(0, name, revision, positions, new byte[0]),
+            HistoryPosition.UNKNOWN));
   }
 }

@@ -5,6 +5,7 @@ import io.sealflow.controller.agent.NodeAgent;
 import io.sealflow.controller.consensus.Consensus;
 import io.sealflow.controller.log.LogCoordinator;
 import io.sealflow.controller.shard.ShardRepairCheck;
+import io.sealflow.logclient.control.ControllerClient;
 import io.sealflow.logclient.feed.FeedClient;
 import io.sealflow.logclient.feed.Feeds;
 import io.sealflow.logclient.writer.LogWriters;
@@ -83,6 +84,10 @@ public final class NodeAssembly {
 
   public ClusterMetadata getMetadata() {
     return agent.getMetadata();
+  }
+
+  ControllerClient getControllerClient() {
+    return agent.getControllerClient();
   }
 
   /** Returns null on a node that stores no log. */

@@ -154,7 +154,7 @@ public final class NodeServer {
         () -> {
           assembly = new NodeAssembly(context, configuration);
           assembly.getMetadata().addListener(change -> handleMetadataChange(change, network));
-          guard.start(context, assembly.getMetadata(), network);
+          guard.start(context, assembly.getMetadata(), assembly.getControllerClient(), network);
           pollReadiness(loop);
           loop.scheduleRepeating(HEAP_CHECK_PERIOD, heapMonitor::checkUsage);
         });

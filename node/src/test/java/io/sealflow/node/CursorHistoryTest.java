@@ -137,6 +137,24 @@ class CursorHistoryTest {
   }
 
   @Test
+  void commitOfACursorFromAfterABackupIsRefusedAndDeletesNothing() {
+    ConsumerOptions options = ConsumerOptions.of("totals").withSubscription("billing");
+    SinkConsumer consumer = waitFor(connect().openConsumer(options));
+    Runnable restore = cluster.takeBackup();
+    produce(2, 3, 4);
+    readAmounts(consumer, 4);
+    Cursor abandoned = consumer.getCursor();
+
+    restore.run();
+
+    assertThatThrownBy(() -> waitFor(consumer.commit(abandoned))).hasMessageContaining("restore");
+    produce(2, 5, 6);
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(readAmounts(waitFor(connect().openConsumer(options)), 4))
+        .containsExactly(1L, 2L, 5L, 6L);
+  }
+
+  @Test
   void connectedConsumerThatCannotAskTheLeaderSkipsNothing() throws InterruptedException {
     Runnable restore = cluster.takeBackup();
     produce(2, 3, 4);

@@ -17,6 +17,7 @@ import io.sealflow.protocol.env.NodeSpec;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -92,6 +93,29 @@ class CredentialLifecycleTest {
     pipeline.cluster.getNodes().forEach(node -> pipeline.cluster.kill(node.id()));
     pipeline.cluster.restart(gateway.id());
     waitUntil("the restarted node refuses", () -> isRefusedAsRevoked(readerFile));
+  }
+
+  @Test
+  void aRevocationFileThatOutlivesARestoreReachesAllNodes() throws Exception {
+    LocalCluster cluster = pipeline.cluster;
+    Path readerFile = issueCredential("consumer", "reader");
+    List<Integer> nodeIds = cluster.getNodes().stream().map(NodeSpec::id).toList();
+    nodeIds.forEach(cluster::kill);
+    nodeIds.forEach(cluster::saveSnapshot);
+    nodeIds.forEach(cluster::restart);
+    cluster.waitUntilReady();
+    runCommand(0, "revoke", readerFile);
+    int keeperId =
+        nodeIds.stream().filter(nodeId -> nodeId != gateway.id()).findFirst().orElseThrow();
+    Path revocationFile = cluster.getDataDirectory(keeperId).resolve("revocations");
+    waitUntil("the node has the revocation", () -> Files.exists(revocationFile));
+    byte[] revocations = Files.readAllBytes(revocationFile);
+
+    nodeIds.forEach(cluster::rollBack);
+    Files.write(revocationFile, revocations);
+    nodeIds.forEach(cluster::restart);
+
+    waitUntil("the restored gateway refuses", () -> isRefusedAsRevoked(readerFile));
   }
 
   @Test

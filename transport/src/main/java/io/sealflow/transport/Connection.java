@@ -17,6 +17,7 @@ import java.net.InetSocketAddress;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +37,11 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
    * Follows the wire version in the first frame. {@code refusal} concerns the receiver's
    * credential.
    */
-  private record Hello(int nodeId, boolean requiresEncryption, @Nullable String refusal) {}
+  private record Hello(
+      int nodeId,
+      boolean requiresEncryption,
+      @Nullable String refusal,
+      Set<String> controllerAddresses) {}
 
   private enum State {
     AWAITING_HELLO,
@@ -170,7 +175,11 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     WireWriter body = new WireWriter();
     body.writeUnsigned(WIRE_VERSION);
     HELLO_CODEC.encode(
-        new Hello(network.getLocalNodeId(), requiresEncryption(), network.findRefusal(chain)),
+        new Hello(
+            network.getLocalNodeId(),
+            requiresEncryption(),
+            network.findRefusal(chain),
+            network.getAddresses().getControllerAddresses()),
         body);
     writeFrame(body);
   }
@@ -205,6 +214,16 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     if (peer != null && hello.nodeId != peer.getNodeId()) {
       throw new WireFormatException(
           "the address of node " + peer.getNodeId() + " belongs to node " + hello.nodeId);
+    }
+    if (peer != null
+        && !network.getAddresses().isSameCopy(hello.nodeId, hello.controllerAddresses)) {
+      close(
+          "its registered address belongs to another copy of the cluster, with the controllers "
+              + hello.controllerAddresses);
+      return;
+    }
+    if (isDialed) {
+      network.getAddresses().addControllerAddresses(hello.controllerAddresses);
     }
     if (!hello.requiresEncryption && !requiresEncryption()) {
       channel.pipeline().remove(tls);

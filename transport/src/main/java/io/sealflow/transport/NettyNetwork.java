@@ -53,7 +53,7 @@ public final class NettyNetwork implements Network {
   private final int localNodeId;
   private final boolean isLoopbackEncrypted;
   private final SslContext clientContext;
-  private final Map<Integer, NodeSpec> nodes = new HashMap<>();
+  private final NodeAddresses addresses;
   private final Map<Integer, RemotePeer> peers = new HashMap<>();
   private final Map<Class<?>, BiConsumer<Peer, Message>> handlers = new HashMap<>();
   private final Map<Class<? extends Message>, Principal.Role[]> senderRoles = new HashMap<>();
@@ -70,7 +70,7 @@ public final class NettyNetwork implements Network {
     isLoopbackEncrypted = cluster.isLoopbackEncrypted();
     policy = CredentialPolicy.of(credential, Revocations.NONE);
     clientContext = credential.createClientContext();
-    cluster.nodes().forEach(node -> nodes.put(node.id(), node));
+    addresses = new NodeAddresses(cluster.nodes());
   }
 
   /** Creates the network of a client. */
@@ -115,9 +115,9 @@ public final class NettyNetwork implements Network {
     return network;
   }
 
-  /** Adds or replaces the address of a node. */
+  /** Sets the registered address of a node, which is dialed if that of the cluster file fails. */
   public void addNode(NodeSpec node) {
-    nodes.put(node.id(), node);
+    addresses.addRegisteredNode(node);
   }
 
   /**
@@ -180,6 +180,10 @@ public final class NettyNetwork implements Network {
     return loop;
   }
 
+  NodeAddresses getAddresses() {
+    return addresses;
+  }
+
   int getLocalNodeId() {
     return localNodeId;
   }
@@ -193,7 +197,7 @@ public final class NettyNetwork implements Network {
   }
 
   void dial(RemotePeer peer) {
-    NodeSpec node = nodes.get(peer.getNodeId());
+    NodeSpec node = addresses.selectAddress(peer.getNodeId(), peer.getFailureCount() > 0);
     if (node == null) {
       peer.onDialFailed("its address is unknown");
       return;

@@ -142,7 +142,10 @@ public final class HealthCheck {
   }
 
   private static NodeState getState(ClusterStatus.Node node, @Nullable NodeStatus answer) {
-    if (node.record().draining()) {
+    // A drain does not move a controller's copy of the metadata.
+    boolean lacksMetadata =
+        node.record().hasRole(NodeRole.CONTROLLER) && (answer == null || answer.isRepairing());
+    if (node.record().draining() && !lacksMetadata) {
       return node.shardCount() + node.segmentCount() == 0 ? NodeState.DRAINED : NodeState.DRAINING;
     }
     if (answer == null) {

@@ -55,7 +55,7 @@ public final class StatusService {
   private Stream<String> describeAbsentNodes() {
     return Stream.concat(
         metadata.getNodes().stream()
-            .filter(node -> !node.live() && !node.draining())
+            .filter(node -> !node.live() && (!node.draining() || node.hasRole(NodeRole.CONTROLLER)))
             .map(node -> node.spec().name())
             .map(
                 name ->

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the ingest nodes of a segment: available, in different zones, and evenly loaded. */
@@ -127,6 +128,21 @@ final class ReplicaSelector {
         : null;
   }
 
+  int countZones(Collection<Integer> nodeIds) {
+    return Set.copyOf(getZones(nodeIds)).size();
+  }
+
+  /** Returns up to three of {@code replicas}, in as many zones as possible. */
+  List<Replica> selectAcrossZones(List<Replica> replicas) {
+    Map<String, Replica> firstByZone = new LinkedHashMap<>();
+    replicas.forEach(
+        replica -> firstByZone.putIfAbsent(getNode(replica.nodeId()).spec().zone(), replica));
+    return Stream.concat(firstByZone.values().stream(), replicas.stream())
+        .distinct()
+        .limit(REPLICA_COUNT)
+        .toList();
+  }
+
   List<NodeRecord> getAvailableNodes() {
     return ingestNodes.stream()
         .filter(node -> node.isEligibleFor(NodeRole.INGEST) && !isSilent(node))
@@ -155,8 +171,7 @@ final class ReplicaSelector {
   }
 
   private boolean isIdeal(Segment segment) {
-    return isAvailable(segment)
-        && Set.copyOf(getZones(segment.getNodeIds())).size() == REPLICA_COUNT;
+    return isAvailable(segment) && countZones(segment.getNodeIds()) == REPLICA_COUNT;
   }
 
   private List<String> getZones(Collection<Integer> nodeIds) {

@@ -25,8 +25,9 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * Moves closed segments off dead and draining nodes. It lists a further replica, which copies the
- * entries by itself, and removes the old one only when three others hold all of them.
+ * Moves closed segments off dead and draining nodes, and back to zones that have returned. It lists
+ * a further replica, which copies the entries by itself, and removes the old one only when three
+ * others hold all of them.
  */
 final class SegmentMover {
   /** Longer than a restart, after which the node repairs its own copy. */
@@ -85,14 +86,18 @@ final class SegmentMover {
     }
     List<Integer> stayingNodes =
         segment.getNodeIds().stream().filter(nodeId -> !leavingNodes.contains(nodeId)).toList();
-    if (stayingNodes.size() < REPLICA_COUNT) {
-      Replica added = selector.selectAdditionalReplica(stayingNodes);
-      return added == null
-          ? segment
-          : setReplicas(
-              segment, Stream.concat(segment.replicas().stream(), Stream.of(added)).toList());
+    int zoneCount = Math.min(REPLICA_COUNT, selector.countZones(stayingNodes));
+    Replica added =
+        zoneCount < REPLICA_COUNT ? selector.selectAdditionalReplica(stayingNodes) : null;
+    if (added != null
+        && (stayingNodes.size() < REPLICA_COUNT
+            || selector.countZones(
+                    Stream.concat(stayingNodes.stream(), Stream.of(added.nodeId())).toList())
+                > zoneCount)) {
+      return setReplicas(
+          segment, Stream.concat(segment.replicas().stream(), Stream.of(added)).toList());
     }
-    if (segment.replicas().size() == REPLICA_COUNT) {
+    if (stayingNodes.size() < REPLICA_COUNT || segment.replicas().size() == REPLICA_COUNT) {
       return segment;
     }
     SegmentId id = new SegmentId(log, segment.number());
@@ -101,10 +106,11 @@ final class SegmentMover {
             .map(nodeId -> requireNonNull(context.getMetadata().getNode(nodeId)))
             .map(node -> new Replica(node.spec().id(), node.incarnation()))
             .filter(completeCopies.getOrDefault(id, Set.of())::contains)
-            .limit(REPLICA_COUNT)
             .toList();
-    if (complete.size() == REPLICA_COUNT) {
-      return setReplicas(segment, complete);
+    List<Replica> kept = selector.selectAcrossZones(complete);
+    if (kept.size() == REPLICA_COUNT
+        && selector.countZones(kept.stream().map(Replica::nodeId).toList()) == zoneCount) {
+      return setReplicas(segment, kept);
     }
     stayingNodes.forEach(nodeId -> queries.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(id));
     return segment;

@@ -1,6 +1,7 @@
 package io.sealflow.controller.shard;
 
 import io.sealflow.controller.leader.CallTransactions;
+import io.sealflow.controller.leader.HistoryChecks;
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.leader.TopologyLookup;
 import io.sealflow.controller.store.MetadataStore;
@@ -39,10 +40,7 @@ public final class SubscriptionService {
             CallTransactions.commitAndReply(
                 store, call, transaction -> getSubscription(request, transaction)));
     context.setCallHandler(
-        CommitSubscription.class,
-        (request, call) ->
-            CallTransactions.commitAndReply(
-                store, call, transaction -> commitCursor(request.subscription(), transaction)));
+        CommitSubscription.class, (request, call) -> handleCommit(context, request, call));
     context.setCallHandler(
         DeleteSubscription.class,
         (request, call) ->
@@ -95,6 +93,28 @@ public final class SubscriptionService {
         new SinkSubscription(sink, request.name(), 0, positions, new byte[0]);
     transaction.put(created);
     return created;
+  }
+
+  /** Offsets of an abandoned history would let the sink delete records that nobody has read. */
+  private void handleCommit(
+      LeaderContext context,
+      CommitSubscription request,
+      LeaderContext.IncomingCall<SinkSubscription> call) {
+    HistoryChecks.checkHistory(
+        context,
+        history -> history.containsPosition(request.history()),
+        isContained -> {
+          if (isContained) {
+            CallTransactions.commitAndReply(
+                context.getStore(),
+                call,
+                transaction -> commitCursor(request.subscription(), transaction));
+          } else {
+            call.fail(
+                Code.INVALID_REQUEST,
+                "the cursor belongs to a history that the cluster lacks, as after a restore; open the consumer again");
+          }
+        });
   }
 
   private SinkSubscription commitCursor(SinkSubscription subscription, Transaction transaction) {

@@ -88,6 +88,21 @@ class LogPlacementTest {
   }
 
   @Test
+  void closedSegmentsReturnToAZoneAfterALongOutage() {
+    FIRST_ZONE.forEach(nodeId -> cluster.simulation.getNode(nodeId).crash());
+
+    cluster.runFor(360_000);
+    assertThat(getSegments()).allMatch(segment -> countZones(segment) == 2);
+
+    FIRST_ZONE.forEach(nodeId -> cluster.simulation.getNode(nodeId).restart());
+    cluster.runFor(60_000);
+
+    assertThat(getSegments())
+        .anyMatch(Segment::hasEnd)
+        .allMatch(segment -> countZones(segment) == 3 && segment.replicas().size() == 3);
+  }
+
+  @Test
   void restoresTwoCopiesAtOnceWhenASecondReplicaFails() {
     FIRST_ZONE.forEach(nodeId -> cluster.simulation.getNode(nodeId).crash());
     cluster.runFor(20_000);

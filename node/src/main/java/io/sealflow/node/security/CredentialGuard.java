@@ -2,6 +2,8 @@ package io.sealflow.node.security;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpsExchange;
+import io.sealflow.logclient.control.ControllerClient;
+import io.sealflow.protocol.control.AdminRequests;
 import io.sealflow.protocol.env.DurableFiles;
 import io.sealflow.protocol.env.Metrics;
 import io.sealflow.protocol.env.NodeContext;
@@ -60,11 +62,18 @@ public final class CredentialGuard {
   }
 
   /** Follows {@code metadata}; called on the event loop. */
-  public void start(NodeContext context, ClusterMetadata metadata, NettyNetwork network) {
+  public void start(
+      NodeContext context,
+      ClusterMetadata metadata,
+      ControllerClient controllers,
+      NettyNetwork network) {
     metadata.addListener(
         change -> {
           if (change.affects(RecordKey.Kind.REVOCATIONS)) {
             addRevocations(Revocations.getRecord(metadata), network);
+          }
+          if (change.affects(RecordKey.Kind.CLUSTER_IDENTITY)) {
+            reportStoredRevocations(Revocations.getRecord(metadata), controllers);
           }
         });
     context
@@ -80,6 +89,18 @@ public final class CredentialGuard {
           .findRefusal(Credential.getPeerChain(((HttpsExchange) exchange).getSSLSession()));
     } catch (SSLPeerUnverifiedException exception) {
       return "the request has no credential";
+    }
+  }
+
+  /** Restored controllers lack the revocations that followed their backup. */
+  private void reportStoredRevocations(Revocations committed, ControllerClient controllers) {
+    if (!committed.union(revocations).equals(committed)) {
+      controllers.call(
+          new AdminRequests.RevokeCredentials(revocations),
+          ControllerClient.NO_TIMEOUT,
+          _ -> {},
+          failure ->
+              LOGGER.warn("The controllers have refused the revocations in {}", file, failure));
     }
   }
 
