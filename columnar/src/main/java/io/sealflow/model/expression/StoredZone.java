@@ -37,7 +37,7 @@ public record StoredZone(String id, String rules) {
         joinWords(
             transitions.isEmpty()
                 ? rules.getOffset(Instant.EPOCH).getTotalSeconds()
-                : transitions.getFirst().getOffsetBefore().getTotalSeconds()));
+                : transitions.get(0).getOffsetBefore().getTotalSeconds()));
     for (ZoneOffsetTransition transition : transitions) {
       lines.add(
           joinWords(
@@ -77,7 +77,7 @@ public record StoredZone(String id, String rules) {
 
   private static ZoneRules parseRules(String text) {
     List<String> lines = text.lines().toList();
-    ZoneOffset first = parseOffset(lines.getFirst());
+    ZoneOffset first = parseOffset(lines.get(0));
     ZoneOffset current = first;
     List<ZoneOffsetTransition> transitions = new ArrayList<>();
     List<ZoneOffsetTransitionRule> yearlyRules = new ArrayList<>();
@@ -89,7 +89,7 @@ public record StoredZone(String id, String rules) {
                 LocalDateTime.ofEpochSecond(Long.parseLong(words[1]), 0, current),
                 current,
                 parseOffset(words[2])));
-        current = transitions.getLast().getOffsetAfter();
+        current = transitions.get(transitions.size() - 1).getOffsetAfter();
       } else {
         yearlyRules.add(
             ZoneOffsetTransitionRule.of(

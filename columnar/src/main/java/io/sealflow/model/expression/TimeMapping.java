@@ -2,6 +2,7 @@ package io.sealflow.model.expression;
 
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
 
@@ -118,15 +119,16 @@ public record TimeMapping(List<Step> steps) {
     }
     List<Step> result = new ArrayList<>(steps);
     for (Step step : next.steps) {
-      switch (step) {
-        case Rounding rounding -> addRounding(result, rounding);
-        case Shift shift -> addShift(result, shift.millis());
-        case ZonedRounding rounding
-            when !result.isEmpty()
-                && result.getLast() instanceof ZonedRounding last
-                && last.sizeMillis() == rounding.sizeMillis()
-                && last.zone().equals(rounding.zone()) -> {}
-        default -> result.add(step);
+      if (step instanceof Rounding rounding) {
+        addRounding(result, rounding);
+      } else if (step instanceof Shift shift) {
+        addShift(result, shift.millis());
+      } else if (!(step instanceof ZonedRounding rounding
+          && !result.isEmpty()
+          && result.get(result.size() - 1) instanceof ZonedRounding last
+          && last.sizeMillis() == rounding.sizeMillis()
+          && last.zone().equals(rounding.zone()))) {
+        result.add(step);
       }
     }
     return new TimeMapping(List.copyOf(result));
@@ -134,12 +136,12 @@ public record TimeMapping(List<Step> steps) {
 
   private static void addRounding(List<Step> steps, Rounding rounding) {
     while (!steps.isEmpty()
-        && steps.getLast() instanceof Rounding last
+        && steps.get(steps.size() - 1) instanceof Rounding last
         && last.up() == rounding.up()
         && rounding.sizeMillis() % last.sizeMillis() == 0) {
-      steps.removeLast();
+      steps.remove(steps.size() - 1);
     }
-    if (getAlignmentMillis(steps.reversed()) % rounding.sizeMillis() != 0) {
+    if (getAlignmentMillis(reverseSteps(steps)) % rounding.sizeMillis() != 0) {
       steps.add(rounding);
     }
   }
@@ -147,11 +149,11 @@ public record TimeMapping(List<Step> steps) {
   private static void addShift(List<Step> steps, long millis) {
     long total = millis;
     if (!steps.isEmpty()
-        && steps.getLast() instanceof Shift(long previous)
-        && BigInteger.valueOf(previous).add(BigInteger.valueOf(millis)).abs().bitLength()
+        && steps.get(steps.size() - 1) instanceof Shift previous
+        && BigInteger.valueOf(previous.millis()).add(BigInteger.valueOf(millis)).abs().bitLength()
             < Long.SIZE) {
-      steps.removeLast();
-      total += previous;
+      steps.remove(steps.size() - 1);
+      total += previous.millis();
     }
     if (total != 0) {
       steps.add(new Shift(total));
@@ -166,14 +168,20 @@ public record TimeMapping(List<Step> steps) {
     if (steps.isEmpty()) {
       return 1;
     }
-    return switch (steps.getFirst()) {
-      case Rounding rounding -> rounding.sizeMillis();
-      case ZonedRounding rounding ->
-          findCommonDivisor(rounding.sizeMillis(), ZONE_RESOLUTION_MILLIS);
-      case Shift shift ->
-          findCommonDivisor(shift.millis(), getAlignmentMillis(steps.subList(1, steps.size())));
-      case EndOfStream _ -> 1;
-    };
+    Step first = steps.get(0);
+    if (first instanceof Shift shift) {
+      return findCommonDivisor(shift.millis(), getAlignmentMillis(steps.subList(1, steps.size())));
+    }
+    if (first instanceof ZonedRounding rounding) {
+      return findCommonDivisor(rounding.sizeMillis(), ZONE_RESOLUTION_MILLIS);
+    }
+    return first instanceof Rounding rounding ? rounding.sizeMillis() : 1;
+  }
+
+  private static List<Step> reverseSteps(List<Step> steps) {
+    List<Step> reversed = new ArrayList<>(steps);
+    Collections.reverse(reversed);
+    return reversed;
   }
 
   private static long findCommonDivisor(long first, long second) {
@@ -183,12 +191,13 @@ public record TimeMapping(List<Step> steps) {
   /** Returns a period such that the value changes only at its multiples; 0 if it never does. */
   public long getPeriodMillis() {
     Step first = steps.stream().filter(step -> !(step instanceof Shift)).findFirst().orElse(null);
-    return switch (first) {
-      case EndOfStream _ -> 0;
-      case Rounding rounding when !rounding.up() -> getAlignmentMillis(steps);
-      case ZonedRounding rounding when !rounding.up() -> getAlignmentMillis(steps);
-      case null, default -> 1;
-    };
+    if (first instanceof EndOfStream) {
+      return 0;
+    }
+    boolean roundsDown =
+        (first instanceof Rounding utc && !utc.up())
+            || (first instanceof ZonedRounding zoned && !zoned.up());
+    return roundsDown ? getAlignmentMillis(steps) : 1;
   }
 
   /**
@@ -197,20 +206,20 @@ public record TimeMapping(List<Step> steps) {
    */
   public TimeMapping invert() {
     return IDENTITY.append(
-        new TimeMapping(
-            steps.reversed().stream()
-                .<Step>map(
-                    step ->
-                        switch (step) {
-                          case Rounding rounding -> new Rounding(rounding.sizeMillis(), true);
-                          case ZonedRounding rounding ->
-                              new ZonedRounding(rounding.sizeMillis(), true, rounding.zone());
-                          case Shift shift -> new Shift(-shift.millis());
-                          case EndOfStream _ ->
-                              throw new IllegalStateException(
-                                  "the end of the stream has no inverse");
-                        })
-                .toList()));
+        new TimeMapping(reverseSteps(steps).stream().map(TimeMapping::invertStep).toList()));
+  }
+
+  private static Step invertStep(Step step) {
+    if (step instanceof Rounding rounding) {
+      return new Rounding(rounding.sizeMillis(), true);
+    }
+    if (step instanceof ZonedRounding rounding) {
+      return new ZonedRounding(rounding.sizeMillis(), true, rounding.zone());
+    }
+    if (step instanceof Shift shift) {
+      return new Shift(-shift.millis());
+    }
+    throw new IllegalStateException("the end of the stream has no inverse");
   }
 
   /**
@@ -218,7 +227,7 @@ public record TimeMapping(List<Step> steps) {
    */
   public long getMinInput() {
     long time = Long.MIN_VALUE;
-    for (Step step : steps.reversed()) {
+    for (Step step : reverseSteps(steps)) {
       time = new Rounding(((Rounding) step).sizeMillis(), true).apply(time);
     }
     return time;
@@ -228,12 +237,14 @@ public record TimeMapping(List<Step> steps) {
   public LongStream getWindowSizes() {
     return steps.stream()
         .flatMapToLong(
-            step ->
-                switch (step) {
-                  case Rounding rounding -> LongStream.of(rounding.sizeMillis());
-                  case ZonedRounding rounding -> LongStream.of(rounding.sizeMillis());
-                  case Shift _, EndOfStream _ -> LongStream.empty();
-                });
+            step -> {
+              if (step instanceof Rounding rounding) {
+                return LongStream.of(rounding.sizeMillis());
+              }
+              return step instanceof ZonedRounding rounding
+                  ? LongStream.of(rounding.sizeMillis())
+                  : LongStream.empty();
+            });
   }
 
   /** Returns the largest window size, or 1 if there is no window. */
