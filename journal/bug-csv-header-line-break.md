@@ -1,6 +1,6 @@
 # A quoted line break in a CSV header gave null amounts or an extra record
 
-Found by an independent, model-run test of suspected losses. Case: `csv-header-line-break`.
+Found by an independent, model-run test of suspected losses. Case: `csv-header-line-break`. A test of the clients found the second fault below as `csv-header-name-trims-strings`.
 
 **Symptom.** With the header `id,"Amount<LF>Cents"`, every amount was null. With `id,"Name<LF>(last, first)"`, the second line became a record.
 

@@ -163,6 +163,7 @@ record DiagnosticRules(
   private Optional<Diagnostic> checkBuffer() {
     if (component.release() != Release.PARTITION
         || component.foldsOnArrival()
+        || component.component() instanceof Component.Top
         || component.orderBy().isEmpty()) {
       return Optional.empty();
     }
@@ -178,7 +179,10 @@ record DiagnosticRules(
             .anyMatch(
                 term ->
                     term.getGranularityMillis() < LARGE_BUFFER_MILLIS
-                        && (first.descending() || term.findTimeField(first.field()) == null));
+                        && (first.descending()
+                            || term.findTimeField(first.field()) == null
+                            || term.getTimeField(first.field()).window().getGranularityMillis()
+                                >= LARGE_BUFFER_MILLIS));
     if (windowMillis < LARGE_BUFFER_MILLIS || !buffersEvents) {
       return Optional.empty();
     }

@@ -186,7 +186,7 @@ class PlanDetailsTest {
         .containsExactly("GATE_NARROWED");
     assertThat(
             TestPipelines.analyzeComponents(
-                    "largest: {type: top, input: events, by: [hour], order_by: [amount desc], limit: 1}")
+                    "largest: {type: deduplicate, input: events, by: [hour], order_by: [amount desc]}")
                 .diagnostics())
         .extracting(Diagnostic::code)
         .containsExactly("LARGE_BUFFER");

@@ -4,17 +4,26 @@ import io.sealflow.operators.guard.AbortInstrumentation;
 import io.sealflow.operators.guard.AbortPoints;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
+import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.ConstantInstruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LookupSwitchInstruction;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDesc;
 import java.lang.constant.ConstantDescs;
+import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.constant.DynamicCallSiteDesc;
+import java.lang.constant.MethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,12 +38,10 @@ final class InstrumentingLoader extends ClassLoader {
           "org.slf4j.",
           SimulatedClock.class.getName(),
           AbortPoints.class.getName());
-  private static final ClassDesc SIMULATED_CLOCK = ClassDesc.of(SimulatedClock.class.getName());
-  private static final ClassDesc CLOCK = ClassDesc.of("java.time.Clock");
-  private static final MethodTypeDesc RETURNS_LONG = MethodTypeDesc.of(ConstantDescs.CD_long);
 
   private final ClassLoader source;
   private final Set<Object> constants = new LinkedHashSet<>();
+  private int bridgeCount;
 
   InstrumentingLoader(ClassLoader source) {
     super("sealflow-verify", getPlatformClassLoader());
@@ -80,35 +87,63 @@ final class InstrumentingLoader extends ClassLoader {
     } else if (element instanceof LookupSwitchInstruction instruction) {
       instruction.cases().forEach(each -> constants.add((long) each.caseValue()));
     }
-    if (!(element instanceof InvokeInstruction call && rewriteClockCall(code, call))) {
+    if (element instanceof InvokeDynamicInstruction call) {
+      code.invokedynamic(
+          DynamicCallSiteDesc.of(
+              call.bootstrapMethod(),
+              call.name().stringValue(),
+              call.typeSymbol(),
+              call.bootstrapArgs().stream()
+                  .map(this::rewriteMethodReference)
+                  .toArray(ConstantDesc[]::new)));
+      return;
+    }
+    Consumer<CodeBuilder> replacement =
+        element instanceof InvokeInstruction call
+            ? ClockCalls.findReplacement(
+                call.owner().asSymbol(), call.name().stringValue(), call.typeSymbol())
+            : null;
+    if (replacement == null) {
       code.with(element);
+    } else {
+      replacement.accept(code);
     }
   }
 
-  /** Returns false, and writes nothing, if {@code call} does not read the system clock. */
-  private static boolean rewriteClockCall(CodeBuilder code, InvokeInstruction call) {
-    String owner = call.owner().asInternalName();
-    String name = call.name().stringValue();
-    MethodTypeDesc type = call.typeSymbol();
-    String method = owner + "." + name;
-    if (method.equals("java/lang/System.currentTimeMillis")) {
-      code.invokestatic(SIMULATED_CLOCK, "getMillis", RETURNS_LONG);
-    } else if (method.equals("java/lang/System.nanoTime")) {
-      code.invokestatic(SIMULATED_CLOCK, "getNanos", RETURNS_LONG);
-    } else if (method.startsWith("java/time/Clock.system")) {
-      code.invokestatic(SIMULATED_CLOCK, "getClock", type);
-    } else if (owner.startsWith("java/time/")
-        && name.equals("now")
-        && !type.parameterList().contains(CLOCK)) {
-      code.invokestatic(SIMULATED_CLOCK, "getClock", type.changeReturnType(CLOCK))
-          .invokestatic(call.owner().asSymbol(), name, MethodTypeDesc.of(type.returnType(), CLOCK));
-    } else if (method.equals("java/util/Date.<init>") && type.parameterCount() == 0) {
-      code.invokestatic(SIMULATED_CLOCK, "getMillis", RETURNS_LONG)
-          .invokespecial(
-              call.owner().asSymbol(), name, type.insertParameterTypes(0, ConstantDescs.CD_long));
-    } else {
-      return false;
+  /** Returns {@code argument}, or for a reference to a clock method, one to a generated bridge. */
+  private ConstantDesc rewriteMethodReference(ConstantDesc argument) {
+    if (!(argument instanceof DirectMethodHandleDesc method)) {
+      return argument;
     }
-    return true;
+    boolean isConstructor = method.kind() == DirectMethodHandleDesc.Kind.CONSTRUCTOR;
+    MethodTypeDesc type = method.invocationType();
+    Consumer<CodeBuilder> replacement =
+        ClockCalls.findReplacement(
+            method.owner(),
+            method.methodName(),
+            isConstructor ? type.changeReturnType(ConstantDescs.CD_void) : type);
+    if (replacement == null) {
+      return argument;
+    }
+    Consumer<CodeBuilder> body =
+        code -> {
+          if (isConstructor) {
+            code.new_(method.owner()).dup();
+          }
+          // Every parameter of a clock method is a reference.
+          IntStream.range(0, type.parameterCount()).forEach(code::aload);
+          replacement.accept(code);
+          code.return_(TypeKind.from(type.returnType()));
+        };
+    ClassDesc bridge = ClassDesc.of("io.sealflow.verifier.ClockBridge" + bridgeCount++);
+    byte[] bytes =
+        ClassFile.of()
+            .build(
+                bridge,
+                builder ->
+                    builder.withMethodBody(
+                        "readClock", type, ClassFile.ACC_PUBLIC | ClassFile.ACC_STATIC, body));
+    defineClass(null, bytes, 0, bytes.length);
+    return MethodHandleDesc.ofMethod(DirectMethodHandleDesc.Kind.STATIC, bridge, "readClock", type);
   }
 }

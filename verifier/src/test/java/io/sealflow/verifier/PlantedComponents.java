@@ -12,6 +12,12 @@ import io.sealflow.api.Row;
 import io.sealflow.api.State;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.Calendar;
+import java.util.GregorianCalendar;
+import java.util.Locale;
+import java.util.TimeZone;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Components whose annotations in {@link VerifierTest} are wrong, or right only after a filter. */
 public final class PlantedComponents {
@@ -118,6 +124,40 @@ public final class PlantedComponents {
     @Override
     public void onRecord(Row row, State state) {
       emitValue(LocalDate.now(ZoneOffset.UTC).getYear());
+    }
+  }
+
+  /** Reads the clock through a factory of calendars. */
+  public static class CalendarRead extends Base {
+    @Override
+    public void onRecord(Row row, State state) {
+      emitValue(Calendar.getInstance().get(Calendar.YEAR));
+    }
+  }
+
+  /** Reads the clock through a constructor of calendars. */
+  public static class NewCalendarRead extends Base {
+    @Override
+    public void onRecord(Row row, State state) {
+      emitValue(new GregorianCalendar(TimeZone.getDefault(), Locale.ROOT).get(Calendar.YEAR));
+    }
+  }
+
+  /** Reads the clock through a method reference. */
+  public static class MethodReferenceRead extends Base {
+    @Override
+    public void onRecord(Row row, State state) {
+      Function<ZoneOffset, LocalDate> today = LocalDate::now;
+      emitValue(today.apply(ZoneOffset.UTC).getYear());
+    }
+  }
+
+  /** Reads the clock through a constructor reference. */
+  public static class ConstructorReferenceRead extends Base {
+    @Override
+    public void onRecord(Row row, State state) {
+      Supplier<Calendar> today = GregorianCalendar::new;
+      emitValue(today.get().get(Calendar.YEAR));
     }
   }
 

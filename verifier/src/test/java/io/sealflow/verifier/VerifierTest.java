@@ -48,6 +48,10 @@ class VerifierTest {
           WrongMerge ; events ; OW, final: true, commutative: true ; MERGE ; 2
           ClockRead ; events ; CR ; DETERMINISM ; 1
           DateRead ; events ; CR ; DETERMINISM ; 1
+          CalendarRead ; events ; CR ; DETERMINISM ; 1
+          NewCalendarRead ; events ; CR ; DETERMINISM ; 1
+          MethodReferenceRead ; events ; CR ; DETERMINISM ; 1
+          ConstructorReferenceRead ; events ; CR ; DETERMINISM ; 1
           RandomSample ; events ; CR ; DETERMINISM ; 1
           ShiftedHour ; events ; CR ; PRESERVES ; 1
           FieldState ; events ; OW ; CHECKPOINT ; 2

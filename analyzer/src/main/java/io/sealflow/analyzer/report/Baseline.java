@@ -147,9 +147,7 @@ public final class Baseline {
         previous = ordered ? "is new" : null;
       } else if (component.coordination().compareTo(before.coordination()) > 0) {
         previous = "was placed " + before.coordination();
-      } else if (ordered
-          && before.partitionKey().size() > component.gate().size()
-          && before.partitionKey().containsAll(component.gate())) {
+      } else if (ordered && !component.gate().containsAll(before.partitionKey())) {
         previous = "was ordered per " + Phrases.formatKey(before.partitionKey());
       }
       if (previous != null) {

@@ -149,7 +149,8 @@ final class Explainer {
       return "it processes records in `"
           + component.orderBy().getFirst()
           + "` order as the seals of "
-          + sources
+          + Phrases.joinNames(
+              component.prefixTerms().stream().map(SealTerm::source).distinct().toList(), "and")
           + " advance";
     }
     return component.gate().isEmpty()

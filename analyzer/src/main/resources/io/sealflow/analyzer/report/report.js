@@ -210,7 +210,8 @@ function createDetails(name) {
 /** @type {(text: string) => string[]} */
 function findNames(text) {
   const normalize = name => name.toLowerCase().replace(/[\s_-]/g, '');
-  return [...nodeNames].filter(name => normalize(name).includes(normalize(text))).sort((first, second) => first.length - second.length);
+  return [...new Set([...nodeNames, ...Object.keys(report.streams)])]
+    .filter(name => normalize(name).includes(normalize(text))).sort((first, second) => first.length - second.length);
 }
 
 /** @type {(text: string) => void} */
@@ -251,7 +252,7 @@ if (nodeNames.size > MAX_DRAWN_NODES) getElement('legend').append(' Only the nei
 getElement('search').addEventListener('input', ({target}) => showMatches(target.value));
 getElement('search').addEventListener('keydown', ({key, target}) => {
   const [name] = findNames(target.value);
-  if (key === 'Enter' && name !== undefined) selectName(name);
+  if (key === 'Enter' && name !== undefined) selectName(nodeNames.has(name) ? name : getProducer(name));
 });
 getElement('details').addEventListener('click', ({target}) => {
   if (target.closest('a')?.hash === location.hash) showSelection();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealflow.analyzer.Analysis;
 import io.sealflow.model.SealTerm;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -64,6 +65,34 @@ class AwaitedTermsTest {
                 .get("hour")
                 .apply(HOUR + 5))
         .isEqualTo(HOUR);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "type: deduplicate, order_by: [hour, amount] | true",
+        "type: deduplicate, order_by: [minute, amount] | false",
+        "type: top, limit: 3, order_by: [amount desc] | false"
+      })
+  void warnsOnlyIfAnHourOfInputWaits(String keys, boolean hasWarning) {
+    Analysis analysis = analyzeComponents("first: {input: events, by: [card, hour], " + keys + "}");
+
+    assertThat(analysis.diagnostics().stream().anyMatch(each -> each.code().equals("LARGE_BUFFER")))
+        .isEqualTo(hasWarning);
+  }
+
+  @Test
+  void reasonOfAResultThatIsNeverFinalNamesItsSource() {
+    Analysis analysis =
+        analyzeComponents(
+            "first: {type: top, input: events, by: [card], order_by: [event_time], limit: 1}");
+
+    assertThat(
+            new Report(analysis, Map.of())
+                .explainComponent(analysis.getComponent("first"))
+                .reason())
+        .contains("the seals of `events` advance");
   }
 
   @Test

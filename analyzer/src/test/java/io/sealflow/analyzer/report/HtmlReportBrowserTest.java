@@ -68,11 +68,18 @@ class HtmlReportBrowserTest {
         [1, 2, 3].forEach(() => getElement('zoom-in').click());
         const {x, y, width, height} = document.querySelector('.node.selected').getBoundingClientRect();
         results.push(`visible=${document.elementFromPoint(x + width / 2, y + height / 2).closest('.node').dataset.name}`);
+        search('card_velocity.signals');
+        getElement('search').dispatchEvent(new KeyboardEvent('keydown', {key: 'Enter'}));
+        results.push(`output=${document.querySelector('.node.selected').dataset.name}`);
         getElement('summary').textContent = results.join(' ');
         """;
 
     assertThat(loadPage(TestPipelines.createReport(TestPipelines.PIVARA), script))
-        .contains("legible=true", "No component or source has", "visible=fraud_holds");
+        .contains(
+            "output=card_velocity",
+            "legible=true",
+            "No component or source has",
+            "visible=fraud_holds");
   }
 
   @Test

@@ -110,6 +110,7 @@ class ReportTest {
       a: {type: sequence, input: events, by: [card, hour]}   | a: {type: sequence, input: unsealed, by: [card, hour]} | 2
       a: {type: distinct, input: events, by: [card, hour]}   | a: {type: sequence, input: events, by: [card, hour]}   | 1
       a: {type: sequence, input: events, by: [card]}         | a: {type: sequence, input: events}                     | 1
+      a: {type: sequence, input: events, by: [card]}         | a: {type: sequence, input: events, by: [fee]}          | 1
       a: {type: sequence, input: events}                     | a: {type: sequence, input: events, by: [card]}         | 1
       a: {type: sequence, input: events}                     | b: {type: sequence, input: events}                     | 1
       a: {type: sequence, input: events}                     | b: {type: sequence, input: events, by: [hour]}         | 0

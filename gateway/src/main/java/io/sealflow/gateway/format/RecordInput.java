@@ -1,7 +1,6 @@
 package io.sealflow.gateway.format;
 
 import io.sealflow.api.Schema;
-import io.sealflow.model.RuleVersion;
 import io.sealflow.model.text.CsvHeader;
 import io.sealflow.model.text.InputSchema;
 import io.sealflow.model.text.TextInput;
@@ -120,7 +119,7 @@ public final class RecordInput {
   private static CsvHeader parseHeader(String text, long line, BufferedReader reader, Schema schema)
       throws IOException {
     try {
-      return CsvHeader.parse(text, line, reader, schema, RuleVersion.CURRENT);
+      return CsvHeader.parse(text, line, reader, schema, true);
     } catch (IllegalArgumentException exception) {
       throw new InputFormatException(String.valueOf(exception.getMessage()), exception);
     }

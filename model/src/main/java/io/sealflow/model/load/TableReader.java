@@ -103,7 +103,7 @@ final class TableReader {
             headerLine,
             reader,
             new Schema(schema.fields().stream().map(field -> field.withOptional(false)).toList()),
-            rules);
+            rules.isAtLeast(RuleVersion.V3));
     List<TableColumnBuilder> builders =
         schema.fields().stream().map(field -> new TableColumnBuilder(field.type())).toList();
     int[] keyIndexes = request.keyFields().stream().mapToInt(schema::indexOf).toArray();

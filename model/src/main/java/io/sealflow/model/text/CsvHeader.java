@@ -4,7 +4,6 @@ import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import io.sealflow.api.Schema;
-import io.sealflow.model.RuleVersion;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -54,14 +53,16 @@ public record CsvHeader(
    * the most fields. Takes further lines from {@code reader} while a quoted cell continues.
    *
    * @param line the number of {@code firstLine}
+   * @param respectsQuotes false for a table that an earlier release deployed, whose header is one
+   *     line
    * @throws IllegalArgumentException if a column is repeated, or that of a required field is absent
    */
   public static CsvHeader parse(
-      String firstLine, long line, BufferedReader reader, Schema schema, RuleVersion rules)
+      String firstLine, long line, BufferedReader reader, Schema schema, boolean respectsQuotes)
       throws IOException {
     FieldNames names = new FieldNames(schema);
     String text = firstLine;
-    Candidate candidate = selectCandidate(text, line, names, rules);
+    Candidate candidate = selectCandidate(text, line, names, respectsQuotes);
     while (candidate.hasUnclosedQuote) {
       String nextLine = reader.readLine();
       long lastLine = candidate.header.lastLine + 1;
@@ -71,7 +72,7 @@ public record CsvHeader(
                 .formatted(line, lastLine - line));
       }
       text = text + "\n" + nextLine;
-      candidate = selectCandidate(text, lastLine, names, rules);
+      candidate = selectCandidate(text, lastLine, names, respectsQuotes);
     }
     CsvHeader header = candidate.header;
     List<String> missingNames = new ArrayList<>();
@@ -128,9 +129,9 @@ public record CsvHeader(
   }
 
   private static Candidate selectCandidate(
-      String text, long lastLine, FieldNames names, RuleVersion rules) {
+      String text, long lastLine, FieldNames names, boolean respectsQuotes) {
     return Stream.of(',', ';', '\t', '|')
-        .map(separator -> split(text, lastLine, separator, names, rules))
+        .map(separator -> split(text, lastLine, separator, names, respectsQuotes))
         .max(
             Comparator.<Candidate>comparingLong(each -> each.header.countKnownColumns())
                 .thenComparing(Candidate::hasUnclosedQuote))
@@ -152,9 +153,8 @@ public record CsvHeader(
   }
 
   private static Candidate split(
-      String text, long lastLine, char separator, FieldNames names, RuleVersion rules) {
+      String text, long lastLine, char separator, FieldNames names, boolean respectsQuotes) {
     List<String> cells = splitCells(text, separator, true);
-    boolean respectsQuotes = rules.isAtLeast(RuleVersion.V3);
     String unquoted = respectsQuotes ? QUOTED_TEXT.matcher(text).replaceAll("\"\"") : text;
     int namedCount = cells.size();
     while (namedCount > 0 && cells.get(namedCount - 1).isBlank()) {
