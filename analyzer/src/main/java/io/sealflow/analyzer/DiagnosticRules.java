@@ -51,10 +51,14 @@ record DiagnosticRules(
               + "; "
               + remedy);
     }
-    if (component.component() instanceof Component.Join join
-        && (join.kind() == Component.JoinKind.LEFT || join.kind() == Component.JoinKind.ANTI)
-        && component.coordination() == Coordination.ORDER
-        && !getSignature().forceOrder()) {
+    return component.component() instanceof Component.Join join
+            && (join.kind() == Component.JoinKind.LEFT || join.kind() == Component.JoinKind.ANTI)
+        ? checkUnmatchedRecords(join)
+        : Optional.empty();
+  }
+
+  private Optional<Diagnostic> checkUnmatchedRecords(Component.Join join) {
+    if (component.coordination() == Coordination.ORDER && !getSignature().forceOrder()) {
       return createError(
           "NEVER_FINAL",
           "can never know that no match exists, because "
@@ -64,8 +68,6 @@ record DiagnosticRules(
               + "; join on a sealed field or within an `interval` of a sealed time, or set `force_order: true` to accept \"no match has arrived yet\"");
     }
     if (rules.isAtLeast(RuleVersion.V3)
-        && component.component() instanceof Component.Join join
-        && (join.kind() == Component.JoinKind.LEFT || join.kind() == Component.JoinKind.ANTI)
         && join.interval() == null
         && component.release() == Release.PREFIX
         && getSignature().release() != Release.PREFIX) {

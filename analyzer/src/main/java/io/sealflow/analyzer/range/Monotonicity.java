@@ -89,10 +89,7 @@ public record Monotonicity(ExpressionRanges ranges, List<String> by, RuleVersion
     }
     return switch (value) {
       case Aggregate aggregate -> getAggregateDirection(aggregate);
-      case Arithmetic arithmetic when arithmetic.type() != FieldType.FLOAT64 ->
-          getArithmeticDirection(arithmetic);
-      case Arithmetic arithmetic
-          when rules.isAtLeast(RuleVersion.V3) && FiniteFloats.isAlwaysFinite(arithmetic) ->
+      case Arithmetic arithmetic when preservesOrder(arithmetic) ->
           getArithmeticDirection(arithmetic);
       case Expression.Negate negate when negate.type() != FieldType.FLOAT64 ->
           getDirection(negate.operand()).reverse();
@@ -108,6 +105,11 @@ public record Monotonicity(ExpressionRanges ranges, List<String> by, RuleVersion
               .reduce(Direction.CONSTANT, Direction::combine);
       default -> Direction.UNKNOWN;
     };
+  }
+
+  private boolean preservesOrder(Arithmetic arithmetic) {
+    return arithmetic.type() != FieldType.FLOAT64
+        || (rules.isAtLeast(RuleVersion.V3) && FiniteFloats.isAlwaysFinite(arithmetic));
   }
 
   private Direction getAggregateDirection(Aggregate aggregate) {
