@@ -13,7 +13,7 @@ import java.util.List;
  * Compares time mappings by their steps. Every step is non-decreasing, so a mapping that rounds
  * down more often than another one, and otherwise equals it, is never greater.
  */
-final class TimeMappingOrder {
+public final class TimeMappingOrder {
   /** A step other than a shift, and the sum of the shifts before it. */
   private record OffsetStep(Step step, BigInteger offsetMillis) {
     boolean roundsDown() {
@@ -52,7 +52,7 @@ final class TimeMappingOrder {
   }
 
   /** Returns true only if {@code first} is at most {@code second} wherever neither saturates. */
-  static boolean isAtMost(TimeMapping first, TimeMapping second) {
+  public static boolean isAtMost(TimeMapping first, TimeMapping second) {
     TimeMappingOrder lower = new TimeMappingOrder(first);
     TimeMappingOrder upper = new TimeMappingOrder(second);
     return lower.shiftMillis.equals(upper.shiftMillis) && lower.includesSteps(upper.steps);

@@ -11,7 +11,9 @@ import io.sealflow.api.LongSlot;
 import io.sealflow.api.Output;
 import io.sealflow.api.Row;
 import io.sealflow.api.State;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.protocol.seal.SealMap;
+import io.sealflow.protocol.topology.Stage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -269,6 +271,109 @@ class ChangedLogicTest {
 
     assertThat(finishAndRead(test, "counts"))
         .containsExactlyElementsOf(finishAndRead(reference, "counts"));
+  }
+
+  /** Release c5113af sorted the input of these thresholds. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "when: count(*) = 3",
+        "when: count(*) = 3, order_by: [time]",
+        "when: count(*) = 3, order_by: [time], release: prefix",
+        "when: value > 2, order_by: [time]",
+        "when: 'count(*) >= 3 AND key >= 0', order_by: [time]"
+      })
+  void thresholdThatBecomesConfluentEmitsEachAlertOnce(String definition) throws IOException {
+    String text =
+        "components: {alerts: {type: threshold, input: events, by: [key, hour], %s}}\nsinks: [alerts]"
+            .formatted(definition);
+    for (long memoryLimitBytes : new long[] {1, Long.MAX_VALUE}) {
+      PipelineFixture test =
+          PipelineFixture.load(PipelineFixture.getText(text), RuleVersion.V1, memoryLimitBytes);
+      assertThat(test.getStage("alerts").mode()).isEqualTo(Stage.Mode.SEAL);
+      for (long key = 1; key <= 4; key++) {
+        for (long value = 1; value <= key; value++) {
+          test.append("events", 0, key, value, value * 1000, 10 + key, value);
+        }
+      }
+      test.pipeline.seal("events", SealMap.ofAllKeys(2000));
+
+      test.applyChange(text);
+      test.append("events", 9000, 1, 2, 9000, 11, 2, 9000, 12, 3, 9000, 13, 4);
+
+      assertThat(finishAndRead(test, "alerts"))
+          .map(List::getFirst)
+          .containsExactlyInAnyOrder(3L, 4L, 12L, 13L, 14L);
+    }
+  }
+
+  @Test
+  void thresholdThatBecomesConfluentCountsSpeculatedRowsOnce() throws IOException {
+    String text =
+        "components: {alerts: {type: threshold, input: events, by: [key, hour], order_by: [time], when: count(*) >= 3%s}}\nsinks: [alerts]";
+    PipelineFixture test = new PipelineFixture(text.formatted(", select: {at: time}"));
+    test.append("events", 0, 1, 0, 0, 1, 0, 0, 2, 0, 0, 2, 0, 0, 2, 0);
+
+    test.applyChange(text.formatted(""));
+
+    assertThat(finishAndRead(test, "alerts")).containsExactly(createRow(2, 0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"by: [key, hour]", "by: [key], sliding: {time: time, size: 3m, every: 1m}"})
+  void aggregateContinuesWithoutItsFloatSum(String definition) throws IOException {
+    String text =
+        "components: {totals: {type: aggregate, input: events, %s, compute: {%stotal: sum(value)}}}\nsinks: [totals]";
+    PipelineFixture test =
+        new PipelineFixture(text.formatted(definition, "half: sum(value * 0.5), "));
+    test.append("events", 0, 0, 1, 5000, 0, 2);
+    test.pipeline.seal("events", SealMap.ofAllKeys(2000));
+
+    test.applyChange(text.formatted(definition, ""));
+    test.append("events", 3000, 0, 4);
+
+    assertThat(finishAndRead(test, "totals")).map(List::getLast).containsOnly(7L);
+  }
+
+  @Test
+  void readerOfALatestJoinContinuesWithAFurtherAwaitedSource() throws IOException {
+    String text =
+        """
+        components:
+          rates: {type: map, input: others, select: {key: key, time: time, rate: value}}
+          joined: {type: join, kind: latest, inputs: {left: events, right: rates}, on: [key]}
+          totals: {type: aggregate, input: joined, by: [hour], compute: {total: sum(value)}}
+        sinks: [totals]
+        """;
+    PipelineFixture test = PipelineFixture.load(PipelineFixture.getText(text), RuleVersion.V1);
+    test.append("others", 0, 0, 1);
+    test.pipeline.drain();
+    test.append("events", 1000, 0, 1);
+
+    test.applyChange(text.replace("on: [key]", "on: [key], order_by: [time]"));
+    test.append("events", 2000, 0, 2);
+
+    assertThat(finishAndRead(test, "totals")).containsExactly(createRow(0, 3));
+  }
+
+  @Test
+  void secondsContinueWhenTheyStartToWaitForTheirHour() throws IOException {
+    String text =
+        """
+        components:
+          unique: {type: deduplicate, input: events, by: [value, hour], force_order: true}
+          counts: {type: aggregate, input: unique, by: [second], compute: {row_count: count(*)}}
+        sinks: [counts]
+        """;
+    PipelineFixture test = new PipelineFixture(text);
+    test.append("events", 0, 0, 1, 1000, 0, 2);
+    test.pipeline.seal("events", SealMap.ofAllKeys(1000));
+
+    test.applyChange(text.replace(", force_order: true", ""));
+    test.append("events", 1000, 0, 3);
+
+    assertThat(finishAndRead(test, "counts")).containsExactly(createRow(0, 1), createRow(1000, 2));
   }
 
   /** The distinct count keeps the feeds from combining the rows. */

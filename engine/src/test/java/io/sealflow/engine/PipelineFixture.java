@@ -113,8 +113,12 @@ final class PipelineFixture {
 
   /** Returns the fixture of a complete pipeline file, which has sources of its own. */
   static PipelineFixture load(String text, RuleVersion rules) {
+    return load(text, rules, Long.MAX_VALUE);
+  }
+
+  static PipelineFixture load(String text, RuleVersion rules, long memoryLimitBytes) {
     PipelineFiles files = new PipelineFiles("pipeline.yaml", text, Map.of(), rules);
-    return new PipelineFixture(Bundles.create(files, List.of(), Map.of()), Long.MAX_VALUE);
+    return new PipelineFixture(Bundles.create(files, List.of(), Map.of()), memoryLimitBytes);
   }
 
   /** Appends one entry with {@code rows}, which have the fields that {@code source} sends. */

@@ -72,6 +72,11 @@ class PoisonRecordTest {
   private static final int CORRECTED_RELEASE = 3;
   private static final int UNREADABLE_RELEASE = 4;
   private static final int UNWRITABLE_RELEASE = 5;
+
+  /** Writes another encoding, and reads only that. */
+  private static final int REENCODING_RELEASE = 6;
+
+  private static final int DUAL_ENCODING_RELEASE = 7;
   private static final String PIPELINE =
       """
       pipeline: poison
@@ -176,12 +181,14 @@ class PoisonRecordTest {
       if (release == UNWRITABLE_RELEASE) {
         throw new IllegalStateException("cannot write an id");
       }
+      output.writeBoolean(release == REENCODING_RELEASE);
       output.writeLong(value);
     }
 
     @Override
     public Long read(DataInput input) throws IOException {
-      if (release == UNREADABLE_RELEASE) {
+      boolean hasOwnEncoding = input.readBoolean() == (release == REENCODING_RELEASE);
+      if (release == UNREADABLE_RELEASE || (!hasOwnEncoding && release != DUAL_ENCODING_RELEASE)) {
         throw new IOException("cannot read an id");
       }
       return input.readLong();
@@ -193,6 +200,7 @@ class PoisonRecordTest {
   private SealflowClient client;
   private AdminClient admin;
   private int producerCount = 1;
+  private Map<String, String> options = Map.of();
   private Producer producer;
 
   @ParameterizedTest
@@ -314,6 +322,28 @@ class PoisonRecordTest {
     assertResults(Placement.ORDER, false);
   }
 
+  @Test
+  void jarThatCannotReadTheRunningShardsIsRefusedAfterACorrection() {
+    options = Map.of("shards", "3");
+    deployPipeline(Placement.KEYED_FOLD, 0, 1, 1);
+    producer = await(client.openProducer(ProducerOptions.of("events", "0")));
+    await(producer.send(List.of(0L, 0L)));
+    replacePipeline(Placement.KEYED_FOLD, REENCODING_RELEASE);
+    LongStream.range(0, 20).forEach(bucket -> await(producer.send(List.of(0L, 1000 * bucket))));
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(getAlarms()).hasSize(3);
+
+    assertThatThrownBy(() -> replacePipeline(Placement.KEYED_FOLD, 1))
+        .hasMessageContainingAll("cancelled", "cannot read an id", "deploy a jar whose codecs");
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(getAlarms()).isEmpty();
+
+    replacePipeline(Placement.KEYED_FOLD, DUAL_ENCODING_RELEASE);
+    await(producer.seal(HOUR));
+    await(admin.waitUntilDrained(Duration.ofMinutes(1)));
+    assertThat(readColumn("subject.out", "number")).hasSize(20);
+  }
+
   private void replacePipeline(Placement placement, int release) {
     ReplacementClient replacements = new ReplacementClient(client);
     VersionStatus status = await(replacements.getStatus());
@@ -330,7 +360,7 @@ class PoisonRecordTest {
   private Bundle createBundle(Placement placement, int release) {
     String text = PIPELINE.formatted(producerCount, placement, placement.yaml);
     return Bundles.create(
-        new PipelineFiles("pipeline.yaml", text, Map.of()), List.of(createJar(release)), Map.of());
+        new PipelineFiles("pipeline.yaml", text, Map.of()), List.of(createJar(release)), options);
   }
 
   /** Returns a jar whose class {@code example.Subject} is {@code Counter(release)}. */

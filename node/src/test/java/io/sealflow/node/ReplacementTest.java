@@ -145,6 +145,26 @@ class ReplacementTest {
   }
 
   @Test
+  void thresholdThatNoLongerWaitsEmitsItsInheritedAlertsOnce() {
+    String text = PIPELINE.replace("sum(amount) >= 100", "count(*) = 2");
+    waitFor(
+        replacements.replace(
+            check(text, 1, new CheckedChange.Overrides(Set.of("holds"), Set.of())).change(),
+            TIMEOUT));
+    for (long key : new long[] {1, 1, 2, 3, 3, 3}) {
+      send(key * 1000, key, 1);
+    }
+    waitFor(producer.seal(2000));
+
+    replace(text.replace("select: {amount: sum(amount)}", ""), 3);
+    simulation.getNodes().forEach(SimulatedNode::restart);
+
+    assertThat(readRecords(waitFor(client.openConsumer(ConsumerOptions.of("holds")))))
+        .extracting(record -> record.get("key"))
+        .containsExactlyInAnyOrder(1L, 3L);
+  }
+
+  @Test
   void resizedStageSpreadsEvenlyAndKeepsTheNodesThatHoldItsKeys() {
     List<Integer> firstNodes =
         waitFor(admin.waitUntilReady(TIMEOUT)).placements().getFirst().nodes();

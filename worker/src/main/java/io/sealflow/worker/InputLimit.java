@@ -1,7 +1,9 @@
 package io.sealflow.worker;
 
+import io.sealflow.worker.checkpoint.CheckpointStore;
 import io.sealflow.worker.checkpoint.Checkpointer;
 import io.sealflow.worker.handover.BarrierParticipant;
+import io.sealflow.worker.handover.CodecCheck;
 import io.sealflow.worker.progress.InputPosition;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.ShardContext;
@@ -37,12 +39,15 @@ final class InputLimit {
       ShardContext context,
       ShardReplica replica,
       Checkpointer checkpointer,
+      CheckpointStore store,
       ShardProgram program,
       @Nullable Frontier poisonBoundary) {
     this.context = context;
     this.replica = replica;
     this.checkpointer = checkpointer;
-    barrier = new BarrierParticipant(context, replica, checkpointer);
+    barrier =
+        new BarrierParticipant(
+            context, replica, checkpointer, new CodecCheck(context, store, program.pipeline()));
     isSwitchPoint = program.switchPoint() != null;
     settledComponents =
         isSwitchPoint ? ShardProgram.findCustomComponents(context, program.pipeline()) : List.of();
@@ -55,6 +60,10 @@ final class InputLimit {
   /** Returns null while the replica has another limit. */
   @Nullable BarrierParticipant getBarrier() {
     return replica.hasInputLimit() ? null : barrier;
+  }
+
+  boolean continueCodecCheck() {
+    return barrier.continueCodecCheck();
   }
 
   /** Returns whether the replica may continue from a peer's checkpoint at {@code frontier}. */

@@ -220,7 +220,9 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   private boolean processInput(Running running) {
     ShardReplica replica = running.replica();
     boolean hasWorked =
-        (replica.isAtBoundary() && running.checkpointer().onBoundary()) || replica.processInput();
+        (replica.isAtBoundary() && running.checkpointer().onBoundary())
+            || replica.processInput()
+            || running.limit().continueCodecCheck();
     if (running.checkpointer().isWritingConcurrently()) {
       checkpointTask.schedule();
     }
@@ -347,7 +349,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
             resources.settings().checkpointInterval());
 
     InputLimit limit =
-        new InputLimit(context, replica, checkpointer, program, poisonRecords.getBoundary());
+        new InputLimit(context, replica, checkpointer, store, program, poisonRecords.getBoundary());
     state = new Running(replica, checkpointer, limit, null);
   }
 

@@ -14,6 +14,7 @@ import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.topology.Stage;
+import io.sealflow.worker.arrival.ArrivalLogs;
 import io.sealflow.worker.handover.BarrierParticipant;
 import io.sealflow.worker.input.CutDriver;
 import io.sealflow.worker.input.InheritedOrderDriver;
@@ -45,6 +46,7 @@ final class ShardReplica implements BarrierParticipant.Target {
   private final ShardContext context;
   private final MemoryBudget memoryBudget;
   private final Disk directory;
+  private final ArrivalLogs arrivalLogs;
   private final StageEngine engine;
   private final StepRunner steps;
   private final InputDriver driver;
@@ -70,6 +72,7 @@ final class ShardReplica implements BarrierParticipant.Target {
     this.context = context;
     memoryBudget = resources.memoryBudget();
     this.directory = directory;
+    arrivalLogs = resources.arrivalLogs();
     engine =
         pipeline.createEngine(
             context.id().stage(),
@@ -282,7 +285,12 @@ final class ShardReplica implements BarrierParticipant.Target {
 
   /** Starts with the state of the previous pipeline version instead of a checkpoint. */
   SlicedIo inheritState(InheritedState inherited) throws IOException {
-    return engine.restoreSections(inherited);
+    setInheriting(true);
+    return engine.restoreSections(inherited).andThen(() -> SlicedIo.of(() -> setInheriting(false)));
+  }
+
+  private void setInheriting(boolean isInheriting) {
+    context.getOutputLogs().forEach(log -> arrivalLogs.setInheriting(log, isInheriting));
   }
 
   @Override

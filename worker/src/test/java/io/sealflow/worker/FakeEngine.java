@@ -174,6 +174,11 @@ final class FakeEngine implements StageEngine {
   }
 
   @Override
+  public SlicedIo decodeState(DataInput input, Set<String> components) throws IOException {
+    return SlicedIo.DONE;
+  }
+
+  @Override
   public List<String> getSpillFiles() {
     assertThat(isInStep).isFalse();
     return List.copyOf(spillFiles);

@@ -22,6 +22,7 @@ import io.sealflow.protocol.metadata.Replacement;
 import io.sealflow.protocol.metadata.Replacement.Phase;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -209,6 +210,17 @@ public final class BarrierCoordinator {
   }
 
   private @Nullable String advanceCheckpoints(Replacement replacement, Transaction transaction) {
+    String failure =
+        reports.getReports().stream()
+            .flatMap(report -> report.shards().stream())
+            .map(BarrierStatus::failure)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null);
+    if (failure != null) {
+      cancelReplacement(replacement, failure, transaction);
+      return null;
+    }
     PipelineVersions versions = metadata.getVersions();
     List<LogId> writtenLogs = versions.getWrittenLogs(versions.getActive());
     List<LogId> openLogs =

@@ -169,7 +169,8 @@ final class SectionRestorer implements SnapshotFormat.SnapshotReader {
           return readRows(
               List.of(), null, blocks, List.of((rows, _) -> postponed.getBuffer().add(rows)));
         }
-        if (!input.handling().isBuffered()) {
+        // The state of a task that no longer sorts keeps the rows that a speculation has applied.
+        if (!input.handling().isBuffered() && !section.isApplied()) {
           Member member = new Member(runner, input);
           Layout layout = new Layout(input.fields(), List.of());
           createTarget(
@@ -243,6 +244,9 @@ final class SectionRestorer implements SnapshotFormat.SnapshotReader {
     List<RowTarget> targets = new ArrayList<>();
     List<SpilledRun> runs = section.spill().runs();
     for (TaskRunner runner : findRunners(section.owner())) {
+      if (runner.getHeldOutputs().isEmpty()) {
+        targets.add(createEmitter(section, runner));
+      }
       for (HeldOutputBuffer held : runner.getHeldOutputs()) {
         Section.HeldRows own = held.describe();
         if (!own.stream().equals(section.stream())) {
@@ -267,6 +271,17 @@ final class SectionRestorer implements SnapshotFormat.SnapshotReader {
       }
     }
     return readRows(runs, section.spill().released(), blocks, targets);
+  }
+
+  /** Returns a target that emits the held output of a task that no longer waits. */
+  private RowTarget createEmitter(Section.HeldRows section, TaskRunner runner) {
+    Schema schema = runner.getTask().outputs().getFirst().schema();
+    StoredRows converter = new StoredRows(section.fields(), schema.fields(), schema.getNames());
+    return (stored, _) -> {
+      Batch rows = converter.convertFields(stored);
+      runner.emitRows(
+          section.stream(), Batches.select(rows, findOwnOutput(runner, rows, schema.getNames())));
+    };
   }
 
   /** Passes on the rows, except those in {@code released}. */

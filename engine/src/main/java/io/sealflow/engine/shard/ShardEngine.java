@@ -280,7 +280,8 @@ public final class ShardEngine implements StageEngine {
 
   @Override
   public SlicedIo restoreSections(InheritedState inherited) {
-    return reportDuring(snapshots.restoreSections(inherited));
+    return reportDuring(snapshots.restoreSections(inherited))
+        .andThen(() -> SlicedIo.of(outputs::flush));
   }
 
   private SlicedIo reportDuring(SlicedIo restore) {
@@ -298,6 +299,11 @@ public final class ShardEngine implements StageEngine {
         return restore.isDetachable();
       }
     };
+  }
+
+  @Override
+  public SlicedIo decodeState(DataInput input, Set<String> components) throws IOException {
+    return snapshots.decodeState(input, components);
   }
 
   @Override

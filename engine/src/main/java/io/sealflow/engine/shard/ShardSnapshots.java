@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -105,6 +106,16 @@ final class ShardSnapshots {
               return SnapshotFormat.readContents(snapshot.input(), version, createRestorer(origin));
             })
         .andThen(this::finishRestore);
+  }
+
+  SlicedIo decodeState(DataInput input, Set<String> components) throws IOException {
+    int version = input.readInt();
+    SnapshotFormat.requireVersion(version);
+    SnapshotFormat.readHeader(input, version);
+    SectionRestorer restorer =
+        createRestorer(
+            new SectionRestorer.Origin(keys, spillDirectory, true, components::contains));
+    return SnapshotFormat.readContents(input, version, new DiscardingReader(restorer, runners));
   }
 
   private SectionRestorer createRestorer(SectionRestorer.Origin origin) {

@@ -258,6 +258,12 @@ final class TaskRunner {
     isApplyingWrites = false;
   }
 
+  void emitRows(String stream, Batch rows) {
+    if (rows.rowCount() > 0) {
+      outputs.writeStream(stream, rows);
+    }
+  }
+
   void mergePartials(Batch partials) {
     if (deleter != null) {
       deleter.requireOpen(partials.project(Batches.getRange(0, factory.getGateFields().size())));

@@ -81,6 +81,11 @@ final class VersionedEngine implements StageEngine {
   }
 
   @Override
+  public SlicedIo decodeState(DataInput input, Set<String> components) throws IOException {
+    return engine.decodeState(input, components);
+  }
+
+  @Override
   public List<String> getSpillFiles() {
     return engine.getSpillFiles();
   }

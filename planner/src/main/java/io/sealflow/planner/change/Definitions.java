@@ -129,6 +129,52 @@ final class Definitions {
         new FieldKey(stream, field, constants), () -> computeField(stream, field, constants));
   }
 
+  /** Returns the definitions of the fields that {@code field} copies, through unions and joins. */
+  Set<Object> findOriginals(String stream, String field) {
+    Set<Object> originals = new HashSet<>();
+    Set<FieldKey> visited = new HashSet<>(Set.of(new FieldKey(stream, field, Constants.IGNORED)));
+    for (Deque<FieldKey> pending = new ArrayDeque<>(visited); !pending.isEmpty(); ) {
+      FieldKey key = pending.remove();
+      List<FieldKey> copied = findCopiedFields(key);
+      if (copied.isEmpty()) {
+        originals.add(describeField(key.stream, key.field, key.constants));
+      }
+      copied.stream().filter(visited::add).forEach(pending::add);
+    }
+    return originals;
+  }
+
+  /** Returns the input fields that the producer of a stream copies into a field. */
+  private List<FieldKey> findCopiedFields(FieldKey key) {
+    String producer = analysis.getStream(key.stream).component();
+    if (producer == null) {
+      return List.of();
+    }
+    Component component = analysis.getComponent(producer).component();
+    List<Signature.Input> inputs = component.getInputs();
+    if (component instanceof Component.Join join && !join.on().contains(key.field)) {
+      String right = join.getRightCopies().get(key.field);
+      return List.of(
+          right == null
+              ? new FieldKey(inputs.getFirst().stream(), key.field, key.constants)
+              : new FieldKey(inputs.getLast().stream(), right, key.constants));
+    }
+    List<FieldKey> copied = new ArrayList<>();
+    for (ComponentPath path : component.signature().paths()) {
+      String original = path.preserves().get(key.field);
+      boolean isOfStream =
+          component.getOutputs().stream()
+              .anyMatch(
+                  output -> output.name().equals(path.to()) && output.stream().equals(key.stream));
+      if (isOfStream && original != null) {
+        copied.add(
+            new FieldKey(
+                component.signature().getInput(path.from()).stream(), original, key.constants));
+      }
+    }
+    return copied;
+  }
+
   /** Returns the form of a part of a component, in which each field is its name. */
   static Object describeSyntax(@Nullable Object value) {
     return describeValue(value, Constants.COMPARED, name -> name);
@@ -202,7 +248,7 @@ final class Definitions {
           describeResult(stream, field, aggregate.compute(), constants, describeInput);
       case Component.Threshold threshold ->
           describeResult(stream, field, threshold.select(), constants, describeInput);
-      default -> describeCopy(component, stream, field, constants);
+      default -> describeCopy(stream, field, constants);
     };
   }
 
@@ -242,20 +288,10 @@ final class Definitions {
   }
 
   /** A field that all emitting paths copy has the meaning of the originals. */
-  private Object describeCopy(
-      Component component, String stream, String field, Constants constants) {
+  private Object describeCopy(String stream, String field, Constants constants) {
     Set<Object> originals = new HashSet<>();
-    for (ComponentPath path : component.signature().paths()) {
-      String original = path.preserves().get(field);
-      boolean isOfStream =
-          component.getOutputs().stream()
-              .anyMatch(
-                  output -> output.name().equals(path.to()) && output.stream().equals(stream));
-      if (isOfStream && original != null) {
-        String input = component.signature().getInput(path.from()).stream();
-        originals.add(describeField(input, original, constants));
-      }
-    }
+    findCopiedFields(new FieldKey(stream, field, constants))
+        .forEach(key -> originals.add(describeField(key.stream, key.field, constants)));
     return originals.size() == 1 ? originals.iterator().next() : List.of(stream, field, originals);
   }
 

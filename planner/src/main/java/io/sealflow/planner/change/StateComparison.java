@@ -1,5 +1,6 @@
 package io.sealflow.planner.change;
 
+import io.sealflow.analyzer.TimeMappingOrder;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
@@ -103,13 +104,16 @@ final class StateComparison {
       }
     }
     Set<String> previousSources = getAwaitedSources(previous);
-    if (!previousSources.isEmpty() && !previousSources.equals(getAwaitedSources(next))) {
+    if (stopsSorting(previous, next)) {
+      compareWaits(findPartitionTerms(previous), next.freeTerms());
+    } else if (getAwaitedSources(next).containsAll(previousSources)) {
+      compareWaits(previous.holdTerms(), next.holdTerms());
+    } else {
       conflicts.add(
           "the sources that close its windows change from %s to %s"
               .formatted(previousSources, getAwaitedSources(next)));
     }
     compareWaits(previous.finishTerms(), next.finishTerms());
-    compareWaits(previous.holdTerms(), next.holdTerms());
     compareModes(next.component());
     compareHeldOutput(previous, next);
     compareAggregates(previous.component(), next.component());
@@ -118,7 +122,42 @@ final class StateComparison {
     }
   }
 
+  /**
+   * Returns whether the results of {@code next} do not depend on the order that {@code previous}
+   * established, so that the restore can apply the waiting rows. Replicas of a threshold have
+   * applied different rows in advance, which only the same {@code when} cannot observe.
+   */
+  private boolean stopsSorting(Task previous, Task next) {
+    return previous.inputs().getFirst().handling() == Handling.SORT
+        && switch (next.component()) {
+          case Component.Aggregate _ -> next.inputs().getFirst().handling() == Handling.FOLD;
+          case Component.Threshold threshold ->
+              after.getStage(name).mode().hasWrittenOutputs()
+                  && Definitions.describeSyntax(threshold.when())
+                      .equals(
+                          Definitions.describeSyntax(
+                              ((Component.Threshold) previous.component()).when()));
+          default -> false;
+        };
+  }
+
+  /**
+   * Returns the terms that close the partitions of a task with one input, without its own delay.
+   */
+  private List<SealTerm> findPartitionTerms(Task previous) {
+    String stream = previous.component().getInputs().getFirst().stream();
+    return previous.freeTerms().isEmpty()
+        ? List.of()
+        : before.analysis().getStream(stream).terms().stream()
+            .flatMap(term -> Stream.ofNullable(term.restrictTo(previous.gate())))
+            .toList();
+  }
+
   private void compareHandling(Task previous, Task.Input input, Task next, Task.Input nextInput) {
+    compareWaits(input.progressTerms(), nextInput.progressTerms());
+    if (stopsSorting(previous, next)) {
+      return;
+    }
     boolean waits = input.handling() != Handling.IMMEDIATE;
     if (waits
         && (input.handling() != nextInput.handling()
@@ -130,7 +169,6 @@ final class StateComparison {
     } else if (waits) {
       compareWaits(input.waitTerms(), nextInput.waitTerms());
     }
-    compareWaits(input.progressTerms(), nextInput.progressTerms());
   }
 
   /** What still waits at the barrier must not be closed already, or its output would come late. */
@@ -146,13 +184,15 @@ final class StateComparison {
     return next.source().equals(previous.source())
         && next.isTimed() == previous.isTimed()
         && (next.keyCopies().isEmpty() || next.getKeyFields().equals(previous.getKeyFields()))
-        && describeClosings(previous).containsAll(describeClosings(next));
+        && next.timeFields().stream().allMatch(field -> closesNoEarlier(field, previous));
   }
 
-  private static List<Object> describeClosings(SealTerm term) {
-    return term.timeFields().stream()
-        .map(field -> Definitions.describeSyntax(List.of(field.name(), field.closing())))
-        .toList();
+  private static boolean closesNoEarlier(SealTerm.TimeField next, SealTerm previousTerm) {
+    SealTerm.TimeField previous = previousTerm.findTimeField(next.name());
+    return previous != null
+        && (Definitions.describeSyntax(next.closing())
+                .equals(Definitions.describeSyntax(previous.closing()))
+            || TimeMappingOrder.isAtMost(next.closing(), previous.closing()));
   }
 
   /** Replicas that took rows in different orders may store them in different orders. */
@@ -226,13 +266,18 @@ final class StateComparison {
   /** Stored rows get null, which is the value of an optional field that producers did not send. */
   private void checkAddedField(Signature.Input oldInput, Signature.Input newInput, String field) {
     String reason = "its stored rows lack the field '" + field + "'";
-    Object definition =
-        after.definitions().describeField(newInput.stream(), field, Constants.IGNORED);
+
     if (!getField(newInput.schema(), field).optional()) {
       conflicts.add(reason);
-    } else if (oldInput.schema().indexOf(field) >= 0 || !isAddedSourceField(definition)) {
+    } else if (oldInput.schema().indexOf(field) >= 0
+        || !isAddedSourceField(newInput.stream(), field)) {
       meaningChanges.add(reason + ", and would get null");
     }
+  }
+
+  private boolean isAddedSourceField(String stream, String field) {
+    return after.definitions().findOriginals(stream, field).stream()
+        .allMatch(this::isAddedSourceField);
   }
 
   private boolean isAddedSourceField(Object definition) {
@@ -243,7 +288,7 @@ final class StateComparison {
 
   private void compareHeldOutput(Task previous, Task next) {
     for (String stream : previous.heldOutputs().keySet()) {
-      if (!next.heldOutputs().containsKey(stream)) {
+      if (!next.heldOutputs().containsKey(stream) && !stopsSorting(previous, next)) {
         conflicts.add("it holds output for '" + stream + "', which the new component does not");
         continue;
       }
@@ -254,15 +299,11 @@ final class StateComparison {
         boolean isAbsent = oldSchema.indexOf(field.name()) < 0;
         if (isAbsent ? !field.optional() : !hasEqualType(oldSchema, newSchema, field.name())) {
           conflicts.add(reason + " of the type " + field.type());
-        } else if (isAbsent && !isAddedSourceField(describeOutputField(stream, field))) {
+        } else if (isAbsent && !isAddedSourceField(stream, field.name())) {
           meaningChanges.add(reason + ", and would get null");
         }
       }
     }
-  }
-
-  private Object describeOutputField(String stream, Field field) {
-    return after.definitions().describeField(stream, field.name(), Constants.IGNORED);
   }
 
   private void compareAggregates(Component previous, Component next) {

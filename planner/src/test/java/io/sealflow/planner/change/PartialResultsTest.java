@@ -11,6 +11,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes that affect a component through other components, inputs or versions. */
 class PartialResultsTest {
@@ -79,6 +80,48 @@ class PartialResultsTest {
           """)
   void changeThatKeepsEveryRowIsNotRefused(String from, String to) {
     assertThat(analyze(RUNNING, PIPELINE.replace(from, to)).getRefusals()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{type: union, inputs: [first, second]}",
+        "{type: join, kind: left, inputs: {left: first, right: second}, on: [key, hour]}"
+      })
+  void addedOptionalFieldIsTracedToItsSources(String definition) {
+    String text =
+        """
+        pipeline: test
+        sources:
+          first: {fields: {hour: timestamp, key: int64}, seal: [hour]}
+          second: {fields: {hour: timestamp, key: int64}, seal: [hour]}
+        components:
+          both: %s
+          best: {type: top, input: both, by: [hour], order_by: [key], limit: 1}
+        sinks: [best]
+        """
+            .formatted(definition);
+    var running = new ChangeAnalyzer.Running(Bundles.create(text, Map.of()), Map.of(), Map.of());
+
+    assertThat(
+            analyze(running, text.replace("int64", "int64, note: {type: string, optional: true}"))
+                .getRefusals())
+        .isEmpty();
+  }
+
+  @Test
+  void readerOfAShiftedJoinIgnoresTheWindowsThatTheJoinIgnores() {
+    String components =
+        """
+        later: {type: map, input: others, select: {key: key, hour: hour + 86400000}}
+          joined: {type: join, kind: anti, inputs: {left: events, right: later}, on: [key, hour]}
+          added: {type: aggregate, input: joined, by: [day], compute: {row_count: count(*)}}
+        """;
+
+    assertThat(
+            analyze(RUNNING, PIPELINE.replace("# more", components))
+                .render(Map.of("events", 0L, "others", 0L)))
+        .contains("hour = 1970-01-02T01:00:00Z", "day = 1970-01-03T00:00:00Z");
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.sealflow.protocol.control;
 import io.sealflow.protocol.metadata.LogEnd;
 import io.sealflow.protocol.metadata.Replacement;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far one shard replica has come in a {@link Replacement}.
@@ -10,6 +11,7 @@ import java.util.List;
  * @param inputs one element for each feed: the next offsets that the replica would read
  * @param step the last step that it has applied or skipped; ignored if it reads no steps
  * @param outputs the end of each of its output logs; ignored in the state PAUSED
+ * @param failure why the replacement must be cancelled, or null
  */
 public record BarrierStatus(
     int stage,
@@ -17,7 +19,8 @@ public record BarrierStatus(
     State state,
     List<ShardStatus.GroupOffsets> inputs,
     long step,
-    List<LogEnd> outputs) {
+    List<LogEnd> outputs,
+    @Nullable String failure) {
   /** Each state implies the earlier ones. */
   public enum State {
     /** It reads no source beyond {@code inputs} until it knows the barrier or a cancellation. */

@@ -95,9 +95,16 @@ public interface StageEngine extends AutoCloseable {
   /**
    * As {@link #readSnapshot}, from shards of any stages and shard counts. The engine takes the
    * sections of its own components, and of those its own keys. It copies spilled rows, so it does
-   * not refer to the old files afterwards.
+   * not refer to the old files afterwards. In mode ARRIVAL, it emits the output of the inherited
+   * rows.
    */
   SlicedIo restoreSections(InheritedState inherited) throws IOException;
+
+  /**
+   * Starts to decode and discard the state of {@code components} in a snapshot, to test their
+   * codecs. The engine must be new, and can only be closed afterwards.
+   */
+  SlicedIo decodeState(DataInput input, Set<String> components) throws IOException;
 
   /** Returns the names of the spill files that the current state refers to. */
   List<String> getSpillFiles();

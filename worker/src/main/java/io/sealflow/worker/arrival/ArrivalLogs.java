@@ -19,8 +19,10 @@ import io.sealflow.worker.input.InputDriver;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.OutputLog;
 import io.sealflow.worker.shard.ShardContext;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -30,6 +32,7 @@ public final class ArrivalLogs {
   private final WriterElections elections;
   private final int maxPendingRows;
   private final Map<LogId, ArrivalLog> logs = new LinkedHashMap<>();
+  private final Set<LogId> inheritingLogs = new HashSet<>();
   private long mismatchCount;
 
   public ArrivalLogs(
@@ -44,7 +47,14 @@ public final class ArrivalLogs {
         ConfirmationRequest.class,
         ConfirmationRequest::log,
         (log, nodeId, _) -> log.onConfirmationRequest(nodeId));
-    setHandler(RowQuery.class, RowQuery::log, ArrivalLog::onRowQuery);
+    setHandler(
+        RowQuery.class,
+        RowQuery::log,
+        (log, nodeId, query) -> {
+          if (!inheritingLogs.contains(query.log())) {
+            log.onRowQuery(nodeId, query);
+          }
+        });
     setHandler(
         WriterFrontier.class,
         WriterFrontier::log,
@@ -73,6 +83,18 @@ public final class ArrivalLogs {
     return opened;
   }
 
+  /**
+   * Declares whether the replica of {@code log} is restoring inherited rows. It may lack their
+   * output meanwhile, and therefore answers no query for a row.
+   */
+  public void setInheriting(LogId log, boolean isInheriting) {
+    if (isInheriting) {
+      inheritingLogs.add(log);
+    } else {
+      inheritingLogs.remove(log);
+    }
+  }
+
   public long getMismatchCount() {
     return mismatchCount;
   }
@@ -98,6 +120,7 @@ public final class ArrivalLogs {
 
   void removeLog(LogId log) {
     logs.remove(log);
+    inheritingLogs.remove(log);
   }
 
   private interface Handler<M> {

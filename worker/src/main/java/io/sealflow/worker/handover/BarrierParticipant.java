@@ -32,11 +32,14 @@ public final class BarrierParticipant {
   private final ShardContext context;
   private final Target target;
   private final Checkpointer checkpointer;
+  private final CodecCheck codecCheck;
 
   /** The replacement whose phase the limits reflect; null if there are no limits. */
   private @Nullable Replacement current;
 
-  public BarrierParticipant(ShardContext context, Target target, Checkpointer checkpointer) {
+  public BarrierParticipant(
+      ShardContext context, Target target, Checkpointer checkpointer, CodecCheck codecCheck) {
+    this.codecCheck = codecCheck;
     this.context = context;
     this.target = target;
     this.checkpointer = checkpointer;
@@ -52,6 +55,9 @@ public final class BarrierParticipant {
       }
       current = null;
       return;
+    }
+    if (current == null || current.id() != replacement.id()) {
+      codecCheck.reset();
     }
     current = replacement;
     List<GroupOffsets> limits = new ArrayList<>();
@@ -83,6 +89,18 @@ public final class BarrierParticipant {
     }
   }
 
+  /** Runs a slice of the {@link CodecCheck}, or returns false if none is due. */
+  public boolean continueCodecCheck() {
+    return current != null
+        && hasFinalCheckpoint(current)
+        && codecCheck.runSlice(current.deployment(), findSettledComponents(current));
+  }
+
+  private boolean hasFinalCheckpoint(Replacement replacement) {
+    return hasEnded(replacement, target.getFrontier())
+        && checkpointer.isCheckpointCurrent(findSettledComponents(replacement));
+  }
+
   /** Returns null unless a replacement is switching. */
   public @Nullable BarrierStatus getStatus() {
     if (current == null) {
@@ -90,8 +108,7 @@ public final class BarrierParticipant {
     }
     Frontier frontier = target.getFrontier();
     BarrierStatus.State state = BarrierStatus.State.PAUSED;
-    if (hasEnded(current, frontier)
-        && checkpointer.isCheckpointCurrent(findSettledComponents(current))) {
+    if (hasFinalCheckpoint(current) && codecCheck.hasPassed()) {
       state = BarrierStatus.State.CHECKPOINTED;
     } else if (isDrained(current, frontier)) {
       state = BarrierStatus.State.DRAINED;
@@ -108,7 +125,8 @@ public final class BarrierParticipant {
         state,
         context.getInputOffsets(frontier),
         frontier.step(),
-        ends);
+        ends,
+        codecCheck.getFailure());
   }
 
   private List<String> findSettledComponents(Replacement replacement) {

@@ -13,6 +13,7 @@ import io.sealflow.worker.checkpoint.CheckpointStore;
 import io.sealflow.worker.checkpoint.Manifest;
 import io.sealflow.worker.shard.ShardContext;
 import io.sealflow.worker.shard.ShardScheduler;
+import java.io.DataInput;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -58,6 +59,21 @@ public final class FinalCheckpoint implements CheckpointEndpoint, CheckpointDown
 
   /** Returns the slices that verify the state file and then pass on the engine's snapshot. */
   SlicedIo openSnapshot(Consumer<InheritedState.Snapshot> consumer) {
+    return readSnapshot(
+        context,
+        store,
+        input -> {
+          consumer.accept(new InheritedState.Snapshot(input, store.getDirectory()));
+          return SlicedIo.DONE;
+        });
+  }
+
+  /**
+   * Returns the slices that verify the state file of {@code store}, and run {@code reader} on the
+   * engine's part.
+   */
+  static SlicedIo readSnapshot(
+      ShardContext context, CheckpointStore store, SlicedIo.ItemPart<DataInput> reader) {
     return store.readStateFile(
         Objects.requireNonNull(store.getManifest()).getStateFile(),
         input -> {
@@ -66,8 +82,7 @@ public final class FinalCheckpoint implements CheckpointEndpoint, CheckpointDown
               OutputDifference.skipState(input);
             }
           }
-          consumer.accept(new InheritedState.Snapshot(input, store.getDirectory()));
-          return SlicedIo.DONE;
+          return reader.start(input);
         });
   }
 

@@ -1,0 +1,21 @@
+# The comparison of streams omitted facts
+
+**Cases.** `changed-key-constant-not-refused`, `changed-union-branch-not-refused` and `failing-map-field-drops-rows`. An
+independent, model-run test of replacements found it.
+
+**Symptom.** A component was reported as kept, and its open window mixed two bucket widths, two signs or two sets of
+rows.
+
+**Cause.** `Definitions` ignored the constants of an aggregate's results even in keys, described a union by the set of
+its expressions, and gave a `map` the rows of its input.
+
+**Fix.** Keys are compared with constants through aggregates and through fields with several originals. Each expression
+of a union is paired with the rows of its branch. A new operation that can fail is refused like another `where`.
+
+**Rejected.** Counting windows and shifts of timestamps as failing would refuse every added window field; they fail only
+at the limits of the type, and such a row still goes to `errors`. Removing a failing field and changing the table of a
+looked-up key stay accepted, as the manual promises.
+
+**Cost.** Adding arithmetic that can overflow upstream of state now needs `--accept`, which keeps the state.
+
+**Test.** `PartialResultsTest.indirectChangeIsRefused`.
