@@ -5,7 +5,6 @@ import io.sealflow.client.SealflowClient;
 import io.sealflow.node.pipeline.CheckedChange;
 import io.sealflow.planner.plan.PlannerOptions;
 import io.sealflow.protocol.control.ReplacementMessages.VersionStatus;
-import io.sealflow.protocol.metadata.BundleEncoding;
 import io.sealflow.protocol.metadata.PipelineVersion;
 import io.sealflow.protocol.topology.Bundle;
 import java.io.PrintWriter;
@@ -52,8 +51,7 @@ final class PipelineReplacer {
       output.println("This was a dry run; nothing was changed.");
       return;
     }
-    if (options.getOverrides().reset().isEmpty()
-        && (isActive(bundle) || isActive(checked.change().bundle()))) {
+    if (options.getOverrides().reset().isEmpty() && checked.isIdentical()) {
       output.printf(
           "Version %d is this pipeline already; nothing was changed.%n",
           checked.change().activeVersion());
@@ -69,12 +67,5 @@ final class PipelineReplacer {
     output.printf(
         "Its shards have restored their state, %d ms after the upload began.%n",
         TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
-  }
-
-  private boolean isActive(Bundle bundle) {
-    return BundleEncoding.createChunks(bundle)
-        .getFirst()
-        .fingerprint()
-        .equals(status.deployment().fingerprint());
   }
 }

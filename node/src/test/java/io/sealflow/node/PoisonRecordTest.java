@@ -47,6 +47,8 @@ import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -478,8 +480,14 @@ class PoisonRecordTest {
     simulation.runFor(Duration.ofSeconds(10));
   }
 
+  /** Replicas that read in different orders may stop at different records; two must agree. */
   private void skipRecord() {
-    String id = getAlarms().getFirst().replaceAll(".*skip-record (\\w+).*", "$1");
+    List<String> ids =
+        getAlarms().stream()
+            .map(alarm -> alarm.replaceAll(".*skip-record (\\w+).*", "$1"))
+            .toList();
+    String id =
+        Collections.max(ids, Comparator.comparingInt(each -> Collections.frequency(ids, each)));
     await(admin.skipRecord(id));
     await(admin.skipRecord(id));
     simulation.runFor(Duration.ofSeconds(5));

@@ -51,6 +51,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Directed cases of a replacement; {@code ReplacementSimulationTest} adds random faults. */
@@ -162,6 +163,54 @@ class ReplacementTest {
     assertThat(readRecords(waitFor(client.openConsumer(ConsumerOptions.of("holds")))))
         .extracting(record -> record.get("key"))
         .containsExactlyInAnyOrder(1L, 3L);
+  }
+
+  @Test
+  void fileOfTheActiveVersionIsIdentical() {
+    send(0, 0, 1);
+    replace(ADDED, 1);
+
+    assertThat(check(ADDED, 1).isIdentical()).isTrue();
+    assertThat(check(ADDED, 2).isIdentical()).isFalse();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"PAUSING", "DRAINING"})
+  void confluentOutputResumesAtTheTimeoutWithoutControllers(Replacement.Phase phase) {
+    String text = PIPELINE.replace("sinks: [", "sinks: [events, ");
+    replace(text, 1);
+    SinkConsumer consumer = waitFor(client.openConsumer(ConsumerOptions.of("events")));
+    send(0, 0, 1);
+    assertThat(readRecords(consumer)).hasSize(1);
+    List<SimulatedNode> controllers =
+        simulation.getNodes().stream()
+            .filter(node -> node.getSpec().roles().contains(NodeRole.CONTROLLER))
+            .toList();
+    simulation
+        .getNetwork()
+        .setFilter(
+            (_, _, message) ->
+                !(message instanceof BarrierReport report
+                    && report.shards().stream()
+                        .anyMatch(
+                            shard ->
+                                phase == Replacement.Phase.PAUSING
+                                    || shard.state() != BarrierStatus.State.PAUSED)));
+    CompletableFuture<PipelineVersion> attempt =
+        replacements.replace(check(text, 2).change(), Duration.ofSeconds(10));
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(waitFor(replacements.getStatus()).replacement().phase()).isEqualTo(phase);
+
+    controllers.forEach(SimulatedNode::crash);
+    send(0, 0, 2);
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(HourlyTotalsJob.pollBatch(consumer)).isNotNull();
+    simulation.getNetwork().setFilter((_, _, _) -> true);
+    controllers.forEach(SimulatedNode::restart);
+    assertThatThrownBy(() -> waitFor(attempt)).hasMessageContaining("cancelled");
+    replace(text, 2);
+    assertThat(readAmounts(ConsumerOptions.of("events"))).containsExactly(1L, 2L);
   }
 
   @Test

@@ -3,9 +3,12 @@ package io.sealflow.node.pipeline;
 import io.sealflow.client.ReplacementClient;
 import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.migration.ReleasedBundles;
+import io.sealflow.plan.Plan;
+import io.sealflow.plan.StoredPlans;
 import io.sealflow.planner.change.ChangeAnalyzer;
 import io.sealflow.planner.change.ChangeReport;
 import io.sealflow.protocol.control.ReplacementMessages.VersionStatus;
+import io.sealflow.protocol.metadata.BundleEncoding;
 import io.sealflow.protocol.metadata.NextVersion;
 import io.sealflow.protocol.metadata.PipelineVersion;
 import io.sealflow.protocol.metadata.PipelineVersions;
@@ -25,9 +28,13 @@ import java.util.stream.Collectors;
  *
  * @param change what to send to the cluster if {@code refusals} is empty
  * @param description the text of a dry run
+ * @param isIdentical whether the active version has the same files and plan
  */
 public record CheckedChange(
-    ReplacementClient.Change change, List<String> refusals, String description) {
+    ReplacementClient.Change change,
+    List<String> refusals,
+    String description,
+    boolean isIdentical) {
   /**
    * The components for which the operator overrides a refusal.
    *
@@ -82,7 +89,16 @@ public record CheckedChange(
             JarCompatibility.findIncompatibilities(
                 ReleasedBundles.addMissingPlan(activeBundle), report)),
         refusals,
-        description);
+        description,
+        computeFingerprint(ReleasedBundles.addMissingPlan(activeBundle), active)
+            .equals(computeFingerprint(report.bundle(), active)));
+  }
+
+  /** Leaves out the values of the plan that describe only the switch to it. */
+  private static String computeFingerprint(Bundle bundle, PipelineVersion active) {
+    Plan plan =
+        StoredPlans.read(bundle).startAfter(active.lastEventTimes()).withKeptShardings(List.of());
+    return BundleEncoding.createChunks(StoredPlans.attach(bundle, plan)).getFirst().fingerprint();
   }
 
   private static void describeSources(

@@ -13,6 +13,7 @@ import io.sealflow.worker.shard.OutputPosition;
 import io.sealflow.worker.shard.ShardContext;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,11 @@ public final class BarrierParticipant {
   /** The replacement whose phase the limits reflect; null if there are no limits. */
   private @Nullable Replacement current;
 
+  private long pauseStartNanos;
+
+  /** The replacement whose pause this replica has ended by itself. */
+  private @Nullable Replacement abandoned;
+
   public BarrierParticipant(
       ShardContext context, Target target, Checkpointer checkpointer, CodecCheck codecCheck) {
     this.codecCheck = codecCheck;
@@ -49,7 +55,9 @@ public final class BarrierParticipant {
   /** Must be called before the replica processes further input. */
   public void onReplacementChange() {
     Replacement replacement = context.metadata().getReplacement();
-    if (replacement == null || !replacement.phase().isSwitching()) {
+    if (replacement == null
+        || !replacement.phase().isSwitching()
+        || (abandoned != null && abandoned.id() == replacement.id())) {
       if (current != null) {
         target.setSourceLimits(null);
       }
@@ -58,6 +66,7 @@ public final class BarrierParticipant {
     }
     if (current == null || current.id() != replacement.id()) {
       codecCheck.reset();
+      pauseStartNanos = context.node().loop().getMonotonicNanos();
     }
     current = replacement;
     List<GroupOffsets> limits = new ArrayList<>();
@@ -83,10 +92,26 @@ public final class BarrierParticipant {
 
   /** Advances the checkpoint of the barrier if it is due. Called often during a replacement. */
   public void advanceCheckpoint() {
+    if (current != null && canAbandon(current)) {
+      abandoned = current;
+      onReplacementChange();
+    }
     if (current != null && hasAllInput(current, target.getFrontier())) {
       checkpointer.expediteCheckpoint(findSettledComponents(current));
       context.listener().onReady();
     }
+  }
+
+  /**
+   * A leader would have cancelled the switch by now. The replica goes on as one that has missed the
+   * pause, which is safe until it may have reported a final checkpoint. The other modes wait for
+   * steps or cuts anyway.
+   */
+  private boolean canAbandon(Replacement replacement) {
+    long pauseNanos = context.node().loop().getMonotonicNanos() - pauseStartNanos;
+    return context.getStage().mode().hasWrittenOutputs()
+        && replacement.phase() != Replacement.Phase.CHECKPOINTING
+        && TimeUnit.NANOSECONDS.toMillis(pauseNanos) > replacement.timeout().durationMillis();
   }
 
   /** Runs a slice of the {@link CodecCheck}, or returns false if none is due. */

@@ -1,0 +1,20 @@
+# Outputs placed `none` stayed paused without a controller leader
+
+**Cases.** `replacement-pause-outlasts-timeout`. An independent, model-run test of replacements found it.
+
+**Symptom.** If the controllers lost their majority during a switch, no output resumed at `--timeout`.
+
+**Cause.** Only the leader applied the timeout.
+
+**Fix.** In the phases `PAUSING` and `DRAINING`, a replica of mode ARRIVAL lifts its limits at the timeout and reports
+no more for that switch. It is then a replica that has missed the pause: the activation needs two final checkpoints, and
+a surplus in a closed log cancels it.
+
+**Rejected.** Resuming in the phase `CHECKPOINTING` is not possible. The controllers close the output logs there, and
+only a leader can open them. The activation may also have been committed without reaching the replica, so its next
+checkpoint would delete the one that the new version needs. The other modes emit at steps or cuts, which must end at the
+barrier.
+
+**Cost.** None.
+
+**Test.** `ReplacementTest.confluentOutputResumesAtTheTimeoutWithoutControllers`.
