@@ -148,10 +148,13 @@ final class ProduceCommand implements Callable<Integer> {
           : options.withAutoSeal(ProducerOptions.AutoSeal.EVENT_TIME, maxLateness);
     }
     // The lines of repeated files are those that had their numbers before, whatever the gaps.
+    InputHistory history = getHistory(admin);
     boolean isRepeated =
-        getHistory(admin).inputs().stream()
+        history.inputs().reversed().stream()
             .filter(input -> firstSequence == null || firstSequence == input.firstSequence())
-            .anyMatch(input -> fingerprint.equals(input.fingerprint()));
+            .filter(input -> fingerprint.equals(input.fingerprint()))
+            .limit(1)
+            .anyMatch(input -> InputNumbering.ownsSequences(history, input));
     return isRepeated ? options.withImmutableInput() : options;
   }
 

@@ -122,13 +122,19 @@ final class BufferedProducer implements Producer {
 
   @Override
   public CompletableFuture<Void> flush() {
-    return buffer.addSeal(SealMap.EMPTY);
+    return buffer.addFlush();
   }
 
   @Override
   public void close() {
     CompletableFuture<Boolean> ended =
         flush()
+            // The entry of an empty seal acknowledges the events, which shrinks the stored state.
+            .thenCompose(
+                unused ->
+                    session.hasMergeableDigests()
+                        ? buffer.addSeal(SealMap.EMPTY)
+                        : CompletableFuture.allOf())
             .handle(
                 (result, error) -> {
                   abort();

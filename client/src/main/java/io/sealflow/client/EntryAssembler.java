@@ -1,6 +1,5 @@
 package io.sealflow.client;
 
-import io.sealflow.api.Field;
 import io.sealflow.api.Schema;
 import io.sealflow.client.ProducerException.Code;
 import io.sealflow.logclient.writer.LogWriter;
@@ -8,18 +7,17 @@ import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.batch.BatchCodec;
 import io.sealflow.protocol.batch.Column;
-import io.sealflow.protocol.log.EventDigests;
 import io.sealflow.protocol.log.EventRules;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.log.ProducerState;
+import io.sealflow.protocol.log.RecentDigests;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.SealSpec;
 import io.sealflow.protocol.topology.Source;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * Decides the outcome of each event and appends the entries. Deduplication comes before the
@@ -29,11 +27,16 @@ final class EntryAssembler {
   private static final int MAX_ENTRY_ROWS = 8192;
   private static final int MAX_ENTRY_BYTES = 4 << 20;
 
+  private record UncommittedEntry(long offset, int rowCount) {}
+
   private final Source source;
   private final LogWriter writer;
-  private final boolean isInputImmutable;
-  private final DigestRecorder digests;
-  private final RetryComparison comparison = new RetryComparison();
+  private final RetryResolver retries;
+  private final ArrayDeque<UncommittedEntry> uncommittedEntries = new ArrayDeque<>();
+  private int uncommittedRowCount;
+
+  /** The highest sequence number whose outcome the caller has got in this session. */
+  private volatile long acknowledgedSequence = ProducerState.NO_SEQUENCE;
 
   /** The state after the last appended entry. */
   private ProducerState state;
@@ -42,17 +45,17 @@ final class EntryAssembler {
   private final List<Batch> parts = new ArrayList<>();
   private final List<Long> refusedSequences = new ArrayList<>();
   private final List<Long> skippedRanges = new ArrayList<>();
+  private DigestRecorder digests = new DigestRecorder();
   private long firstSequence;
   private long lastSequence;
   private int rowCount;
   private long byteCount;
 
-  EntryAssembler(Source source, LogWriter writer, ProducerState state, boolean isInputImmutable) {
-    this.isInputImmutable = isInputImmutable;
+  EntryAssembler(Source source, LogWriter writer, ProducerState state, RetryResolver retries) {
+    this.retries = retries;
     this.source = source;
     this.writer = writer;
     this.state = state;
-    digests = new DigestRecorder(state);
     lastSequence = state.lastSequence();
   }
 
@@ -60,9 +63,11 @@ final class EntryAssembler {
   void addRows(EventsRequest request) {
     int remainingCount = request.batch.rowCount() - request.nextRow;
     if (request.getSequence(request.nextRow) <= lastSequence) {
-      resolveRetries(request);
+      finishEntry();
+      retries.addRetries(state, request);
       return;
     }
+    retries.finishRetries();
     int count =
         Math.max(
             1,
@@ -75,6 +80,10 @@ final class EntryAssembler {
     int fromRow = request.nextRow;
     int toRow = fromRow + count;
     firstSequence = rowCount == 0 ? request.getSequence(fromRow) : firstSequence;
+    if (!request.hasNewRows) {
+      request.hasNewRows = true;
+      digests.addRequestStart(request.getSequence(fromRow));
+    }
     recordGaps(request, fromRow, toRow);
     parts.add(selectAcceptedRows(request, fromRow, toRow));
     rowCount += count;
@@ -95,16 +104,30 @@ final class EntryAssembler {
     return state.marks();
   }
 
-  /** Appends the digests of the events so far, so that later sessions can compare retries. */
-  void addDigests() {
-    appendDigests(Integer.MAX_VALUE);
+  /** Returns whether all uncommitted events keep a digest each if {@link #addRows} adds more. */
+  boolean canAddRows() {
+    while (!uncommittedEntries.isEmpty()
+        && uncommittedEntries.getFirst().offset < writer.getCommittedOffset()) {
+      uncommittedRowCount -= uncommittedEntries.removeFirst().rowCount;
+    }
+    return uncommittedRowCount + rowCount + MAX_ENTRY_ROWS <= RecentDigests.MAX_UNCOMMITTED_COUNT;
   }
 
-  /** Appends those of the producer's first events, in case that it crashes without a flush. */
-  void addLeadingDigests() {
-    if (state.digests().size() == 0 && digests.size() >= EventDigests.LEADING_COUNT) {
-      appendDigests(EventDigests.LEADING_COUNT);
+  /** Records that the caller has got the outcomes up to {@code sequence}. */
+  void recordAcknowledgement(long sequence) {
+    if (sequence > acknowledgedSequence) {
+      acknowledgedSequence = sequence;
     }
+  }
+
+  /** May be called from any thread. */
+  long getAcknowledgedSequence() {
+    return acknowledgedSequence;
+  }
+
+  void appendAcknowledgement() {
+    finishEntry();
+    appendEntry(new LogEntry.Acknowledged(acknowledgedSequence));
   }
 
   /** Returns the offset after the entries that decide everything added so far. */
@@ -117,9 +140,17 @@ final class EntryAssembler {
       return;
     }
     byte[] batch = BatchCodec.encode(BatchBuilder.concatenate(parts));
+    uncommittedEntries.add(new UncommittedEntry(writer.getNextOffset(), rowCount));
+    uncommittedRowCount += rowCount;
     appendEntry(
         new LogEntry.Events(
-            firstSequence, lastSequence, toArray(refusedSequences), toArray(skippedRanges), batch));
+            firstSequence,
+            lastSequence,
+            toArray(refusedSequences),
+            toArray(skippedRanges),
+            batch,
+            digests.buildDigests(source.schema().size(), acknowledgedSequence)));
+    digests = new DigestRecorder();
     parts.clear();
     refusedSequences.clear();
     skippedRanges.clear();
@@ -131,13 +162,6 @@ final class EntryAssembler {
     long[] array = new long[sequences.size()];
     Arrays.setAll(array, sequences::get);
     return array;
-  }
-
-  private void appendDigests(int maxCount) {
-    finishEntry();
-    if (digests.size() > 0) {
-      appendEntry(new LogEntry.Digests(digests.takePoints(maxCount)));
-    }
   }
 
   private void appendEntry(LogEntry entry) {
@@ -160,14 +184,17 @@ final class EntryAssembler {
 
   private Batch selectAcceptedRows(EventsRequest request, int fromRow, int toRow) {
     long[] rowDigests = request.getDigests(source.schema());
-    if (isAcceptable(request.batch, fromRow, toRow)) {
+    if (!EventShapes.mayExceedSizeLimit(source.schema(), request.maxRowBytes)
+        && isAcceptable(request.batch, fromRow, toRow)) {
       digests.addEvents(request, rowDigests, fromRow, toRow);
       return request.batch.slice(fromRow, toRow);
     }
     int[] acceptedRows = new int[toRow - fromRow];
     int acceptedCount = 0;
     for (int row = fromRow; row < toRow; row++) {
-      if (refuseIfInvalid(request, row)) {
+      String violation = EventRules.findViolation(source.schema(), request.batch, row);
+      if (violation != null) {
+        request.refuseRow(row, Code.INVALID_EVENT, violation);
         refusedSequences.add(request.getSequence(row));
       } else if (isSealed(request.batch, row)) {
         request.refuseRow(row, Code.WINDOW_SEALED, describeSealedRow(request.batch, row));
@@ -189,72 +216,6 @@ final class EntryAssembler {
       }
     }
     return findSealedRow(batch, fromRow, toRow) == toRow;
-  }
-
-  /** Resolves the rows whose sequence numbers have been used, which precede all others. */
-  private void resolveRetries(EventsRequest request) {
-    addDigests();
-    IntStream.Builder savedRows = IntStream.builder();
-    while (request.nextRow < request.batch.rowCount()
-        && request.getSequence(request.nextRow) <= lastSequence) {
-      int row = request.nextRow++;
-      int refusalCount = request.refusals.size();
-      resolveRetry(request, row);
-      if (request.refusals.size() == refusalCount) {
-        savedRows.add(row);
-      }
-    }
-    comparison.refuseConflicts(
-        state.digests(), request, request.getDigests(source.schema()), savedRows.build().toArray());
-    request.refusals.sort(Comparator.comparingInt(SendResult.Refusal::row));
-  }
-
-  private void resolveRetry(EventsRequest request, int row) {
-    if (refuseIfInvalid(request, row)) {
-      return;
-    }
-    long sequence = request.getSequence(row);
-    boolean sealed = isSealed(request.batch, row);
-    if (state.skipped().contains(sequence)) {
-      request.refuseRow(
-          row,
-          Code.INVALID_EVENT,
-          "sequence number %d was skipped, and %d has been sent since"
-              .formatted(sequence, lastSequence));
-    } else if (state.refused().contains(sequence) && sealed) {
-      request.refuseRow(row, Code.WINDOW_SEALED, describeSealedRow(request.batch, row));
-    } else if (state.refused().contains(sequence)) {
-      request.refuseRow(
-          row,
-          Code.INVALID_EVENT,
-          "sequence number %d was refused; send a corrected event with a new number"
-              .formatted(sequence));
-    } else if ((sealed || !isInputImmutable) && state.refused().isForgotten(sequence)) {
-      request.refuseRow(
-          row,
-          Code.OUTCOME_UNKNOWN,
-          "it is no longer known whether sequence number %d was saved or refused"
-              .formatted(sequence));
-    } else if (!isInputImmutable && state.skipped().isForgotten(sequence)) {
-      request.refuseRow(
-          row,
-          Code.OUTCOME_UNKNOWN,
-          "it is no longer known whether sequence number %d was saved or skipped"
-              .formatted(sequence));
-    }
-  }
-
-  private boolean refuseIfInvalid(EventsRequest request, int row) {
-    for (int index = 0; index < source.schema().size(); index++) {
-      Field field = source.schema().getField(index);
-      Column column = request.batch.getColumn(index);
-      if (EventRules.findInvalidRow(field, column, row, row + 1) == row) {
-        request.refuseRow(
-            row, Code.INVALID_EVENT, EventRules.describeInvalidRow(field, column, row));
-        return true;
-      }
-    }
-    return false;
   }
 
   private boolean isSealed(Batch batch, int row) {

@@ -63,6 +63,10 @@ final class EventShapes {
       }
       characterCount += value instanceof String text ? text.length() : 0;
     }
+    String violation = EventRules.findSizeViolation(characterCount);
+    if (violation != null) {
+      throw createError(violation);
+    }
     return getMaxRowBytes(schema, characterCount);
   }
 
@@ -146,7 +150,10 @@ final class EventShapes {
     return new Batch(batch.rowCount(), columns);
   }
 
-  /** Like {@link #checkValues}, for the largest row of {@code batch}. */
+  /**
+   * Like {@link #checkValues}, for the largest row of {@code batch}. Oversized rows pass, and are
+   * refused singly.
+   */
   static int checkBatch(Schema schema, Batch batch) {
     checkFieldCount(schema, batch.columns().size());
     int rowCount = batch.rowCount();
@@ -220,14 +227,16 @@ final class EventShapes {
     return maxLength;
   }
 
+  /**
+   * Returns whether a batch for which {@link #checkBatch} returned this may have oversized rows.
+   */
+  static boolean mayExceedSizeLimit(Schema schema, int maxRowBytes) {
+    return maxRowBytes >= getMaxRowBytes(schema, BatchSizes.MAX_EVENT_CHARACTERS);
+  }
+
   private static int getMaxRowBytes(Schema schema, long characterCount) {
-    if (characterCount > BatchSizes.MAX_EVENT_CHARACTERS) {
-      throw createError(
-          "the strings of an event have %d characters, but the limit is %d"
-              .formatted(characterCount, BatchSizes.MAX_EVENT_CHARACTERS));
-    }
     return (schema.size() + 1) * MAX_BYTES_PER_VALUE
-        + (int) characterCount * MAX_BYTES_PER_CHARACTER;
+        + (int) Math.min(characterCount, BatchSizes.MAX_EVENT_CHARACTERS) * MAX_BYTES_PER_CHARACTER;
   }
 
   private static ProducerException createError(String message) {

@@ -5,6 +5,7 @@ import io.sealflow.client.SendResult.Refusal;
 import io.sealflow.protocol.batch.Batch;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -16,11 +17,17 @@ final class EventsRequest extends ProducerRequest {
   /** An upper bound of the encoded size of any row. */
   final int maxRowBytes;
 
-  /** In row order. */
+  /** In row order once the request completes. */
   final List<Refusal> refusals = new ArrayList<>(0);
 
   /** The first row that is not yet in the log. */
   int nextRow;
+
+  /** The retries whose comparison waits for later requests. */
+  int pendingRowCount;
+
+  /** Whether an entry holds some of the rows. */
+  boolean hasNewRows;
 
   /** The result of {@link RowDigests#hashRows}, if the caller's thread has computed it. */
   long @Nullable [] rowHashes;
@@ -82,7 +89,13 @@ final class EventsRequest extends ProducerRequest {
   }
 
   @Override
+  boolean isDecided() {
+    return pendingRowCount == 0;
+  }
+
+  @Override
   void complete() {
+    refusals.sort(Comparator.comparingInt(Refusal::row));
     if (batchFuture != null) {
       batchFuture.complete(
           new SendResult(firstSequence, getSequence(batch.rowCount() - 1), refusals));

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Each event has a sequence number: by default its predecessor's plus one, starting after {@link
  * #getLastSavedSequence}. Explicit numbers must not be negative and may have gaps. An event whose
  * number is not above all earlier ones is a retry: it is not saved again and gets its original
- * outcome, or {@code SEQUENCE_CONFLICT} if it is found to differ from the saved event.
+ * outcome, or {@code SEQUENCE_CONFLICT} if it differs from the saved event, or {@code
+ * OUTCOME_UNKNOWN} if it can no longer be compared.
  */
 public interface Producer extends AutoCloseable {
   /** Returns the fields of the source, in the order in which values and columns are passed. */
@@ -77,10 +78,7 @@ public interface Producer extends AutoCloseable {
   /** Ends the stream: promises that this producer sends no more events. */
   CompletableFuture<Void> sealAll();
 
-  /**
-   * Completes when all earlier calls have their outcome, and the checksums of their events are
-   * saved, with which later sessions compare retries.
-   */
+  /** Completes when all earlier calls have their outcome. Retries then wait for no later ones. */
   CompletableFuture<Void> flush();
 
   /**

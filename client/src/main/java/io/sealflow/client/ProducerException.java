@@ -13,7 +13,10 @@ public final class ProducerException extends RuntimeException {
      * saved sequence number tells which outstanding events were saved.
      */
     PRODUCER_FENCED,
-    /** The event may or may not be saved. Send it again with the same sequence number. */
+    /**
+     * The event may or may not be saved. Send it again with the same sequence number, unless the
+     * message says that this cannot resolve it.
+     */
     OUTCOME_UNKNOWN,
     /** Not saved: the producer's buffer stayed full for the whole timeout. */
     BUFFER_FULL,
@@ -21,7 +24,7 @@ public final class ProducerException extends RuntimeException {
     OPEN_FAILED,
     /** The seal is too far in the future, or its keys exceed a limit. The session continues. */
     SEAL_REFUSED,
-    /** Not saved: the sequence number, or one close to it, was used for a different event. */
+    /** Not saved: the sequence number was used for a different event. */
     SEQUENCE_CONFLICT
   }
 

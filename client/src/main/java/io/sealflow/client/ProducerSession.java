@@ -2,26 +2,31 @@ package io.sealflow.client;
 
 import io.sealflow.client.ProducerException.Code;
 import io.sealflow.logclient.writer.QuorumWriter;
-import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.log.ProducerState;
 import io.sealflow.protocol.seal.SealLimits;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.SealSpec;
 import io.sealflow.protocol.topology.Source;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** The state machine of an open producer, on the client's event loop. */
 final class ProducerSession {
+  /** Without new events for this long, retries no longer wait for the rest of their range. */
+  private static final long IDLE_NANOS = Duration.ofSeconds(2).toNanos();
+
   private final EventLoop loop;
   private final ProducerOptions options;
   private final Source source;
   private final QuorumWriter writer;
   private final RequestBuffer buffer;
   private final EntryAssembler assembler;
+  private final RetryResolver retries;
   private final SealAdmission admission;
 
   /** Requests that wait for credit, or behind one that does. */
@@ -30,7 +35,12 @@ final class ProducerSession {
   /** Requests whose entries wait for their commit. */
   private final ArrayDeque<ProducerRequest> appendedRequests = new ArrayDeque<>();
 
+  /** The highest end offset of any request. */
+  private long requiredOffset;
+
   private long maxEventTime = SealMap.OPEN;
+  private long lastEventsNanos;
+  private boolean isWaitingForCommit;
   private boolean ended;
   private volatile ProducerState committedState;
 
@@ -46,7 +56,8 @@ final class ProducerSession {
     admission = new SealAdmission(loop, writer, options.timeout());
     ProducerState state = writer.getCommittedState();
     committedState = state;
-    assembler = new EntryAssembler(source, writer, state, options.isInputImmutable());
+    retries = new RetryResolver(source, options.isInputImmutable());
+    assembler = new EntryAssembler(source, writer, state, retries);
     buffer =
         new RequestBuffer(
             source, options, state.lastSequence() + 1, () -> onRequestsAvailable.accept(this));
@@ -65,6 +76,12 @@ final class ProducerSession {
     return committedState;
   }
 
+  /** Returns whether an acknowledgement would shrink the state. May be called from any thread. */
+  boolean hasMergeableDigests() {
+    return committedState.recentDigests().countMergeableEntries(assembler.getAcknowledgedSequence())
+        > 0;
+  }
+
   /** Returns whether every request that has been taken from the buffer has its outcome. */
   boolean isAcknowledged() {
     return appendedRequests.isEmpty() && waitingRequests.isEmpty();
@@ -79,12 +96,13 @@ final class ProducerSession {
     receiveRequests();
     while (!waitingRequests.isEmpty()) {
       if (waitingRequests.getFirst() instanceof EventsRequest events) {
-        if (!writer.hasCredit()) {
+        isWaitingForCommit = !assembler.canAddRows();
+        if (!writer.hasCredit() || isWaitingForCommit) {
           break;
         }
+        lastEventsNanos = loop.getMonotonicNanos();
         assembler.addRows(events);
         if (events.nextRow == events.batch.rowCount()) {
-          observeEventTimes(events.batch);
           finishAppending(List.of(waitingRequests.removeFirst()));
         }
       } else if (!appendSeals()) {
@@ -93,7 +111,17 @@ final class ProducerSession {
     }
     if (!ended) {
       assembler.finishEntry();
+      if (requiredOffset > writer.getNextOffset()) {
+        assembler.appendAcknowledgement();
+      }
       completeRequests();
+    }
+  }
+
+  void handleCommit() {
+    completeRequests();
+    if (isWaitingForCommit) {
+      appendRequests();
     }
   }
 
@@ -110,18 +138,28 @@ final class ProducerSession {
   }
 
   /** Completes the requests whose entries are committed. */
-  void completeRequests() {
+  private void completeRequests() {
     committedState = writer.getCommittedState();
     while (!appendedRequests.isEmpty()
-        && appendedRequests.getFirst().endOffset <= writer.getCommittedOffset()) {
+        && appendedRequests.getFirst().endOffset <= writer.getCommittedOffset()
+        && appendedRequests.getFirst().isDecided()) {
       ProducerRequest request = appendedRequests.removeFirst();
       buffer.releaseWeight(request.getWeight());
+      if (request instanceof EventsRequest events) {
+        observeEventTimes(events);
+        assembler.recordAcknowledgement(events.getSequence(events.batch.rowCount() - 1));
+      }
       request.complete();
     }
   }
 
   /** Seals automatically, and ends a session that has waited too long. */
   void handleTick(List<String> storageAlarms) {
+    if (!ended
+        && loop.getMonotonicNanos() - lastEventsNanos
+            > Math.min(IDLE_NANOS, options.timeout().toNanos() / 2)) {
+      handleIdlePeriod();
+    }
     ProducerRequest oldest =
         appendedRequests.isEmpty() ? waitingRequests.peek() : appendedRequests.peek();
     if (oldest != null
@@ -131,7 +169,7 @@ final class ProducerSession {
           "no acknowledgement within %d ms, because %s"
               .formatted(
                   options.timeout().toMillis(),
-                  appendedRequests.isEmpty()
+                  appendedRequests.isEmpty() && !(isWaitingForCommit && writer.hasCredit())
                       ? "the ingest nodes have no disk space"
                           + (storageAlarms.isEmpty() ? "" : ". " + storageAlarms.get(0))
                       : "two ingest replicas are unreachable"));
@@ -139,9 +177,6 @@ final class ProducerSession {
     }
     if (waitingRequests.peek() instanceof SealRequest) {
       appendRequests();
-    }
-    if (!ended) {
-      assembler.addLeadingDigests();
     }
     SealSpec seal = source.seal();
     if (seal == null || !seal.isTimed()) {
@@ -182,10 +217,21 @@ final class ProducerSession {
     outstanding.forEach(request -> request.fail(error));
   }
 
+  private void handleIdlePeriod() {
+    if (waitingRequests.isEmpty() && buffer.getCallCount() == 0) {
+      retries.abandonPending();
+      completeRequests();
+    }
+    if (!ended && writer.getNextOffset() == writer.getCommittedOffset() && hasMergeableDigests()) {
+      assembler.appendAcknowledgement();
+    }
+  }
+
   private void receiveRequests() {
     long nowNanos = loop.getMonotonicNanos();
     for (ProducerRequest request : buffer.takeRequests()) {
       request.receivedNanos = nowNanos;
+      request.receivedOffset = writer.getNextOffset();
       waitingRequests.add(request);
     }
   }
@@ -222,9 +268,6 @@ final class ProducerSession {
     if (regions.isEmpty()) {
       return false;
     }
-    if (regions.stream().anyMatch(SealMap::isEmpty)) {
-      assembler.addDigests();
-    }
     assembler.addMark(unionRegions(regions));
     finishAppending(seals);
     return true;
@@ -233,6 +276,13 @@ final class ProducerSession {
   private void finishAppending(List<ProducerRequest> requests) {
     for (ProducerRequest request : requests) {
       request.endOffset = assembler.getEndOffset();
+      if (request instanceof SealRequest seal && seal.isFlush) {
+        retries.abandonPending();
+      } else {
+        // Only the commit of an entry that follows the call shows that the session is not fenced.
+        request.endOffset = Math.max(request.endOffset, request.receivedOffset + 1);
+      }
+      requiredOffset = Math.max(requiredOffset, request.endOffset);
       appendedRequests.add(request);
     }
   }
@@ -279,10 +329,14 @@ final class ProducerSession {
     return SealMap.subtractLateness(time, options.allowedLateness().toMillis());
   }
 
-  private void observeEventTimes(Batch batch) {
+  private void observeEventTimes(EventsRequest request) {
     SealSpec seal = source.seal();
     if (options.autoSeal() == ProducerOptions.AutoSeal.EVENT_TIME && seal != null) {
-      maxEventTime = seal.findMaxTime(batch, maxEventTime, loop.getWallClockMillis());
+      BitSet refusedRows = new BitSet();
+      request.refusals.forEach(refusal -> refusedRows.set(refusal.row()));
+      maxEventTime =
+          seal.findMaxTime(
+              request.batch, maxEventTime, loop.getWallClockMillis(), row -> !refusedRows.get(row));
     }
   }
 

@@ -185,7 +185,7 @@ public final class Producers {
     @Override
     public void onCommitted(long endOffset) {
       linger.recordCommit(requireNonNull(session).getOldestAppendAgeNanos(), sessions.size());
-      session.completeRequests();
+      session.handleCommit();
     }
 
     @Override

@@ -107,13 +107,20 @@ final class RequestBuffer {
     return future;
   }
 
+  CompletableFuture<Void> addSeal(SealMap region) {
+    return addSealRequest(new SealRequest(region, false));
+  }
+
+  CompletableFuture<Void> addFlush() {
+    return addSealRequest(new SealRequest(SealMap.EMPTY, true));
+  }
+
   /** Seals have room of their own, so that events never block the marks that would free them. */
-  synchronized CompletableFuture<Void> addSeal(SealMap region) {
-    SealRequest request = new SealRequest(region);
+  private synchronized CompletableFuture<Void> addSealRequest(SealRequest request) {
     try {
       waitForCapacity(-Math.max(options.maxBufferedEvents(), MAX_COLLECTED_ROWS));
       addRequest(request);
-      flushCount += region.isEmpty() ? 1 : 0;
+      flushCount += request.isFlush ? 1 : 0;
     } catch (ProducerException error) {
       request.fail(error);
     }
@@ -159,7 +166,7 @@ final class RequestBuffer {
 
   private synchronized CompletableFuture<SendResult> addEmptyBatch() {
     SendResult result = new SendResult(nextSequence, nextSequence - 1, List.of());
-    return addSeal(SealMap.EMPTY).thenApply(unused -> result);
+    return addFlush().thenApply(unused -> result);
   }
 
   /** As {@link EventShapes#checkBatch}. A batch that fails the check uses its sequence numbers. */

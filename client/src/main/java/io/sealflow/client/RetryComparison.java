@@ -1,66 +1,186 @@
 package io.sealflow.client;
 
+import io.sealflow.client.ProducerException.Code;
 import io.sealflow.protocol.log.EventDigests;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compares retries with the digests of the saved events. A range can be compared once all of its
- * events have been repeated in order, in any number of requests.
+ * Compares ascending retries with the digest of one range of saved events. That needs all events of
+ * the range, in any number of requests, so the outcomes of its rows are pending until the last one.
  */
 final class RetryComparison {
-  private long lastSequence = Long.MAX_VALUE;
-  private long rangeStart;
-  private long rangeSum;
+  /**
+   * A retry that is not known to have been refused.
+   *
+   * @param lateMessage the message of a forgotten WINDOW_SEALED that it may have got, or null
+   */
+  record Retry(EventsRequest request, int row, @Nullable String lateMessage) {
+    long getSequence() {
+      return request.getSequence(row);
+    }
+  }
 
-  /** Why the last compared range of the present run of retries differs, or null. */
-  private @Nullable String conflict;
+  private final long firstSequence;
+  private final long lastSequence;
+  private final long expectedSum;
+  private final boolean isInputImmutable;
+  private final List<Retry> pendingRetries = new ArrayList<>();
+  private long nextSequence;
+  private boolean isAbandoned;
+
+  /** The sums of the retries' digests, for each alternative of {@link #addRetry}. */
+  private long[] sums = new long[1];
+
+  /** The sum of the retries that cannot have been late. */
+  private long timelySum;
+
+  /** Starts the comparison of the range that contains {@code sequence}. */
+  RetryComparison(EventDigests digests, long sequence, boolean isInputImmutable) {
+    this.isInputImmutable = isInputImmutable;
+    int range = digests.findRange(sequence);
+    boolean hasDigest = range < digests.size();
+    firstSequence = digests.getSequence(range - 1) + 1;
+    lastSequence = hasDigest ? digests.getSequence(range) : Long.MAX_VALUE;
+    expectedSum = hasDigest ? digests.getSum(range) - digests.getSum(range - 1) : 0;
+    nextSequence = sequence;
+  }
+
+  boolean canContinueAt(long sequence) {
+    return sequence >= nextSequence && sequence <= lastSequence;
+  }
 
   /**
-   * Refuses each of {@code rows} whose range differs, or cannot be compared and is adjacent to one
-   * that differs.
+   * Adds the next retry.
    *
-   * @param rows the retries that count as saved by their sequence numbers
+   * @param digests its digest, followed by those that it would have had with fewer fields, if it is
+   *     unknown how many fields the saved digest covers
    */
-  void refuseConflicts(EventDigests digests, EventsRequest request, long[] rowDigests, int[] rows) {
-    int undecidedIndex = 0;
-    for (int index = 0; index < rows.length; index++) {
-      long sequence = request.getSequence(rows[index]);
-      int range = digests.findRange(sequence);
-      addEvent(sequence, digests.getSequence(range - 1), rowDigests[rows[index]]);
-      if (range == digests.size() || digests.getSequence(range) != sequence) {
-        continue;
-      }
-      long expectedSum = digests.getSum(range) - digests.getSum(range - 1);
-      if ((int) expectedSum == (int) rangeSum) {
-        conflict = expectedSum == rangeSum ? null : describeConflict(sequence);
-        refuseRows(request, rows, undecidedIndex, index + 1);
-        undecidedIndex = index + 1;
-      }
+  void addRetry(Retry retry, long[] digests) {
+    long sequence = retry.getSequence();
+    nextSequence = sequence + 1;
+    if (getEventCount(expectedSum) == 1 && sequence != lastSequence) {
+      refuseAsUnknown(retry, "its refusal or gap is no longer remembered");
+      return;
     }
-    refuseRows(request, rows, undecidedIndex, rows.length);
-  }
-
-  private void addEvent(long sequence, long start, long digest) {
-    boolean isNewRun = sequence <= lastSequence;
-    conflict = isNewRun ? null : conflict;
-    rangeSum = (isNewRun || start != rangeStart ? 0 : rangeSum) + digest;
-    rangeStart = start;
-    lastSequence = sequence;
-  }
-
-  private String describeConflict(long sequence) {
-    return (int) rangeSum == 1
-        ? "a different event was saved under sequence number " + sequence
-        : "at least one of the events with the sequence numbers %d to %d differs from the saved one"
-            .formatted(rangeStart + 1, sequence);
-  }
-
-  private void refuseRows(EventsRequest request, int[] rows, int fromIndex, int toIndex) {
-    for (int index = fromIndex; conflict != null && index < toIndex; index++) {
-      request.refuseRow(
-          rows[index],
-          ProducerException.Code.SEQUENCE_CONFLICT,
-          conflict + "; a new event needs a new sequence number");
+    addDigests(digests);
+    timelySum += retry.lateMessage == null ? digests[0] : 0;
+    retry.request.pendingRowCount++;
+    pendingRetries.add(retry);
+    if (sequence == lastSequence) {
+      resolvePending(compareSums());
     }
+  }
+
+  /** Keeps outcomes pending only if later requests can still complete the range. */
+  void finishRequest() {
+    long maxCount = getEventCount(sums[0]) + (lastSequence - nextSequence + 1);
+    if (isAbandoned || isInputImmutable || !hasDigest() || maxCount < getEventCount(expectedSum)) {
+      abandonPending();
+    }
+  }
+
+  /** Resolves the pending retries without a comparison. */
+  void abandonPending() {
+    isAbandoned = true;
+    resolvePending(this::resolveUncompared);
+  }
+
+  private void addDigests(long[] digests) {
+    int knownCount = sums.length;
+    if (digests.length > knownCount) {
+      sums = Arrays.copyOf(sums, digests.length);
+      Arrays.fill(sums, knownCount, sums.length, sums[0]);
+    }
+    for (int index = 0; index < sums.length; index++) {
+      sums[index] += digests[index < digests.length ? index : 0];
+    }
+  }
+
+  /** Returns what gives each retry of the whole range its outcome. */
+  private Consumer<Retry> compareSums() {
+    if (sums[0] == expectedSum) {
+      return equal -> {};
+    }
+    if (timelySum == expectedSum) {
+      return RetryComparison::refuseIfLate;
+    }
+    long count = getEventCount(expectedSum);
+    boolean isDifferent =
+        count == getEventCount(sums[0])
+            && (count == 1 || timelySum == sums[0])
+            && Arrays.stream(sums).noneMatch(sum -> sum == expectedSum);
+    return isDifferent ? this::refuseAsDifferent : this::resolveUncompared;
+  }
+
+  private void resolvePending(Consumer<Retry> resolver) {
+    for (Retry retry : pendingRetries) {
+      resolver.accept(retry);
+      retry.request.pendingRowCount--;
+    }
+    pendingRetries.clear();
+  }
+
+  private static void refuseIfLate(Retry retry) {
+    if (retry.lateMessage != null) {
+      retry.request.refuseRow(retry.row, Code.WINDOW_SEALED, retry.lateMessage);
+    }
+  }
+
+  private void refuseAsDifferent(Retry retry) {
+    boolean isSingle = getEventCount(expectedSum) == 1;
+    retry.request.refusals.add(
+        new SendResult.Refusal(
+            retry.row,
+            retry.getSequence(),
+            isSingle ? Code.SEQUENCE_CONFLICT : Code.OUTCOME_UNKNOWN,
+            isSingle
+                ? "a different event was saved under sequence number "
+                    + lastSequence
+                    + "; a new event needs a new sequence number"
+                : "at least one of the events "
+                    + describeRange()
+                    + " differs from the saved one, and repeating them cannot tell which",
+            true));
+  }
+
+  private void resolveUncompared(Retry retry) {
+    if (retry.lateMessage != null) {
+      refuseAsUnknown(retry, "it is no longer known whether it was saved or late");
+    } else if (!isInputImmutable) {
+      refuseAsUnknown(
+          retry,
+          hasDigest()
+              ? "only all saved events "
+                  + describeRange()
+                  + " together, with the fields that they had, can be compared"
+              : "no checksum of it is stored");
+    }
+  }
+
+  private static void refuseAsUnknown(Retry retry, String reason) {
+    retry.request.refuseRow(
+        retry.row,
+        Code.OUTCOME_UNKNOWN,
+        "sequence number "
+            + retry.getSequence()
+            + " has been used, and "
+            + reason
+            + "; repeating only this request cannot resolve that");
+  }
+
+  private String describeRange() {
+    return "with the sequence numbers " + firstSequence + " to " + lastSequence;
+  }
+
+  private boolean hasDigest() {
+    return expectedSum != 0 && getEventCount(expectedSum) <= lastSequence - firstSequence + 1;
+  }
+
+  private static long getEventCount(long sum) {
+    return Integer.toUnsignedLong((int) sum);
   }
 }

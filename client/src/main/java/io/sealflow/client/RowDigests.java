@@ -4,6 +4,7 @@ import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,9 +20,10 @@ final class RowDigests {
   /** Returns a hash of the values of each row, for {@link #convertToDigests}. */
   static long[] hashRows(Schema schema, Batch batch) {
     long[] digests = new long[batch.rowCount()];
+    long[] seeds = computeSeeds(schema);
     for (int index = 0; index < schema.size(); index++) {
       Column column = batch.getColumn(index);
-      long seed = hashString(schema.getField(index).name());
+      long seed = seeds[index];
       if (column.type() == FieldType.STRING) {
         addStrings(column, seed, digests);
       } else {
@@ -34,9 +36,41 @@ final class RowDigests {
   /** Makes each of {@code hashes} a digest: a hash in the high half, and the count 1 in the low. */
   static long[] convertToDigests(long[] hashes, EventsRequest request) {
     for (int row = 0; row < hashes.length; row++) {
-      hashes[row] = (mixBits(hashes[row] + request.getSequence(row)) & HASH_MASK) | 1;
+      hashes[row] = convertToDigest(hashes[row], request.getSequence(row));
     }
     return hashes;
+  }
+
+  /** Returns the seed of each field's hash. */
+  static long[] computeSeeds(Schema schema) {
+    long[] seeds = new long[schema.size()];
+    Arrays.setAll(seeds, index -> hashString(schema.getField(index).name()));
+    return seeds;
+  }
+
+  /** Returns the digests of {@code row} over its first maxCount, down to minCount, fields. */
+  static long[] computePrefixDigests(
+      long[] seeds, EventsRequest request, int row, int minCount, int maxCount) {
+    long[] digests = new long[maxCount - minCount + 1];
+    long hash = 0;
+    for (int count = 0; count <= maxCount; count++) {
+      if (count >= minCount) {
+        digests[maxCount - count] = convertToDigest(hash, request.getSequence(row));
+      }
+      if (count < maxCount && !request.batch.getColumn(count).isNull(row)) {
+        Column column = request.batch.getColumn(count);
+        long value =
+            column.type() == FieldType.STRING
+                ? hashString(column.getString(row))
+                : column.values()[row];
+        hash += mixBits(value + seeds[count]);
+      }
+    }
+    return digests;
+  }
+
+  private static long convertToDigest(long hash, long sequence) {
+    return (mixBits(hash + sequence) & HASH_MASK) | 1;
   }
 
   private static void addNumbers(

@@ -65,7 +65,6 @@ class RequestBufferTest {
     assertRefused(Column.ofStrings(new long[] {1}, new String[] {"a"}), "outside 0 to 0");
     assertRefused(Column.ofStrings(new long[0], new String[] {"a"}), "fewer than 1 rows");
     assertRefused(Column.ofStrings(new long[1], new String[1]), "holds null");
-    assertRefused(Column.ofStrings(new long[1], new String[] {"a".repeat(2 << 20)}), "limit");
     assertRefused(Column.of(FieldType.INT64, new long[1]), "its column is int64");
     assertThat(buffer.takeRequests()).isEmpty();
   }

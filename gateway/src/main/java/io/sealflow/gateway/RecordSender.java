@@ -40,6 +40,7 @@ public final class RecordSender implements Consumer<ParsedRows> {
   private long lastLine;
   private long savedCount;
   private long duplicateCount;
+  private boolean hasConflict;
 
   public RecordSender(Producer producer, long firstSequence, RejectionListener listener) {
     this(producer, producer::sendParsedBatch, firstSequence, listener);
@@ -62,9 +63,11 @@ public final class RecordSender implements Consumer<ParsedRows> {
       long[] sequences = Arrays.stream(rows.lines()).map(this::getSequence).toArray();
       lastLine = Math.max(lastLine, rows.lines()[sequences.length - 1]);
       CompletableFuture<SendResult> result = sender.sendBatch(sequences, rows.batch());
-      // The flush saves the checksums with which any later session compares a retry.
-      pendingBatches.add(
-          new PendingBatch(rows, result.thenCombine(producer.flush(), (outcome, _) -> outcome)));
+      pendingBatches.add(new PendingBatch(rows, result));
+      if (result.isCompletedExceptionally()) {
+        // Throws, because a later batch would turn this one's sequence numbers into a gap.
+        awaitOutcomes();
+      }
     }
     while (!pendingBatches.isEmpty() && pendingBatches.element().result.isDone()) {
       completeBatch(pendingBatches.remove());
@@ -73,6 +76,10 @@ public final class RecordSender implements Consumer<ParsedRows> {
 
   /** Waits until every record so far is saved or reported. */
   public void awaitOutcomes() {
+    if (!pendingBatches.isEmpty()) {
+      // Retries no longer wait for later ones. A failure also fails the batches.
+      var _ = producer.flush();
+    }
     while (!pendingBatches.isEmpty()) {
       completeBatch(pendingBatches.remove());
     }
@@ -91,6 +98,11 @@ public final class RecordSender implements Consumer<ParsedRows> {
   /** Returns the count of records whose sequence number had been used before. */
   public long getDuplicateCount() {
     return duplicateCount;
+  }
+
+  /** Returns whether a rejection so far, or a record near it, differs from the saved event. */
+  public boolean hasConflict() {
+    return hasConflict;
   }
 
   private long getSequence(long line) {
@@ -112,6 +124,7 @@ public final class RecordSender implements Consumer<ParsedRows> {
       } else {
         savedCount--;
       }
+      hasConflict |= refusal.isConflict();
       reportRejection(
           new Rejection(lines[refusal.row()], refusal.code().name(), refusal.message()),
           pending.rows.batch().getRow(refusal.row()));

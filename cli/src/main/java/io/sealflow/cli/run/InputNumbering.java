@@ -79,6 +79,9 @@ public final class InputNumbering {
     } else if (fingerprint == null || !fingerprint.equals(inputs.get(index).fingerprint())) {
       inputs.set(index, input);
       isResumable = index == inputs.size() - 1;
+    } else if (!inputs.get(index).isComplete() && !canResume(inputs.get(index))) {
+      // Other events may have taken the numbers after the earlier attempts.
+      inputs.set(index, input);
     } else {
       input = addAttempt(inputs.get(index), attempt);
       inputs.set(index, input);
@@ -86,6 +89,14 @@ public final class InputNumbering {
     forgetOldAttempts();
     storeHistory();
     return input;
+  }
+
+  /** Returns whether no other events than the lines of {@code input} have had their numbers. */
+  public static boolean ownsSequences(InputHistory history, Input input) {
+    return (input.isComplete()
+            || (history.isResumable() && input.equals(history.inputs().getLast())))
+        && !input.attempts().isEmpty()
+        && input.attempts().getFirst().firstSequence() <= input.firstSequence();
   }
 
   /** Stores that every line of the input has its outcome. */

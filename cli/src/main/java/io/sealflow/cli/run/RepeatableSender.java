@@ -67,7 +67,7 @@ public final class RepeatableSender implements RecordSender.BatchSender {
               batch.slice(nextBlockRow, rowCount)),
           (first, second) -> joinResults(first, second, nextBlockRow));
     }
-    observeTimes(batch);
+    observeTimes(sequences, batch);
     long baseTime = maxTimeBeforeBlock;
     return producer
         .sendParsedBatch(sequences, batch)
@@ -78,7 +78,7 @@ public final class RepeatableSender implements RecordSender.BatchSender {
   public CompletableFuture<Void> sealSentLines() {
     maxTimeBeforeBlock = maxTime;
     return maxLatenessMillis == null
-        ? producer.flush()
+        ? CompletableFuture.allOf()
         : producer.seal(SealMap.subtractLateness(maxTime, maxLatenessMillis));
   }
 
@@ -86,18 +86,42 @@ public final class RepeatableSender implements RecordSender.BatchSender {
     return (sequence - input.firstSequence()) / BLOCK_LINE_COUNT;
   }
 
-  private void observeTimes(Batch batch) {
+  /** Counts only the lines that an attempt saves, which the files and the input determine. */
+  private void observeTimes(long[] sequences, Batch batch) {
     SealSpec seal = producer.getSource().seal();
     if (seal != null && seal.isTimed()) {
-      maxTime = seal.findMaxTime(batch, maxTime, input.startMillis());
+      maxTime =
+          seal.findMaxTime(
+              batch,
+              maxTime,
+              input.startMillis(),
+              row -> {
+                Attempt attempt = findAttempt(sequences[row]);
+                return EventRules.findViolation(producer.getSchema(), batch, row) == null
+                    && (attempt == null
+                        ? input.attempts().isEmpty()
+                        : EventRules.findSealedRow(
+                                seal, attempt.sealedRegion(), batch::getColumn, row, row + 1)
+                            > row);
+              });
     }
+  }
+
+  /** Returns null if {@code sequence} was used before the first attempt of these files. */
+  private @Nullable Attempt findAttempt(long sequence) {
+    for (Attempt attempt : input.attempts().reversed()) {
+      if (attempt.firstSequence() <= sequence) {
+        return attempt;
+      }
+    }
+    return null;
   }
 
   private SendResult resolveOutcomes(SendResult result, Batch batch, long baseTime) {
     List<Refusal> refusals = new ArrayList<>();
     for (Refusal refusal : result.refusals()) {
       Refusal resolved =
-          refusal.code() == Code.OUTCOME_UNKNOWN
+          refusal.code() == Code.OUTCOME_UNKNOWN && !refusal.isConflict()
               ? resolveOutcome(refusal, batch, baseTime)
               : refusal;
       if (resolved != null) {
@@ -111,13 +135,9 @@ public final class RepeatableSender implements RecordSender.BatchSender {
   private @Nullable Refusal resolveOutcome(Refusal unknown, Batch batch, long baseTime) {
     Source source = producer.getSource();
     SealSpec seal = source.seal();
-    Attempt attempt =
-        input.attempts().reversed().stream()
-            .filter(candidate -> candidate.firstSequence() <= unknown.sequence())
-            .findFirst()
-            .orElse(null);
+    Attempt attempt = findAttempt(unknown.sequence());
     if (seal == null || attempt == null) {
-      return unknown;
+      return attempt == null ? unknown : null;
     }
     SealMap marks = attempt.sealedRegion();
     if (attempt.maxLatenessMillis() != null) {
@@ -143,7 +163,8 @@ public final class RepeatableSender implements RecordSender.BatchSender {
                         refusal.row() + secondRow,
                         refusal.sequence(),
                         refusal.code(),
-                        refusal.message()));
+                        refusal.message(),
+                        refusal.isConflict()));
     return new SendResult(
         first.firstSequence(),
         second.lastSequence(),

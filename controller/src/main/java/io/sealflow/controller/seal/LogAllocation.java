@@ -31,6 +31,12 @@ import org.jspecify.annotations.Nullable;
 final class LogAllocation {
   private static final int MAX_RETIRED_COUNT = 65_536;
 
+  /** The digests of the latest retired names are kept whole up to this total size. */
+  private static final long MAX_RETIRED_DIGEST_BYTES = 8 << 20;
+
+  /** Smaller digests are not worth truncating. */
+  private static final long MIN_TRUNCATED_DIGEST_BYTES = 512;
+
   private final ClusterMetadata metadata;
   private final SourceProgress source;
   private final Transaction transaction;
@@ -110,7 +116,7 @@ final class LogAllocation {
     return record;
   }
 
-  /** Deletes the longest retired names beyond {@link #MAX_RETIRED_COUNT}. */
+  /** Deletes the longest retired names beyond {@link #MAX_RETIRED_COUNT}, and old digests. */
   void evictOldestNames() {
     if (retiredCount == 0) {
       return;
@@ -118,6 +124,7 @@ final class LogAllocation {
     List<RetiredProducer> retired =
         metadata.getRecords(
             RecordKey.Kind.RETIRED_PRODUCER, source.getIndex(), RetiredProducer.class);
+    truncateOldestDigests(retired);
     int excessCount = retired.size() + retiredCount - MAX_RETIRED_COUNT;
     if (excessCount > 0) {
       retired.stream()
@@ -129,6 +136,27 @@ final class LogAllocation {
                   transaction
                       .delete(producer.getKey())
                       .delete(ProducerInputs.getKey(source.getIndex(), producer.name())));
+    }
+  }
+
+  private void truncateOldestDigests(List<RetiredProducer> retired) {
+    List<RetiredProducer> newestFirst =
+        retired.stream()
+            .filter(producer -> producer.state().getDigestBytes() >= MIN_TRUNCATED_DIGEST_BYTES)
+            .filter(producer -> !hasRequest.test(producer.name()))
+            .sorted(Comparator.comparingLong(RetiredProducer::membershipVersion).reversed())
+            .toList();
+    long byteCount = 0;
+    for (RetiredProducer producer : newestFirst) {
+      byteCount += producer.state().getDigestBytes();
+      if (byteCount > MAX_RETIRED_DIGEST_BYTES) {
+        transaction.put(
+            new RetiredProducer(
+                producer.source(),
+                producer.name(),
+                producer.membershipVersion(),
+                producer.state().truncateDigests()));
+      }
     }
   }
 

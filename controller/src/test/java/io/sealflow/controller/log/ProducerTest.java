@@ -150,7 +150,11 @@ class ProducerTest {
     cluster.await(producer.seal(200));
 
     Producer successor = cluster.openProducer();
-    SendResult result = cluster.await(successor.sendBatch(count, createBatch(count, count, 0)));
+    BatchBuilder retries = new BatchBuilder(LogCluster.SCHEMA);
+    for (int sequence = count; sequence < 2 * count; sequence++) {
+      retries.addRow(List.of(sequence, sequence % 2 == 0 ? 50 : 150, 1));
+    }
+    SendResult result = cluster.await(successor.sendBatch(count, retries.build()));
 
     assertThat(result.refusals())
         .hasSize(count / 2)
@@ -202,7 +206,8 @@ class ProducerTest {
     cluster.simulation.getNodes().forEach(SimulatedNode::losePower);
     cluster.simulation.getNodes().forEach(SimulatedNode::restart);
     Producer successor = cluster.openProducer();
-    SendResult result = cluster.await(successor.sendBatch(0, createBatch(0, 10, 0)));
+    Batch retries = createBatch(0, 3, 0).gather(new int[] {0, 0, 0, 0, 1, 0, 0, 0, 0, 2}, 0, 10);
+    SendResult result = cluster.await(successor.sendBatch(0, retries));
     assertThat(result.refusals())
         .allMatch(refusal -> refusal.code() == Code.INVALID_EVENT)
         .extracting(SendResult.Refusal::sequence)
@@ -264,6 +269,42 @@ class ProducerTest {
     cluster.runFor(1000);
     assertThat(producer.getSealedRegion()).isEqualTo(SealMap.ofAllKeys(4000));
     assertThat(cluster.await(producer.send(List.of(2, 4000, 1)))).isEqualTo(2);
+  }
+
+  @Test
+  void refusedRowsAdvanceNoSeal() {
+    Producer producer =
+        openProducer(OPTIONS.withAutoSeal(AutoSeal.EVENT_TIME, Duration.ofSeconds(1)));
+    producer.send(0, List.of(0, 5000, 1));
+    assertThat(getFailure(producer.send(1, List.of(1, 90_000, 1001))).getCode())
+        .isEqualTo(Code.INVALID_EVENT);
+    assertThat(getFailure(producer.send(0, List.of(0, 80_000, 1))).getCode())
+        .isEqualTo(Code.SEQUENCE_CONFLICT);
+    cluster.runFor(1000);
+    assertThat(producer.getSealedRegion()).isEqualTo(SealMap.ofAllKeys(4000));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"seal", "empty seal", "retry"})
+  void fencedSessionFailsARequestThatAddsNothing(String kind) {
+    SimulatedClient process = cluster.simulation.addClient();
+    Producer producer = cluster.openProducer(process);
+    producer.send(0, List.of(0, 50, 1));
+    cluster.await(producer.seal(100));
+    cluster.ingestNodes.forEach(
+        node -> cluster.simulation.getNetwork().cut(node.getAddress(), process.getAddress()));
+    cluster.await(cluster.openProducer().send(1, List.of(1, 150, 1)));
+
+    CompletableFuture<?> outcome =
+        switch (kind) {
+          case "seal" -> producer.seal(100);
+          case "empty seal" -> producer.seal(List.of(), 100);
+          default -> producer.send(0, List.of(0, 50, 1));
+        };
+    cluster.runFor(50);
+    cluster.simulation.getNetwork().heal();
+
+    assertThat(getFailure(outcome).getCode()).isEqualTo(Code.PRODUCER_FENCED);
   }
 
   @Test

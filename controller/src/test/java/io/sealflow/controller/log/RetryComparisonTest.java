@@ -4,13 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerException.Code;
+import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.SendResult;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
+import io.sealflow.protocol.metadata.MembershipChange;
+import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.simulator.SimulatedClient;
 import io.sealflow.simulator.SimulatedNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -52,16 +57,22 @@ class RetryComparisonTest {
       int start = random.nextInt(count);
       int end = Math.min(count, start + 1 + random.nextInt(9_000));
       assertThat(findConflicts(successor, start, end, id -> false)).isEmpty();
-      assertThat(findConflicts(successor, 0, count, id -> id == start))
+      assertThat(sendRange(successor, 0, count, id -> id == start))
+          .allMatch(
+              refusal -> refusal.sequence() == start || refusal.code() == Code.OUTCOME_UNKNOWN)
+          .allMatch(SendResult.Refusal::isConflict)
+          .extracting(SendResult.Refusal::sequence)
           .contains((long) start)
           .hasSizeLessThan(count / 16);
     }
     assertThat(findConflicts(successor, 0, 3, id -> true)).hasSize(3);
-    assertThat(findConflicts(successor, 20_000, 25_000, id -> true)).hasSize(5_000);
+    assertThat(sendRange(successor, 20_000, 25_000, id -> true))
+        .allMatch(SendResult.Refusal::isConflict)
+        .hasSize(5_000);
   }
 
   @Test
-  void acceptsRetriesOfEventsWhoseDigestsACrashHasLost() {
+  void comparesEventsThatNoFlushHasFollowed() {
     Producer producer = cluster.openProducer();
     producer.sendBatch(0, createBatch(0, 10, id -> false));
     producer.flush();
@@ -69,8 +80,125 @@ class RetryComparisonTest {
     Producer successor = cluster.openProducer();
     successor.sendBatch(20, createBatch(20, 30, id -> false));
 
-    assertThat(findConflicts(successor, 0, 30, id -> false)).isEmpty();
-    assertThat(findConflicts(successor, 0, 30, id -> id == 25)).containsExactly(25L);
+    assertThat(sendRange(successor, 0, 30, id -> false)).isEmpty();
+    assertThat(findConflicts(successor, 0, 30, id -> id % 10 == 5)).containsExactly(5L, 15L, 25L);
+  }
+
+  @Test
+  void acknowledgesNoChangedEventAndRefusesNoEqualOneAsAConflict() {
+    Producer producer = cluster.openProducer();
+    sendRange(producer, 0, 50_000, id -> false);
+    sendRange(producer, 50_000, 50_001, id -> false);
+    Random random = new Random(2);
+
+    for (int round = 0; round < 200; round++) {
+      int start = random.nextInt(47_000);
+      int end = start + 1 + random.nextInt(round % 2 == 0 ? 3 : 3_000);
+      long changed = random.nextInt(start, end);
+      assertThat(sendRange(producer, start, end, id -> id == changed))
+          .anyMatch(refusal -> refusal.sequence() == changed)
+          .allMatch(
+              refusal -> refusal.sequence() == changed || refusal.code() == Code.OUTCOME_UNKNOWN);
+    }
+  }
+
+  @Test
+  void comparesEveryRepeatedRequestAlsoAfterAConflict() {
+    Producer producer = cluster.openProducer();
+    for (int start = 0; start < 20_000; start += 100) {
+      sendRange(producer, start, start + 100, id -> false);
+    }
+    Producer successor = cluster.openProducer();
+
+    for (int start = 100; start < 20_000; start += 100) {
+      assertThat(findConflicts(successor, 3, 4, id -> true)).containsExactly(3L);
+      assertThat(sendRange(successor, start, start + 100, id -> false)).isEmpty();
+      assertThat(sendRange(successor, start, start + 100, id -> true)).hasSize(100);
+    }
+  }
+
+  @Test
+  void comparesEachEventThatWasUnacknowledgedAtACrash() {
+    SimulatedClient process = cluster.simulation.addClient();
+    Producer producer = cluster.openProducer(process);
+    sendRange(producer, 0, 10_000, id -> false);
+    cluster.ingestNodes.forEach(
+        node -> cluster.simulation.getNetwork().cut(node.getAddress(), process.getAddress()));
+    for (int id = 10_000; id < 100_000; id++) {
+      producer.send(List.of(id, 5, 1));
+    }
+    cluster.runFor(200);
+    process.crash();
+    Producer successor = cluster.openProducer();
+    assertThat(successor.getLastSavedSequence()).isGreaterThan(30_000);
+
+    for (int start = 10_000; start < successor.getLastSavedSequence(); start += 97) {
+      int changed = start + 1;
+      assertThat(sendRange(successor, start, start + 1, id -> false)).isEmpty();
+      assertThat(findConflicts(successor, changed, changed + 1, id -> true)).hasSize(1);
+    }
+  }
+
+  @Test
+  void comparesAReplayInOtherBatchesAndEndsTheWaitForAnIncompleteRange() {
+    Producer producer = cluster.openProducer();
+    sendRange(producer, 0, 60_000, id -> false);
+    cluster.runFor(3000);
+    Producer successor = cluster.openProducer();
+    assertThat(cluster.getRecord(LogCluster.FIRST_LOG).baseState().getDigestBytes())
+        .isLessThan(40_000);
+    List<CompletableFuture<SendResult>> results = new ArrayList<>();
+
+    for (int start = 0; start < 30_000; start += 300) {
+      results.add(successor.sendBatch(start, createBatch(start, start + 300, id -> false)));
+      cluster.runFor(50);
+    }
+
+    assertThat(results.stream().flatMap(result -> cluster.await(result).refusals().stream()))
+        .isNotEmpty()
+        .allMatch(refusal -> refusal.code() == Code.OUTCOME_UNKNOWN)
+        .allMatch(refusal -> refusal.sequence() >= 30_000 - 30_000 / 16);
+  }
+
+  @Test
+  void repeatsTheOutcomesOfARequestWithMoreGapsAndRefusalsThanAreRemembered() {
+    Producer producer = cluster.openProducer();
+    producer.seal(100);
+    BatchBuilder builder = new BatchBuilder(LogCluster.SCHEMA);
+    IntStream.range(0, 20_000).forEach(id -> builder.addRow(List.of(id, id % 3 == 0 ? 5 : 500, 1)));
+    Batch batch = builder.build();
+    long[] sequences = IntStream.range(0, 20_000).mapToLong(id -> 2L * id).toArray();
+    SendResult first = cluster.await(producer.sendBatch(sequences, batch));
+    cluster.runFor(3000);
+
+    assertThat(cluster.await(cluster.openProducer().sendBatch(sequences, batch)).refusals())
+        .extracting(SendResult.Refusal::row)
+        .isEqualTo(first.refusals().stream().map(SendResult.Refusal::row).toList());
+  }
+
+  @Test
+  void retiredNameKeepsItsChecksumsAndRefusals() {
+    Producer producer = openProducer("former");
+    openProducer("unsealed");
+    sendRange(producer, 0, 100, id -> false);
+    producer.seal(100);
+    assertThat(sendRange(producer, 100, 101, id -> false)).hasSize(1);
+    cluster.await(cluster.createAdmin().removeProducer(LogCluster.SOURCE, "former"));
+    cluster.deleteRecords(
+        cluster
+            .getMetadata()
+            .getRecords(RecordKey.Kind.MEMBERSHIP_CHANGE, 0, MembershipChange.class));
+    cluster.runFor(1000);
+    openProducer("other");
+    assertThat(cluster.getMetadata().getProducer(LogCluster.FIRST_LOG).name()).isEqualTo("other");
+
+    Producer successor = openProducer("former");
+
+    assertThat(sendRange(successor, 40, 50, id -> false)).isEmpty();
+    assertThat(findConflicts(successor, 50, 60, id -> true)).hasSize(10);
+    assertThat(sendRange(successor, 100, 101, id -> false))
+        .extracting(SendResult.Refusal::code)
+        .containsExactly(Code.WINDOW_SEALED);
   }
 
   @Test
@@ -85,11 +213,18 @@ class RetryComparisonTest {
     assertThat(findConflicts(successor, 0, 500, id -> true)).hasSize(500);
   }
 
+  private Producer openProducer(String name) {
+    return cluster.openProducer(
+        cluster.simulation.addClient(), ProducerOptions.of(LogCluster.SOURCE, name));
+  }
+
+  private List<SendResult.Refusal> sendRange(
+      Producer producer, int start, int end, IntPredicate isChanged) {
+    return cluster.await(producer.sendBatch(start, createBatch(start, end, isChanged))).refusals();
+  }
+
   private List<Long> findConflicts(Producer producer, int start, int end, IntPredicate isChanged) {
-    return cluster
-        .await(producer.sendBatch(start, createBatch(start, end, isChanged)))
-        .refusals()
-        .stream()
+    return sendRange(producer, start, end, isChanged).stream()
         .filter(refusal -> refusal.code() == Code.SEQUENCE_CONFLICT)
         .map(SendResult.Refusal::sequence)
         .toList();

@@ -33,6 +33,7 @@ final class ProducerEndpoints {
   private static final long ABSENT = -1;
   private static final int MAX_RECORD_COUNT = 100_000;
   private static final String WINDOW_SEALED = ProducerException.Code.WINDOW_SEALED.name();
+  private static final String OUTCOME_UNKNOWN = ProducerException.Code.OUTCOME_UNKNOWN.name();
 
   private final SealflowClient client;
   private final ProducerSessions sessions;
@@ -107,7 +108,7 @@ final class ProducerEndpoints {
                           describeRejection(rejection, values, source, producer)));
           batches.forEach(sender);
           sender.awaitOutcomes();
-          sendOutcome(request, sender, List.copyOf(rejections.values()));
+          sendOutcome(request, producer, sender, List.copyOf(rejections.values()));
         });
   }
 
@@ -156,22 +157,29 @@ final class ProducerEndpoints {
   }
 
   private static void sendOutcome(
-      Request request, RecordSender sender, List<Map<String, Object>> rejections)
+      Request request, Producer producer, RecordSender sender, List<Map<String, Object>> rejections)
       throws IOException {
     Map<String, Object> body = new LinkedHashMap<>();
     int status = 200;
+    long nextSequence = sender.getNextSequence();
     if (!rejections.isEmpty()) {
       String code =
-          Stream.of(ProducerException.Code.SEQUENCE_CONFLICT.name(), WINDOW_SEALED)
-              .filter(name -> rejections.stream().anyMatch(each -> name.equals(each.get("code"))))
-              .findFirst()
-              .orElse(ProducerException.Code.INVALID_EVENT.name());
+          sender.hasConflict()
+              ? ProducerException.Code.SEQUENCE_CONFLICT.name()
+              : Stream.of(OUTCOME_UNKNOWN, WINDOW_SEALED)
+                  .filter(
+                      name -> rejections.stream().anyMatch(each -> name.equals(each.get("code"))))
+                  .findFirst()
+                  .orElse(ProducerException.Code.INVALID_EVENT.name());
+      if (sender.hasConflict() || code.equals(OUTCOME_UNKNOWN)) {
+        nextSequence = Math.max(nextSequence, producer.getLastSavedSequence() + 1);
+      }
       status = HttpFailure.getStatus(code);
       body.put("code", code);
     }
     body.put("saved", sender.getSavedCount());
     body.put("duplicates", sender.getDuplicateCount());
-    body.put("next_sequence", sender.getNextSequence());
+    body.put("next_sequence", nextSequence);
     body.put("rejected", rejections);
     request.sendJson(status, body);
   }

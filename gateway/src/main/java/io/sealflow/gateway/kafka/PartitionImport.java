@@ -3,7 +3,6 @@ package io.sealflow.gateway.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.sealflow.client.Producer;
-import io.sealflow.client.ProducerException;
 import io.sealflow.gateway.RecordSender;
 import io.sealflow.gateway.format.JsonRecordParser;
 import io.sealflow.gateway.format.ParsedRows.Rejection;
@@ -113,7 +112,7 @@ final class PartitionImport {
   private void addDeadLetter(Rejection rejection) {
     var record = records.get(Arrays.binarySearch(offsets, rejection.line()));
     String origin = record.topic() + "-" + record.partition() + "@" + record.offset();
-    if (rejection.code().equals(ProducerException.Code.SEQUENCE_CONFLICT.name())) {
+    if (sender.hasConflict()) {
       throw new IllegalStateException(
           ("Kafka has replaced imported records, as after an unclean leader election: at %s, %s. To"
                   + " import what the topic holds now, choose another --producer-prefix")

@@ -8,6 +8,7 @@ import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogPosition;
+import io.sealflow.protocol.log.EntryDigests;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.log.LogMessages.Acknowledgement;
 import io.sealflow.protocol.log.LogMessages.Append;
@@ -88,6 +89,15 @@ public final class DirectCodecs implements CodecOverrides {
     ScalarCodecs.writeLongs(events.refusedSequences(), writer);
     ScalarCodecs.writeLongs(events.skippedRanges(), writer);
     writer.writeBytes(events.batch());
+    EntryDigests digests = events.digests();
+    writer.writeByte(digests == null ? 0 : 1);
+    if (digests != null) {
+      ScalarCodecs.writeLongs(digests.savedRanges(), writer);
+      writer.writeBytes(digests.hashes());
+      ScalarCodecs.writeLongs(digests.requestStarts(), writer);
+      writer.writeSigned(digests.fieldCount());
+      writer.writeSigned(digests.acknowledgedSequence());
+    }
   }
 
   private static LogEntry.Events readEvents(WireReader reader) {
@@ -96,7 +106,17 @@ public final class DirectCodecs implements CodecOverrides {
         reader.readSigned(),
         ScalarCodecs.readLongs(reader),
         ScalarCodecs.readLongs(reader),
-        reader.readBytes());
+        reader.readBytes(),
+        reader.readBounded(1) == 0 ? null : readDigests(reader));
+  }
+
+  private static EntryDigests readDigests(WireReader reader) {
+    return new EntryDigests(
+        ScalarCodecs.readLongs(reader),
+        reader.readBytes(),
+        ScalarCodecs.readLongs(reader),
+        ScalarCodecs.readInt(reader),
+        reader.readSigned());
   }
 
   private static void writeAppend(Append append, Codec entryCodec, WireWriter writer) {

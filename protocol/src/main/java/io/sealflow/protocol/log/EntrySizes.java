@@ -10,6 +10,7 @@ public final class EntrySizes {
     if (entry instanceof LogEntry.Events events) {
       return FIXED_BYTES
           + events.batch().length
+          + (events.digests() == null ? 0 : estimateBytes(events.digests()))
           + 8L * (events.refusedSequences().length + events.skippedRanges().length);
     }
     if (entry instanceof LogEntry.Rows rows) {
@@ -26,5 +27,10 @@ public final class EntrySizes {
           + 4L * cut.inputs().stream().mapToInt(input -> input.offsets().length).sum();
     }
     return FIXED_BYTES;
+  }
+
+  static long estimateBytes(EntryDigests digests) {
+    return digests.hashes().length
+        + 8L * (digests.savedRanges().length + digests.requestStarts().length);
   }
 }

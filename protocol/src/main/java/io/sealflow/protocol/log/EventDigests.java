@@ -1,6 +1,7 @@
 package io.sealflow.protocol.log;
 
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Checksums of a producer's saved events, by which a retry is told from another event under a used
@@ -9,7 +10,7 @@ import java.util.Arrays;
  * <p>Each point holds the sum of the digests of all events up to its sequence number, so two
  * adjacent points give the digest of the range between them, and removing a point merges two
  * ranges. The first and the latest events have a range each, and ranges grow with their distance
- * from both ends.
+ * from both ends. The latest events are not here yet, but in {@link RecentDigests}.
  *
  * @param sequences ascending
  * @param sums the high half is the sum of the events' hashes, and the low half counts the events
@@ -18,13 +19,13 @@ public record EventDigests(long[] sequences, long[] sums) {
   public static final EventDigests EMPTY = new EventDigests(new long[0], new long[0]);
 
   /** Up to this many points are all kept. The metadata holds them for each closed log. */
-  public static final int MAX_EXACT_COUNT = 1024;
+  private static final int MAX_EXACT_COUNT = 1024;
 
   /** A merged range is at least this many times shorter than its distance from the nearer end. */
   private static final int DISTANCE_PER_LENGTH = 16;
 
   /** The first points, which a producer that numbers from the start again hits. */
-  public static final int LEADING_COUNT = 16;
+  private static final int LEADING_COUNT = 16;
 
   public EventDigests {
     if (sequences.length != sums.length) {
@@ -60,12 +61,35 @@ public record EventDigests(long[] sequences, long[] sums) {
     long[] allSums = Arrays.copyOf(sums, count);
     System.arraycopy(later.sequences, 0, allSequences, size(), later.size());
     System.arraycopy(later.sums, 0, allSums, size(), later.size());
-    if (count <= MAX_EXACT_COUNT) {
-      return new EventDigests(allSequences, allSums);
+    EventDigests joined = new EventDigests(allSequences, allSums);
+    return count <= MAX_EXACT_COUNT
+        ? joined
+        : joined.mergeRanges(allSequences[count - 1], List.of());
+  }
+
+  /** Returns these points followed by one for each event of {@code entries}. */
+  public EventDigests appendEntries(List<EntryDigests> entries) {
+    int count = size() + entries.stream().mapToInt(EntryDigests::getEventCount).sum();
+    long[] allSequences = Arrays.copyOf(sequences, count);
+    long[] allSums = Arrays.copyOf(sums, count);
+    int pointCount = size();
+    for (EntryDigests entry : entries) {
+      entry.writePoints(allSequences, allSums, pointCount);
+      pointCount += entry.getEventCount();
     }
-    int keptCount = mergeRanges(allSequences, allSums, count);
-    return new EventDigests(
-        Arrays.copyOf(allSequences, keptCount), Arrays.copyOf(allSums, keptCount));
+    return new EventDigests(allSequences, allSums);
+  }
+
+  /**
+   * Adds a range for the events without digests up to {@code lastSequence}. Its count exceeds its
+   * length, so no retry is ever compared with it.
+   */
+  EventDigests appendUncomparableRange(long lastSequence) {
+    long length = lastSequence - getSequence(size() - 1);
+    long sum = getSum(size() - 1) + Math.min(length, Integer.MAX_VALUE) + 1;
+    return length <= 0
+        ? this
+        : append(new EventDigests(new long[] {lastSequence}, new long[] {sum}));
   }
 
   /** Returns only the leading points. */
@@ -74,21 +98,30 @@ public record EventDigests(long[] sequences, long[] sums) {
     return new EventDigests(Arrays.copyOf(sequences, count), Arrays.copyOf(sums, count));
   }
 
-  /** Removes some of the first {@code count} points in place, and returns how many remain. */
-  public static int mergeRanges(long[] sequences, long[] sums, int count) {
-    long first = sequences[0];
-    long last = sequences[count - 1];
-    int keptCount = 1;
-    for (int index = 1; index < count; index++) {
-      long previous = sequences[keptCount - 1];
-      if (index == count - 1
+  /** Merges ranges by their distance from the ends, but none across {@code requestStarts}. */
+  EventDigests mergeRanges(long lastSequence, List<Long> requestStarts) {
+    int[] keptIndexes = new int[size()];
+    int keptCount = Math.min(1, size());
+    int startIndex = 0;
+    for (int index = 1; index < size(); index++) {
+      while (startIndex < requestStarts.size()
+          && requestStarts.get(startIndex) <= sequences[index]) {
+        startIndex++;
+      }
+      long previous = sequences[keptIndexes[keptCount - 1]];
+      if (index == size() - 1
+          || (startIndex < requestStarts.size()
+              && requestStarts.get(startIndex) <= sequences[index + 1])
           || sequences[index + 1] - previous
-              > Math.min(previous - first, last - sequences[index + 1]) / DISTANCE_PER_LENGTH) {
-        sequences[keptCount] = sequences[index];
-        sums[keptCount++] = sums[index];
+              > Math.min(previous - sequences[0], lastSequence - sequences[index + 1])
+                  / DISTANCE_PER_LENGTH) {
+        keptIndexes[keptCount++] = index;
       }
     }
-    return keptCount;
+    EventDigests merged = new EventDigests(new long[keptCount], new long[keptCount]);
+    Arrays.setAll(merged.sequences, index -> sequences[keptIndexes[index]]);
+    Arrays.setAll(merged.sums, index -> sums[keptIndexes[index]]);
+    return merged;
   }
 
   @Override

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.BatchSizes;
 import io.sealflow.protocol.batch.CanonicalValues;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.seal.SealMap;
@@ -14,6 +16,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The conditions on a source's events. The producer applies them, and ingest enforces them. */
 public final class EventRules {
@@ -55,6 +58,26 @@ public final class EventRules {
       }
     }
     return toRow;
+  }
+
+  /** Returns why {@code row} is no valid event of {@code schema}, or null if it is one. */
+  public static @Nullable String findViolation(Schema schema, Batch batch, int row) {
+    for (int index = 0; index < schema.size(); index++) {
+      Field field = schema.getField(index);
+      Column column = batch.getColumn(index);
+      if (findInvalidRow(field, column, row, row + 1) == row) {
+        return describeInvalidRow(field, column, row);
+      }
+    }
+    return findSizeViolation(BatchSizes.getCharacterCount(batch, row, row + 1));
+  }
+
+  /** Returns why an event with {@code characterCount} characters is too large, or null. */
+  public static @Nullable String findSizeViolation(long characterCount) {
+    return characterCount <= BatchSizes.MAX_EVENT_CHARACTERS
+        ? null
+        : "the strings of an event have %d characters, but the limit is %d"
+            .formatted(characterCount, BatchSizes.MAX_EVENT_CHARACTERS);
   }
 
   /** Explains why {@code row}, which {@link #findInvalidRow} found, violates {@code field}. */

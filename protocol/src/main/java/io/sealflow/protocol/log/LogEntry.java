@@ -3,15 +3,18 @@ package io.sealflow.protocol.log;
 import io.sealflow.protocol.id.GroupPosition;
 import io.sealflow.protocol.seal.SealMap;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An entry of a log. The order of the permitted types is part of the wire and disk formats. */
 public sealed interface LogEntry
-    permits LogEntry.Events,
+    permits LogEntry.EventsWithoutDigests,
         LogEntry.Mark,
         LogEntry.Rows,
         LogEntry.StepComplete,
         LogEntry.Cut,
-        LogEntry.Digests {
+        LogEntry.Digests,
+        LogEntry.Events,
+        LogEntry.Acknowledged {
   /**
    * A producer's events with sequence numbers up to {@code lastSequence}.
    *
@@ -19,14 +22,38 @@ public sealed interface LogEntry
    * @param skippedRanges the sequence numbers after the previous entry's that no event has used, as
    *     ascending inclusive (first, last) pairs
    * @param batch the encoded batch
+   * @param digests null in an entry that was stored as {@link EventsWithoutDigests}
    */
   record Events(
       long firstSequence,
       long lastSequence,
       long[] refusedSequences,
       long[] skippedRanges,
+      byte[] batch,
+      @Nullable EntryDigests digests)
+      implements LogEntry {
+    public Events(
+        long firstSequence,
+        long lastSequence,
+        long[] refusedSequences,
+        long[] skippedRanges,
+        byte[] batch) {
+      this(firstSequence, lastSequence, refusedSequences, skippedRanges, batch, null);
+    }
+  }
+
+  /** The layout of {@link Events} up to journal version 3. The journal converts it as it reads. */
+  record EventsWithoutDigests(
+      long firstSequence,
+      long lastSequence,
+      long[] refusedSequences,
+      long[] skippedRanges,
       byte[] batch)
-      implements LogEntry {}
+      implements LogEntry {
+    public Events toEvents() {
+      return new Events(firstSequence, lastSequence, refusedSequences, skippedRanges, batch);
+    }
+  }
 
   /** A producer's promise that no later event of its log lies in {@code region}. */
   record Mark(SealMap region) implements LogEntry {}
@@ -43,6 +70,12 @@ public sealed interface LogEntry
    */
   record Cut(List<GroupPosition> inputs, long step) implements LogEntry {}
 
-  /** The digests of a producer's events in earlier entries, after those of the previous one. */
+  /** The digests of earlier {@link EventsWithoutDigests}, after those of the previous one. */
   record Digests(EventDigests points) implements LogEntry {}
+
+  /**
+   * The producer's caller has the outcomes up to {@code sequence}. The entry's commit also proves
+   * that the session is not fenced, for a request that appends nothing else.
+   */
+  record Acknowledged(long sequence) implements LogEntry {}
 }

@@ -2,6 +2,7 @@ package io.sealflow.protocol.log;
 
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.wire.SinceRevision;
+import java.util.List;
 import java.util.Objects;
 
 /**
@@ -13,8 +14,9 @@ import java.util.Objects;
  *     may lack what steps have closed.
  * @param refused the sequence numbers of refused events
  * @param skipped the sequence numbers below {@code lastSequence} that no event has used
- * @param digests of the saved events; the latest ones may have none yet
+ * @param digests of the saved events before those of {@code recentDigests}
  * @param eventTimes covers the events of the log, those of earlier names included
+ * @param retiredSequenceCount the marks that refused the numbers below this one were not kept
  */
 public record ProducerState(
     long lastSequence,
@@ -22,7 +24,9 @@ public record ProducerState(
     SequenceRanges refused,
     SequenceRanges skipped,
     @SinceRevision(2) EventDigests digests,
-    @SinceRevision(2) EventTimeBound eventTimes) {
+    @SinceRevision(2) EventTimeBound eventTimes,
+    @SinceRevision(3) RecentDigests recentDigests,
+    @SinceRevision(3) long retiredSequenceCount) {
   public static final long NO_SEQUENCE = -1;
   public static final int MAX_REFUSED_RANGES = 256;
 
@@ -37,7 +41,9 @@ public record ProducerState(
           SequenceRanges.EMPTY,
           SequenceRanges.EMPTY,
           EventDigests.EMPTY,
-          EventTimeBound.EMPTY);
+          EventTimeBound.EMPTY,
+          RecentDigests.EMPTY,
+          0);
 
   public ProducerState {
     eventTimes =
@@ -45,6 +51,7 @@ public record ProducerState(
             eventTimes,
             lastSequence == NO_SEQUENCE ? EventTimeBound.EMPTY : EventTimeBound.UNKNOWN);
     digests = Objects.requireNonNullElse(digests, EventDigests.EMPTY);
+    recentDigests = Objects.requireNonNullElse(recentDigests, RecentDigests.EMPTY);
   }
 
   /** Returns the state after {@code entry}, apart from its event times. */
@@ -53,21 +60,30 @@ public record ProducerState(
       return addMarks(mark.region());
     }
     if (entry instanceof LogEntry.Events events) {
-      return new ProducerState(
-          events.lastSequence(),
-          marks,
-          refused.addRanges(
-              events.refusedSequences(),
-              1,
-              MAX_REFUSED_RANGES,
-              events.lastSequence() - RECENT_SEQUENCE_COUNT + 1),
-          skipped.addRanges(events.skippedRanges(), 2, MAX_SKIPPED_RANGES, Long.MAX_VALUE),
-          digests,
-          eventTimes);
+      EntryDigests added = events.digests();
+      ProducerState next =
+          new ProducerState(
+              events.lastSequence(),
+              marks,
+              refused.addRanges(
+                  events.refusedSequences(),
+                  1,
+                  MAX_REFUSED_RANGES,
+                  events.lastSequence() - RECENT_SEQUENCE_COUNT + 1),
+              skipped.addRanges(events.skippedRanges(), 2, MAX_SKIPPED_RANGES, Long.MAX_VALUE),
+              added != null && recentDigests.entries().isEmpty()
+                  ? digests.appendUncomparableRange(lastSequence)
+                  : digests,
+              eventTimes,
+              added == null ? recentDigests : recentDigests.addEntry(events.firstSequence(), added),
+              retiredSequenceCount);
+      return added == null ? next : next.mergeDigests(added.acknowledgedSequence());
+    }
+    if (entry instanceof LogEntry.Acknowledged acknowledged) {
+      return mergeDigests(acknowledged.sequence());
     }
     if (entry instanceof LogEntry.Digests added) {
-      return new ProducerState(
-          lastSequence, marks, refused, skipped, digests.append(added.points()), eventTimes);
+      return withDigests(digests.append(added.points()), recentDigests);
     }
     return this;
   }
@@ -77,7 +93,15 @@ public record ProducerState(
   }
 
   public ProducerState withMarks(SealMap newMarks) {
-    return new ProducerState(lastSequence, newMarks, refused, skipped, digests, eventTimes);
+    return new ProducerState(
+        lastSequence,
+        newMarks,
+        refused,
+        skipped,
+        digests,
+        eventTimes,
+        recentDigests,
+        retiredSequenceCount);
   }
 
   /** Returns this state with event times that also cover {@code bound}. */
@@ -85,12 +109,63 @@ public record ProducerState(
     return eventTimes.covers(bound)
         ? this
         : new ProducerState(
-            lastSequence, marks, refused, skipped, digests, eventTimes.union(bound));
+            lastSequence,
+            marks,
+            refused,
+            skipped,
+            digests,
+            eventTimes.union(bound),
+            recentDigests,
+            retiredSequenceCount);
   }
 
   /** Returns what is kept of a name that no longer has a log. */
   public ProducerState retire() {
     return new ProducerState(
-        lastSequence, SealMap.EMPTY, refused, skipped, digests.truncate(), EventTimeBound.EMPTY);
+        lastSequence,
+        SealMap.EMPTY,
+        refused,
+        skipped,
+        digests,
+        EventTimeBound.EMPTY,
+        recentDigests,
+        lastSequence + 1);
+  }
+
+  /** Returns the digests of all saved events, as far as they are kept. */
+  public EventDigests getAllDigests() {
+    return digests.appendEntries(recentDigests.entries());
+  }
+
+  /** Returns about how much memory the digests take. */
+  public long getDigestBytes() {
+    return 16L * (digests.size() + recentDigests.requestStarts().size())
+        + 128L * recentDigests.entries().size()
+        + recentDigests.entries().stream().mapToLong(EntrySizes::estimateBytes).sum();
+  }
+
+  /** Returns this state with the digests of only the first events. */
+  public ProducerState truncateDigests() {
+    return withDigests(
+        getAllDigests().truncate(),
+        new RecentDigests(List.of(), 0, List.of(), recentDigests.schemaChanges()));
+  }
+
+  private ProducerState mergeDigests(long acknowledgedSequence) {
+    int entryCount = recentDigests.countMergeableEntries(acknowledgedSequence);
+    if (entryCount == 0) {
+      return this;
+    }
+    RecentDigests remaining = recentDigests.removeEntries(entryCount);
+    return withDigests(
+        digests
+            .appendEntries(recentDigests.entries().subList(0, entryCount))
+            .mergeRanges(lastSequence, remaining.requestStarts()),
+        remaining);
+  }
+
+  private ProducerState withDigests(EventDigests merged, RecentDigests recent) {
+    return new ProducerState(
+        lastSequence, marks, refused, skipped, merged, eventTimes, recent, retiredSequenceCount);
   }
 }

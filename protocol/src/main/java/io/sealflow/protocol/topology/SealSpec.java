@@ -4,6 +4,7 @@ import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.seal.SealMap;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * The fields on which a source is sealed, as indexes into the schema that producers send.
@@ -31,14 +32,15 @@ public record SealSpec(
 
   /**
    * Returns the highest of {@code maxTime} and the event times in {@code batch}. Ignores times
-   * after {@code nowMillis}, so that one wrong timestamp closes no window.
+   * after {@code nowMillis}, so that one wrong timestamp closes no window, and rows that are not
+   * saved.
    */
-  public long findMaxTime(Batch batch, long maxTime, long nowMillis) {
+  public long findMaxTime(Batch batch, long maxTime, long nowMillis, IntPredicate isSaved) {
     Column times = batch.getColumn(timeField);
     long result = maxTime;
     for (int row = 0; row < batch.rowCount(); row++) {
       long time = times.values()[row];
-      if (time > result && time <= nowMillis && !times.isNull(row)) {
+      if (time > result && time <= nowMillis && !times.isNull(row) && isSaved.test(row)) {
         result = time;
       }
     }

@@ -8,6 +8,7 @@ import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogPosition;
+import io.sealflow.protocol.log.EntryDigests;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.log.LogMessages.Acknowledgement;
 import io.sealflow.protocol.log.LogMessages.Append;
@@ -30,7 +31,16 @@ class DirectCodecsTest {
       byte[] batch = new byte[random.nextInt(300)];
       random.nextBytes(batch);
       LogEntry events =
-          new LogEntry.Events(drawLong(), drawLong(), drawLongs(), drawLongs(), batch);
+          new LogEntry.Events(
+              drawLong(),
+              drawLong(),
+              drawLongs(),
+              drawLongs(),
+              batch,
+              round % 2 == 0
+                  ? null
+                  : new EntryDigests(
+                      drawLongs(), batch, drawLongs(), (int) drawLong(), drawLong()));
       List<LogEntry> entries =
           List.of(events, new LogEntry.Mark(SealMap.FULL), events).subList(0, random.nextInt(4));
       assertEqualEncodings(log);

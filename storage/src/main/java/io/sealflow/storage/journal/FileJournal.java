@@ -116,6 +116,11 @@ public final class FileJournal implements Journal {
 
   @Override
   public @Nullable LogEntry read(LogId log, long offset) {
+    LogEntry entry = readStoredEntry(log, offset);
+    return entry instanceof LogEntry.EventsWithoutDigests events ? events.toEvents() : entry;
+  }
+
+  private @Nullable LogEntry readStoredEntry(LogId log, long offset) {
     JournalRecord record = findEntry(log, offset);
     if (record == null) {
       return null;

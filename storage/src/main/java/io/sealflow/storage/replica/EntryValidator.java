@@ -6,10 +6,12 @@ import io.sealflow.api.Schema;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.batch.EncodedBatch;
 import io.sealflow.protocol.bytes.WireFormatException;
+import io.sealflow.protocol.log.EntryDigests;
 import io.sealflow.protocol.log.EventDigests;
 import io.sealflow.protocol.log.EventRules;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.log.ProducerState;
+import io.sealflow.protocol.log.RecentDigests;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.SealSpec;
 import io.sealflow.protocol.topology.Source;
@@ -43,13 +45,17 @@ final class EntryValidator {
       case LogEntry.Mark mark -> new Result(findMarkViolation(source, mark.region()), null);
       case LogEntry.Digests digests ->
           new Result(findDigestsViolation(state, digests.points()), null);
+      case LogEntry.Acknowledged _ -> new Result(null, null);
       default ->
           new Result("a producer's log cannot hold " + entry.getClass().getSimpleName(), null);
     };
   }
 
   private static @Nullable String findDigestsViolation(ProducerState state, EventDigests points) {
-    long previous = state.digests().getSequence(state.digests().size() - 1);
+    long previous =
+        state.recentDigests().entries().isEmpty()
+            ? state.digests().getSequence(state.digests().size() - 1)
+            : state.lastSequence();
     for (long sequence : points.sequences()) {
       if (sequence <= previous || sequence > state.lastSequence()) {
         return "the digest of sequence number %d does not lie after %d and up to %d"
@@ -87,6 +93,14 @@ final class EntryValidator {
       batch = EncodedBatch.parse(events.batch());
     } catch (WireFormatException error) {
       return new Result("malformed batch: " + error.getMessage(), null);
+    }
+    EntryDigests digests = events.digests();
+    if (digests != null
+        && (digests.getEventCount() != batch.getRowCount()
+            || digests.getEventCount() > RecentDigests.MAX_UNCOMMITTED_COUNT
+            || !digests.isWellFormed(events.firstSequence(), events.lastSequence()))) {
+      return new Result(
+          "the digests do not match the entry's " + batch.getRowCount() + " events", null);
     }
     String violation = findSchemaViolation(source.schema(), batch);
     violation = violation != null ? violation : findSealViolation(source, state.marks(), batch);

@@ -33,6 +33,7 @@ import org.slf4j.LoggerFactory;
  */
 final class LogReplica {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogReplica.class);
+  private static final int CHECKPOINT_REVISION = 3;
   private static final RecordCodec<Checkpoint> CHECKPOINT_CODEC = RecordCodec.of(Checkpoint.class);
   private static final LogEntry LOST_ENTRY = new LogEntry.Mark(SealMap.EMPTY);
   static final long MAX_FETCH_BYTES = 256 << 10;
@@ -337,11 +338,16 @@ final class LogReplica {
     return loaded;
   }
 
-  /** A checkpoint has no version. The first revision is a prefix of the present one. */
+  /** A checkpoint has no version. Each revision is a prefix of the next one. */
   private static Checkpoint decodeCheckpoint(byte[] attachment) {
-    WireReader reader = new WireReader(attachment);
-    Checkpoint prefix = CHECKPOINT_CODEC.decode(reader, SinceRevision.FIRST);
-    return reader.hasRemaining() ? CHECKPOINT_CODEC.decode(attachment) : prefix;
+    for (int revision = SinceRevision.FIRST; revision < CHECKPOINT_REVISION; revision++) {
+      WireReader reader = new WireReader(attachment);
+      Checkpoint prefix = CHECKPOINT_CODEC.decode(reader, revision);
+      if (!reader.hasRemaining()) {
+        return prefix;
+      }
+    }
+    return CHECKPOINT_CODEC.decode(attachment);
   }
 
   private void saveCheckpoint(SegmentTail openTail) {

@@ -259,8 +259,9 @@ final class SegmentTail {
                     events.lastSequence(),
                     events.refusedSequences(),
                     events.skippedRanges(),
-                    NO_BATCH);
-            case LogEntry.Mark _, LogEntry.Digests _ -> entry;
+                    NO_BATCH,
+                    events.digests());
+            case LogEntry.Mark _, LogEntry.Digests _, LogEntry.Acknowledged _ -> entry;
             default -> NO_ROWS;
           });
     }

@@ -1,0 +1,76 @@
+package io.sealflow.protocol.log;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * The digests of the saved events of one log entry.
+ *
+ * @param savedRanges the events' sequence numbers, as ascending inclusive (first, last) pairs
+ * @param hashes four bytes for each event
+ * @param requestStarts the first new sequence number of each request that starts in the entry
+ * @param fieldCount the number of fields that the source had, all of which the hashes cover
+ * @param acknowledgedSequence the caller had the outcomes up to this sequence number
+ */
+public record EntryDigests(
+    long[] savedRanges,
+    byte[] hashes,
+    long[] requestStarts,
+    int fieldCount,
+    long acknowledgedSequence) {
+  public int getEventCount() {
+    return hashes.length / Integer.BYTES;
+  }
+
+  /** Returns whether the components agree, and lie within the given inclusive bounds. */
+  public boolean isWellFormed(long firstSequence, long lastSequence) {
+    long previous = firstSequence - 1;
+    long eventCount = 0;
+    for (int index = 0; index + 1 < savedRanges.length; index += 2) {
+      if (savedRanges[index] <= previous || savedRanges[index + 1] < savedRanges[index]) {
+        return false;
+      }
+      previous = savedRanges[index + 1];
+      eventCount += previous - savedRanges[index] + 1;
+    }
+    long previousStart = firstSequence - 1;
+    for (long start : requestStarts) {
+      if (start <= previousStart) {
+        return false;
+      }
+      previousStart = start;
+    }
+    return savedRanges.length % 2 == 0
+        && Math.max(previous, previousStart) <= lastSequence
+        && eventCount == getEventCount();
+  }
+
+  /** Writes one {@link EventDigests} point for each event, after the first {@code pointCount}. */
+  void writePoints(long[] sequences, long[] sums, int pointCount) {
+    ByteBuffer input = ByteBuffer.wrap(hashes);
+    long sum = pointCount == 0 ? 0 : sums[pointCount - 1];
+    int point = pointCount;
+    for (int index = 0; index < savedRanges.length; index += 2) {
+      for (long offset = 0; offset <= savedRanges[index + 1] - savedRanges[index]; offset++) {
+        sum += ((long) input.getInt() << Integer.SIZE) | 1;
+        sequences[point] = savedRanges[index] + offset;
+        sums[point++] = sum;
+      }
+    }
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof EntryDigests digests
+        && Arrays.equals(savedRanges, digests.savedRanges)
+        && Arrays.equals(hashes, digests.hashes)
+        && Arrays.equals(requestStarts, digests.requestStarts)
+        && fieldCount == digests.fieldCount
+        && acknowledgedSequence == digests.acknowledgedSequence;
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(savedRanges) * 31 + Arrays.hashCode(hashes);
+  }
+}
