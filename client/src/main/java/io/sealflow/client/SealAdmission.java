@@ -6,6 +6,7 @@ import static io.sealflow.protocol.seal.SealLimits.MAX_UNCLOSED_BYTES;
 
 import io.sealflow.logclient.writer.QuorumWriter;
 import io.sealflow.protocol.env.EventLoop;
+import io.sealflow.protocol.seal.SealLimits;
 import io.sealflow.protocol.seal.SealMap;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -17,16 +18,22 @@ final class SealAdmission {
   private final EventLoop loop;
   private final QuorumWriter writer;
   private final long maxWaitNanos;
+  private final SealLeadCheck leadCheck;
   private @Nullable Long waitStartNanos;
 
   SealAdmission(EventLoop loop, QuorumWriter writer, Duration timeout) {
     this.loop = loop;
     this.writer = writer;
     maxWaitNanos = Math.min(MAX_WAIT.toNanos(), timeout.toNanos() / 2);
+    leadCheck = new SealLeadCheck(loop, writer, maxWaitNanos);
+  }
+
+  boolean mustWait(SealMap region) {
+    return needsCapacity(region) || leadCheck.mustWait(region);
   }
 
   /** Returns whether a seal of {@code region} needs room that steps have yet to free. */
-  boolean mustWait(SealMap region) {
+  private boolean needsCapacity(SealMap region) {
     if (writer.canSealKeys()) {
       waitStartNanos = null;
     } else if (!region.isUniform()) {
@@ -38,8 +45,13 @@ final class SealAdmission {
 
   /** Returns why {@code region} must not be added to {@code marks}, or null if it may. */
   @Nullable String findViolation(SealMap marks, SealMap region) {
+    String keyViolation = SealLimits.findKeyViolation(region);
+    if (keyViolation != null) {
+      return keyViolation;
+    }
+
     String source = writer.getSource().name();
-    if (mustWait(region)) {
+    if (needsCapacity(region)) {
       if (waitStartNanos == null || loop.getMonotonicNanos() - waitStartNanos <= maxWaitNanos) {
         return null;
       }
@@ -57,7 +69,7 @@ final class SealAdmission {
             .formatted(source, MAX_INTERVAL_COUNT / 2, MAX_TOTAL_BYTES >> 20);
       }
     }
-    String violation = writer.getSource().findLeadViolation(region, writer.getClusterTimeMillis());
+    String violation = leadCheck.findViolation(region);
     return violation == null || marks.covers(region) ? null : violation;
   }
 

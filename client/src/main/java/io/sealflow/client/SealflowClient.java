@@ -46,6 +46,7 @@ public final class SealflowClient implements AutoCloseable {
   private final String clusterId;
   private final @Nullable Principal principal;
   private final AdminClient adminClient;
+  private final NodeLocator nodeLocator;
 
   /** Completes on the event loop, with the reason, when a node refuses the credential. */
   private final CompletableFuture<String> refusal = new CompletableFuture<>();
@@ -55,7 +56,7 @@ public final class SealflowClient implements AutoCloseable {
 
   /** Creates a client on an event loop and a network that the caller owns, as in a simulation. */
   public SealflowClient(EventLoop loop, Network network, List<NodeSpec> nodes) {
-    this(loop, network, nodes, "", null);
+    this(loop, network, nodes, "", null, node -> {});
   }
 
   private SealflowClient(
@@ -63,13 +64,15 @@ public final class SealflowClient implements AutoCloseable {
       Network network,
       List<NodeSpec> nodes,
       String clusterId,
-      @Nullable Principal principal) {
+      @Nullable Principal principal,
+      Consumer<NodeSpec> addressListener) {
     this.clusterId = clusterId;
     this.principal = principal;
     this.loop = loop;
     this.network = network;
     this.nodes = List.copyOf(nodes);
     adminClient = new AdminClient(loop, network, this::getControllerClient);
+    nodeLocator = new NodeLocator(loop, this::getControllerClient, addressListener);
   }
 
   /** Connects with the cluster's administrator credential. */
@@ -98,7 +101,12 @@ public final class SealflowClient implements AutoCloseable {
     NettyNetwork network = NettyNetwork.createClient(loop, cluster, credential);
     SealflowClient client =
         new SealflowClient(
-            loop, network, cluster.nodes(), credential.getClusterId(), credential.getPrincipal());
+            loop,
+            network,
+            cluster.nodes(),
+            credential.getClusterId(),
+            credential.getPrincipal(),
+            network::addNode);
     client.addCloseListener(cause -> loop.close());
     network.setRefusalListener(client.refusal::complete);
     var unused =
@@ -114,6 +122,9 @@ public final class SealflowClient implements AutoCloseable {
         throw new ClusterException(client.refusal.join(), exception);
       }
       throw (ClusterException) Objects.requireNonNull(exception.getCause());
+    }
+    if (!cluster.getNodeIds(NodeRole.CONTROLLER).isEmpty()) {
+      loop.execute(() -> network.setDialFailureListener(client.nodeLocator::locateNode));
     }
     return client;
   }
@@ -144,11 +155,23 @@ public final class SealflowClient implements AutoCloseable {
     return adminClient;
   }
 
-  /** Returns this client's copy of the metadata that locates logs. Event loop only. */
+  /**
+   * Returns this client's copy of the metadata that locates logs. A producer's credential gets only
+   * the nodes and the deployment. Event loop only.
+   */
   public ClusterMetadata getMetadata() {
+    MetadataScope scope =
+        principal == null || principal.hasRole(Principal.Role.CONSUMER)
+            ? MetadataScope.READER
+            : MetadataScope.WRITER;
     return getService(
             MetadataFollower.class,
-            () -> new MetadataFollower(loop, network, getControllerClient(), MetadataScope.READER))
+            () -> {
+              MetadataFollower follower =
+                  new MetadataFollower(loop, network, getControllerClient(), scope);
+              follower.getMetadata().addListener(nodeLocator::handleChange);
+              return follower;
+            })
         .getMetadata();
   }
 

@@ -176,7 +176,9 @@ class ProducerSetTest {
   void expiryNeverClosesTimeBeyondTheWallClock() {
     start(2, SESSION_TIMEOUT_MILLIS);
     cluster.waitFor(producers.get(0).sealAll());
-    processes.forEach(SimulatedClient::crash);
+    processes.get(1).crash();
+    cluster.runForSeconds(15);
+    processes.get(0).crash();
     cluster.runForSeconds(30);
     long wallClockMillis =
         START_WALL_CLOCK_MILLIS + cluster.simulation.getElapsedNanos() / 1_000_000;

@@ -1,9 +1,12 @@
 package io.sealflow.controller;
 
+import static io.sealflow.controller.SimulatedControlPlane.SOURCE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.client.Producer;
+import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.topology.Source;
+import io.sealflow.simulator.SimulatedClient;
 import java.time.Duration;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,5 +25,44 @@ class SlowCommitTest {
       cluster.simulation.runFor(Duration.ofMillis(100));
     }
     assertThat(60_000 - cluster.getClosedRegion().getMinTime()).isLessThan(2 * commitMillis + 500);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {150, 600, 1500})
+  void producersJoinAndLeaveBetweenContinuousSteps(long commitMillis) {
+    SimulatedControlPlane cluster = new SimulatedControlPlane(1, 3, 3);
+    cluster.deploy(1, Source.NO_TIMEOUT);
+    SimulatedClient process = cluster.simulation.addClient();
+    Producer producer = cluster.openProducer(process, "0");
+    process
+        .getLoop()
+        .scheduleRepeating(
+            Duration.ofMillis(50),
+            () -> {
+              var _ = producer.seal(process.getLoop().getWallClockMillis());
+            });
+    cluster.consensus.setCommitDelay(Duration.ofMillis(commitMillis));
+    cluster.runForSeconds(5);
+
+    for (int index = 0; index < 3; index++) {
+      cluster.waitFor(cluster.admin.addProducer(SOURCE, "joined"));
+      cluster.waitFor(cluster.admin.removeProducer(SOURCE, "joined"));
+      cluster.runForSeconds(5);
+    }
+
+    assertThat(cluster.getMetadata().getProducerSet(0).membershipVersion()).isEqualTo(7);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {600, 1500})
+  void connectedProducerIsRemoved(long commitMillis) {
+    SimulatedControlPlane cluster = new SimulatedControlPlane(1, 3, 3);
+    cluster.deploy(1, Source.NO_TIMEOUT);
+    cluster.openProducer("0");
+    cluster.consensus.setCommitDelay(Duration.ofMillis(commitMillis));
+
+    cluster.waitFor(cluster.admin.removeProducer(SOURCE, "0"));
+
+    assertThat(cluster.getMetadata().getProducers(0)).noneMatch(ProducerRecord::isMember);
   }
 }

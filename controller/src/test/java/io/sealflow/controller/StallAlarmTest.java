@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.client.Producer;
 import io.sealflow.protocol.control.StallRequests.Stall;
+import io.sealflow.protocol.seal.KeyRange;
+import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.Source;
 import io.sealflow.simulator.SimulatedClient;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The alarms of windows and stages that make no progress. Workers here never apply a step. */
 class StallAlarmTest {
@@ -95,6 +99,23 @@ class StallAlarmTest {
     cluster.runForSeconds(5);
 
     assertThat(getStalls()).singleElement().asString().contains("1 of its workers are live");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void laggingMemberIsNamedBesideAFinishedOneOrWithASealedKey(boolean isOtherFinished) {
+    cluster.deploy(2, 10_000);
+    Producer other = cluster.openProducer("0");
+    Producer lagging = cluster.openProducer("1");
+    if (isOtherFinished) {
+      cluster.waitFor(other.sealAll());
+    } else {
+      cluster.waitFor(other.seal(100));
+      cluster.waitFor(lagging.seal(List.of(KeyRange.of(5, 5)), SealMap.CLOSED));
+    }
+    cluster.runForSeconds(35);
+
+    assertThat(getStalls().toString()).contains("have not sealed what the others have: '1'");
   }
 
   private List<Stall> getStalls() {

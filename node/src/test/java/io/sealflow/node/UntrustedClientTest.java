@@ -4,14 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealflow.client.AdminClient;
-import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.engine.PipelineCompiler;
+import io.sealflow.logclient.control.MetadataFollower;
 import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.call.ControlRequest;
 import io.sealflow.protocol.control.CallMessages.Call;
+import io.sealflow.protocol.control.CallMessages.CallStamp;
+import io.sealflow.protocol.control.CallMessages.StaleStamp;
+import io.sealflow.protocol.control.SubscriptionRequests.GetSubscription;
 import io.sealflow.protocol.feed.FeedMessages;
+import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.MetadataScope;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.protocol.wire.Message;
@@ -22,6 +27,7 @@ import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -56,9 +62,34 @@ class UntrustedClientTest {
     assertRefused(admin.sealSource("events", SealMap.FULL));
     assertRefused(admin.setDraining("node-1", true));
     assertRefused(client.openProducer(ProducerOptions.of("events", "1")));
-    assertRefused(client.openConsumer(ConsumerOptions.of("totals").withSubscription("stolen")));
+    CompletableFuture<Object> subscription = new CompletableFuture<>();
+    client
+        .getControllerClient()
+        .call(
+            new GetSubscription("totals", "stolen", true),
+            TIMEOUT,
+            subscription::complete,
+            subscription::completeExceptionally);
+    assertRefused(subscription);
     job.produceHour();
     job.verifySinks();
+  }
+
+  @Test
+  void servesAProducerNoRecordsOfLogs() {
+    startJob(1);
+    SealflowClient client = cluster.connect(addClient(Role.PRODUCER, "events/0"));
+    ClusterMetadata metadata =
+        new MetadataFollower(
+                client.getLoop(),
+                client.getNetwork(),
+                client.getControllerClient(),
+                MetadataScope.READER)
+            .getMetadata();
+
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(metadata.getWrittenLogs()).isEmpty();
   }
 
   @Test
@@ -128,10 +159,24 @@ class UntrustedClientTest {
   }
 
   private void sendFuzzedMessages(SimulatedClient client) {
+    Map<Long, byte[]> requests = new HashMap<>();
+    client
+        .getNetwork()
+        .setHandler(
+            StaleStamp.class,
+            (leader, stale) ->
+                leader.send(
+                    new Call(
+                        stale.callId(),
+                        stale.current(),
+                        CallStamp.NONE,
+                        requests.getOrDefault(stale.callId(), new byte[0]))));
     for (int index = 0; index < FUZZED_MESSAGE_COUNT; index++) {
       Message message = fuzzer.createMessage();
       if (message instanceof ControlRequest<?>) {
-        message = new Call(index, MessageFuzzer.encodeMessage(message));
+        byte[] request = MessageFuzzer.encodeMessage(message);
+        requests.put((long) index, request);
+        message = new Call(index, CallStamp.NONE, CallStamp.NONE, request);
       }
       for (SimulatedNode node : simulation.getNodes()) {
         client.getNetwork().getPeer(node.getAddress()).send(message);

@@ -32,6 +32,7 @@ import java.util.concurrent.Executors;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -60,6 +61,7 @@ public final class NettyNetwork implements Network {
   private final Set<Connection> connections = new HashSet<>();
   private CredentialPolicy policy;
   private Consumer<String> refusalListener = reason -> {};
+  private IntConsumer dialFailureListener = nodeId -> {};
   private Function<NodeSpec, InetSocketAddress> resolver =
       node -> new InetSocketAddress(node.host(), node.port());
 
@@ -155,6 +157,11 @@ public final class NettyNetwork implements Network {
     refusalListener = listener;
   }
 
+  /** Calls {@code listener} with the id of each node that could not be dialed. */
+  public void setDialFailureListener(IntConsumer listener) {
+    dialFailureListener = listener;
+  }
+
   /** Returns the certificates of the connected peers. */
   public List<X509Certificate> getPeerCertificates() {
     return connections.stream().map(Connection::getCertificate).toList();
@@ -166,6 +173,10 @@ public final class NettyNetwork implements Network {
 
   void reportRefusal(String reason) {
     refusalListener.accept(reason);
+  }
+
+  void reportDialFailure(int nodeId) {
+    loop.execute(() -> dialFailureListener.accept(nodeId));
   }
 
   void addConnection(Connection connection) {

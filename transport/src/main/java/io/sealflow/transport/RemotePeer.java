@@ -60,10 +60,18 @@ final class RemotePeer implements Peer {
     }
     MessageCodec.encode(message, pending);
     if (pending.size() > FrameDecoder.MAX_FRAME_BYTES) {
-      throw new IllegalArgumentException(
+      String reason =
           "a %s needs a frame of %d bytes, but the limit is %d"
               .formatted(
-                  message.getClass().getName(), pending.size(), FrameDecoder.MAX_FRAME_BYTES));
+                  message.getClass().getName(), pending.size(), FrameDecoder.MAX_FRAME_BYTES);
+      if (connection == null || nodeId != CLIENT_NODE_ID) {
+        throw new IllegalArgumentException(reason);
+      }
+
+      // A client's request may determine the size of the reply, and must not end the node.
+      resetPending();
+      connection.close(reason);
+      return;
     }
     if (connection != null && pending.size() >= TARGET_FRAME_BYTES) {
       writePending(connection);
@@ -137,6 +145,7 @@ final class RemotePeer implements Peer {
     isDialing = false;
     failureCount++;
     lastFailure = reason;
+    network.reportDialFailure(nodeId);
     if (!isConnected()) {
       pending = new WireWriter();
     }

@@ -84,7 +84,11 @@ final class MetadataServer {
   }
 
   private static boolean isPermitted(Peer peer, MetadataScope scope) {
-    return scope != MetadataScope.NODE || peer.getPrincipal().hasRole(Principal.Role.NODE);
+    return switch (scope) {
+      case NODE -> peer.getPrincipal().hasRole(Principal.Role.NODE);
+      case READER -> peer.getPrincipal().hasRole(Principal.Role.CONSUMER);
+      case WRITER -> true;
+    };
   }
 
   private void handleFollow(Peer peer, Follow follow) {

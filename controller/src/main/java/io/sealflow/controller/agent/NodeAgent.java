@@ -243,7 +243,8 @@ public final class NodeAgent {
   private static long getWeight(NodeReport report) {
     long weight = 4;
     for (LogReport log : report.logs()) {
-      weight += 6 + 2L * log.marks().getIntervalCount();
+      weight +=
+          6 + 2L * log.marks().getIntervalCount() + log.marks().getEncodedBytes() / Long.BYTES;
     }
     for (ShardStatus shard : report.shards()) {
       if (shard.checkpoint() != null) {

@@ -25,6 +25,7 @@ final class ProgressReporter {
   private static final int MAX_WHOLE_INTERVAL_COUNT = 8;
 
   private static final int MAX_INTERVALS_PER_REPORT = 64_000;
+  private static final long MAX_MARK_BYTES_PER_REPORT = 4 << 20;
 
   private record SentMarks(long epoch, long offset, SealMap marks) {}
 
@@ -89,6 +90,7 @@ final class ProgressReporter {
   private List<LogReport> createReports(Predicate<LogId> isIncluded) {
     List<LogReport> reports = new ArrayList<>();
     int intervalCount = 0;
+    long markBytes = 0;
     for (ProducerProgress progress : provider.getProducerProgress()) {
       boolean includesLog = isIncluded.test(progress.log());
       SentMarks sent = sentMarks.getOrDefault(progress.log(), NOTHING_SENT);
@@ -96,12 +98,14 @@ final class ProgressReporter {
       sent = sent.epoch() == progress.epoch() ? sent : NOTHING_SENT;
       if (progress.marksOffset() > sent.offset()
           && intervalCount < MAX_INTERVALS_PER_REPORT
+          && markBytes < MAX_MARK_BYTES_PER_REPORT
           && (includesLog || !canWaitForHeartbeat(progress, sent))) {
         SentMarks current =
             new SentMarks(progress.epoch(), progress.marksOffset(), progress.marks());
         LogReport report = createReport(progress, sent, current);
         sentMarks.put(progress.log(), current);
         intervalCount += report.marks().getIntervalCount();
+        markBytes += report.marks().getEncodedBytes();
         reports.add(report);
       } else if (includesLog) {
         reports.add(createReport(progress, sent, sent));

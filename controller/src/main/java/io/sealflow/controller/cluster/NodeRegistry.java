@@ -13,6 +13,7 @@ import io.sealflow.protocol.call.Done;
 import io.sealflow.protocol.control.AdminRequests.SetDraining;
 import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.control.ControlException.Code;
+import io.sealflow.protocol.control.MetadataMessages.LocateNode;
 import io.sealflow.protocol.env.Metrics;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
@@ -49,6 +50,8 @@ public final class NodeRegistry {
     this.context = context;
     metadata = context.getMetadata();
     context.setCallHandler(RegisterNode.class, this::handleRegistration);
+    context.setCallHandler(
+        LocateNode.class, (request, call) -> call.reply(locateNode(request.nodeId())));
     context.setCallHandler(
         SetDraining.class,
         (request, call) ->
@@ -178,5 +181,15 @@ public final class NodeRegistry {
     double liveCount = (double) nodes.stream().filter(NodeRecord::live).count();
     samples.add("sealflow_nodes", Map.of("state", "live"), liveCount);
     samples.add("sealflow_nodes", Map.of("state", "unreachable"), nodes.size() - liveCount);
+  }
+
+  private NodeSpec locateNode(int nodeId) {
+    NodeRecord node = metadata.getNode(nodeId);
+    if (node == null || !node.live()) {
+      throw new ControlException(
+          ControlException.Code.NOT_FOUND, "node " + nodeId + " is not live");
+    }
+
+    return node.spec();
   }
 }

@@ -1,5 +1,6 @@
 package io.sealflow.controller.leader;
 
+import io.sealflow.controller.consensus.Consensus;
 import io.sealflow.controller.leader.LeaderContext.IncomingCall;
 import io.sealflow.protocol.bytes.WireFormatException;
 import io.sealflow.protocol.bytes.WireReader;
@@ -8,8 +9,12 @@ import io.sealflow.protocol.control.CallMessages.Call;
 import io.sealflow.protocol.control.CallMessages.CallFailure;
 import io.sealflow.protocol.control.CallMessages.CallPending;
 import io.sealflow.protocol.control.CallMessages.CallReply;
+import io.sealflow.protocol.control.CallMessages.CallStamp;
+import io.sealflow.protocol.control.CallMessages.StaleStamp;
 import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.env.Peer;
+import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCodec;
 import io.sealflow.protocol.wire.Principal;
@@ -25,13 +30,22 @@ import org.jspecify.annotations.Nullable;
 final class CallDispatcher {
   private static final int MAX_CALL_COUNT = 16_384;
   private static final long MAX_CACHED_BYTES = 16 << 20;
+  private static final int MAX_ERROR_LENGTH = 2048;
 
   /** Calls are identified together with their principal, which alone may see the answer. */
   private record CallKey(Principal principal, long callId) {}
 
   private final Map<Class<?>, BiConsumer<Message, ActiveCall>> handlers = new HashMap<>();
   private final LinkedHashMap<CallKey, ActiveCall> calls = new LinkedHashMap<>();
+  private final long termId;
+  private final ClusterMetadata metadata;
   private long cachedBytes;
+  private long evictedCount;
+
+  CallDispatcher(long termId, ClusterMetadata metadata) {
+    this.termId = termId;
+    this.metadata = metadata;
+  }
 
   <R, Q extends ControlRequest<R>> void setHandler(
       Class<Q> type, BiConsumer<Q, IncomingCall<R>> handler) {
@@ -51,12 +65,19 @@ final class CallDispatcher {
       peer.send(call.answer == null ? new CallPending(message.callId()) : call.answer);
       return;
     }
+    if (message.stamp().termId() != termId || message.stamp().callCount() < evictedCount) {
+      CallStamp current = new CallStamp(termId, evictedCount + calls.size(), metadata.getVersion());
+      peer.send(new StaleStamp(message.callId(), message.stamp(), current));
+      return;
+    }
+
     while (calls.size() >= MAX_CALL_COUNT || cachedBytes > MAX_CACHED_BYTES) {
       ActiveCall oldest = calls.pollFirstEntry().getValue();
       oldest.isCached = false;
+      evictedCount++;
       cachedBytes -= oldest.answer instanceof CallReply reply ? reply.reply().length : 0;
     }
-    call = new ActiveCall(peer, key);
+    call = new ActiveCall(peer, key, message.earlierStamp());
     calls.put(key, call);
     try {
       dispatchRequest(decodeRequest(message), call);
@@ -66,6 +87,13 @@ final class CallDispatcher {
   }
 
   private static Message decodeRequest(Call message) {
+    if (message.request().length > Consensus.MAX_COMMAND_BYTES) {
+      throw new ControlException(
+          ControlException.Code.INVALID_REQUEST,
+          "the request has %d bytes, but the limit is %d"
+              .formatted(message.request().length, Consensus.MAX_COMMAND_BYTES));
+    }
+
     try {
       return MessageCodec.decode(new WireReader(message.request()));
     } catch (WireFormatException failure) {
@@ -93,17 +121,36 @@ final class CallDispatcher {
 
   private final class ActiveCall {
     final CallKey key;
+    final CallStamp earlierStamp;
     Peer peer;
     @Nullable Message answer;
     boolean isCached = true;
 
-    ActiveCall(Peer peer, CallKey key) {
+    ActiveCall(Peer peer, CallKey key, CallStamp earlierStamp) {
+      this.earlierStamp = earlierStamp;
       this.peer = peer;
       this.key = key;
     }
 
+    void requireUnchangedSinceEarlierAttempt(RecordKey recordKey) {
+      if (!earlierStamp.equals(CallStamp.NONE)
+          && metadata.getRecordVersion(recordKey) > earlierStamp.metadataVersion()) {
+        throw new ControlException(
+            ControlException.Code.UNAVAILABLE,
+            "an earlier attempt of this call may have taken effect, and its target has changed since; check the target, and repeat the call if necessary");
+      }
+    }
+
+    /** Omits the middle of a long {@code message}, which may quote a name of the request. */
     void fail(ControlException.Code code, String message) {
-      sendAnswer(new CallFailure(key.callId(), code, message));
+      String text =
+          message.length() <= MAX_ERROR_LENGTH
+              ? message
+              : message.substring(0, message.offsetByCodePoints(0, MAX_ERROR_LENGTH / 4))
+                  + "..."
+                  + message.substring(
+                      message.offsetByCodePoints(message.length(), -MAX_ERROR_LENGTH / 4));
+      sendAnswer(new CallFailure(key.callId(), code, text));
     }
 
     void sendAnswer(Message message) {
@@ -124,6 +171,11 @@ final class CallDispatcher {
     @Override
     public int getNodeId() {
       return call.peer.getNodeId();
+    }
+
+    @Override
+    public void requireUnchangedSinceEarlierAttempt(RecordKey key) {
+      call.requireUnchangedSinceEarlierAttempt(key);
     }
 
     @Override

@@ -28,7 +28,8 @@ public final class CallTransactions {
             } else {
               commitAndReply(store, call, body);
             }
-          });
+          },
+          reason -> call.fail(ControlException.Code.INVALID_REQUEST, reason));
     } catch (ControlException failure) {
       call.fail(failure.getCode(), String.valueOf(failure.getMessage()));
     }

@@ -9,6 +9,7 @@ import io.sealflow.protocol.env.Network;
 import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.MetadataChange;
+import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.wire.Principal;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -25,6 +26,12 @@ public interface LeaderContext {
 
     /** Returns the caller's node id, or {@link Peer#CLIENT_NODE_ID}. */
     int getNodeId();
+
+    /**
+     * Throws UNAVAILABLE if another leader may have run this call, and the record {@code key} has
+     * been written since. The request must ask for {@link ControlRequest#needsCurrentStamp}.
+     */
+    void requireUnchangedSinceEarlierAttempt(RecordKey key);
 
     void reply(R reply);
 

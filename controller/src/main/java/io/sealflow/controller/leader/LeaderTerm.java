@@ -36,7 +36,7 @@ public final class LeaderTerm implements LeaderContext, MetadataStore {
   private final ClusterMetadata metadata;
   private final NodeLoads loads;
   private final NodeOutages outages;
-  private final CallDispatcher dispatcher = new CallDispatcher();
+  private final CallDispatcher dispatcher;
   private final ProblemRegistry problems = new ProblemRegistry();
   private final Map<Long, Consumer<Boolean>> commitListeners = new HashMap<>();
   private final List<Consumer<MetadataChange>> metadataListeners = new ArrayList<>();
@@ -48,6 +48,7 @@ public final class LeaderTerm implements LeaderContext, MetadataStore {
     this.metadata = metadata;
     this.network = network;
     this.loop = new TermEventLoop(loop);
+    dispatcher = new CallDispatcher(loop.getRandom().nextLong() | 1, metadata);
     loads = new NodeLoads(loop);
     outages = new NodeOutages(loop);
     outages.updateNodes(metadata.getNodes());
@@ -129,14 +130,25 @@ public final class LeaderTerm implements LeaderContext, MetadataStore {
 
   @Override
   public void commit(Transaction transaction, Consumer<Boolean> listener) {
+    commit(
+        transaction,
+        listener,
+        reason -> {
+          LOGGER.error("Refusing a transaction: {}", reason);
+          loop.schedule(REFUSAL_DELAY, () -> listener.accept(false));
+        });
+  }
+
+  @Override
+  public void commit(
+      Transaction transaction, Consumer<Boolean> listener, Consumer<String> onTooLarge) {
     long commandId = loop.getRandom().nextLong();
     byte[] command = MetadataStateMachine.encodeCommand(transaction, commandId);
     if (command.length > Consensus.MAX_COMMAND_BYTES) {
-      LOGGER.error(
-          "Refusing a metadata change of {} bytes; the limit is {}",
-          command.length,
-          Consensus.MAX_COMMAND_BYTES);
-      loop.schedule(REFUSAL_DELAY, () -> listener.accept(false));
+      String reason =
+          "the metadata change has %d bytes, but the limit is %d"
+              .formatted(command.length, Consensus.MAX_COMMAND_BYTES);
+      loop.execute(() -> onTooLarge.accept(reason));
     } else if (!loop.isEnded()) {
       commitListeners.put(commandId, listener);
       consensus.propose(command);

@@ -1,6 +1,7 @@
 package io.sealflow.controller.leader;
 
 import io.sealflow.protocol.control.ControlException;
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.wire.Principal;
 import java.util.function.Consumer;
@@ -16,6 +17,9 @@ public interface ProducerAdmission {
    */
   void admitProducer(
       String source, String producer, boolean hasSessionTimeout, Consumer<ProducerRecord> onMember);
+
+  /** Returns whether the producer of {@code log} leaves its set as soon as the log is closed. */
+  boolean isRemovalPending(LogId log);
 
   /** Throws PERMISSION_DENIED unless {@code principal} may act as {@code producer}. */
   static void authorizeProducer(Principal principal, String source, String producer) {

@@ -4,11 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.leader.LeaderContext.IncomingCall;
+import io.sealflow.controller.leader.ProducerAdmission;
 import io.sealflow.controller.store.Transaction;
 import io.sealflow.protocol.call.Done;
 import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.control.RestartAdvice;
-import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogMessages;
 import io.sealflow.protocol.log.LogRequests.OpenedSegment;
@@ -43,11 +43,9 @@ final class LogController {
   private static final int MAX_WAITING_CALLS = 64;
   private static final Duration COMMIT_POLL_DELAY = Duration.ofMillis(50);
 
-  /** Lets the removal of a producer, which needs a closed log, precede its writer's return. */
-  private static final long REMOVAL_GRACE_NANOS = Duration.ofMillis(500).toNanos();
-
   private final LeaderContext context;
   private final ReplicaSelector selector;
+  private final ProducerAdmission admission;
   private final LogId id;
   private final GapReports gapReports;
   private final OpenSegmentMonitor monitor;
@@ -59,10 +57,9 @@ final class LogController {
   /** The latest epoch whose writer is to be fenced. */
   private long epochToClose;
 
-  private boolean removalExpected;
-  private long closedNanos;
-
-  LogController(LeaderContext context, ReplicaSelector selector, LogId id) {
+  LogController(
+      LeaderContext context, ReplicaSelector selector, ProducerAdmission admission, LogId id) {
+    this.admission = admission;
     this.context = context;
     this.selector = selector;
     this.id = id;
@@ -86,11 +83,6 @@ final class LogController {
 
   OpenSegmentMonitor getMonitor() {
     return monitor;
-  }
-
-  void closeForRemoval() {
-    removalExpected |= getRecord().status() != Status.CLOSED;
-    closeLog();
   }
 
   /** Recovers the log when two replicas say that its writer is silent. */
@@ -186,7 +178,7 @@ final class LogController {
     committing = true;
     selector.recordAssignment(next);
     Transaction transaction = context.getStore().beginTransaction().put(new WrittenLogRecord(next));
-    if (id.group().kind() != LogGroup.Kind.SOURCE && next.status() == Status.OPEN) {
+    if (next.status() == Status.OPEN) {
       transaction.require(Replacement.KEY);
     }
     ProducerRecord producer = context.getMetadata().getProducer(id);
@@ -223,7 +215,7 @@ final class LogController {
     }
   }
 
-  private void closeLog() {
+  void closeLog() {
     epochToClose = getRecord().epoch();
     advance();
   }
@@ -251,7 +243,8 @@ final class LogController {
       // The calls wait, because the replacement may still be cancelled.
       return;
     }
-    removalExpected &= context.getLoop().getMonotonicNanos() - closedNanos < REMOVAL_GRACE_NANOS;
+    // A removal needs a closed log, so it precedes the writer's return.
+    boolean removalExpected = admission.isRemovalPending(id);
     for (OpenCall waiting : waitingCalls) {
       long writerId = waiting.session().writerId();
       if (selector.canOpenSegment() && !(removalExpected && writerId == log.writerId())) {
@@ -260,7 +253,6 @@ final class LogController {
             producer == null
                 ? SealMap.EMPTY
                 : producer.floor().union(getClosure().getCopiedRegion());
-        removalExpected = false;
         // On the same nodes, the writer and the readers keep their connections and streams.
         List<Integer> previousNodes =
             log.segments().isEmpty() ? List.of() : log.segments().getLast().getNodeIds();
@@ -277,6 +269,11 @@ final class LogController {
         || (first != null && first.session().writerId() != log.writerId())) {
       commitRecord(LogTransitions.startRecovery(log));
     } else if (first != null && selector.canOpenSegment()) {
+      if (!first.isTrusted()) {
+        commitRecord(LogTransitions.startRecovery(log));
+        return;
+      }
+
       RollLog roll = requireNonNull(first.roll());
       Segment open = requireNonNull(log.getOpenSegment());
       commitRecord(
@@ -302,6 +299,7 @@ final class LogController {
     }
     return waitingCalls.stream()
         .filter(waiting -> waiting.hasFinalOffset(log, getAwaitedOffset()))
+        .filter(waiting -> waiting.isTrusted() || !blocked.hasFoundTarget())
         .map(waiting -> requireNonNull(waiting.roll()))
         .map(roll -> new LogRecovery.Result(roll.endOffset(), getEndState(log, roll)))
         .findFirst()
@@ -316,7 +314,6 @@ final class LogController {
         recovery.getResult() != null ? recovery.getResult() : findEndOfWriter(log, recovery);
     if (result != null) {
       LOGGER.debug("Log {} is recovered with end offset {}", id, result.endOffset());
-      closedNanos = context.getLoop().getMonotonicNanos();
       commitRecord(
           LogTransitions.closeLog(
               log, result.endOffset(), getClosure().pruneState(result.endState())));

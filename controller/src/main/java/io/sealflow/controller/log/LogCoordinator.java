@@ -21,6 +21,8 @@ import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.LogAccess;
 import io.sealflow.protocol.metadata.RecordKey;
+import io.sealflow.protocol.metadata.Replacement;
+import io.sealflow.protocol.topology.Source;
 import io.sealflow.protocol.topology.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -73,7 +75,7 @@ public final class LogCoordinator implements LogCloser {
 
   @Override
   public void closeLog(LogId log) {
-    getController(log).closeForRemoval();
+    getController(log).closeLog();
   }
 
   private void setHandlers() {
@@ -90,8 +92,7 @@ public final class LogCoordinator implements LogCloser {
                             "Log %s is blocked: %s".formatted(blocked.log(), blocked.reason())));
     context.setCallHandler(
         AcceptLoss.class, (request, call) -> getLossTolerantLog(request.log()).acceptLoss(call));
-    context.setCallHandler(
-        LogRequests.DescribeLog.class, (request, call) -> call.reply(describeLog(request.log())));
+    context.setCallHandler(LogRequests.DescribeLog.class, this::handleDescribe);
     context.setCallHandler(LogRequests.OpenLog.class, this::handleOpen);
     context.setCallHandler(
         LogRequests.RollLog.class,
@@ -177,6 +178,21 @@ public final class LogCoordinator implements LogCloser {
         producer -> call.reply(describeLog(producer.getLog())));
   }
 
+  private void handleDescribe(LogRequests.DescribeLog request, IncomingCall<LogDescription> call) {
+    getWritableLog(request.log(), call);
+    LogDescription description = describeLog(request.log());
+    Source source = description.source();
+    Replacement replacement = metadata.getReplacement();
+    if (source != null && replacement != null && !replacement.phase().isFinished()) {
+      Source next =
+          replacement.deployment().topology().sources().get(request.log().group().index());
+      source = next.maxSealLeadMillis() < source.maxSealLeadMillis() ? next : source;
+    }
+    call.reply(
+        new LogDescription(
+            request.log(), description.lastWriterId(), source, description.wallClockMillis()));
+  }
+
   private BlockedLogs findBlockedLogs() {
     List<BlockedLogs.BlockedLog> logs = new ArrayList<>();
     controllers.forEach(
@@ -228,7 +244,8 @@ public final class LogCoordinator implements LogCloser {
   }
 
   private LogController getController(LogId log) {
-    return controllers.computeIfAbsent(log, _ -> new LogController(context, selector, log));
+    return controllers.computeIfAbsent(
+        log, _ -> new LogController(context, selector, admission, log));
   }
 
   private void runMaintenance() {

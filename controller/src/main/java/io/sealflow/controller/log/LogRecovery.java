@@ -67,6 +67,7 @@ final class LogRecovery {
   private @Nullable ProducerState targetState;
   private long lastProgressNanos;
   private int attemptCount;
+  private boolean hasFoundTarget;
   private @Nullable Blockage blockage;
 
   /** Starts the recovery of {@code log}, which is committed up to {@code minEndOffset} at least. */
@@ -82,6 +83,11 @@ final class LogRecovery {
 
   long getEpoch() {
     return log.epoch();
+  }
+
+  /** Returns whether enough replicas have answered in some attempt to determine the end. */
+  boolean hasFoundTarget() {
+    return hasFoundTarget;
   }
 
   /** Returns why the last attempt has failed, or null if none has. */
@@ -117,6 +123,7 @@ final class LogRecovery {
     }
     boolean isNewTarget = targetOffset == NO_TARGET && hasEnoughReports();
     if (isNewTarget) {
+      hasFoundTarget = true;
       targetOffset = minEndOffset;
       for (TailReport other : reports.values()) {
         targetOffset =

@@ -7,12 +7,17 @@ import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.log.LogRequests.OpenedSegment;
 import io.sealflow.protocol.log.LogRequests.RollLog;
 import io.sealflow.protocol.log.LogRequests.Session;
+import io.sealflow.protocol.log.ProducerState;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.log.WrittenLog.Segment;
 import io.sealflow.protocol.log.WrittenLog.Status;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.LogAccess;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.metadata.SourceClosure;
+import io.sealflow.protocol.seal.SealLimits;
+import io.sealflow.protocol.wire.Principal;
+import io.sealflow.protocol.wire.RecordCodec;
 import org.jspecify.annotations.Nullable;
 
 /** A writer's call for the open segment of its log; {@code roll} asks for a new one. */
@@ -28,7 +33,7 @@ record OpenCall(
    */
   boolean answerIfDecided(
       WrittenLog log, ClusterMetadata metadata, OpenSegmentMonitor monitor, long awaitedOffset) {
-    ControlException refusal = findRefusal(log, metadata.getProducer(log.id()));
+    ControlException refusal = findRefusal(log, metadata);
     if (refusal != null) {
       call.fail(refusal.getCode(), String.valueOf(refusal.getMessage()));
       return true;
@@ -68,7 +73,18 @@ record OpenCall(
   boolean hasFinalOffset(WrittenLog log, long awaitedOffset) {
     return isRollOf(log)
         && requireNonNull(roll).keptNodes().isEmpty()
-        && hasValidEnd(roll, log, awaitedOffset);
+        && hasValidEnd(roll, log, awaitedOffset)
+        && RecordCodec.of(ProducerState.class).encode(roll.endState()).length
+            <= SealLimits.MAX_STORED_BYTES;
+  }
+
+  /**
+   * Returns whether the end and the state in the caller's roll are recorded unchecked. A false one
+   * would stall the readers of other logs, so the replicas determine them for a restricted
+   * credential.
+   */
+  boolean isTrusted() {
+    return call.getPrincipal().hasRole(Principal.Role.ADMIN);
   }
 
   private boolean isRollOf(WrittenLog log) {
@@ -96,8 +112,7 @@ record OpenCall(
                 .containsAll(roll.keptNodes()));
   }
 
-  private @Nullable ControlException findRefusal(
-      WrittenLog log, @Nullable ProducerRecord producer) {
+  private @Nullable ControlException findRefusal(WrittenLog log, ClusterMetadata metadata) {
     if (log.version() < session.segmentNumber()) {
       return new ControlException(ControlException.Code.UNAVAILABLE, "this leader is outdated");
     }
@@ -107,6 +122,12 @@ record OpenCall(
           "log "
               + log.id()
               + " has lost entries; remove its producer and continue under another name");
+    }
+    ProducerRecord producer = metadata.getProducer(log.id());
+    String removal =
+        producer == null ? null : LogAccess.describeRemoval(producer.source(), metadata);
+    if (removal != null) {
+      return new ControlException(ControlException.Code.NOT_FOUND, removal);
     }
     if (producer != null && !producer.isMember()) {
       return new ControlException(

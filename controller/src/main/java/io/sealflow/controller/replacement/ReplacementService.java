@@ -26,6 +26,7 @@ import io.sealflow.protocol.metadata.NextVersion;
 import io.sealflow.protocol.metadata.PipelineVersion;
 import io.sealflow.protocol.metadata.PipelineVersions;
 import io.sealflow.protocol.metadata.ProducerRecord;
+import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.Replacement;
 import java.util.HashSet;
 import java.util.List;
@@ -125,7 +126,7 @@ public final class ReplacementService {
       throw new ControlException(Code.INVALID_REQUEST, String.valueOf(refusal.getMessage()));
     }
     requireRunningShards();
-    requireNoWriterOfRemovedSources(next.version());
+    requireNoWriterOfRemovedSources(next.version(), transaction);
     transaction.put(
         new Replacement(
             request.id(),
@@ -154,13 +155,16 @@ public final class ReplacementService {
   }
 
   /** Events of a removed source would be acknowledged and never read. */
-  private void requireNoWriterOfRemovedSources(PipelineVersion next) {
+  private void requireNoWriterOfRemovedSources(PipelineVersion next, Transaction transaction) {
     PipelineVersions versions = metadata.getVersions();
     for (int source : versions.getActive().sources()) {
-      for (ProducerRecord producer :
-          next.sources().contains(source)
-              ? List.<ProducerRecord>of()
-              : metadata.getProducers(source)) {
+      if (next.sources().contains(source)) {
+        continue;
+      }
+
+      transaction.require(RecordKey.ofProducerSet(source));
+      for (ProducerRecord producer : metadata.getProducers(source)) {
+        transaction.require(RecordKey.ofWrittenLog(producer.getLog()));
         if (metadata.getWrittenLog(producer.getLog()).status() != WrittenLog.Status.CLOSED) {
           throw new ControlException(
               Code.CONFLICT,

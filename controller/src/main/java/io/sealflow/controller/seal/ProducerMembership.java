@@ -14,6 +14,7 @@ import io.sealflow.protocol.control.ControlException.Code;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.LogAccess;
 import io.sealflow.protocol.metadata.MembershipChange;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.metadata.ProducerRecord.State;
@@ -89,10 +90,9 @@ public final class ProducerMembership implements ProducerAdmission {
             hasSessionTimeout,
             record -> onMember.accept(Objects.requireNonNull(record)));
     SourceProgress sourceProgress = progress.findSource(source);
-    if (!metadata.isActiveSource(sourceProgress.getIndex())) {
-      throw new ControlException(
-          ControlException.Code.NOT_FOUND,
-          "the source '" + source + "' has been removed from the pipeline");
+    String removal = LogAccess.describeRemoval(sourceProgress.getIndex(), metadata);
+    if (removal != null) {
+      throw new ControlException(Code.NOT_FOUND, removal);
     }
     Name name = new Name(sourceProgress.getIndex(), producer);
     ProducerEntry entry = sourceProgress.findProducer(producer);
@@ -107,6 +107,14 @@ public final class ProducerMembership implements ProducerAdmission {
       }
     }
     addRequest(name, request);
+  }
+
+  @Override
+  public boolean isRemovalPending(LogId log) {
+    ProducerRecord producer = metadata.getProducer(log);
+    Deque<Request> queue =
+        producer == null ? null : requests.get(new Name(producer.source(), producer.name()));
+    return queue != null && queue.getFirst().state() != State.MEMBER;
   }
 
   boolean isCommitting() {
@@ -134,6 +142,11 @@ public final class ProducerMembership implements ProducerAdmission {
     }
   }
 
+  /** Withdraws an expiry that still waits for the log to be closed. */
+  void cancelExpiry(ProducerRecord producer) {
+    cancelExpiry(new Name(producer.source(), producer.name()));
+  }
+
   private void cancelExpiry(Name name) {
     Deque<Request> queue = requests.get(name);
     if (queue != null
@@ -156,6 +169,9 @@ public final class ProducerMembership implements ProducerAdmission {
   private void setMembership(SetMembership request, IncomingCall<Done> call) {
     SourceProgress source = progress.findSource(request.source());
     ProducerEntry entry = source.findProducer(request.producer());
+    if (entry != null && entry.record.isMember() != request.member()) {
+      call.requireUnchangedSinceEarlierAttempt(entry.record.getKey());
+    }
     if (request.member()) {
       boolean hasSessionTimeout = entry == null || entry.record.hasSessionTimeout();
       admitProducer(
@@ -188,8 +204,12 @@ public final class ProducerMembership implements ProducerAdmission {
           .getStore()
           .commit(
               transaction.requireLastStep(),
-              _ -> {
+              isApplied -> {
                 isCommitting = false;
+                if (!isApplied) {
+                  // The retry precedes the next step, which would conflict with it again.
+                  processRequests();
+                }
                 commitListener.run();
                 processRequests();
               });
@@ -282,7 +302,8 @@ public final class ProducerMembership implements ProducerAdmission {
         request.state(),
         isJoin ? floor : SealMap.EMPTY,
         isJoin ? record.endOffset() : metadata.getWrittenLog(record.getLog()).baseOffset(),
-        request.hasSessionTimeout());
+        request.hasSessionTimeout(),
+        isJoin && record.isEstablished());
   }
 
   private void addHistory(

@@ -16,9 +16,13 @@ import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.ProducerInputs;
 import io.sealflow.protocol.metadata.RecordKey;
+import io.sealflow.protocol.wire.RecordCodec;
 
 /** Answers {@link DescribeProducer} and {@link StoreInputs}. */
 public final class ProducerService {
+  /** The inputs share a metadata change with the record of their log. */
+  private static final int MAX_HISTORY_BYTES = 4 << 20;
+
   private final ClusterMetadata metadata;
   private final SealProgress progress;
 
@@ -72,6 +76,10 @@ public final class ProducerService {
       throw new ControlException(
           Code.INVALID_REQUEST,
           "history has more than " + ProducerInputs.MAX_INPUT_COUNT + " inputs");
+    }
+    if (RecordCodec.of(InputHistory.class).encode(history).length > MAX_HISTORY_BYTES) {
+      throw new ControlException(
+          Code.INVALID_REQUEST, "history has more than " + MAX_HISTORY_BYTES + " bytes");
     }
     ProducerInputs stored =
         ProducerInputs.getRecord(metadata, source.getIndex(), request.producer());

@@ -1,7 +1,10 @@
 package io.sealflow.controller.seal;
 
 import io.sealflow.controller.leader.LeaderContext;
+import io.sealflow.controller.store.MetadataStore;
+import io.sealflow.controller.store.Transaction;
 import io.sealflow.protocol.env.EventLoop;
+import io.sealflow.protocol.seal.SealLimits;
 import io.sealflow.protocol.topology.Source;
 import java.time.Duration;
 import java.util.Comparator;
@@ -25,6 +28,7 @@ public final class SessionMonitor {
   private static final Duration REPORT_DELAY = Duration.ofSeconds(1);
 
   private final EventLoop loop;
+  private final MetadataStore store;
   private final long termStartNanos;
   private final ProducerMembership membership;
   private final Map<Integer, Long> lastPauseNanos = new HashMap<>();
@@ -33,6 +37,7 @@ public final class SessionMonitor {
       LeaderContext context, SealProgress progress, ProducerMembership membership) {
     this.membership = membership;
     loop = context.getLoop();
+    store = context.getStore();
     termStartNanos = loop.getMonotonicNanos();
     loop.scheduleRepeating(CHECK_PERIOD, () -> progress.getSources().forEach(this::checkSource));
   }
@@ -48,19 +53,23 @@ public final class SessionMonitor {
         Math.clamp(
             timeoutNanos / 2, MIN_UNREACHABLE_TIME.toNanos(), MAX_UNREACHABLE_TIME.toNanos());
     List<ProducerEntry> members = progress.getMembers();
-    List<ProducerEntry> unreachable =
-        members.stream()
-            .filter(
-                member ->
-                    !member.isFinished() && member.lastContactNanos < nowNanos - unreachableNanos)
-            .toList();
-    if (isMajority(progress, unreachable, members)) {
+    storeEstablishedMembers(progress, members);
+    removeFinishedMembers(members, nowNanos - timeoutNanos);
+    Predicate<ProducerEntry> isSilent =
+        member -> member.lastContactNanos < nowNanos - unreachableNanos;
+    if (isMajority(progress, isSilent, members)) {
       lastPauseNanos.put(progress.getIndex(), nowNanos);
+      members.forEach(member -> membership.cancelExpiry(member.record));
       return;
     }
-    removeFinishedMembers(members, nowNanos - timeoutNanos);
+
     long resumeNanos = lastPauseNanos.getOrDefault(progress.getIndex(), ProducerEntry.NEVER);
-    for (ProducerEntry member : unreachable) {
+    for (ProducerEntry member : members) {
+      if (member.isFinished() || !isSilent.test(member)) {
+        membership.cancelExpiry(member.record);
+        continue;
+      }
+
       long silentSinceNanos =
           Math.max(
               resumeNanos,
@@ -85,14 +94,40 @@ public final class SessionMonitor {
         : member.sessionStartNanos;
   }
 
-  /** Short sessions that have ended are no sign of a fault, however many there are. */
+  /**
+   * Short sessions that have ended are no sign of a fault, however many there are. Nor is the
+   * silence of a finished member a sign of either a fault or its absence.
+   */
   private static boolean isMajority(
-      SourceProgress source, List<ProducerEntry> unreachable, List<ProducerEntry> members) {
-    Predicate<ProducerEntry> isEstablished = member -> ShortSessions.isEstablished(source, member);
-    long establishedCount = members.stream().filter(isEstablished).count();
-    return establishedCount == 0
-        ? 2 * unreachable.size() > members.size()
-        : 2 * unreachable.stream().filter(isEstablished).count() > establishedCount;
+      SourceProgress source, Predicate<ProducerEntry> isSilent, List<ProducerEntry> members) {
+    List<ProducerEntry> witnesses =
+        members.stream().filter(isSilent.and(ProducerEntry::isFinished).negate()).toList();
+    List<ProducerEntry> established =
+        witnesses.stream().filter(member -> ShortSessions.isEstablished(source, member)).toList();
+    List<ProducerEntry> counted = established.isEmpty() ? witnesses : established;
+    return 2 * counted.stream().filter(isSilent).count() > counted.size();
+  }
+
+  /**
+   * A later leader cannot tell for how long a silent member had been heard. The next check repeats
+   * a failed commit.
+   */
+  private void storeEstablishedMembers(SourceProgress source, List<ProducerEntry> members) {
+    Transaction transaction = store.beginTransaction();
+    long floorBytes = 0;
+    for (ProducerEntry member : members) {
+      if (floorBytes < SealLimits.MAX_COPIED_BYTES
+          && !member.record.isEstablished()
+          && member.joinNanos != ProducerEntry.NEVER
+          && member.record.hasSessionTimeout()
+          && ShortSessions.isEstablished(source, member)) {
+        transaction.put(member.record.toEstablished());
+        floorBytes += member.record.floor().getEncodedBytes();
+      }
+    }
+    if (!transaction.isEmpty()) {
+      store.commit(transaction, _ -> {});
+    }
   }
 
   /** Keeps short sessions that seal everything from filling the producer set. */

@@ -25,6 +25,7 @@ final class ShortSessions {
   static boolean isEstablished(SourceProgress source, ProducerEntry member) {
     long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(source.getSource().sessionTimeoutMillis());
     return member.joinNanos == ProducerEntry.NEVER
+        || member.record.isEstablished()
         || !member.record.hasSessionTimeout()
         || member.lastContactNanos > member.joinNanos + timeoutNanos;
   }

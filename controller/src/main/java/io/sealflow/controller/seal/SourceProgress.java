@@ -120,8 +120,10 @@ final class SourceProgress {
     expiredCount += record.state() == ProducerRecord.State.EXPIRED ? 1 : 0;
     ProducerEntry producer = producers.get(record.index());
     producersByName.put(record.name(), producer);
+    if (producer.record.isEstablished() || !record.isEstablished()) {
+      producer.sessionStartNanos = nowNanos;
+    }
     producer.record = record;
-    producer.sessionStartNanos = nowNanos;
     if (!wasMember && !declaredNames.contains(record.name())) {
       producer.joinNanos = nowNanos;
     }

@@ -6,11 +6,13 @@ import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.protocol.control.StallRequests.Stall;
 import io.sealflow.protocol.metadata.SourceClosure;
 import io.sealflow.protocol.seal.SealMap;
+import io.sealflow.protocol.topology.SealSpec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -89,11 +91,37 @@ public final class SourceStalls {
     if (!silent.isEmpty()) {
       return describeWait(source, silent, "are silent", "Restart them");
     }
-    List<ProducerEntry> lagging =
-        active.stream().filter(member -> closure.region().covers(member.marks)).toList();
-    return lagging.isEmpty() || lagging.size() == active.size()
+    List<ProducerEntry> lagging = findLaggingMembers(source, active, closure.region());
+    return lagging.isEmpty()
         ? null
         : describeWait(source, lagging, "have not sealed what the others have", "Let them seal");
+  }
+
+  /** Returns those of {@code active} that are behind in time or, if none is, in keys. */
+  private List<ProducerEntry> findLaggingMembers(
+      SourceProgress source, List<ProducerEntry> active, SealMap closed) {
+    SealMap sealed =
+        active.stream().map(member -> member.marks).reduce(SealMap.EMPTY, SealMap::union);
+    if (active.size() < source.getMemberCount()) {
+      // Nobody is expected to follow a finished member beyond the present.
+      SealSpec seal = Objects.requireNonNull(source.getSource().seal());
+      sealed =
+          sealed.union(
+              seal.isTimed()
+                  ? SealMap.ofAllKeys(context.getLoop().getWallClockMillis())
+                      .roundDown(seal.granularityMillis())
+                  : SealMap.FULL);
+    }
+
+    long sealedTime = sealed.getMinTime();
+    if (sealedTime > closed.getMinTime()) {
+      return active.stream()
+          .filter(member -> member.getSealedRegion().getMinTime() < sealedTime)
+          .toList();
+    }
+
+    SealMap unclosed = sealed.getAdvanceOver(closed);
+    return active.stream().filter(member -> !member.getSealedRegion().covers(unclosed)).toList();
   }
 
   private static Stall describeWait(

@@ -11,6 +11,7 @@ import io.sealflow.protocol.control.ControlException.Code;
 import io.sealflow.protocol.metadata.IdRange;
 import io.sealflow.protocol.metadata.PipelineVersions;
 import io.sealflow.protocol.metadata.RecordKey;
+import io.sealflow.protocol.seal.SealLimits;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.seal.SealStep;
 import io.sealflow.protocol.topology.SealSpec;
@@ -18,6 +19,8 @@ import io.sealflow.protocol.topology.Source;
 import io.sealflow.protocol.topology.Stage;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -33,6 +36,11 @@ public final class StepCommitter {
   private static final long BYTES_PER_DOUBLING = 16 << 20;
   private static final int MAX_DOUBLING_COUNT = 10;
 
+  /** A step takes no further source beyond this size. */
+  private static final long MAX_STEP_BYTES = 4 << 20;
+
+  private static final long BYTES_PER_POSITION = 20;
+
   private final LeaderContext context;
   private final SealProgress progress;
   private final ProducerMembership membership;
@@ -42,6 +50,7 @@ public final class StepCommitter {
   private boolean hasBacklog;
   private long lastStepNanos;
   private long commitNanos;
+  private int firstSourceIndex;
   private boolean hasUnexaminedChange = true;
 
   public StepCommitter(
@@ -99,7 +108,17 @@ public final class StepCommitter {
     hasUnexaminedChange = false;
     hasBacklog = false;
     List<SealStep.SourceAdvance> advances = new ArrayList<>();
-    for (SourceProgress source : progress.getSources()) {
+    List<SourceProgress> sources = new ArrayList<>(progress.getSources());
+    Collections.rotate(sources, -firstSourceIndex);
+    long stepBytes = 0;
+    for (SourceProgress source : sources) {
+      if (stepBytes >= MAX_STEP_BYTES) {
+        firstSourceIndex = source.getIndex();
+        hasBacklog = true;
+        hasUnexaminedChange = true;
+        break;
+      }
+
       SealMap closable = source.getClosableRegion(wallClockMillis);
       SealMap region =
           source.getNextRegion(
@@ -112,8 +131,11 @@ public final class StepCommitter {
       SealStep.SourceAdvance advance = source.createAdvance(region, context.getMetadata());
       if (advance != null) {
         advances.add(advance);
+        stepBytes +=
+            advance.region().getEncodedBytes() + BYTES_PER_POSITION * advance.positions().size();
       }
     }
+    advances.sort(Comparator.comparingInt(SealStep.SourceAdvance::source));
     if (advances.isEmpty()) {
       throttle.shortenInterval();
       return;
@@ -214,6 +236,10 @@ public final class StepCommitter {
     if (seal.keyFields().isEmpty() && !region.isUniform()) {
       throw new ControlException(
           Code.INVALID_REQUEST, "the seal of source '" + source.name() + "' has no key field");
+    }
+    String keyViolation = SealLimits.findKeyViolation(region);
+    if (keyViolation != null) {
+      throw new ControlException(Code.INVALID_REQUEST, keyViolation);
     }
     if (seal.isTimed()) {
       return region.roundDown(seal.granularityMillis());

@@ -45,7 +45,7 @@ public final class SubscriptionService {
         DeleteSubscription.class,
         (request, call) ->
             CallTransactions.commitAndReply(
-                store, call, transaction -> deleteSubscription(request, transaction)));
+                store, call, transaction -> deleteSubscription(request, call, transaction)));
   }
 
   /** Returns the logs of a sink in all pipeline versions. A replacement only appends to them. */
@@ -158,9 +158,12 @@ public final class SubscriptionService {
     return subscription;
   }
 
-  private Done deleteSubscription(DeleteSubscription request, Transaction transaction) {
+  private Done deleteSubscription(
+      DeleteSubscription request, LeaderContext.IncomingCall<Done> call, Transaction transaction) {
     int sink = TopologyLookup.findSink(metadata, request.sink());
-    transaction.delete(RecordKey.ofSubscription(sink, request.name()));
+    RecordKey key = RecordKey.ofSubscription(sink, request.name());
+    call.requireUnchangedSinceEarlierAttempt(key);
+    transaction.delete(key);
     return new Done();
   }
 }

@@ -15,6 +15,12 @@ public interface MetadataStore {
    */
   void commit(Transaction transaction, Consumer<Boolean> listener);
 
+  /**
+   * As the other {@code commit}, but passes the reason to {@code onTooLarge} if no retry can
+   * succeed.
+   */
+  void commit(Transaction transaction, Consumer<Boolean> listener, Consumer<String> onTooLarge);
+
   /** Starts a transaction, which is committed in the same event loop task. */
   default Transaction beginTransaction() {
     return new Transaction(getMetadata());

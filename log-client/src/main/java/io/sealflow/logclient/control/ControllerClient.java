@@ -6,7 +6,9 @@ import io.sealflow.protocol.control.CallMessages.Call;
 import io.sealflow.protocol.control.CallMessages.CallFailure;
 import io.sealflow.protocol.control.CallMessages.CallPending;
 import io.sealflow.protocol.control.CallMessages.CallReply;
+import io.sealflow.protocol.control.CallMessages.CallStamp;
 import io.sealflow.protocol.control.CallMessages.NotLeader;
+import io.sealflow.protocol.control.CallMessages.StaleStamp;
 import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Network;
@@ -34,6 +36,7 @@ public final class ControllerClient {
   private final List<Integer> controllerIds;
   private final Map<Long, PendingCall<?>> calls = new LinkedHashMap<>();
   private int leaderId;
+  private CallStamp latestStamp = CallStamp.NONE;
 
   public ControllerClient(EventLoop loop, Network network, List<Integer> controllerIds) {
     if (controllerIds.isEmpty()) {
@@ -47,6 +50,7 @@ public final class ControllerClient {
     network.setHandler(CallFailure.class, this::handleFailure);
     network.setHandler(NotLeader.class, this::handleNotLeader);
     network.setHandler(CallPending.class, this::handlePending);
+    network.setHandler(StaleStamp.class, this::handleStaleStamp);
   }
 
   /**
@@ -124,6 +128,16 @@ public final class ControllerClient {
     }
   }
 
+  private void handleStaleStamp(Peer peer, StaleStamp message) {
+    latestStamp = message.current();
+    PendingCall<?> call = calls.get(message.callId());
+    if (call != null && call.message.stamp().equals(message.refused())) {
+      call.replaceStamp(message.current());
+      setLeader(peer.getNodeId());
+      call.scheduleSend(Duration.ZERO);
+    }
+  }
+
   private void skipController(int nodeId) {
     if (leaderId == nodeId) {
       leaderId = controllerIds.get((controllerIds.indexOf(nodeId) + 1) % controllerIds.size());
@@ -132,12 +146,14 @@ public final class ControllerClient {
 
   private final class PendingCall<R> implements EventLoop.Timer {
     private final ControlRequest<R> request;
-    private final Call message;
+
     private final Duration timeout;
     private final long startNanos = loop.getMonotonicNanos();
     private final Consumer<R> onReply;
     private final Consumer<ControlException> onFailure;
     private EventLoop.@Nullable Timer timer;
+    private Call message;
+    private boolean isFirstCopy = true;
     private int targetId = NotLeader.NO_LEADER;
     private long backoffStartNanos = startNanos;
     private boolean hasBeenRefused;
@@ -155,7 +171,12 @@ public final class ControllerClient {
       this.onFailure = onFailure;
       WireWriter writer = new WireWriter();
       MessageCodec.encode(request, writer);
-      message = new Call(loop.getRandom().nextLong(), writer.toByteArray());
+      message =
+          new Call(
+              loop.getRandom().nextLong(),
+              request.needsCurrentStamp() ? CallStamp.NONE : latestStamp,
+              CallStamp.NONE,
+              writer.toByteArray());
     }
 
     void send() {
@@ -169,11 +190,19 @@ public final class ControllerClient {
         return;
       }
       // The first copy of a call is answered only by its reply, so it gets a second copy.
-      isTargetResponsive = sendCount == 0;
+      isTargetResponsive = isFirstCopy;
+      isFirstCopy = false;
       targetId = leaderId;
       sendCount++;
       network.getPeer(targetId).send(message);
       setTimer(getBackoff(FIRST_RETRY_DELAY), this::retry);
+    }
+
+    void replaceStamp(CallStamp stamp) {
+      CallStamp earlierStamp =
+          message.earlierStamp().equals(CallStamp.NONE) ? message.stamp() : message.earlierStamp();
+      message = new Call(message.callId(), stamp, earlierStamp, message.request());
+      isFirstCopy = true;
     }
 
     void scheduleSend(Duration delay) {

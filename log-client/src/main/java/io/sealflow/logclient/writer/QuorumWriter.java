@@ -97,6 +97,18 @@ public final class QuorumWriter implements LogWriter {
     return requireNonNull(requireNonNull(description).source());
   }
 
+  /**
+   * Asks the leader for the present declaration of the source, which a replacement may have
+   * changed.
+   */
+  public void fetchSource(Duration timeout, Consumer<Source> onReply, Runnable onFailure) {
+    writers.controller.call(
+        new LogRequests.DescribeLog(getLog()),
+        timeout,
+        reply -> onReply.accept(requireNonNull(reply.source())),
+        error -> onFailure.run());
+  }
+
   public long getWriterId() {
     return writerId;
   }

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.bouncycastle.asn1.DERUTF8String;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
@@ -167,7 +168,8 @@ public final class CertificateAuthority {
           X500Name subject =
               new X500NameBuilder()
                   .addRDN(BCStyle.OU, principal.role().name().toLowerCase(Locale.ROOT))
-                  .addRDN(BCStyle.CN, principal.name())
+                  // The overload for a String would interpret a leading '\' or '#'.
+                  .addRDN(BCStyle.CN, new DERUTF8String(principal.name()))
                   .build();
           X509v3CertificateBuilder builder =
               startCertificate(

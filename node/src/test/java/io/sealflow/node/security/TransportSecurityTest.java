@@ -86,6 +86,26 @@ class TransportSecurityTest {
     assertThat(received).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\\\\reports\\billing",
+        "#0c03616263",
+        "#team",
+        " a+b=c;<d> ",
+        "trailing\\ ",
+        "two  ",
+        "Zoë/日本"
+      })
+  void credentialHoldsItsNameUnchanged(String name) throws Exception {
+    Principal principal = new Principal(Principal.Role.CONSUMER, name);
+    Path file = directory.resolve("named.pem");
+
+    CertificateAuthority.issueCredential(createCluster("a", false), principal, file);
+
+    assertThat(Credential.read(file).getPrincipal()).isEqualTo(principal);
+  }
+
   @Test
   void refusesTheCredentialOfAnotherCluster() throws Exception {
     ClusterFile cluster = createCluster("a", false);

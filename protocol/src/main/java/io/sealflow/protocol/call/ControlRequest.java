@@ -8,4 +8,12 @@ import io.sealflow.protocol.wire.Message;
  */
 public interface ControlRequest<R> extends Message {
   Class<R> getReplyType();
+
+  /**
+   * Returns whether the handler compares records with the start of the call, so that a retry does
+   * not undo a later change. Such a call takes one more round trip.
+   */
+  default boolean needsCurrentStamp() {
+    return false;
+  }
 }

@@ -72,6 +72,11 @@ public final class AdminRequests implements MessageCatalog {
   public record SetMembership(String source, String producer, boolean member)
       implements ControlRequest<Done> {
     @Override
+    public boolean needsCurrentStamp() {
+      return true;
+    }
+
+    @Override
     public Class<Done> getReplyType() {
       return Done.class;
     }

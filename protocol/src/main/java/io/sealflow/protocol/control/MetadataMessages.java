@@ -1,5 +1,7 @@
 package io.sealflow.protocol.control;
 
+import io.sealflow.protocol.call.ControlRequest;
+import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.metadata.MetadataScope;
 import io.sealflow.protocol.metadata.Timeline;
 import io.sealflow.protocol.wire.Message;
@@ -61,4 +63,15 @@ public final class MetadataMessages implements MessageCatalog {
       id = 225,
       senders = {Role.PRODUCER, Role.CONSUMER})
   public record FetchSnapshot(MetadataScope scope, long version, int offset) implements Message {}
+
+  /** Returns the registered address of a node. Fails with NOT_FOUND unless the node is live. */
+  @MessageType(
+      id = 206,
+      senders = {Role.PRODUCER, Role.CONSUMER})
+  public record LocateNode(int nodeId) implements ControlRequest<NodeSpec> {
+    @Override
+    public Class<NodeSpec> getReplyType() {
+      return NodeSpec.class;
+    }
+  }
 }

@@ -40,6 +40,11 @@ public final class SubscriptionRequests implements MessageCatalog {
   @MessageType(id = 213, senders = Role.CONSUMER)
   public record DeleteSubscription(String sink, String name) implements ControlRequest<Done> {
     @Override
+    public boolean needsCurrentStamp() {
+      return true;
+    }
+
+    @Override
     public Class<Done> getReplyType() {
       return Done.class;
     }

@@ -25,8 +25,11 @@ public final class LogRequests implements MessageCatalog {
     }
   }
 
-  /** Describes an output or cut log. */
-  @MessageType(id = 121)
+  /**
+   * Describes a log to its writer. During a replacement, a source has the lower {@code
+   * max_seal_lead} of the two versions.
+   */
+  @MessageType(id = 121, senders = Principal.Role.PRODUCER)
   public record DescribeLog(LogId log) implements ControlRequest<LogDescription> {
     @Override
     public Class<LogDescription> getReplyType() {

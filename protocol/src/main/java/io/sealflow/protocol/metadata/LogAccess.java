@@ -4,6 +4,7 @@ import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.topology.Topology;
 import io.sealflow.protocol.wire.Principal;
+import org.jspecify.annotations.Nullable;
 
 /** Decides who may write a log. */
 public final class LogAccess {
@@ -38,5 +39,25 @@ public final class LogAccess {
             : metadata.getVersions().getActive();
     return group.index()
         < (group.kind() == LogGroup.Kind.CUTS ? writable.stages() : writable.outputs()).start();
+  }
+
+  /**
+   * Returns why no session of {@code source} may open, or null unless a replacement removes it. A
+   * transaction that relies on null must require {@link Replacement#KEY}.
+   */
+  public static @Nullable String describeRemoval(int source, ClusterMetadata metadata) {
+    Replacement replacement = metadata.getReplacement();
+    boolean isActive = metadata.isActiveSource(source);
+    if (isActive
+        && (replacement == null
+            || replacement.phase().isFinished()
+            || replacement.version().sources().contains(source))) {
+      return null;
+    }
+
+    return "the source '%s' %s removed from the pipeline"
+        .formatted(
+            metadata.getVersions().topology().sources().get(source).name(),
+            isActive ? "is being" : "has been");
   }
 }

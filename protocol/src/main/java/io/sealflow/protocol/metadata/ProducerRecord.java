@@ -3,6 +3,7 @@ package io.sealflow.protocol.metadata;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.seal.SealMap;
+import io.sealflow.protocol.wire.SinceRevision;
 
 /**
  * A present or former member of a source's producer set.
@@ -13,6 +14,7 @@ import io.sealflow.protocol.seal.SealMap;
  * @param endOffset the end of its log when it was last removed, or 0
  * @param hasSessionTimeout false if only an operator may remove it, because its input waits for a
  *     successor
+ * @param isEstablished whether a leader has heard the member for longer than its session timeout
  */
 public record ProducerRecord(
     int source,
@@ -21,7 +23,8 @@ public record ProducerRecord(
     State state,
     SealMap floor,
     long endOffset,
-    boolean hasSessionTimeout)
+    boolean hasSessionTimeout,
+    @SinceRevision(3) boolean isEstablished)
     implements MetadataRecord {
   /** The membership of a producer. */
   public enum State {
@@ -30,6 +33,22 @@ public record ProducerRecord(
     EXPIRED,
     /** Removed by an operator. */
     REMOVED
+  }
+
+  public ProducerRecord(
+      int source,
+      int index,
+      String name,
+      State state,
+      SealMap floor,
+      long endOffset,
+      boolean hasSessionTimeout) {
+    this(source, index, name, state, floor, endOffset, hasSessionTimeout, false);
+  }
+
+  public ProducerRecord toEstablished() {
+    return new ProducerRecord(
+        source, index, name, state, floor, endOffset, hasSessionTimeout, true);
   }
 
   @Override

@@ -117,6 +117,10 @@ final class IntervalBlock {
     return low;
   }
 
+  int estimateBytes(int index) {
+    return estimateBytes(index, index >= 2 && getTime(index) == getTime(index - 2));
+  }
+
   private int estimateBytes(int index, boolean repeatsTime) {
     long distance = index == 0 ? -1 : heads[index] - heads[index - 1];
     int tailLength = getTailEnd(index) - getTailStart(index);

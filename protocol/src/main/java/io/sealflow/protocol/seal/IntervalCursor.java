@@ -84,9 +84,13 @@ final class IntervalCursor {
       index = 0;
       return;
     }
-    SealKey key = other.getStart();
+    seekTo(other.getStart());
+    advance();
+  }
+
+  /** Moves to the interval that holds {@code key}. */
+  void seekTo(SealKey key) {
     blockIndex = map.findBlock(key.head(), key.tail());
     index = getBlock().findInterval(key.head(), key.tail());
-    advance();
   }
 }

@@ -1,5 +1,7 @@
 package io.sealflow.protocol.seal;
 
+import org.jspecify.annotations.Nullable;
+
 /** The sizes that bound seal maps. Bytes are those of {@link SealMap#getEncodedBytes}. */
 public final class SealLimits {
   /** A larger region is stored once, as the closed region, and left out of producers' states. */
@@ -11,6 +13,15 @@ public final class SealLimits {
   /** The marks of one producer that no step has closed. They must fit in one metadata change. */
   public static final long MAX_UNCLOSED_BYTES = 4 << 20;
 
+  /** One bound of a sealed key range. */
+  public static final int MAX_KEY_BYTES = 1 << 20;
+
+  /**
+   * The unclosed marks of one log that ingest nodes accept: those of a client at its limit, and its
+   * largest next mark.
+   */
+  public static final long MAX_STORED_BYTES = 10 << 20;
+
   /** All that a producer has sealed, and so about the closed region, which every node holds. */
   public static final int MAX_INTERVAL_COUNT = 2_500_000;
 
@@ -20,5 +31,18 @@ public final class SealLimits {
 
   public static boolean isLarge(SealMap region) {
     return region.getEncodedBytes() > MAX_COPIED_BYTES;
+  }
+
+  /** Returns why a key of {@code region} is too long to be sealed, or null. */
+  public static @Nullable String findKeyViolation(SealMap region) {
+    for (IntervalBlock block : region.getBlocks()) {
+      for (int index = 0; block.encodedBytes > MAX_KEY_BYTES && index < block.size(); index++) {
+        if (block.getTailEnd(index) - block.getTailStart(index) > MAX_KEY_BYTES) {
+          return "a sealed key exceeds the limit of %d MiB".formatted(MAX_KEY_BYTES >> 20);
+        }
+      }
+    }
+
+    return null;
   }
 }

@@ -189,19 +189,21 @@ public final class SealMap {
     }
     SealMapBuilder builder =
         new SealMapBuilder().addInterval(Long.MIN_VALUE, SealKey.NO_TAIL, minTime);
-    int index = first == null ? 0 : findBlock(first.head(), first.tail());
+    IntervalCursor cursor = new IntervalCursor(this);
+    if (first != null) {
+      cursor.seekTo(first);
+    }
     long bytes = 0;
     do {
-      IntervalBlock block = blocks[index++];
-      for (int interval = 0; interval < block.size(); interval++) {
-        builder.addInterval(block, interval, block.getTime(interval));
-      }
-      bytes += block.encodedBytes;
-    } while (index < blocks.length && bytes < maxBytes);
-    if (index == blocks.length) {
+      builder.addInterval(cursor.getBlock(), cursor.getIndex(), cursor.getTime());
+      bytes += cursor.getBlock().estimateBytes(cursor.getIndex());
+      cursor.advance();
+    } while (!cursor.isAtEnd() && bytes < maxBytes);
+    if (cursor.isAtEnd()) {
       return new Page(builder.build(), null);
     }
-    SealKey next = blocks[index].getStart(0);
+
+    SealKey next = cursor.getStart();
     return new Page(builder.addInterval(next.head(), next.tail(), minTime).build(), next);
   }
 

@@ -48,9 +48,11 @@ final class AppendHandler {
   private static final class WriterSession {
     final LogReplica replica;
     final EventRate eventRate;
+    final MarkAdmission markAdmission = new MarkAdmission();
     @Nullable Peer peer;
     long peerWriterId;
     long peerSegmentNumber;
+    long claimedOffset;
     long lastContactNanos = ProducerProgress.NEVER_HEARD;
     long segmentNumber;
     long silentSinceNanos;
@@ -121,7 +123,9 @@ final class AppendHandler {
   boolean isCommitUnknown(LogId log) {
     WriterSession session = requireNonNull(sessions.get(log));
     SegmentTail tail = session.replica.getTail();
-    return tail != null && hasRestarted(tail) && session.peer == null;
+    return tail != null
+        && hasRestarted(tail)
+        && (session.peer == null || session.claimedOffset > session.replica.getCommittedOffset());
   }
 
   long getLastContactNanos(LogId log) {
@@ -213,17 +217,24 @@ final class AppendHandler {
     }
     session.peer = peer;
     session.peerWriterId = append.writerId();
+    session.claimedOffset = append.committedOffset();
     session.peerSegmentNumber = append.segmentNumber();
     session.lastContactNanos = nowNanos;
     session.silentSinceNanos = nowNanos;
-    session.replica.commitEntries(append.committedOffset());
+    commitEntries(peer, session.replica, tail, append);
     if (hasRestarted(tail)) {
       rejectAppend(peer, append, AppendStatus.RESTARTED, "");
       return true;
     }
+    String sizeViolation = MarkAdmission.findViolation(append.entries());
+    if (sizeViolation != null) {
+      rejectAppend(peer, append, AppendStatus.INVALID, sizeViolation);
+      return true;
+    }
+
     storeEntries(session, tail, append);
     // The tail may have passed a gap, and reached entries that are committed.
-    session.replica.commitEntries(append.committedOffset());
+    commitEntries(peer, session.replica, tail, append);
     String violation = tail.getViolation();
     if (violation != null) {
       rejectAppend(peer, append, AppendStatus.INVALID, violation);
@@ -244,6 +255,20 @@ final class AppendHandler {
     return rates;
   }
 
+  /**
+   * Cuts and recoveries rely on the committed offset. So the one that a restricted credential names
+   * counts only up to the tail, and beyond it only makes the replica ask its peers.
+   */
+  private static void commitEntries(
+      Peer peer, LogReplica replica, SegmentTail tail, Append append) {
+    long offset = append.committedOffset();
+    if (offset > tail.getOffset() && !peer.getPrincipal().hasRole(Principal.Role.ADMIN)) {
+      replica.setRecoveryTarget(offset);
+      offset = tail.getOffset();
+    }
+    replica.commitEntries(offset);
+  }
+
   /** A pushed record can be newer than the metadata, which says whose log it is. */
   private boolean isNameUncertain(Peer peer, LogReplica replica) {
     WrittenLog known = metadata.getWrittenLog(replica.log);
@@ -255,6 +280,12 @@ final class AppendHandler {
   private void storeEntries(WriterSession session, SegmentTail tail, Append append) {
     long offset = append.firstOffset();
     for (LogEntry entry : append.entries()) {
+      if (entry instanceof LogEntry.Mark mark
+          && !session.markAdmission.admitMark(
+              tail, offset, mark.region(), metadata.getClosure(append.log()).region())) {
+        return;
+      }
+
       boolean isBulk = entry instanceof LogEntry.Events || entry instanceof LogEntry.Rows;
       if (!isBulk || !journal.isFull(append.log(), offset)) {
         tail.storeEntry(offset, entry);

@@ -1,0 +1,77 @@
+package io.sealflow.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealflow.client.Producer;
+import io.sealflow.protocol.log.LogMessages;
+import io.sealflow.protocol.metadata.ProducerRecord;
+import io.sealflow.simulator.SimulatedClient;
+import io.sealflow.simulator.SimulatedNode;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** No producer expires while the silence of most members points to a fault of the cluster. */
+class SilentMajorityTest {
+  private final SimulatedControlPlane cluster = new SimulatedControlPlane(1, 3, 3);
+
+  @Test
+  void finishedMemberDoesNotCountAsReachable() {
+    cluster.deploy(2, 10_000);
+    Producer backfill = cluster.openProducer("0");
+    cluster.waitFor(backfill.sealAll());
+    backfill.abort();
+    Producer live = cluster.openProducer("1");
+    cluster.waitFor(live.send(List.of(1L, 1L)));
+
+    getIngestNodes().forEach(SimulatedNode::pause);
+    cluster.runForSeconds(20);
+    getIngestNodes().forEach(SimulatedNode::resume);
+    cluster.runForSeconds(5);
+
+    assertThat(cluster.waitFor(live.send(List.of(1L, 1L)))).isEqualTo(1);
+  }
+
+  @Test
+  void membersStayEstablishedUnderANewLeader() {
+    cluster.deploy(1, 10_000);
+    cluster.openProducer("0");
+    List<SimulatedClient> processes =
+        List.of(cluster.simulation.addClient(), cluster.simulation.addClient());
+    processes.forEach(process -> cluster.openProducer(process, "joined" + process.getAddress()));
+    cluster.runForSeconds(15);
+
+    processes.forEach(SimulatedClient::pause);
+    cluster.consensus.deposeLeader();
+    cluster.runForSeconds(30);
+
+    assertThat(cluster.getMetadata().getProducers(0)).hasSize(3).allMatch(ProducerRecord::isMember);
+  }
+
+  @Test
+  void pendingExpiryEndsWhenTheMajorityFallsSilent() {
+    cluster.deploy(2, 10_000);
+    cluster.openProducer("0");
+    SimulatedClient process = cluster.simulation.addClient();
+    Producer producer = cluster.openProducer(process, "1");
+    cluster.waitFor(producer.send(List.of(1L, 1L)));
+    cluster
+        .simulation
+        .getNetwork()
+        .setFilter((_, _, message) -> !(message instanceof LogMessages.TailReport));
+    process.pause();
+    cluster.runForSeconds(13);
+
+    getIngestNodes().forEach(SimulatedNode::pause);
+    cluster.runForSeconds(10);
+    process.resume();
+    cluster.simulation.getNetwork().setFilter((_, _, _) -> true);
+    getIngestNodes().forEach(SimulatedNode::resume);
+    cluster.runForSeconds(5);
+
+    assertThat(cluster.waitFor(producer.send(List.of(1L, 1L)))).isEqualTo(1);
+  }
+
+  private List<SimulatedNode> getIngestNodes() {
+    return cluster.ingestRoles.keySet().stream().map(cluster.simulation::getNode).toList();
+  }
+}

@@ -1,0 +1,77 @@
+package io.sealflow.controller.log;
+
+import static io.sealflow.controller.log.LogCluster.FIRST_LOG;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealflow.protocol.log.LogMessages;
+import io.sealflow.protocol.log.LogRequests.OpenedSegment;
+import io.sealflow.protocol.log.LogRequests.RollLog;
+import io.sealflow.protocol.log.LogRequests.Session;
+import io.sealflow.protocol.log.ProducerState;
+import io.sealflow.protocol.log.WrittenLog;
+import io.sealflow.protocol.wire.Principal;
+import io.sealflow.protocol.wire.Principal.Role;
+import io.sealflow.simulator.SimulatedClient;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A writer with a producer's credential names offsets and marks that its log does not have. */
+class FalseOffsetTest {
+  private final LogCluster cluster = new LogCluster(1, 3);
+  private final SimulatedClient process =
+      cluster.simulation.addClient(new Principal(Role.PRODUCER, "events/first"));
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 1L << 62})
+  void replicasDetermineTheEndAndTheStateOfARoll(long endOffset) {
+    cluster.await(cluster.openProducer().send(List.of(0, 100, 1)));
+    WrittenLog log = cluster.getRecord(FIRST_LOG);
+    long expectedOffset = cluster.getRole(0).getProducerProgress().getFirst().storedOffset();
+    Session session = new Session(FIRST_LOG, log.writerId(), log.getOpenSegment().number());
+    CompletableFuture<OpenedSegment> reply = new CompletableFuture<>();
+
+    cluster
+        .connect(process)
+        .getControllerClient()
+        .call(
+            new RollLog(session, endOffset, ProducerState.INITIAL, List.of(), List.of()),
+            LogCluster.TIMEOUT,
+            reply::complete,
+            reply::completeExceptionally);
+
+    OpenedSegment opened = cluster.await(reply);
+    assertThat(opened.segment().startOffset()).isEqualTo(expectedOffset);
+    assertThat(opened.startState().lastSequence()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {10, 1L << 62})
+  void falseCommitIsNotReportedAndBlocksNoSuccessor(long committedOffset) {
+    cluster.await(cluster.openProducer().send(List.of(0, 100, 1)));
+    WrittenLog log = cluster.getRecord(FIRST_LOG);
+    var append =
+        new LogMessages.Append(
+            FIRST_LOG,
+            log.writerId(),
+            log.getOpenSegment().number(),
+            committedOffset,
+            committedOffset,
+            List.of(),
+            false);
+
+    cluster.ingestNodes.forEach(
+        node ->
+            process
+                .getNetwork()
+                .getPeer(node.getAddress())
+                .send(new LogMessages.Appends(List.of(append))));
+    cluster.runFor(1000);
+
+    assertThat(cluster.getRole(0).getCommittedOffset(FIRST_LOG)).isLessThan(committedOffset);
+    cluster.await(cluster.openProducer().send(List.of(1, 100, 1)));
+    cluster.runFor(1000);
+    assertThat(cluster.getServedIds(FIRST_LOG)).containsExactly(0L, 1L);
+  }
+}

@@ -1,0 +1,96 @@
+package io.sealflow.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sealflow.client.Producer;
+import io.sealflow.client.ProducerOptions;
+import io.sealflow.client.ReplacementClient;
+import io.sealflow.client.SealflowClient;
+import io.sealflow.engine.PipelineCompiler;
+import io.sealflow.node.pipeline.CheckedChange;
+import io.sealflow.planner.Bundles;
+import io.sealflow.protocol.topology.Bundle;
+import io.sealflow.protocol.wire.Principal;
+import io.sealflow.protocol.wire.Principal.Role;
+import io.sealflow.simulator.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Replacements that add, change or remove a source while producers use it. */
+class SourceReplacementTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(90);
+  private static final String FIELDS =
+      "fields: {time: timestamp}, seal: [time], session_timeout: never";
+  private static final String EVENTS = "events: {" + FIELDS + ", producers: 1}";
+
+  private final Simulation simulation = new Simulation(1);
+  private final AssembledCluster cluster = AssembledCluster.startCompact(simulation);
+  private final SealflowClient client = cluster.connect(simulation.addClient());
+  private final ReplacementClient replacements = new ReplacementClient(client);
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2, 4, 6, 8, 10, 15, 20, 500})
+  void sessionAndRemovalOfItsSourceExcludeEachOther(int delayMillis) {
+    deployPipeline(EVENTS + ", refunds: {" + FIELDS + ", producers: 1}", "events, refunds");
+    CompletableFuture<?> replacement = startReplacement(EVENTS, "events");
+    simulation.runFor(Duration.ofMillis(delayMillis));
+
+    CompletableFuture<?> opening = client.openProducer(ProducerOptions.of("refunds", "0"));
+    simulation.runUntil(() -> replacement.isDone() && opening.isDone(), TIMEOUT);
+
+    assertThat(opening.isCompletedExceptionally())
+        .isNotEqualTo(replacement.isCompletedExceptionally());
+  }
+
+  @Test
+  void loweredSealLeadAppliesToAnOpenSession() {
+    deployPipeline(EVENTS, "events");
+    Producer producer =
+        waitFor(
+            cluster
+                .connect(simulation.addClient(new Principal(Role.PRODUCER, "events/0")))
+                .openProducer(ProducerOptions.of("events", "0")));
+    long sealTime = client.getLoop().getWallClockMillis() + Duration.ofDays(20).toMillis();
+
+    waitFor(
+        startReplacement(EVENTS.replace("producers", "max_seal_lead: 1h, producers"), "events"));
+    assertThatThrownBy(() -> waitFor(producer.seal(sealTime)))
+        .hasMessageContaining("max_seal_lead");
+
+    assertThat(waitFor(producer.send(List.of(sealTime - 1)))).isZero();
+  }
+
+  private void deployPipeline(String sources, String sinks) {
+    Bundle bundle = createBundle(sources, sinks);
+    waitFor(
+        client
+            .getAdminClient()
+            .deploy(bundle, new PipelineCompiler().compile(bundle).getTopology()));
+    waitFor(client.getAdminClient().waitUntilReady(TIMEOUT));
+  }
+
+  private CompletableFuture<?> startReplacement(String sources, String sinks) {
+    var status = waitFor(replacements.getStatus());
+    Bundle active = waitFor(client.getAdminClient().downloadBundle(status.deployment()));
+    return replacements.replace(
+        CheckedChange.check(
+                status, active, createBundle(sources, sinks), CheckedChange.Overrides.NONE)
+            .change(),
+        Duration.ofSeconds(20));
+  }
+
+  private static Bundle createBundle(String sources, String sinks) {
+    return Bundles.create(
+        "{pipeline: test, sources: {%s}, sinks: [%s]}".formatted(sources, sinks), Map.of());
+  }
+
+  private <T> T waitFor(CompletableFuture<T> future) {
+    return simulation.runUntilDone(future, TIMEOUT);
+  }
+}
