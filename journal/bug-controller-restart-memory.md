@@ -13,4 +13,4 @@ A snapshot is also taken after 32 MiB of commands, or the size of the state if t
 
 **Cost.** Every start decodes the stored metadata once more, also if the controller then joins a leader. No format changes.
 
-**Test.** `RatisConsensusTest.theFoundingSnapshotHoldsTheStateInsteadOfAllCommands`.
+**Test.** `RatisRecoveryTest.theFoundingSnapshotHoldsTheStateInsteadOfAllCommands`.

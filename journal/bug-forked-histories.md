@@ -1,7 +1,7 @@
 # Disks of another cluster or of an abandoned history were used
 
 Cases: `foreign-controller-directory`, `old-controller-disk-after-restore`, `old-ingest-disk-after-restore`,
-`restore-adopts-entries-of-abandoned-history`, `restore-accepts-commit-of-abandoned-cursor`. Independent, model-run tests of the operator's tools and of the logs found them. A
+`restore-adopts-entries-of-abandoned-history`, `restore-accepts-commit-of-abandoned-cursor`, `restore-skips-events-behind-worker-checkpoints`. Independent, model-run tests of the operator's tools and of the logs found them. A
 model-run review noticed that two error messages advised restoring only the controllers, which has the same effect.
 
 ## How it showed
@@ -49,5 +49,5 @@ metadata change after the copy. A node that kept running serves its old entries 
 
 ## Tests
 
-`AbandonedHistoryTest`, `CursorHistoryTest.commitOfACursorFromAfterABackupIsRefusedAndDeletesNothing`, and in `RatisConsensusTest`: `aMoreAdvancedLogOfAnotherHistoryIsRefusedAndChangesNothing`,
+`AbandonedHistoryTest`, `CursorHistoryTest.commitOfACursorFromAfterABackupIsRefusedAndDeletesNothing`, and in `RatisRecoveryTest`: `aMoreAdvancedLogOfAnotherHistoryIsRefusedAndChangesNothing`,
 `noGroupFormsFromTwoHistoriesAndAnEmptyDisk` and `aDiskThatNoLeaderHasAcceptedDoesNotJoinARunningGroup`.

@@ -11,4 +11,4 @@ earlier `partnerId`. Storing `partnerId` on disk was rejected, because a disk ma
 
 **Cost.** None.
 
-**Test.** `RatisConsensusTest.aFounderMayRestartBeforeItHasAdmittedItsOnlyPartner`.
+**Test.** `RatisRecoveryTest.aFounderMayRestartBeforeItHasAdmittedItsOnlyPartner`.

@@ -1,6 +1,6 @@
 # Two losses of redundancy stayed hidden
 
-A model-run review suspected both. Each let one further ordinary fault lose data.
+A model-run review suspected both, and an independent, model-run test reproduced the first as `drained-controller-hides-lost-quorum`. Each let one further ordinary fault lose data.
 
 | | A drained controller | A zone that had been down for five minutes |
 |---|---|---|

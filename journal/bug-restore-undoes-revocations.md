@@ -1,12 +1,13 @@
 # A restore undid later revocations
 
-A model-run review suspected it. Credentials that were revoked after a backup worked again after its restore, and a node
+Case: `restore-undoes-revocation`. A model-run review suspected it, and an independent, model-run test reproduced it. Credentials that were revoked after a backup worked again after its restore, and a node
 that still had the later list enforced it alone.
 
 **Cause.** Revocations flowed only from the metadata to the nodes' files.
 
 **Fix.** A node whose file has revocations that the metadata lacks commits them when it starts. The manual's restore keeps these files.
-If every later disk is lost, nothing in the cluster knows the revocations, and the operator must repeat them.
+That first fix missed an operator who deletes the data directories, so the commands now also record each revocation in
+`credentials/revocations`, which nodes read. If that file is on no node's machine and all later disks are lost, the operator must copy it there.
 
 **Cost.** None.
 

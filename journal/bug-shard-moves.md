@@ -1,7 +1,7 @@
 # Moving a shard deleted its last copies
 
 Cases: `shard-moves-delete-last-copies`, `shard-moves-onto-corrupt-checkpoint`,
-`replacement-places-shard-on-removed-workers`, `status-healthy-without-workers`. An independent, model-run test of the operator's tools found them.
+`replacement-places-shard-on-removed-workers`, `status-healthy-without-workers`, `replacement-counts-removed-sequencer`. An independent, model-run test of the operator's tools found them.
 
 ## How it showed
 
@@ -23,6 +23,7 @@ every shard that was not placed on it. Placement and status also counted nodes t
 - A failed download makes its source verify the checkpoint. It rewrites a corrupt state file from memory. It must not do so for a
   spill file, which would get a checksum of its corrupt contents, so it restarts instead.
 - `VersionPlacer` prefers live workers and never takes a drained one. The status reports shards that cannot be placed, and counts only nodes with the role.
+- A deployment no longer counts removed nodes. It had accepted an ordered stage after the last sequencer was drained.
 - Registration refuses to drop `worker` or `ingest` while the node holds replicas.
 - Sibling: reports to the leader omit `hasPendingWork`, so every replica of a retired version counted as healthy, even without
   its output. The leader now reads `rebuildProgress`, which a replica with missing output reports too.
@@ -40,4 +41,4 @@ be removed only after a drain. A spill file that is damaged between its write an
 
 ## Tests
 
-`ShardMoveTest` and `NodeRoleChangeTest`. Seven of their nine cases fail without the fix; the other two check that copies and roles are still released.
+`ShardMoveTest` and `NodeRoleChangeTest`. Eight of their ten cases fail without the fix; the other two check that copies and roles are still released.

@@ -77,7 +77,7 @@ machines [found that](controller-restarts.md#a-removed-leader-that-never-returne
 
 | Difference | Why it is left |
 |---|---|
-| A follower forgets its configurations from the first index of every append that it accepts (`ServerState.updateConfiguration`), also of a late duplicate that truncates nothing. `findPartner` could then see two voters after a third was admitted | It was left at first, and has since been [reproduced and fixed](bug-late-raft-append.md) |
+| A follower forgets its configurations from the first index of every append that it accepts (`ServerState.updateConfiguration`), also of a late duplicate that truncates nothing. `findPartner` could then see two voters after a third was admitted | It was left at first, and has since been [closed](bug-late-raft-append.md) |
 | `RemotePeer.isRefused` matches the text "Connection refused", which is the C library's and may be translated | A dead controller is then removed after 10 s instead of at once |
 | `identity` has no checksum | Damage stops the node, as the fault model says. `revocations` had none either, and now has one |
 | `FileDisk.delete` truncates an unlinked file in steps, which every open descriptor sees, also that of a backup program | It skips files with other links, and first syncs the directory, so the name cannot return with a shortened file. A copy of a running node is not consistent anyway |

@@ -2,6 +2,7 @@ package io.sealflow.cli;
 
 import io.sealflow.client.SealflowClient;
 import io.sealflow.client.health.HealthCheck;
+import io.sealflow.node.security.RevocationFiles;
 import io.sealflow.protocol.control.ClusterStatus;
 import io.sealflow.protocol.metadata.Revocations;
 import io.sealflow.protocol.wire.Principal;
@@ -31,6 +32,7 @@ final class SafeRevocation {
       }
       client.getAdminClient().revokeCredentials(revocations).join();
     }
+    RevocationFiles.addBesideCredentials(cluster, revocations);
   }
 
   private static void checkNodes(SealflowClient client, Revocations revocations) {

@@ -112,7 +112,7 @@ public final class NodeServer {
     if (node.roles().contains(NodeRole.WORKER) || node.roles().contains(NodeRole.INGEST)) {
       HeapPrefaulter.startThread(RestoreEstimate.estimateHeapBytes(directory.getPath()));
     }
-    CredentialGuard guard = new CredentialGuard(credential, directory.getPath());
+    CredentialGuard guard = new CredentialGuard(cluster, credential, directory.getPath());
     NettyNetwork network =
         NettyNetwork.listen(loop, cluster, node, credential, guard.getRevocations());
     ExecutorService backgroundThreads =

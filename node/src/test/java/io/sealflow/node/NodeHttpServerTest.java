@@ -56,7 +56,7 @@ class NodeHttpServerTest {
             cluster,
             node,
             credential,
-            new CredentialGuard(credential, directory),
+            new CredentialGuard(cluster, credential, directory),
             Runnable::run,
             metrics,
             isReady::get);

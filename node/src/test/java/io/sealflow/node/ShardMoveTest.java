@@ -1,6 +1,7 @@
 package io.sealflow.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealflow.client.AdminClient;
 import io.sealflow.client.ReplacementClient;
@@ -9,7 +10,9 @@ import io.sealflow.node.pipeline.CheckedChange;
 import io.sealflow.planner.Bundles;
 import io.sealflow.planner.plan.PlannerOptions;
 import io.sealflow.protocol.control.ReplacementMessages.VersionStatus;
+import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.simulator.SimulatedDisk;
+import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.Simulation;
 import io.sealflow.worker.checkpoint.CheckpointMessages;
 import io.sealflow.worker.computed.ComputedLogMessages;
@@ -45,7 +48,7 @@ class ShardMoveTest {
   @ValueSource(booleans = {false, true})
   void formerWorkersResumeTheShardAfterTheLastPeerLosesItsDisk(boolean hasRetiredVersion) {
     if (hasRetiredVersion) {
-      replacePipeline(2);
+      replacePipeline(HourlyTotalsJob.PIPELINE, 2);
       simulation.runFor(Duration.ofSeconds(15));
     }
     List<Integer> nodeIds = getFirstShardNodes();
@@ -104,12 +107,27 @@ class ShardMoveTest {
     simulation.getNode(getFirstShardNodes().getLast()).crash();
     simulation.runFor(Duration.ofSeconds(10));
 
-    replacePipeline(4);
+    replacePipeline(HourlyTotalsJob.PIPELINE, 4);
 
     assertThat(waitFor(admin.getStatus()).placements())
         .allMatch(placement -> Collections.disjoint(placement.nodes(), drainedIds));
     job.produceHour();
     job.verifySinks();
+  }
+
+  @Test
+  void aReplacementThatNeedsASequencerIsRefusedAfterAllWereDrained() {
+    simulation.getNodes().stream()
+        .map(SimulatedNode::getSpec)
+        .filter(node -> node.roles().contains(NodeRole.SEQUENCER))
+        .forEach(node -> drainNode(node.id()));
+    String ordered =
+        HourlyTotalsJob.PIPELINE.replace(
+            "sinks: [",
+            "  numbered: {type: sequence, input: events, by: [merchant_id]}\nsinks: [numbered, ");
+
+    assertThatThrownBy(() -> replacePipeline(ordered, 1))
+        .hasMessageContaining("role sequencer, but the cluster has 0");
   }
 
   private void crashAndWaitForMoves(List<Integer> nodeIds) {
@@ -122,16 +140,14 @@ class ShardMoveTest {
     waitFor(admin.setDraining(simulation.getNode(nodeId).getSpec().name(), true));
   }
 
-  private void replacePipeline(int shardCount) {
+  private void replacePipeline(String pipeline, int shardCount) {
     ReplacementClient replacements = new ReplacementClient(client);
     VersionStatus status = waitFor(replacements.getStatus());
     CheckedChange checked =
         CheckedChange.check(
             status,
             waitFor(admin.downloadBundle(status.deployment())),
-            Bundles.create(
-                HourlyTotalsJob.PIPELINE,
-                Map.of(PlannerOptions.SHARDS, String.valueOf(shardCount))),
+            Bundles.create(pipeline, Map.of(PlannerOptions.SHARDS, String.valueOf(shardCount))),
             CheckedChange.Overrides.NONE);
     waitFor(replacements.replace(checked.change(), TIMEOUT));
   }

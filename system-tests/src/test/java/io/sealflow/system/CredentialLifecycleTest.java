@@ -32,6 +32,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Revokes credentials and replaces the authority while a producer keeps sending. */
 class CredentialLifecycleTest {
@@ -95,8 +97,10 @@ class CredentialLifecycleTest {
     waitUntil("the restarted node refuses", () -> isRefusedAsRevoked(readerFile));
   }
 
-  @Test
-  void aRevocationFileThatOutlivesARestoreReachesAllNodes() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRevocationFileThatOutlivesARestoreReachesAllNodes(boolean isInDataDirectory)
+      throws Exception {
     LocalCluster cluster = pipeline.cluster;
     Path readerFile = issueCredential("consumer", "reader");
     List<Integer> nodeIds = cluster.getNodes().stream().map(NodeSpec::id).toList();
@@ -112,7 +116,10 @@ class CredentialLifecycleTest {
     byte[] revocations = Files.readAllBytes(revocationFile);
 
     nodeIds.forEach(cluster::rollBack);
-    Files.write(revocationFile, revocations);
+    if (isInDataDirectory) {
+      Files.write(revocationFile, revocations);
+      Files.deleteIfExists(directory.resolve("credentials/revocations"));
+    }
     nodeIds.forEach(cluster::restart);
 
     waitUntil("the restored gateway refuses", () -> isRefusedAsRevoked(readerFile));

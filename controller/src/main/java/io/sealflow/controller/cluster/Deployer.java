@@ -28,6 +28,7 @@ import io.sealflow.protocol.topology.Topology;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Stores the cluster's first pipeline. Deploying it again has no effect; another is refused. */
 public final class Deployer {
@@ -117,12 +118,20 @@ public final class Deployer {
     }
   }
 
+  /**
+   * A removed node stays in the metadata. A sequencer has no replicas, so it is drained at once.
+   */
+  private static boolean isRemoved(@Nullable NodeRecord node, NodeRole role) {
+    return node != null && node.draining() && (!node.live() || role == NodeRole.SEQUENCER);
+  }
+
   private void requireNodeCount(NodeRole role, int minCount) {
     long count =
         Stream.concat(declaredNodes.stream(), metadata.getNodes().stream().map(NodeRecord::spec))
             .filter(node -> node.roles().contains(role))
             .map(NodeSpec::id)
             .distinct()
+            .filter(nodeId -> !isRemoved(metadata.getNode(nodeId), role))
             .count();
     if (count < minCount) {
       throw new ControlException(

@@ -98,6 +98,7 @@ public final class RatisConsensus implements Consensus {
   /** When this session, as a voter without a leader, first heard of one in its group. */
   private @Nullable Long leaderHeardNanos;
 
+  private volatile Runnable logSyncListener = () -> {};
   private volatile boolean isClosed;
 
   /** Reads {@code directory}, and throws if it has an unknown format version. */
@@ -151,6 +152,11 @@ public final class RatisConsensus implements Consensus {
                     }
                   });
     }
+  }
+
+  /** Sets a task that precedes each fsync of the log, by which a test stalls the disk. */
+  void setLogSyncListener(Runnable newListener) {
+    logSyncListener = newListener;
   }
 
   private void endTerm(long term) {
@@ -525,6 +531,11 @@ public final class RatisConsensus implements Consensus {
     @Override
     public void onRoleChange() {
       context.loop().execute(RatisConsensus.this::updateRole);
+    }
+
+    @Override
+    public void onLogSync() {
+      logSyncListener.run();
     }
 
     @Override

@@ -46,6 +46,8 @@ final class RatisStateMachine extends BaseStateMachine {
   interface Observer {
     void onRoleChange();
 
+    void onLogSync();
+
     void onDiskFailure(Throwable failure);
   }
 
@@ -122,6 +124,7 @@ final class RatisStateMachine extends BaseStateMachine {
    */
   @Override
   public CompletableFuture<Void> flush(long logIndex) {
+    observer.onLogSync();
     Path logDirectory = Objects.requireNonNull(sessionDirectory).getCurrentDir().toPath();
     try (Stream<Path> paths = Files.list(logDirectory)) {
       Set<Path> logFiles = paths.collect(Collectors.toSet());

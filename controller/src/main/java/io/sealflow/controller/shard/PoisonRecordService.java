@@ -155,15 +155,15 @@ public final class PoisonRecordService {
   }
 
   /**
-   * Replicas that take rows in the order of arrival may each stop at another record. If all have,
-   * no two agree on one, and all count as stopped.
+   * Replicas that take rows in the order of arrival may each stop at another record. If all three
+   * have, no two agree on one, and all count as stopped.
    */
   private List<Integer> findStoppedNodes(
       ShardPlacement placement, PoisonRecord record, Map<Integer, PoisonStop> stops) {
     boolean areAllDifferent =
         !getStage(placement).mode().isOrdered()
             && stops.values().stream().map(PoisonStop::record).distinct().count()
-                == reports.getReports(placement).size();
+                == placement.nodes().size();
     return stops.entrySet().stream()
         .filter(entry -> areAllDifferent || record.equals(entry.getValue().record()))
         .map(Map.Entry::getKey)

@@ -4,6 +4,7 @@ import io.sealflow.controller.agent.NodeMessages.NodeReport;
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.protocol.control.ClusterStatus;
 import io.sealflow.protocol.control.ShardStatus;
+import io.sealflow.protocol.id.PoisonRecord;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.NodeRecord;
 import io.sealflow.protocol.metadata.RecordKey;
@@ -11,9 +12,13 @@ import io.sealflow.protocol.metadata.ShardPlacement;
 import io.sealflow.protocol.wire.RecordCodec;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
 
 /** The latest status of each shard replica, from the current start of its node. */
 public final class ShardReports {
@@ -82,7 +87,7 @@ public final class ShardReports {
   public List<ClusterStatus.Alarm> getAlarms() {
     List<ClusterStatus.Alarm> alarms = new ArrayList<>();
     for (ShardPlacement placement : metadata.getShardPlacements()) {
-      for (Report report : getReports(placement)) {
+      for (Report report : sortByAgreement(getReports(placement))) {
         String alarm = report.status().alarm();
         if (alarm != null) {
           alarms.add(
@@ -92,6 +97,19 @@ public final class ShardReports {
       }
     }
     return alarms;
+  }
+
+  /** A record can be skipped only if most replicas have stopped at it, so their alarms go first. */
+  private static List<Report> sortByAgreement(List<Report> reports) {
+    Function<Report, Optional<PoisonRecord>> getRecord =
+        report ->
+            Optional.ofNullable(report.status().poisonStop()).map(ShardStatus.PoisonStop::record);
+    List<Optional<PoisonRecord>> records = reports.stream().map(getRecord).toList();
+    return reports.stream()
+        .sorted(
+            Comparator.comparingInt(
+                report -> -Collections.frequency(records, getRecord.apply(report))))
+        .toList();
   }
 
   /** Returns how many live replicas of a shard hold a checkpoint. */

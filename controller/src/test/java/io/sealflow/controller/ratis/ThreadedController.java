@@ -99,6 +99,10 @@ final class ThreadedController extends ValueState
             .getLast());
   }
 
+  void stallDiskUntil(CompletableFuture<?> recovery) {
+    consensus.setLogSyncListener(recovery::join);
+  }
+
   void setIsolated(boolean isolated) {
     isIsolated = isolated;
   }

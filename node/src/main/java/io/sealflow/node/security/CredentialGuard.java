@@ -4,19 +4,17 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpsExchange;
 import io.sealflow.logclient.control.ControllerClient;
 import io.sealflow.protocol.control.AdminRequests;
-import io.sealflow.protocol.env.DurableFiles;
 import io.sealflow.protocol.env.Metrics;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.Revocations;
-import io.sealflow.protocol.wire.RecordFileFormat;
+import io.sealflow.transport.ClusterFile;
 import io.sealflow.transport.Credential;
 import io.sealflow.transport.CredentialPolicy;
 import io.sealflow.transport.NettyNetwork;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
@@ -33,28 +31,21 @@ import org.slf4j.LoggerFactory;
  */
 public final class CredentialGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(CredentialGuard.class);
-  private static final String FILE_NAME = "revocations";
-  private static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 1;
   private static final Duration EXPIRY_CHECK_PERIOD = Duration.ofSeconds(5);
   private static final String EXPIRY_METRIC = "sealflow_credential_expiry_timestamp_seconds";
-  private static final RecordFileFormat<Revocations> FORMAT =
-      new RecordFileFormat<>(Revocations.class, FORMAT_VERSION);
 
   private final Credential credential;
   private final Path file;
-  private volatile Revocations revocations = Revocations.NONE;
+  private volatile Revocations revocations;
 
-  public CredentialGuard(Credential credential, Path dataDirectory) throws IOException {
+  public CredentialGuard(ClusterFile cluster, Credential credential, Path dataDirectory)
+      throws IOException {
     this.credential = credential;
-    file = dataDirectory.resolve(FILE_NAME);
-    if (Files.exists(file)) {
-      Revocations stored = FORMAT.decode(Files.readAllBytes(file), file.toString());
-      if (stored == null) {
-        LOGGER.warn("{} has a wrong checksum; the controllers' list will replace it", file);
-      } else {
-        revocations = stored;
-      }
-    }
+    file = dataDirectory.resolve(RevocationFiles.FILE_NAME);
+    revocations =
+        RevocationFiles.readFile(file)
+            .union(RevocationFiles.readFile(RevocationFiles.getFileBesideCredentials(cluster)));
   }
 
   public Revocations getRevocations() {
@@ -108,7 +99,7 @@ public final class CredentialGuard {
     revocations = revocations.union(added);
     network.setRevocations(revocations);
     try {
-      DurableFiles.replaceFile(file, FORMAT.encode(revocations));
+      RevocationFiles.writeFile(file, revocations);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

@@ -1,0 +1,54 @@
+package io.sealflow.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sealflow.protocol.control.ShardStatus;
+import io.sealflow.protocol.id.PoisonRecord;
+import io.sealflow.protocol.metadata.PoisonDecisions;
+import io.sealflow.protocol.topology.Source;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The replicas of a shard have stopped at different records. */
+class PoisonDecisionTest {
+  private static final PoisonRecord MINORITY_RECORD = new PoisonRecord("component", 1, "first");
+  private static final PoisonRecord MAJORITY_RECORD = new PoisonRecord("component", 2, "second");
+
+  private final SimulatedControlPlane cluster = new SimulatedControlPlane(1, 3, 3);
+
+  @BeforeEach
+  void stopReplicas() {
+    cluster.deploy(1, Source.NO_TIMEOUT);
+    cluster.shardScript =
+        (nodeId, placement) -> {
+          PoisonRecord record =
+              nodeId == placement.nodes().getFirst() ? MINORITY_RECORD : MAJORITY_RECORD;
+          ShardStatus.PoisonStop stop =
+              new ShardStatus.PoisonStop(
+                  record, 0, new PoisonDecisions.InputPoint(List.of(), 0, 0));
+          return new ShardStatus(
+              0, 0, List.of(), 0, List.of(), null, true, null, 0, 0, stop, record.getId());
+        };
+    cluster.runForSeconds(3);
+  }
+
+  /** The second and the third replica may have processed the record, and delivered its output. */
+  @Test
+  void theRecordOfOneReplicaIsNotSkippedWhileAnotherIsDown() {
+    cluster.simulation.getNode(cluster.getMetadata().getShardNodes(0, 0).getLast()).crash();
+    cluster.runForSeconds(5);
+
+    assertThatThrownBy(() -> cluster.waitFor(cluster.admin.skipRecord(MINORITY_RECORD.getId())))
+        .hasMessageContaining("only one replica has stopped");
+  }
+
+  @Test
+  void theFirstAlarmNamesARecordThatCanBeSkipped() {
+    String recordId = cluster.waitFor(cluster.admin.getStatus()).alarms().getFirst().message();
+
+    assertThat(recordId).isEqualTo(MAJORITY_RECORD.getId());
+    cluster.waitFor(cluster.admin.skipRecord(recordId));
+  }
+}

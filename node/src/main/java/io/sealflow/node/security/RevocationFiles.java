@@ -1,0 +1,59 @@
+package io.sealflow.node.security;
+
+import io.sealflow.protocol.env.DurableFiles;
+import io.sealflow.protocol.metadata.Revocations;
+import io.sealflow.protocol.wire.RecordFileFormat;
+import io.sealflow.transport.ClusterFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads and writes lists of revocations. Each data directory has one. Another lies beside the
+ * credentials, where a restore of the data directories does not reset it.
+ */
+public final class RevocationFiles {
+  static final String FILE_NAME = "revocations";
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(RevocationFiles.class);
+  private static final RecordFileFormat<Revocations> FORMAT =
+      new RecordFileFormat<>(Revocations.class, CredentialGuard.FORMAT_VERSION);
+
+  private RevocationFiles() {}
+
+  /** Records revocations that are already in effect, so a failure is only a warning. */
+  public static void addBesideCredentials(ClusterFile cluster, Revocations added) {
+    Path file = getFileBesideCredentials(cluster);
+    try {
+      writeFile(file, readFile(file).union(added));
+    } catch (IOException failure) {
+      LOGGER.warn(
+          "A restore may undo the revocation, because {} cannot be written: {}",
+          file,
+          failure.toString());
+    }
+  }
+
+  static Path getFileBesideCredentials(ClusterFile cluster) {
+    return cluster.getCredentialFile("node").resolveSibling(FILE_NAME);
+  }
+
+  /** An absent or damaged file counts as empty. */
+  static Revocations readFile(Path file) throws IOException {
+    if (!Files.exists(file)) {
+      return Revocations.NONE;
+    }
+    Revocations stored = FORMAT.decode(Files.readAllBytes(file), file.toString());
+    if (stored == null) {
+      LOGGER.warn("{} has a wrong checksum, and is ignored", file);
+      return Revocations.NONE;
+    }
+    return stored;
+  }
+
+  static void writeFile(Path file, Revocations revocations) throws IOException {
+    DurableFiles.replaceFile(file, FORMAT.encode(revocations));
+  }
+}
