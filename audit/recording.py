@@ -163,7 +163,7 @@ class Recording:
         shard_count = self._options.shard_count
         while not self._stop.wait(generator.uniform(0.5, MAX_REPLACEMENT_GAP_SECONDS)):
             shard_count = generator.choice([count for count in SHARD_COUNTS if count != shard_count])
-            options = ("--replace", "--no-verify", "--shards", str(shard_count))
+            options = ("--replace", "--no-verify", "--accept", ADDED_SINK, "--shards", str(shard_count))
             command = [self._product.launcher, "deploy", pipeline_file, *self._deploy_options, *options]
             with self.replacement_lock:
                 result = self._run_replacement(command)

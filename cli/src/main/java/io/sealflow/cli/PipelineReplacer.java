@@ -4,16 +4,20 @@ import io.sealflow.client.ReplacementClient;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.node.pipeline.CheckedChange;
 import io.sealflow.planner.plan.PlannerOptions;
+import io.sealflow.protocol.control.HealthRequests.Problem;
 import io.sealflow.protocol.control.ReplacementMessages.VersionStatus;
 import io.sealflow.protocol.metadata.PipelineVersion;
 import io.sealflow.protocol.topology.Bundle;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /** Carries out {@code deploy --replace} on a cluster that has a pipeline. */
 final class PipelineReplacer {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(10);
+  private static final Duration UPGRADE_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration POLL_PERIOD = Duration.ofMillis(200);
 
   private final SealflowClient client;
   private final ReplacementClient replacements;
@@ -27,8 +31,19 @@ final class PipelineReplacer {
     this.options = options;
     this.output = output;
     replacements = new ReplacementClient(client);
+    waitForRuleUpgrade();
     status = replacements.getStatus().join();
     activeBundle = client.getAdminClient().downloadBundle(status.deployment()).join();
+  }
+
+  /** The controllers' own replacement after an upgrade would conflict with this one. */
+  private void waitForRuleUpgrade() {
+    long deadlineNanos = System.nanoTime() + UPGRADE_TIMEOUT.toNanos();
+    while (client.getAdminClient().getProblems(START_TIMEOUT).join().stream()
+            .anyMatch(problem -> problem.kind() == Problem.Kind.RULE_UPGRADE)
+        && System.nanoTime() < deadlineNanos) {
+      LockSupport.parkNanos(POLL_PERIOD.toNanos());
+    }
   }
 
   int getActiveShardCount() {

@@ -15,6 +15,8 @@ import io.sealflow.controller.leader.LeaderTerm;
 import io.sealflow.controller.leader.LogCloser;
 import io.sealflow.controller.replacement.BarrierCoordinator;
 import io.sealflow.controller.replacement.ReplacementService;
+import io.sealflow.controller.replacement.RuleUpgrader;
+import io.sealflow.controller.replacement.UpgradePlanner;
 import io.sealflow.controller.replacement.VersionActivator;
 import io.sealflow.controller.replacement.VersionRetirer;
 import io.sealflow.controller.seal.ProducerMembership;
@@ -58,6 +60,7 @@ public final class ControllerRole implements AutoCloseable {
   private final Consensus consensus;
   private final LogCloser.Factory logCloserFactory;
   private final List<NodeSpec> declaredNodes;
+  private final UpgradePlanner upgradePlanner;
   private final MetadataStateMachine stateMachine = new MetadataStateMachine();
   private final LeaderNetwork leaderNetwork;
   private @Nullable LeaderTerm term;
@@ -69,6 +72,18 @@ public final class ControllerRole implements AutoCloseable {
       Consensus consensus,
       LogCloser.Factory logCloserFactory,
       List<NodeSpec> declaredNodes) {
+    this(context, agent, consensus, logCloserFactory, declaredNodes, UpgradePlanner.NONE);
+  }
+
+  /** Creates a controller that also upgrades the deployment of an earlier release. */
+  public ControllerRole(
+      NodeContext context,
+      NodeAgent agent,
+      Consensus consensus,
+      LogCloser.Factory logCloserFactory,
+      List<NodeSpec> declaredNodes,
+      UpgradePlanner upgradePlanner) {
+    this.upgradePlanner = upgradePlanner;
     this.context = context;
     this.agent = agent;
     this.consensus = consensus;
@@ -128,8 +143,10 @@ public final class ControllerRole implements AutoCloseable {
     new PoisonRecordService(leader, shardReports);
     ShardPlacer placer = new ShardPlacer(leader, shardReports, declaredNodes);
     VersionActivator activator = new VersionActivator(leader, placer, progress);
-    new ReplacementService(leader, deployer, shardReports, activator);
+    ReplacementService replacements =
+        new ReplacementService(leader, deployer, shardReports, activator);
     new BarrierCoordinator(leader, progress, membership.getLogCloser(), activator);
+    RuleUpgrader.startUpgrade(leader, replacements, upgradePlanner);
     new VersionRetirer(leader, shardReports);
     new Truncator(leader, shardReports, progress);
     new SubscriptionService(leader);

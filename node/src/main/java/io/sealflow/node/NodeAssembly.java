@@ -4,6 +4,7 @@ import io.sealflow.controller.ControllerRole;
 import io.sealflow.controller.agent.NodeAgent;
 import io.sealflow.controller.consensus.Consensus;
 import io.sealflow.controller.log.LogCoordinator;
+import io.sealflow.controller.replacement.UpgradePlanner;
 import io.sealflow.controller.shard.ShardRepairCheck;
 import io.sealflow.logclient.control.ControllerClient;
 import io.sealflow.logclient.feed.FeedClient;
@@ -50,7 +51,28 @@ public final class NodeAssembly {
       Executor backgroundExecutor,
       JournalSettings journalSettings,
       WorkerSettings workerSettings,
-      int peersPerTick) {}
+      int peersPerTick,
+      UpgradePlanner upgradePlanner) {
+    /** Creates a configuration that upgrades no deployment. */
+    public Configuration(
+        List<NodeSpec> nodes,
+        Function<NodeContext, Consensus> consensusFactory,
+        CompiledPipeline.Compiler compiler,
+        Executor backgroundExecutor,
+        JournalSettings journalSettings,
+        WorkerSettings workerSettings,
+        int peersPerTick) {
+      this(
+          nodes,
+          consensusFactory,
+          compiler,
+          backgroundExecutor,
+          journalSettings,
+          workerSettings,
+          peersPerTick,
+          UpgradePlanner.NONE);
+    }
+  }
 
   private final NodeContext context;
   private final Configuration configuration;
@@ -78,7 +100,13 @@ public final class NodeAssembly {
     if (hasRole(NodeRole.CONTROLLER)) {
       Consensus consensus = configuration.consensusFactory().apply(context);
       controller =
-          new ControllerRole(context, agent, consensus, LogCoordinator::new, configuration.nodes());
+          new ControllerRole(
+              context,
+              agent,
+              consensus,
+              LogCoordinator::new,
+              configuration.nodes(),
+              configuration.upgradePlanner());
     }
   }
 

@@ -2,12 +2,14 @@ package io.sealflow.node;
 
 import io.sealflow.client.SealflowClient;
 import io.sealflow.controller.ratis.RatisConsensus;
+import io.sealflow.controller.replacement.UpgradePlanner;
 import io.sealflow.controller.store.ReplayedMetadata;
 import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.gateway.http.GatewayHandler;
 import io.sealflow.logclient.writer.FailoverWarmUp;
 import io.sealflow.migration.ReleasedBundles;
 import io.sealflow.migration.ReleasedSnapshots;
+import io.sealflow.node.pipeline.CurrentRulesPlanner;
 import io.sealflow.node.pipeline.ReplacementWarmUp;
 import io.sealflow.node.security.CredentialGuard;
 import io.sealflow.planner.Bundles;
@@ -137,7 +139,10 @@ public final class NodeServer {
             backgroundThreads,
             JournalSettings.DEFAULT.withBudgetBytes(settings.diskBudgetBytes()),
             WorkerSettings.DEFAULT.withCallbackTimeout(settings.callbackTimeout()),
-            FeedServer.DEFAULT_PEERS_PER_TICK);
+            FeedServer.DEFAULT_PEERS_PER_TICK,
+            settings.upgradesRules()
+                ? new CurrentRulesPlanner(backgroundThreads)
+                : UpgradePlanner.NONE);
     metrics.addCollector(samples -> collectMetrics(samples, disk));
     var httpServer =
         NodeHttpServer.start(cluster, node, credential, guard, loop, metrics, this::isReady);

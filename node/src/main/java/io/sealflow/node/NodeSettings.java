@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param dataDirectory holds one directory for each node, under the node's name
  * @param memoryBytes the heap limit that the launcher sets; null to share the machine's memory
+ * @param upgradesRules whether controllers switch the deployment of an earlier release by
+ *     themselves
  * @param javaOptions further options that the launcher passes to the JVM
  */
 record NodeSettings(
@@ -25,11 +27,13 @@ record NodeSettings(
     @Nullable Long memoryBytes,
     long diskBudgetBytes,
     Duration callbackTimeout,
+    boolean upgradesRules,
     List<String> javaOptions) {
   private static final String DATA_DIRECTORY = "data_directory";
   private static final String MEMORY = "memory";
   private static final String DISK_BUDGET = "disk_budget";
   private static final String CALLBACK_TIMEOUT = "callback_timeout";
+  private static final String RULE_UPGRADE = "rule_upgrade";
   static final String JAVA_OPTIONS = "java_options";
   private static final List<String> KEYS =
       List.of(
@@ -37,6 +41,7 @@ record NodeSettings(
           MEMORY,
           DISK_BUDGET,
           CALLBACK_TIMEOUT,
+          RULE_UPGRADE,
           JAVA_OPTIONS,
           ClusterFile.ENCRYPT_LOOPBACK,
           ClusterFile.LISTEN_HOST);
@@ -62,6 +67,7 @@ record NodeSettings(
             ? JournalSettings.DEFAULT.budgetBytes()
             : parseSize(DISK_BUDGET, diskBudget),
         callbackTimeout == null ? CallbackPolicy.DEFAULT_TIMEOUT : parseTimeout(callbackTimeout),
+        parseRuleUpgrade(values.getOrDefault(RULE_UPGRADE, "automatic")),
         Pattern.compile("\\s+")
             .splitAsStream(values.getOrDefault(JAVA_OPTIONS, ""))
             .filter(option -> !option.isEmpty())
@@ -84,6 +90,17 @@ record NodeSettings(
               .formatted(key, text));
     }
     return bytes;
+  }
+
+  private static boolean parseRuleUpgrade(String text) {
+    return switch (text) {
+      case "automatic" -> true;
+      case "manual" -> false;
+      default ->
+          throw new IllegalArgumentException(
+              "the setting %s must be 'automatic' or 'manual', but is '%s'"
+                  .formatted(RULE_UPGRADE, text));
+    };
   }
 
   private static Duration parseTimeout(String text) {

@@ -3,6 +3,7 @@ package io.sealflow.node;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.controller.consensus.InMemoryConsensusGroup;
 import io.sealflow.engine.PipelineCompiler;
+import io.sealflow.node.pipeline.CurrentRulesPlanner;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
@@ -65,7 +66,8 @@ final class AssembledCluster {
                       context.loop(),
                       journalSettings,
                       workerSettings,
-                      FeedServer.DEFAULT_PEERS_PER_TICK)));
+                      FeedServer.DEFAULT_PEERS_PER_TICK,
+                      new CurrentRulesPlanner(context.loop()))));
     }
   }
 

@@ -30,6 +30,7 @@ import io.sealflow.node.pipeline.CheckedChange;
 import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.control.ClusterStatus;
+import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.control.ReplacementMessages.VersionStatus;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
@@ -79,6 +80,14 @@ class PoisonRecordTest {
   private static final int REENCODING_RELEASE = 6;
 
   private static final int DUAL_ENCODING_RELEASE = 7;
+
+  /** Emits nothing. */
+  private static final int SILENT_RELEASE = 8;
+
+  /** Fails on the record with {@link #FIRST_BULK_ID}. */
+  private static final int EARLY_FAILING_RELEASE = 9;
+
+  private static final long FIRST_BULK_ID = -100_000;
   private static final String PIPELINE =
       """
       pipeline: poison
@@ -150,6 +159,12 @@ class PoisonRecordTest {
 
     @Override
     public void onRecord(Row row, State state) {
+      if (release == SILENT_RELEASE) {
+        return;
+      }
+      if (release == EARLY_FAILING_RELEASE && row.getLong(id) == FIRST_BULK_ID) {
+        throw new OutOfMemoryError("Requested array size exceeds VM limit");
+      }
       if (isPoison(row.getLong(id))
           && release < CORRECTED_RELEASE
           && REMAINING_FAILURES.getAndDecrement() > 0) {
@@ -171,7 +186,7 @@ class PoisonRecordTest {
     }
 
     private void emitRow(long rowId, State state) {
-      out.setLong(out.getField("release"), Math.min(release, CORRECTED_RELEASE));
+      out.setLong(out.getField("release"), rowId < 0 ? 0 : Math.min(release, CORRECTED_RELEASE));
       out.setLong(out.getField("id"), rowId);
       out.setLong(out.getField("number"), count == null ? 0 : state.getLong(count)).emit();
     }
@@ -262,20 +277,22 @@ class PoisonRecordTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 30})
   void correctedJarFoldsOnlyThePoisonRecordOfTheCollectedRows(int sealDelaySeconds) {
-    assertThat(foldAndCorrect(20, sealDelaySeconds)).containsExactly(19L + CORRECTED_RELEASE);
+    assertThat(foldAndCorrect(LongStream.range(0, 20), sealDelaySeconds))
+        .containsExactly(19L + CORRECTED_RELEASE);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 30})
   void correctedJarFoldsFromTheCheckpointAfterSeveralPoisonRecords(int sealDelaySeconds) {
-    assertThat(foldAndCorrect(300, sealDelaySeconds)).containsExactly(300L * CORRECTED_RELEASE);
+    assertThat(foldAndCorrect(LongStream.of(0, POISON_ID, 250, 251), sealDelaySeconds))
+        .containsExactly(4L * CORRECTED_RELEASE);
   }
 
-  private List<Object> foldAndCorrect(int eventCount, int sealDelaySeconds) {
+  private List<Object> foldAndCorrect(LongStream ids, int sealDelaySeconds) {
     deployPipeline(Placement.KEYED_FOLD, Integer.MAX_VALUE, 1, 1);
     producer = await(client.openProducer(ProducerOptions.of("events", "0")));
     BatchBuilder events = new BatchBuilder(producer.getSchema());
-    LongStream.range(0, eventCount).forEach(id -> events.addRow(List.of(0L, id)));
+    ids.forEach(id -> events.addRow(List.of(0L, id)));
     await(producer.sendBatch(events.build()));
     simulation.runFor(Duration.ofSeconds(sealDelaySeconds));
     await(producer.seal(HOUR));
@@ -344,6 +361,28 @@ class PoisonRecordTest {
     await(producer.seal(HOUR));
     await(admin.waitUntilDrained(Duration.ofMinutes(1)));
     assertThat(readColumn("subject.out", "number")).hasSize(20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = SILENT_RELEASE)
+  void jarThatDoesNotReproduceStoredOutputCanBeCorrectedAgain(int release) {
+    deployPipeline(Placement.SEAL, Integer.MAX_VALUE, 1, 1);
+    producer = await(client.openProducer(ProducerOptions.of("events", "0")));
+    BatchBuilder events = new BatchBuilder(producer.getSchema());
+    LongStream.rangeClosed(FIRST_BULK_ID, POISON_ID).forEach(id -> events.addRow(List.of(0L, id)));
+    await(producer.sendBatch(events.build()));
+    await(producer.seal(HOUR));
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThatThrownBy(() -> replacePipeline(Placement.SEAL, release))
+        .hasRootCauseInstanceOf(ControlException.class);
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(getAlarms()).hasSize(3);
+
+    replacePipeline(Placement.SEAL, CORRECTED_RELEASE);
+    assertThat(getAlarms()).isEmpty();
+    assertThat((long) readColumn("subject.out", "id").size())
+        .isEqualTo(POISON_ID - FIRST_BULK_ID + 1);
   }
 
   private void replacePipeline(Placement placement, int release) {

@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
 /** A copy of a cluster that {@code released-data/record} has recorded with an earlier release. */
 record ReleasedCluster(Path clusterFile, Fixture fixture) {
   private static final Map<String, String> SETTINGS =
-      Map.of("memory", "512MiB", "java_options", "-XX:TieredStopAtLevel=1");
+      Map.of(
+          "memory", "512MiB", "rule_upgrade", "manual", "java_options", "-XX:TieredStopAtLevel=1");
 
   /**
    * What the recorded clients had done, and what they have yet to do and get.

@@ -47,7 +47,11 @@ final class InputLimit {
     this.checkpointer = checkpointer;
     barrier =
         new BarrierParticipant(
-            context, replica, checkpointer, new CodecCheck(context, store, program.pipeline()));
+            context,
+            replica,
+            checkpointer,
+            new CodecCheck(context, store, program.pipeline()),
+            replica::isRecomputing);
     isSwitchPoint = program.switchPoint() != null;
     settledComponents =
         isSwitchPoint ? ShardProgram.findCustomComponents(context, program.pipeline()) : List.of();

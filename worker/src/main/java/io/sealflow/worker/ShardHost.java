@@ -155,7 +155,9 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
       startDownload("it has fallen behind the retained input");
       return;
     }
-    running.checkpointer().onTick(nodeCheckpointNanos, isDiskShort);
+    // A further jar needs a checkpoint before any output that this one fails to reproduce.
+    boolean isReproducing = replica.isRecomputing() && context.hasCorrection();
+    running.checkpointer().onTick(nodeCheckpointNanos, isDiskShort, isReproducing);
     CheckpointDownload download = transfer.updateDownload(running, task.isBacklogged());
     if (download != running.download()) {
       state = new Running(replica, running.checkpointer(), running.limit(), download);
@@ -175,6 +177,14 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   public void onDiverged(LogId log, String detail) {
     String output = context.topology().outputs().get(log.group().index()).name();
     stopReplica("output " + output + " is not deterministic: " + detail, null, false);
+  }
+
+  @Override
+  public void onOutputMissing() {
+    stopReplica(
+        "its output is not deterministic: it lacks entries that were computed before, and that may have been delivered",
+        null,
+        false);
   }
 
   @Override

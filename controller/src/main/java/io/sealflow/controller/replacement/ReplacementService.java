@@ -72,7 +72,7 @@ public final class ReplacementService {
         });
   }
 
-  private VersionStatus createStatus() {
+  VersionStatus createStatus() {
     Deployment deployment = TopologyLookup.requireDeployment(metadata);
     return new VersionStatus(
         deployment,
@@ -83,7 +83,7 @@ public final class ReplacementService {
         activator.getUnboundedSources());
   }
 
-  private Done storeChunk(BundleChunk chunk, Transaction transaction) {
+  Done storeChunk(BundleChunk chunk, Transaction transaction) {
     String activeFingerprint = TopologyLookup.requireDeployment(metadata).fingerprint();
     requireNoReplacement(transaction);
     if (!chunk.fingerprint().equals(activeFingerprint)) {
@@ -103,7 +103,7 @@ public final class ReplacementService {
     transaction.require(Replacement.KEY);
   }
 
-  private Done startReplacement(StartReplacement request, Transaction transaction) {
+  Done startReplacement(StartReplacement request, Transaction transaction) {
     TopologyLookup.requireDeployment(metadata);
     Replacement latest = metadata.getReplacement();
     if (latest != null && latest.id() == request.id()) {

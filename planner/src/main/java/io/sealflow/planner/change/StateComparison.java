@@ -16,7 +16,7 @@ import io.sealflow.plan.AddedFilter;
 import io.sealflow.plan.Task;
 import io.sealflow.plan.Task.Handling;
 import io.sealflow.planner.change.Definitions.Constants;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -117,7 +117,7 @@ final class StateComparison {
     compareModes(next.component());
     compareHeldOutput(previous, next);
     compareAggregates(previous.component(), next.component());
-    if (previous.component() instanceof Component.Custom) {
+    if (previous.component() instanceof Component.Custom && !hasEqualClass()) {
       compareCustomState();
     }
   }
@@ -218,6 +218,14 @@ final class StateComparison {
       addInputChange(
           "its input '" + newInput.stream() + "' lacks the rows for which a new expression fails");
     }
+    if ((nextInput.handling() == Handling.SORT || next.component() instanceof Component.Top)
+        && input.handling() != Handling.IMMEDIATE
+        && !findTieFields(next, input, nextInput).equals(findTieFields(next, nextInput, input))) {
+      addInputChange(
+          "the order of the fields that break its ties changes from %s to %s"
+              .formatted(
+                  findTieFields(next, input, nextInput), findTieFields(next, nextInput, input)));
+    }
     // A fold collects rows before it applies them.
     boolean storesRows =
         input.handling() != Handling.IMMEDIATE
@@ -232,6 +240,17 @@ final class StateComparison {
         checkAddedField(oldInput, newInput, field);
       }
     }
+  }
+
+  /**
+   * Returns, in the order of {@code input}, the fields that break ties within a partition of both
+   * inputs.
+   */
+  private static List<String> findTieFields(Task task, Task.Input input, Task.Input other) {
+    return input.fields().stream()
+        .filter(field -> other.fields().contains(field) && !task.gate().contains(field))
+        .filter(field -> task.orderBy().stream().noneMatch(key -> key.field().equals(field)))
+        .toList();
   }
 
   private boolean hasEqualRows(Signature.Input oldInput, Signature.Input newInput) {
@@ -349,6 +368,14 @@ final class StateComparison {
               .toList();
       default -> List.of();
     };
+  }
+
+  /**
+   * An unchanged class is not configured, so that a controller can compare two plans of one bundle.
+   */
+  private boolean hasEqualClass() {
+    return before.bundle().pipelineText().equals(after.bundle().pipelineText())
+        && Arrays.deepEquals(before.bundle().jars().toArray(), after.bundle().jars().toArray());
   }
 
   /** A slot keeps its value by its name, or else by its position among those of its type. */

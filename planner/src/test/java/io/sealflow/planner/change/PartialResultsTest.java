@@ -124,6 +124,22 @@ class PartialResultsTest {
         .contains("hour = 1970-01-02T01:00:00Z", "day = 1970-01-03T00:00:00Z");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"type: deduplicate", "type: top, limit: 1"})
+  void otherOrderOfTheFieldsThatBreakTiesIsRefused(String type) {
+    String text =
+        PIPELINE.replace(
+            "# more", "firsts: {%s, input: events, by: [hour], order_by: [time]}".formatted(type));
+    var running = new ChangeAnalyzer.Running(Bundles.create(text, Map.of()), Map.of(), Map.of());
+
+    assertThat(
+            analyze(running, text.replace("key: int64, value: int64", "value: int64, key: int64"))
+                .getRefusals())
+        .singleElement()
+        .asString()
+        .contains("firsts: ", "[key, value, day] to [value, key, day]", "keeps the state");
+  }
+
   @Test
   void resetIsRefusedBeyondAnAcceptedReader() {
     assertThat(

@@ -30,6 +30,8 @@ public final class HealthRequests implements MessageCatalog {
       LOG_BLOCKED,
       SHARD_STOPPED,
       STALL,
+      OUTDATED_RULES,
+      RULE_UPGRADE,
       NODE_DOWN
     }
   }

@@ -138,7 +138,10 @@ public final class Checkpointer {
     return hasInstalledCheckpoint;
   }
 
-  public void onTick(long nodeCostNanos, boolean isDiskShort) {
+  /**
+   * Advances the schedule. With {@code isSuspended}, only {@link #expediteCheckpoint} starts one.
+   */
+  public void onTick(long nodeCostNanos, boolean isDiskShort, boolean isSuspended) {
     long receivedBytes = target.getReceivedBytes();
     idleTickCount = receivedBytes == lastReceivedBytes ? idleTickCount + 1 : 0;
     lastReceivedBytes = receivedBytes;
@@ -153,6 +156,7 @@ public final class Checkpointer {
             && schedule.isDue(nodeCostNanos, receivedBytes, isUrgent);
     isDue =
         pendingNames.isEmpty()
+            && !isSuspended
             && (isScheduled || (isRequested && getRequestDelayNanos() == 0))
             && hasChanged();
 

@@ -14,6 +14,7 @@ import io.sealflow.worker.shard.ShardContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,7 @@ public final class BarrierParticipant {
   private final Target target;
   private final Checkpointer checkpointer;
   private final CodecCheck codecCheck;
+  private final BooleanSupplier isRecomputing;
 
   /** The replacement whose phase the limits reflect; null if there are no limits. */
   private @Nullable Replacement current;
@@ -44,7 +46,12 @@ public final class BarrierParticipant {
   private @Nullable Replacement abandoned;
 
   public BarrierParticipant(
-      ShardContext context, Target target, Checkpointer checkpointer, CodecCheck codecCheck) {
+      ShardContext context,
+      Target target,
+      Checkpointer checkpointer,
+      CodecCheck codecCheck,
+      BooleanSupplier isRecomputing) {
+    this.isRecomputing = isRecomputing;
     this.codecCheck = codecCheck;
     this.context = context;
     this.target = target;
@@ -97,6 +104,10 @@ public final class BarrierParticipant {
       onReplacementChange();
     }
     if (current != null && hasAllInput(current, target.getFrontier())) {
+      if (isRecomputing.getAsBoolean()) {
+        context.listener().onOutputMissing();
+        return;
+      }
       checkpointer.expediteCheckpoint(findSettledComponents(current));
       context.listener().onReady();
     }

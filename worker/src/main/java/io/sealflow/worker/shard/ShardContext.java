@@ -40,6 +40,9 @@ public record ShardContext(
     /** The replica may have work to do. */
     void onReady();
 
+    /** The replica has processed the version's whole input, and lacks output of an earlier run. */
+    default void onOutputMissing() {}
+
     /** The replica's output to {@code log} differs from that of its peers or of an earlier run. */
     void onDiverged(LogId log, String detail);
   }
@@ -54,6 +57,11 @@ public record ShardContext(
 
   public List<PoisonDecisions.Decision> getPoisonDecisions() {
     return PoisonDecisions.getDecisions(metadata, id.stage(), id.shard());
+  }
+
+  /** Returns whether an operator has given the shard a corrected jar. */
+  public boolean hasCorrection() {
+    return getPoisonDecisions().stream().anyMatch(decision -> decision.correction() != null);
   }
 
   /** Identifies the computation to which the shard's checkpoints belong. */

@@ -1,0 +1,194 @@
+package io.sealflow.controller.replacement;
+
+import io.sealflow.controller.leader.LeaderContext;
+import io.sealflow.controller.replacement.UpgradePlanner.Outcome;
+import io.sealflow.controller.store.Transaction;
+import io.sealflow.protocol.control.ControlException;
+import io.sealflow.protocol.control.HealthRequests.Problem;
+import io.sealflow.protocol.control.ReplacementMessages.StartReplacement;
+import io.sealflow.protocol.id.Replication;
+import io.sealflow.protocol.metadata.BundleChunk;
+import io.sealflow.protocol.metadata.BundleEncoding;
+import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.Deployment;
+import io.sealflow.protocol.metadata.Replacement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replaces a deployment of an earlier release by the same files if the present rules correct its
+ * results and no state is lost. Committed output must replay by its own rules, so only a barrier
+ * can change them.
+ */
+public final class RuleUpgrader {
+  private static final Duration CHECK_PERIOD = Duration.ofMillis(500);
+  private static final long MIN_RETRY_DELAY_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final long MAX_RETRY_DELAY_NANOS = Duration.ofHours(1).toNanos();
+  private static final Duration PAUSE_TIMEOUT = Duration.ofSeconds(30);
+
+  private final LeaderContext context;
+  private final ClusterMetadata metadata;
+  private final ReplacementService service;
+
+  /** The version to replace. */
+  private final int version;
+
+  private @Nullable Outcome outcome;
+  private @Nullable String failure;
+  private boolean isStarting;
+  private boolean isRunning;
+  private long retryNanos;
+  private long retryDelayNanos = MIN_RETRY_DELAY_NANOS;
+
+  private RuleUpgrader(LeaderContext context, ReplacementService service) {
+    this.context = context;
+    this.service = service;
+    metadata = context.getMetadata();
+    version = metadata.getVersions().getActive().number();
+    retryNanos = context.getLoop().getMonotonicNanos();
+  }
+
+  /** Starts the upgrade of the active version, if there is one that needs it. */
+  public static void startUpgrade(
+      LeaderContext context, ReplacementService service, UpgradePlanner planner) {
+    Deployment deployment = context.getMetadata().getDeployment();
+    if (deployment == null) {
+      return;
+    }
+    CompletableFuture<Outcome> planning =
+        planner
+            .planUpgrade(
+                service.createStatus(), () -> context.getMetadata().decodeBundle(deployment))
+            .exceptionally(
+                thrown ->
+                    new Outcome.Refused(
+                        String.valueOf(
+                            Objects.requireNonNullElse(thrown.getCause(), thrown).getMessage())));
+    if (planning.isDone() && planning.join() instanceof Outcome.Unneeded) {
+      return;
+    }
+    RuleUpgrader upgrader = new RuleUpgrader(context, service);
+    context.getProblems().addFinder(Problem.Kind.RULE_UPGRADE, upgrader::describeProgress);
+    context.getProblems().addFinder(Problem.Kind.OUTDATED_RULES, upgrader::describeFailure);
+    upgrader.scheduleCheck(planning, planner);
+  }
+
+  /** A replacement that an earlier release has started may still activate a version of its own. */
+  private void scheduleCheck(CompletableFuture<Outcome> planning, UpgradePlanner planner) {
+    context
+        .getLoop()
+        .schedule(
+            CHECK_PERIOD,
+            () -> {
+              if (!isVersionActive()) {
+                startUpgrade(context, service, planner);
+                return;
+              }
+              outcome = planning.isDone() ? planning.join() : null;
+              if (outcome instanceof Outcome.Refused refused) {
+                failure = refused.reason();
+              } else if (outcome instanceof Outcome.Planned planned) {
+                advanceUpgrade(planned);
+              }
+              scheduleCheck(planning, planner);
+            });
+  }
+
+  private void advanceUpgrade(Outcome.Planned planned) {
+    Replacement latest = metadata.getReplacement();
+    if (isStarting || (latest != null && !latest.phase().isFinished())) {
+      return;
+    }
+    if (isRunning) {
+      recordFailure(Objects.requireNonNull(latest).cancelReason());
+    } else if (context.getLoop().getMonotonicNanos() - retryNanos >= 0 && hasLiveShards()) {
+      isStarting = true;
+      commitChanges(createChanges(planned).iterator());
+    }
+  }
+
+  private List<Consumer<Transaction>> createChanges(Outcome.Planned planned) {
+    List<BundleChunk> chunks = BundleEncoding.createChunks(planned.bundle());
+    List<Consumer<Transaction>> changes = new ArrayList<>();
+    chunks.forEach(chunk -> changes.add(transaction -> service.storeChunk(chunk, transaction)));
+    var request =
+        new StartReplacement(
+            context.getLoop().getRandom().nextLong(),
+            version,
+            new Deployment(planned.topology(), chunks.getFirst().fingerprint(), chunks.size()),
+            planned.components(),
+            List.of(),
+            PAUSE_TIMEOUT.toMillis());
+    changes.add(transaction -> service.startReplacement(request, transaction));
+    return changes;
+  }
+
+  private void commitChanges(Iterator<Consumer<Transaction>> changes) {
+    if (!changes.hasNext()) {
+      isStarting = false;
+      isRunning = true;
+      return;
+    }
+    Transaction transaction = context.getStore().beginTransaction();
+    try {
+      changes.next().accept(transaction);
+    } catch (ControlException refusal) {
+      recordFailure(String.valueOf(refusal.getMessage()));
+      return;
+    }
+    context
+        .getStore()
+        .commit(
+            transaction,
+            isApplied -> {
+              if (isApplied) {
+                commitChanges(changes);
+              } else {
+                isStarting = false;
+              }
+            });
+  }
+
+  private void recordFailure(String reason) {
+    failure = reason;
+    isStarting = false;
+    isRunning = false;
+    retryNanos = context.getLoop().getMonotonicNanos() + retryDelayNanos;
+    retryDelayNanos = Math.min(MAX_RETRY_DELAY_NANOS, 4 * retryDelayNanos);
+  }
+
+  private boolean hasLiveShards() {
+    return metadata.getActivePlacements().stream()
+        .allMatch(
+            placement ->
+                placement.nodes().stream().filter(metadata::isLive).count() >= Replication.QUORUM);
+  }
+
+  private boolean isVersionActive() {
+    return metadata.getVersions().getActive().number() == version;
+  }
+
+  private Stream<String> describeProgress() {
+    return isVersionActive()
+            && !(outcome instanceof Outcome.Unneeded)
+            && (failure == null || isStarting || isRunning)
+        ? Stream.of(
+            "The pipeline of an earlier release is being checked, and switched to the present rules if they correct its results. Wait until that ends.")
+        : Stream.empty();
+  }
+
+  private Stream<String> describeFailure() {
+    return isVersionActive() && failure != null
+        ? Stream.of(
+            "The pipeline runs by the rules of an earlier release, which can give it wrong results; see the changelog. Deploy it again with --replace. It has not switched by itself: "
+                + failure)
+        : Stream.empty();
+  }
+}

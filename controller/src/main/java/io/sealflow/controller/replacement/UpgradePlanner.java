@@ -1,0 +1,33 @@
+package io.sealflow.controller.replacement;
+
+import io.sealflow.protocol.control.ReplacementMessages.VersionStatus;
+import io.sealflow.protocol.metadata.ComponentStart;
+import io.sealflow.protocol.topology.Bundle;
+import io.sealflow.protocol.topology.Topology;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Plans the active pipeline by the rules of this release. */
+public interface UpgradePlanner {
+  /** Leaves every deployment as it is. */
+  UpgradePlanner NONE = (_, _) -> CompletableFuture.completedFuture(new Outcome.Unneeded());
+
+  /** What the rules of this release mean for a deployment. */
+  sealed interface Outcome {
+    /** They correct none of its results. */
+    record Unneeded() implements Outcome {}
+
+    /** It cannot switch to them without an operator. */
+    record Refused(String reason) implements Outcome {}
+
+    /** It can switch to {@code bundle} with all its state. */
+    record Planned(Bundle bundle, Topology topology, Map<String, ComponentStart> components)
+        implements Outcome {}
+  }
+
+  /**
+   * Calls {@code activeBundle} before it returns, if at all. The result may complete on any thread.
+   */
+  CompletableFuture<Outcome> planUpgrade(VersionStatus status, Supplier<Bundle> activeBundle);
+}

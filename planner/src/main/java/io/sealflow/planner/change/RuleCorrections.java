@@ -1,0 +1,56 @@
+package io.sealflow.planner.change;
+
+import io.sealflow.model.Component;
+import io.sealflow.plan.StoredPlans;
+import io.sealflow.plan.Task;
+import io.sealflow.protocol.topology.Bundle;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Compares the plans that the rules of two releases give the same files. */
+public final class RuleCorrections {
+  private RuleCorrections() {}
+
+  /**
+   * Returns whether a component of {@code after} waits or orders otherwise than in {@code before}.
+   * One that no longer waits at all had right results.
+   */
+  public static boolean affectsResults(Bundle before, Bundle after) {
+    Set<Object> previous =
+        getTasks(before).map(RuleCorrections::describeTiming).collect(Collectors.toSet());
+    return getTasks(after)
+        .filter(
+            task ->
+                task.inputs().stream()
+                    .anyMatch(input -> input.handling() != Task.Handling.IMMEDIATE))
+        .anyMatch(task -> !previous.contains(describeTiming(task)));
+  }
+
+  private static Stream<Task> getTasks(Bundle bundle) {
+    return StoredPlans.read(bundle).stages().stream().flatMap(stage -> stage.tasks().stream());
+  }
+
+  private static Object describeTiming(Task task) {
+    boolean canHaveTimers =
+        task.component() instanceof Component.Custom && task.timeField() != null;
+    boolean sorts =
+        task.inputs().stream().anyMatch(input -> input.handling() == Task.Handling.SORT);
+    return Definitions.describeSyntax(
+        List.of(
+            task.getName(),
+            sorts ? task.orderBy() : List.of(),
+            canHaveTimers ? task.timerRules() : List.of(),
+            task.finishTerms(),
+            task.inputs().stream()
+                .map(
+                    input ->
+                        List.of(
+                            input.handling(),
+                            input.waitTerms(),
+                            input.progressTerms(),
+                            input.tieRank()))
+                .toList()));
+  }
+}
