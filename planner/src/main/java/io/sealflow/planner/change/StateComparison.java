@@ -16,6 +16,7 @@ import io.sealflow.plan.AddedFilter;
 import io.sealflow.plan.Task;
 import io.sealflow.plan.Task.Handling;
 import io.sealflow.planner.change.Definitions.Constants;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
