@@ -1,9 +1,11 @@
 package io.sealflow.client;
 
+import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.seal.KeyRange;
+import io.sealflow.protocol.seal.SealKey;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.SealSpec;
 import io.sealflow.protocol.topology.Source;
@@ -112,6 +114,7 @@ final class BufferedProducer implements Producer {
       throw new IllegalArgumentException(
           "the seal of source '" + source.name() + "' has no key field");
     }
+    checkKeyTypes(seal, keyRanges);
     return buffer.addSeal(roundDown(SealMap.ofRanges(keyRanges, beforeMillis), seal));
   }
 
@@ -181,6 +184,30 @@ final class BufferedProducer implements Producer {
               .formatted(source.name()));
     }
     return seal;
+  }
+
+  private void checkKeyTypes(SealSpec seal, Collection<KeyRange> keyRanges) {
+    List<FieldType> expectedTypes =
+        seal.keyFields().stream()
+            .map(index -> getSchema().getField(index).type())
+            .map(type -> type == FieldType.TIMESTAMP ? FieldType.INT64 : type)
+            .toList();
+    for (KeyRange range : keyRanges) {
+      for (SealKey key : List.of(range.first(), range.last())) {
+        int valueCount = key.types().size();
+        // The bound of a range may have only the leading values.
+        boolean mayBePrefix = valueCount == 0 || !range.first().equals(range.last());
+        if (!key.types()
+            .equals(
+                mayBePrefix
+                    ? expectedTypes.subList(0, Math.min(valueCount, expectedTypes.size()))
+                    : expectedTypes)) {
+          throw new IllegalArgumentException(
+              "the seal keys of source '%s' have the types %s, but a key in keyRanges has %s"
+                  .formatted(source.name(), expectedTypes, key.types()));
+        }
+      }
+    }
   }
 
   private static SealMap roundDown(SealMap region, SealSpec seal) {

@@ -51,6 +51,8 @@ public final class SealflowClient implements AutoCloseable {
   /** Completes on the event loop, with the reason, when a node refuses the credential. */
   private final CompletableFuture<String> refusal = new CompletableFuture<>();
 
+  private final PendingResults producerOpenings = new PendingResults();
+  private final PendingResults consumerCalls = new PendingResults();
   private final Map<Class<?>, Object> services = new HashMap<>();
   private final List<Consumer<RuntimeException>> closeListeners = new ArrayList<>();
 
@@ -108,7 +110,7 @@ public final class SealflowClient implements AutoCloseable {
             credential.getPrincipal(),
             network::addNode);
     client.addCloseListener(cause -> loop.close());
-    network.setRefusalListener(client.refusal::complete);
+    network.setRefusalListener(client::handleRefusal);
     var unused =
         failure.thenAccept(
             cause ->
@@ -131,8 +133,9 @@ public final class SealflowClient implements AutoCloseable {
 
   /** Opens a producer session, as {@link Producers#open} describes. */
   public CompletableFuture<Producer> openProducer(ProducerOptions options) {
-    return submit(() -> getService(Producers.class, this::createProducers))
-        .thenCompose(producers -> producers.open(options));
+    return producerOpenings.trackResult(
+        submit(() -> getService(Producers.class, this::createProducers))
+            .thenCompose(producers -> producers.open(options)));
   }
 
   /** Opens a consumer, as {@link SinkConsumers#open} describes. */
@@ -145,9 +148,10 @@ public final class SealflowClient implements AutoCloseable {
               "the role %s may not read the sink '%s'"
                   .formatted(principal.role(), options.sink())));
     }
-    return submit(() -> getService(SinkConsumers.class, this::createConsumers))
-        .thenCompose(consumers -> consumers.open(options))
-        .thenApply(consumer -> consumer.failOnRefusal(refusal));
+    return consumerCalls.trackResult(
+        submit(() -> getService(SinkConsumers.class, this::createConsumers))
+            .thenCompose(consumers -> consumers.open(options))
+            .thenApply(consumer -> consumer.failOnRefusal(refusal)));
   }
 
   /** Returns the administration client, which needs an administrator's credential. */
@@ -252,9 +256,22 @@ public final class SealflowClient implements AutoCloseable {
     return new SinkConsumers(loop, feeds, getMetadata(), getControllerClient(), clusterId);
   }
 
+  private void handleRefusal(String reason) {
+    refusal.complete(reason);
+    failCalls(new ControlException(ControlException.Code.PERMISSION_DENIED, reason));
+  }
+
+  private void failCalls(RuntimeException cause) {
+    producerOpenings.failAll(
+        new ProducerException(
+            ProducerException.Code.OPEN_FAILED, String.valueOf(cause.getMessage())));
+    consumerCalls.failAll(cause);
+  }
+
   private void notifyClosed(RuntimeException cause) {
     List<Consumer<RuntimeException>> listeners = List.copyOf(closeListeners);
     closeListeners.clear();
     listeners.forEach(listener -> listener.accept(cause));
+    failCalls(cause);
   }
 }

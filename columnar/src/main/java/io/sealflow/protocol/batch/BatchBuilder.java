@@ -47,7 +47,7 @@ public final class BatchBuilder {
     rowCount++;
   }
 
-  /** Appends one row of values as {@link Batch#getRow} returns them. */
+  /** Appends one row of values as {@link Batch#getRow} returns them, or throws and adds nothing. */
   public BatchBuilder addRow(List<? extends @Nullable Object> values) {
     if (values.size() != columns.length) {
       throw new IllegalArgumentException(
@@ -56,6 +56,15 @@ public final class BatchBuilder {
               + " values, but the batch has "
               + columns.length
               + " columns");
+    }
+    for (int index = 0; index < columns.length; index++) {
+      Object value = values.get(index);
+      if (value != null && !canHoldValue(columns[index].getType(), value)) {
+        throw new IllegalArgumentException(
+            "column %d is %s, but its value is the %s %s"
+                .formatted(
+                    index, columns[index].getType(), value.getClass().getSimpleName(), value));
+      }
     }
     for (int index = 0; index < columns.length; index++) {
       columns[index].addObject(values.get(index));
@@ -81,5 +90,17 @@ public final class BatchBuilder {
     Batch batch = new Batch(rowCount, Arrays.stream(columns).map(ColumnBuilder::build).toList());
     rowCount = 0;
     return batch;
+  }
+
+  private static boolean canHoldValue(FieldType type, Object value) {
+    return switch (type) {
+      case INT64, TIMESTAMP ->
+          value instanceof Long
+              || (value instanceof Number number
+                  && (double) number.longValue() == number.doubleValue());
+      case FLOAT64 -> value instanceof Number;
+      case BOOL -> value instanceof Boolean;
+      case STRING -> value instanceof String;
+    };
   }
 }

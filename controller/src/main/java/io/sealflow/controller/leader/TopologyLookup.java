@@ -1,6 +1,7 @@
 package io.sealflow.controller.leader;
 
 import io.sealflow.protocol.control.ControlException;
+import io.sealflow.protocol.control.RequestNames;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.Deployment;
 import io.sealflow.protocol.topology.Sink;
@@ -9,8 +10,6 @@ import java.util.List;
 
 /** Resolves the names in requests, and throws {@link ControlException} for unknown ones. */
 public final class TopologyLookup {
-  private static final int MAX_NAME_LENGTH = 200;
-
   private TopologyLookup() {}
 
   public static Deployment requireDeployment(ClusterMetadata metadata) {
@@ -33,14 +32,7 @@ public final class TopologyLookup {
 
   /** Checks the name of a new producer or subscription. */
   public static void validateName(String kind, String name) {
-    if (name.isEmpty()
-        || name.length() > MAX_NAME_LENGTH
-        || name.chars().anyMatch(Character::isISOControl)) {
-      throw new ControlException(
-          ControlException.Code.INVALID_REQUEST,
-          "a %s name must have 1 to %d characters and no control character"
-              .formatted(kind, MAX_NAME_LENGTH));
-    }
+    RequestNames.validateName(kind, name);
   }
 
   private static int findIndex(String kind, List<String> names, String name) {

@@ -60,6 +60,7 @@ public final class ProducerService {
     transaction.require(stored.getKey()).require(RecordKey.ofProducerSet(source.getIndex()));
     return new ProducerDescription(
         entry != null && entry.record.isMember(),
+        entry == null || entry.record.hasSessionTimeout(),
         state.lastSequence(),
         state.marks().union(metadata.getClosure(source.getIndex()).region()).getMinTime(),
         new InputHistory(

@@ -2,6 +2,7 @@ package io.sealflow.controller.log;
 
 import static io.sealflow.controller.log.LogCluster.FIRST_LOG;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerException;
@@ -16,6 +17,7 @@ import io.sealflow.protocol.log.LogMessages;
 import io.sealflow.protocol.log.ProducerState;
 import io.sealflow.protocol.metadata.SourceClosure;
 import io.sealflow.protocol.seal.KeyRange;
+import io.sealflow.protocol.seal.SealKey;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.Source;
 import io.sealflow.protocol.wire.Principal;
@@ -69,6 +71,17 @@ class ProducerTest {
     assertThat(getFailure(producer.send(List.of(5, Long.MAX_VALUE, 1))).getCode())
         .isEqualTo(Code.WINDOW_SEALED);
     assertThat(getServedIds()).containsExactly(2L, 3L, 4L);
+  }
+
+  @Test
+  void refusesSealKeysOfOtherTypes() {
+    Producer producer = cluster.openProducer();
+    for (List<?> values :
+        List.<List<?>>of(List.of("7"), List.of(7.0), List.of(true), List.of(7, 7))) {
+      assertThatThrownBy(() -> producer.seal(List.of(KeyRange.of(SealKey.ofValues(values))), 100))
+          .hasMessageContaining("have the types [int64]");
+    }
+    cluster.await(producer.seal(List.of(KeyRange.of(SealKey.ofValues(List.of(7)))), 100));
   }
 
   @Test

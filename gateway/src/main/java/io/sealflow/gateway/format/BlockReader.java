@@ -29,6 +29,9 @@ final class BlockReader {
   private static final int MAX_PENDING_BLOCKS =
       Math.min(16, Runtime.getRuntime().availableProcessors());
 
+  /** Sparse records of a wide source exceed this, and are then parsed one batch at a time. */
+  private static final long MAX_DECODED_BLOCK_BYTES = 16L * BLOCK_BYTES;
+
   /** Line numbers in {@code rows} count from the start of the block. */
   private record ParsedBlock(
       RecordInput.Syntax syntax, List<ParsedRows> rows, long lineCount, long recordCount) {}
@@ -100,7 +103,17 @@ final class BlockReader {
   private @Nullable ParsedBlock parseBlock(
       byte[] bytes, int length, RecordInput.@Nullable Syntax knownSyntax) {
     List<ParsedRows> rows = new ArrayList<>();
-    RowAssembler blockAssembler = new RowAssembler(schema, rows::add);
+    RowAssembler blockAssembler =
+        new RowAssembler(
+            schema,
+            batch -> {
+              rows.add(batch);
+              if (rows.stream().mapToLong(ParsedRows::getRetainedBytes).sum()
+                  > MAX_DECODED_BLOCK_BYTES) {
+                throw new InputFormatException(
+                    "the decoded block exceeds " + MAX_DECODED_BLOCK_BYTES + " bytes");
+              }
+            });
     try {
       RecordInput.Syntax blockSyntax =
           RecordInput.readPart(

@@ -1,6 +1,7 @@
 package io.sealflow.gateway.format;
 
 import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.BatchSizes;
 import java.util.Arrays;
 import java.util.List;
 
@@ -13,6 +14,15 @@ import java.util.List;
 public record ParsedRows(Batch batch, long[] lines, List<Rejection> rejections) {
   /** A record that is not saved. */
   public record Rejection(long line, String code, String reason) {}
+
+  private static final int STRING_OVERHEAD_BYTES = 48;
+
+  /** Returns about how much memory the batch takes. */
+  public long getRetainedBytes() {
+    long stringCount =
+        batch.columns().stream().mapToLong(column -> column.dictionary().length).sum();
+    return BatchSizes.getRetainedBytes(batch) + stringCount * STRING_OVERHEAD_BYTES;
+  }
 
   /** Returns the same records with {@code lineCount} added to every line number. */
   ParsedRows shiftLines(long lineCount) {

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class RowAssembler {
   private static final int MAX_RECORD_COUNT = 8192;
   private static final int MAX_TEXT_LENGTH = 1 << 19;
+  private static final int MAX_VALUE_COUNT = 1 << 19;
   private static final int MAX_REASON_LENGTH = 400;
   private static final String MALFORMED = "INVALID_EVENT";
 
@@ -132,6 +133,7 @@ final class RowAssembler {
     }
     discardRecord();
     if (builder.getRowCount() + rejections.size() == MAX_RECORD_COUNT
+        || builder.getRowCount() * fields.length >= MAX_VALUE_COUNT
         || textLength > MAX_TEXT_LENGTH) {
       flush();
     }

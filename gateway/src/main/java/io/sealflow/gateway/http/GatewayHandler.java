@@ -22,8 +22,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Routes the requests of the HTTP API and of the status page. */
 public final class GatewayHandler implements HttpHandler {
-  /** For writes and for reads. With the limit on a body, this bounds the gateway's memory. */
+  /** For writes and for reads. With the memory pools, this bounds the gateway's memory. */
   private static final int MAX_ACTIVE_REQUESTS = 64;
+
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
+  /** A request that needs no more memory than this reserves none. */
+  private static final long SMALL_REQUEST_BYTES = HEAP_BYTES / 16 / MAX_ACTIVE_REQUESTS;
 
   private static final String PRODUCER = "/v1/sources/([^/]+)/producers/([^/]+)";
   private static final String SUBSCRIPTION = "/v1/sinks/([^/]+)/subscriptions/([^/]+)";
@@ -46,6 +51,7 @@ public final class GatewayHandler implements HttpHandler {
   // Separate, so that reads that wait for records cannot block the writes that cause them.
   private final Semaphore readPermits = new Semaphore(MAX_ACTIVE_REQUESTS, true);
   private final Semaphore writePermits = new Semaphore(MAX_ACTIVE_REQUESTS, true);
+  private final MemoryPool uploadMemory = new MemoryPool(HEAP_BYTES / 8, Request.CHUNK_BYTES);
   private @Nullable List<Route> routes;
 
   /**
@@ -70,11 +76,15 @@ public final class GatewayHandler implements HttpHandler {
             Credential.getPrincipal(((HttpsExchange) exchange).getSSLSession()),
             () -> refusalFinder.apply(exchange));
     Semaphore permits = exchange.getRequestMethod().equals("GET") ? readPermits : writePermits;
-    permits.acquireUninterruptibly();
-    try (exchange) {
+    boolean hasPermit = false;
+    try {
       try {
         request.checkCredential();
         refuseCrossSiteRequest(exchange);
+        request.receiveBody(uploadMemory);
+        permits.acquireUninterruptibly();
+        hasPermit = true;
+        request.checkCredential();
         dispatchRequest(
             request, exchange.getRequestMethod(), exchange.getRequestURI().getRawPath());
       } catch (IOException | InterruptedException | RuntimeException exception) {
@@ -84,9 +94,12 @@ public final class GatewayHandler implements HttpHandler {
             new TreeMap<>(
                 Map.of(
                     "code", failure.getCode(), "message", String.valueOf(failure.getMessage()))));
+      } finally {
+        permits.release(hasPermit ? 1 : 0);
       }
+      request.writeResponse();
     } finally {
-      permits.release();
+      request.releaseMemory();
     }
   }
 
@@ -120,8 +133,10 @@ public final class GatewayHandler implements HttpHandler {
   private synchronized List<Route> getRoutes() {
     if (routes == null) {
       SealflowClient client = connector.get();
-      ProducerEndpoints producers = new ProducerEndpoints(client);
-      SinkEndpoints sinks = new SinkEndpoints(client);
+      ProducerEndpoints producers =
+          new ProducerEndpoints(client, new MemoryPool(HEAP_BYTES / 5, SMALL_REQUEST_BYTES));
+      SinkEndpoints sinks =
+          new SinkEndpoints(client, new MemoryPool(HEAP_BYTES / 3, SMALL_REQUEST_BYTES));
       StatusEndpoints status = new StatusEndpoints(client, analyzer);
       routes =
           List.of(

@@ -4,13 +4,13 @@ import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerException;
+import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.gateway.RecordSender;
-import io.sealflow.gateway.format.ParsedRows;
 import io.sealflow.gateway.format.ParsedRows.Rejection;
-import io.sealflow.gateway.format.RecordInput;
 import io.sealflow.gateway.http.ProducerSessions.Mode;
 import io.sealflow.model.text.ValueText;
+import io.sealflow.protocol.control.RequestNames;
 import io.sealflow.protocol.seal.KeyRange;
 import io.sealflow.protocol.seal.SealKey;
 import io.sealflow.protocol.seal.SealMap;
@@ -31,14 +31,20 @@ import org.jspecify.annotations.Nullable;
 final class ProducerEndpoints {
   private static final long MAX_SEQUENCE = 999_999_999_999_999_999L;
   private static final long ABSENT = -1;
-  private static final int MAX_RECORD_COUNT = 100_000;
+
+  /** A value of a seal request, as a JSON node, a key, a range and an interval. */
+  private static final long BYTES_PER_SEAL_VALUE = 256;
+
+  private static final long COPIES_PER_SEAL_BYTE = 3;
   private static final String WINDOW_SEALED = ProducerException.Code.WINDOW_SEALED.name();
   private static final String OUTCOME_UNKNOWN = ProducerException.Code.OUTCOME_UNKNOWN.name();
 
   private final SealflowClient client;
   private final ProducerSessions sessions;
+  private final MemoryPool memory;
 
-  ProducerEndpoints(SealflowClient client) {
+  ProducerEndpoints(SealflowClient client, MemoryPool memory) {
+    this.memory = memory;
     this.client = client;
     sessions = new ProducerSessions(client);
   }
@@ -48,7 +54,9 @@ final class ProducerEndpoints {
     authorizeProducer(request, sourceName, name);
     var description = client.getAdminClient().describeProducer(sourceName, name).join();
     if (description.isMember()) {
-      openSession(request, sourceName, name);
+      ProducerOptions options = ProducerSessions.createOptions(sourceName, name);
+      sendProgress(
+          request, description.hasSessionTimeout() ? options : options.withoutSessionTimeout());
     } else {
       Map<String, Object> body =
           describeProgress(description.lastSequence(), description.sealedBefore());
@@ -59,29 +67,45 @@ final class ProducerEndpoints {
 
   void openSession(Request request, String sourceName, String name) throws IOException {
     authorizeProducer(request, sourceName, name);
+    sendProgress(request, ProducerSessions.createOptions(sourceName, name));
+  }
+
+  private void sendProgress(Request request, ProducerOptions options) throws IOException {
     sessions.runTask(
-        sourceName,
-        name,
+        request,
+        options,
         Mode.NEW_SESSION,
         producer -> request.sendJson(200, describeProgress(producer)));
   }
 
   void saveMark(Request request, String sourceName, String name) throws IOException {
     Source source = authorizeProducer(request, sourceName, name);
+    long byteCount =
+        request.countBodyBytes(',') * BYTES_PER_SEAL_VALUE
+            + request.getBodyLength() * COPIES_PER_SEAL_BYTE;
+    if (byteCount > memory.getCapacityBytes()) {
+      throw new HttpFailure(
+          413,
+          "BODY_TOO_LARGE",
+          "the seal has too many keys for this gateway's memory; send them in several requests");
+    }
+    request.reserveMemory(memory, byteCount);
     SealRequest seal = request.readJson(SealRequest.class);
-    long before = seal.parseTime(source);
+    // An invalid request opens no session.
+    var _ = seal.parseTime(source);
     List<KeyRange> ranges = seal.parseRanges(source);
+    sessions.endOutdatedSession(source, name);
     sessions.runTask(
-        sourceName,
-        name,
+        request,
+        ProducerSessions.createOptions(sourceName, name),
         Mode.IDEMPOTENT,
         producer -> {
+          long before = seal.parseTime(producer.getSource());
           (ranges == null ? producer.seal(before) : producer.seal(ranges, before)).join();
           request.sendJson(200, describeProgress(producer));
         });
   }
 
-  /** Parses the whole body first, so that nothing of an unreadable body is saved. */
   void saveEvents(Request request, String sourceName, String name) throws IOException {
     Source source = authorizeProducer(request, sourceName, name);
     long firstSequence = request.getNumber("first_sequence", ABSENT, MAX_SEQUENCE);
@@ -90,11 +114,12 @@ final class ProducerEndpoints {
           "first_sequence is required, so that a repeated request saves nothing twice;"
               + " pass next_sequence of the previous response, or of a GET of the producer");
     }
-    List<ParsedRows> batches = parseBody(request, source);
+    request.reserveMemory(memory, EventsBody.estimateBytes(request, source));
+    EventsBody body = new EventsBody(request, source);
     sessions.endOutdatedSession(source, name);
     sessions.runTask(
-        sourceName,
-        name,
+        request,
+        ProducerSessions.createOptions(sourceName, name),
         Mode.IDEMPOTENT,
         producer -> {
           Map<Long, Map<String, Object>> rejections = new TreeMap<>();
@@ -106,8 +131,10 @@ final class ProducerEndpoints {
                       rejections.put(
                           rejection.line(),
                           describeRejection(rejection, values, source, producer)));
-          batches.forEach(sender);
-          sender.awaitOutcomes();
+          // The local metadata may have missed a replacement that the session knows.
+          Source current = producer.getSource();
+          (ProducerSessions.hasSameInput(source, current) ? body : new EventsBody(request, current))
+              .sendRecords(sender);
           sendOutcome(request, producer, sender, List.copyOf(rejections.values()));
         });
   }
@@ -119,6 +146,7 @@ final class ProducerEndpoints {
           "PERMISSION_DENIED",
           request.getPrincipal() + " may not write as " + sourceName + "/" + name);
     }
+    RequestNames.validateName("producer", name);
     return getTopology().sources().stream()
         .filter(source -> source.name().equals(sourceName))
         .findFirst()
@@ -134,26 +162,6 @@ final class ProducerEndpoints {
     return known != null
         ? known
         : client.getAdminClient().getStatus().join().requireDeployment().topology();
-  }
-
-  private static List<ParsedRows> parseBody(Request request, Source source) throws IOException {
-    List<ParsedRows> batches = new ArrayList<>();
-    RecordInput.readRecords(
-        request.openBody(),
-        RecordInput.getInputSchema(source),
-        rows -> {
-          batches.add(rows);
-          if (batches.stream()
-                  .mapToInt(batch -> batch.lines().length + batch.rejections().size())
-                  .sum()
-              > MAX_RECORD_COUNT) {
-            throw new HttpFailure(
-                413,
-                "BODY_TOO_LARGE",
-                "the body exceeds the limit of " + MAX_RECORD_COUNT + " records");
-          }
-        });
-    return batches;
   }
 
   private static void sendOutcome(

@@ -24,6 +24,13 @@ final class ProducerSessions {
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration OUTCOME_TIMEOUT = Duration.ofSeconds(30);
 
+  /**
+   * A session that turns out to be fenced within this time counts as fenced before the request.
+   * After it, the client may have given the request up, and been told elsewhere that it is not
+   * saved.
+   */
+  private static final Duration MAX_RERUN_DELAY = Duration.ofSeconds(2);
+
   /** The work of one request. */
   interface Task {
     void run(Producer producer) throws IOException;
@@ -33,13 +40,14 @@ final class ProducerSessions {
   enum Mode {
     /** Replaces the session, because a fenced one reports outdated progress. */
     NEW_SESSION,
-    /** Runs again in a new session. */
+    /** Runs again in a new session, if the held one was fenced before the request. */
     IDEMPOTENT
   }
 
   private static final class Session {
     final ReentrantLock lock = new ReentrantLock(true);
     @Nullable Producer producer;
+    @Nullable ProducerOptions options;
     int requestCount;
     long lastUseNanos;
 
@@ -66,7 +74,7 @@ final class ProducerSessions {
     Session session = acquireSession(createOptions(source.name(), name));
     session.lock.lock();
     try {
-      if (session.producer != null && !session.producer.getSchema().equals(source.schema())) {
+      if (session.producer != null && !hasSameInput(session.producer.getSource(), source)) {
         session.end();
       }
     } finally {
@@ -75,26 +83,39 @@ final class ProducerSessions {
     }
   }
 
-  private static ProducerOptions createOptions(String source, String name) {
+  /** Returns whether both sources parse each record to the same values. */
+  static boolean hasSameInput(Source first, Source second) {
+    return first.schema().equals(second.schema())
+        && first.timestampFormats().equals(second.timestampFormats());
+  }
+
+  static ProducerOptions createOptions(String source, String name) {
     return ProducerOptions.of(source, name).withTimeout(OUTCOME_TIMEOUT);
   }
 
-  void runTask(String source, String name, Mode mode, Task task) throws IOException {
-    ProducerOptions options = createOptions(source, name);
-    Session session = acquireSession(options);
+  void runTask(Request request, ProducerOptions options, Mode mode, Task task) throws IOException {
+    long startNanos = System.nanoTime();
+    Session session = acquireSession(createOptions(options.source(), options.name()));
     session.lock.lock();
     try {
-      if (mode == Mode.NEW_SESSION) {
+      request.checkCredential();
+      if (mode == Mode.NEW_SESSION || !options.equals(session.options)) {
         session.end();
       }
+      session.options = options;
       boolean mayRetry = session.producer != null;
       try {
-        runInSession(session, options, task);
+        runInSession(request, session, options, task);
       } catch (ProducerException failure) {
         if (!mayRetry || failure.getCode() != ProducerException.Code.PRODUCER_FENCED) {
           throw failure;
         }
-        runInSession(session, options, task);
+        if (System.nanoTime() - startNanos > MAX_RERUN_DELAY.toNanos()) {
+          throw new ProducerException(
+              ProducerException.Code.OUTCOME_UNKNOWN,
+              "the session was fenced while the request waited; repeat the request");
+        }
+        runInSession(request, session, options, task);
       }
     } finally {
       session.lock.unlock();
@@ -113,17 +134,23 @@ final class ProducerSessions {
     session.lastUseNanos = System.nanoTime();
   }
 
-  private void runInSession(Session session, ProducerOptions options, Task task)
+  private void runInSession(Request request, Session session, ProducerOptions options, Task task)
       throws IOException {
     try {
       if (session.producer == null) {
         session.producer = client.openProducer(options).join();
       }
+      request.checkCredential();
       task.run(session.producer);
     } catch (CompletionException | ProducerException failure) {
-      // The retry then opens a session, which learns what has been saved.
-      session.end();
-      throw failure.getCause() instanceof ProducerException cause ? cause : failure;
+      RuntimeException cause =
+          failure.getCause() instanceof ProducerException inner ? inner : failure;
+      if (!(cause instanceof ProducerException refusal
+          && refusal.getCode() == ProducerException.Code.SEAL_REFUSED)) {
+        // The retry then opens a session, which learns what has been saved.
+        session.end();
+      }
+      throw cause;
     }
   }
 

@@ -8,19 +8,29 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.sun.net.httpserver.HttpExchange;
 import io.sealflow.protocol.wire.Principal;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.net.URLDecoder;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** An authenticated HTTP request and the means to answer it. */
+/**
+ * An authenticated HTTP request and the means to answer it. Only {@link #receiveBody} and {@link
+ * #writeResponse} use the socket, so an endpoint never waits for the client.
+ */
 final class Request {
   static final int MAX_BODY_BYTES = 16 << 20;
+  static final int CHUNK_BYTES = 64 << 10;
+
+  private static final int INITIAL_BODY_BYTES = 1 << 10;
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
 
   private static final ObjectMapper JSON =
       new ObjectMapper()
@@ -33,6 +43,11 @@ final class Request {
   private final Principal principal;
   private final Supplier<@Nullable String> refusalFinder;
   private final Map<String, String> parameters = new HashMap<>();
+  private final List<MemoryPool.Reservation> reservations = new ArrayList<>();
+  private byte[] requestBody = {};
+  private int bodyLength;
+  private int responseStatus;
+  private byte[] responseBody = {};
 
   Request(HttpExchange exchange, Principal principal, Supplier<@Nullable String> refusalFinder) {
     this.refusalFinder = refusalFinder;
@@ -44,7 +59,9 @@ final class Request {
     return principal;
   }
 
-  /** Called before the request and before its answer, because it may wait for a long time. */
+  /**
+   * Called again before each effect and each read's answer, because a request may wait for long.
+   */
   void checkCredential() {
     String refusal = refusalFinder.get();
     if (refusal != null) {
@@ -86,8 +103,46 @@ final class Request {
     return text == null ? defaultValue : Long.parseLong(text);
   }
 
+  /** Reserves memory until the response is complete, and as much as that needs until it is sent. */
+  void reserveMemory(MemoryPool pool, long byteCount) {
+    reservations.add(pool.reserveBytes(byteCount));
+  }
+
+  void releaseMemory() {
+    reservations.forEach(reservation -> reservation.shrinkTo(0));
+    reservations.clear();
+  }
+
+  /** Reads the body, up to one byte beyond the limit. Its first chunk needs no {@code memory}. */
+  void receiveBody(MemoryPool memory) throws IOException {
+    if (!readBody(INITIAL_BODY_BYTES) && !readBody(CHUNK_BYTES)) {
+      String declared = exchange.getRequestHeaders().getFirst("Content-Length");
+      int capacity =
+          1
+              + Math.clamp(
+                  declared == null ? MAX_BODY_BYTES : Long.parseLong(declared),
+                  bodyLength,
+                  MAX_BODY_BYTES);
+      reserveMemory(memory, capacity);
+      checkCredential();
+      readBody(capacity);
+    }
+  }
+
+  int getBodyLength() {
+    return bodyLength;
+  }
+
+  int countBodyBytes(char value) {
+    int count = 0;
+    for (int index = 0; index < bodyLength; index++) {
+      count += requestBody[index] == value ? 1 : 0;
+    }
+    return count;
+  }
+
   InputStream openBody() {
-    return new LimitedBody(exchange.getRequestBody());
+    return new LimitedBody(new ByteArrayInputStream(requestBody, 0, bodyLength));
   }
 
   <T> T readJson(Class<T> type) throws IOException {
@@ -103,18 +158,65 @@ final class Request {
   }
 
   void sendJson(int status, Object body) throws IOException {
-    sendBytes(status, "application/json", (JSON.writeValueAsString(body) + "\n").getBytes(UTF_8));
+    byte[] json = JSON.writeValueAsBytes(body);
+    byte[] line = Arrays.copyOf(json, json.length + 1);
+    line[json.length] = '\n';
+    sendBytes(status, "application/json", line);
   }
 
-  void sendBytes(int status, String contentType, byte[] body) throws IOException {
-    if (status == 200) {
+  /** Sets the response, which is written after the endpoint has returned. */
+  void sendBytes(int status, String contentType, byte[] body) {
+    // The answer to a write tells its effect, also after a revocation.
+    if (status == 200 && exchange.getRequestMethod().equals("GET")) {
       checkCredential();
     }
     setHeader("Content-Type", contentType);
     setHeader("X-Content-Type-Options", "nosniff");
-    // Closing a connection with unread input resets it, and the client would lose the response.
-    exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
-    exchange.sendResponseHeaders(status, body.length == 0 ? -1 : body.length);
-    exchange.getResponseBody().write(body);
+    responseStatus = status;
+    responseBody = body;
+  }
+
+  void writeResponse() throws IOException {
+    requestBody = new byte[0];
+    reservations.forEach(reservation -> reservation.shrinkTo(responseBody.length));
+    try (var deadline = new TransferDeadline(IDLE_TIMEOUT);
+        exchange) {
+      // Closing a connection with unread input resets it, and the client would lose the response.
+      byte[] unread = new byte[INITIAL_BODY_BYTES];
+      while (exchange.getRequestBody().read(unread) >= 0) {
+        recordProgress(deadline);
+      }
+      int length = responseBody.length;
+      exchange.sendResponseHeaders(responseStatus, length == 0 ? -1 : length);
+      for (int offset = 0; offset < length; offset += CHUNK_BYTES) {
+        exchange
+            .getResponseBody()
+            .write(responseBody, offset, Math.min(CHUNK_BYTES, length - offset));
+        recordProgress(deadline);
+      }
+    }
+  }
+
+  /** Reads up to {@code capacity} bytes in all, and returns whether the body has ended. */
+  private boolean readBody(int capacity) throws IOException {
+    requestBody = Arrays.copyOf(requestBody, capacity);
+    try (var deadline = new TransferDeadline(IDLE_TIMEOUT)) {
+      while (bodyLength < capacity) {
+        int count = exchange.getRequestBody().read(requestBody, bodyLength, capacity - bodyLength);
+        if (count < 0) {
+          return true;
+        }
+        bodyLength += count;
+        recordProgress(deadline);
+      }
+    }
+    return false;
+  }
+
+  /** The transfers of a refused credential end at their deadline, even if they advance. */
+  private void recordProgress(TransferDeadline deadline) {
+    if (refusalFinder.get() == null) {
+      deadline.recordProgress();
+    }
   }
 }

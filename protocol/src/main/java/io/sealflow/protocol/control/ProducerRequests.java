@@ -28,7 +28,11 @@ public final class ProducerRequests implements MessageCatalog {
    *     member, only a lower bound
    */
   public record ProducerDescription(
-      boolean isMember, long lastSequence, long sealedBefore, InputHistory history) {}
+      boolean isMember,
+      boolean hasSessionTimeout,
+      long lastSequence,
+      long sealedBefore,
+      InputHistory history) {}
 
   /**
    * The inputs of a name, oldest first.

@@ -6,6 +6,7 @@ import io.sealflow.protocol.batch.Column;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -16,25 +17,35 @@ import org.jspecify.annotations.Nullable;
  *
  * @param head the first eight bytes as a signed number; a single int64 key is its own head
  * @param tail the remaining bytes
+ * @param types those of the values, which the bytes do not tell; empty if they are unknown. They
+ *     take no part in comparisons.
  */
-public record SealKey(long head, byte[] tail) implements Comparable<SealKey> {
+public record SealKey(long head, byte[] tail, List<FieldType> types)
+    implements Comparable<SealKey> {
   static final byte[] NO_TAIL = {};
+  private static final List<FieldType> SINGLE_NUMBER = List.of(FieldType.INT64);
+
+  public SealKey(long head, byte[] tail) {
+    this(head, tail, List.of());
+  }
 
   /** Returns the key of a source with one int64 key field. */
   public static SealKey of(long value) {
-    return new SealKey(value, NO_TAIL);
+    return new SealKey(value, NO_TAIL, SINGLE_NUMBER);
   }
 
   /** Returns the key of {@code values}, each a Long, Integer, Double, Boolean or String. */
   public static SealKey ofValues(List<?> values) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    List<FieldType> types = new ArrayList<>(values.size());
     for (Object value : values) {
-      writeValue(value, bytes);
+      types.add(writeValue(value, bytes));
     }
     byte[] padded = Arrays.copyOf(bytes.toByteArray(), Math.max(Long.BYTES, bytes.size()));
     return new SealKey(
         ByteBuffer.wrap(padded).getLong() ^ Long.MIN_VALUE,
-        Arrays.copyOfRange(padded, Long.BYTES, padded.length));
+        Arrays.copyOfRange(padded, Long.BYTES, padded.length),
+        types);
   }
 
   /** Returns the key of {@code row}. */
@@ -57,7 +68,8 @@ public record SealKey(long head, byte[] tail) implements Comparable<SealKey> {
     return head == Long.MAX_VALUE ? null : of(head + 1);
   }
 
-  private static void writeValue(@Nullable Object value, ByteArrayOutputStream bytes) {
+  /** Returns the type as which {@code value} is encoded. */
+  private static FieldType writeValue(@Nullable Object value, ByteArrayOutputStream bytes) {
     if (value instanceof String text) {
       if (CanonicalValues.hasUnpairedSurrogate(text)) {
         throw new IllegalArgumentException("a seal key has an unpaired surrogate");
@@ -67,13 +79,17 @@ public record SealKey(long head, byte[] tail) implements Comparable<SealKey> {
         bytes.write(textByte + 1);
       }
       bytes.write(0);
+      return FieldType.STRING;
     } else if (value instanceof Boolean flag) {
       bytes.write(flag ? 1 : 0);
+      return FieldType.BOOL;
     } else if (value instanceof Double number) {
       long bits = CanonicalValues.encodeFloat(number);
       writeLong(bits ^ ((bits >> 63) >>> 1), bytes);
+      return FieldType.FLOAT64;
     } else if (value instanceof Long || value instanceof Integer) {
       writeLong(((Number) value).longValue(), bytes);
+      return FieldType.INT64;
     } else {
       throw new IllegalArgumentException(
           "a seal key value must be a Long, Integer, Double, Boolean or String, but is " + value);

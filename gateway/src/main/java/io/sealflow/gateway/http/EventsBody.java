@@ -1,0 +1,82 @@
+package io.sealflow.gateway.http;
+
+import io.sealflow.gateway.RecordSender;
+import io.sealflow.gateway.format.ParsedRows;
+import io.sealflow.gateway.format.RecordInput;
+import io.sealflow.protocol.topology.Source;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The records of a request. The whole body is parsed first, so that nothing of an unreadable body
+ * is saved. Records that are too large to keep in decoded form are parsed again while they are
+ * sent.
+ */
+final class EventsBody {
+  private static final int MAX_RECORD_COUNT = 100_000;
+  private static final long MAX_DECODED_BYTES = 16 << 20;
+
+  /** A value and its null flag, in the parser's columns and in their copies. */
+  private static final int BYTES_PER_VALUE = 24;
+
+  private static final int BYTES_PER_REJECTION = 640;
+  private static final int DECODED_BYTES_PER_BODY_BYTE = 3;
+
+  private final Request request;
+  private final Source source;
+  private final List<ParsedRows> batches = new ArrayList<>();
+  private int recordCount;
+  private long decodedBytes;
+  private long unacknowledgedBytes;
+
+  EventsBody(Request request, Source source) throws IOException {
+    this.request = request;
+    this.source = source;
+    RecordInput.readRecords(request.openBody(), RecordInput.getInputSchema(source), this::addRows);
+  }
+
+  /** Returns about the most memory that the decoded records and their rejections take. */
+  static long estimateBytes(Request request, Source source) {
+    long lineCount = Math.max(request.countBodyBytes('\n'), request.countBodyBytes('\r')) + 1L;
+    long recordCount = Math.min(lineCount, MAX_RECORD_COUNT);
+    long valueBytes =
+        recordCount * source.schema().size() * BYTES_PER_VALUE
+            + (long) request.getBodyLength() * DECODED_BYTES_PER_BODY_BYTE;
+    return recordCount * BYTES_PER_REJECTION + Math.min(valueBytes, 3 * MAX_DECODED_BYTES);
+  }
+
+  /** Sends all records, and waits for their outcomes. */
+  void sendRecords(RecordSender sender) throws IOException {
+    if (decodedBytes <= MAX_DECODED_BYTES) {
+      batches.forEach(sender);
+    } else {
+      unacknowledgedBytes = 0;
+      RecordInput.readRecords(
+          request.openBody(), RecordInput.getInputSchema(source), rows -> sendRows(sender, rows));
+    }
+    sender.awaitOutcomes();
+  }
+
+  private void addRows(ParsedRows rows) {
+    recordCount += rows.lines().length + rows.rejections().size();
+    if (recordCount > MAX_RECORD_COUNT) {
+      throw new HttpFailure(
+          413, "BODY_TOO_LARGE", "the body exceeds the limit of " + MAX_RECORD_COUNT + " records");
+    }
+    decodedBytes += rows.getRetainedBytes();
+    batches.add(rows);
+    if (decodedBytes > MAX_DECODED_BYTES) {
+      batches.clear();
+    }
+  }
+
+  private void sendRows(RecordSender sender, ParsedRows rows) {
+    sender.accept(rows);
+    unacknowledgedBytes += rows.getRetainedBytes();
+    if (unacknowledgedBytes > MAX_DECODED_BYTES) {
+      sender.awaitOutcomes();
+      unacknowledgedBytes = 0;
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package io.sealflow.gateway.http;
+
+import java.util.concurrent.Semaphore;
+
+/** A share of the heap, for which large requests wait in the order of their arrival. */
+final class MemoryPool {
+  private static final int UNIT_BYTES = 1 << 10;
+
+  private final int unitCount;
+  private final long exemptBytes;
+  private final Semaphore units;
+
+  /** Requests of up to {@code exemptBytes} never wait, so that large ones cannot block seals. */
+  MemoryPool(long capacityBytes, long exemptBytes) {
+    this.exemptBytes = exemptBytes;
+    unitCount = Math.clamp(capacityBytes / UNIT_BYTES, 1, Integer.MAX_VALUE);
+    units = new Semaphore(unitCount, true);
+  }
+
+  long getCapacityBytes() {
+    return (long) unitCount * UNIT_BYTES;
+  }
+
+  boolean hasWaitingRequests() {
+    return units.hasQueuedThreads();
+  }
+
+  /** Waits for {@code byteCount} bytes, or for the whole pool if that is smaller. */
+  Reservation reserveBytes(long byteCount) {
+    int count = countUnits(byteCount);
+    if (count > 0) {
+      units.acquireUninterruptibly(count);
+    }
+    return new Reservation(count);
+  }
+
+  private int countUnits(long byteCount) {
+    return byteCount <= exemptBytes ? 0 : Math.clamp(byteCount / UNIT_BYTES, 1, unitCount);
+  }
+
+  /** Bytes that one thread holds. */
+  final class Reservation {
+    private int count;
+
+    private Reservation(int count) {
+      this.count = count;
+    }
+
+    /** Releases what exceeds {@code byteCount}. */
+    void shrinkTo(long byteCount) {
+      int remainingCount = Math.min(count, countUnits(byteCount));
+      units.release(count - remainingCount);
+      count = remainingCount;
+    }
+  }
+}

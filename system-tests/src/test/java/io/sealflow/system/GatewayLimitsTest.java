@@ -1,0 +1,313 @@
+package io.sealflow.system;
+
+import static io.sealflow.system.Conditions.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sealflow.client.ProducerOptions;
+import io.sealflow.client.SealflowClient;
+import io.sealflow.node.ClusterLayout;
+import io.sealflow.node.LocalCluster;
+import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.env.NodeSpec;
+import io.sealflow.system.GatewayClient.Reply;
+import io.sealflow.transport.Credential;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A gateway with little memory, under large records, stalled clients and a changing cluster. */
+class GatewayLimitsTest {
+  private static final String PIPELINE =
+      """
+      pipeline: limits
+      sources:
+        events:
+          fields: {id: int64, first: {type: string, optional: true}, second: {type: string, optional: true}}
+        wide:
+          fields: {id: int64, %s}
+        timed:
+          fields: {time: timestamp}
+          derived: {hour: "window(time, '1h')"}
+          seal: [hour]
+          session_timeout: 2s
+      components:
+        ids: {type: map, input: wide, select: {id: id}}
+        counts: {type: aggregate, input: timed, by: [hour], compute: {n: count(*)}}
+      sinks: [events, ids, counts]
+      """
+          .formatted(
+              IntStream.range(0, 600)
+                  .mapToObj("field_%d: {type: int64, optional: true}"::formatted)
+                  .collect(joining(", ")));
+  private static final String PRODUCER = "/v1/sources/events/producers/0";
+  private static final String EVENTS = PRODUCER + "/events?first_sequence=";
+
+  @TempDir Path directory;
+  private DeployedPipeline pipeline;
+  private NodeSpec gateway;
+  private Path adminFile;
+  private GatewayClient admin;
+  private final List<Socket> sockets = new ArrayList<>();
+
+  @BeforeEach
+  void startCluster() {
+    LocalCluster cluster =
+        LocalCluster.start(directory, new ClusterLayout(1, 3, 3, 1, Map.of("memory", "512MiB")));
+    pipeline = new DeployedPipeline(cluster, PIPELINE, 1);
+    gateway = cluster.getNodes(NodeRole.GATEWAY).getFirst();
+    adminFile = directory.resolve("credentials/admin.pem");
+    admin = new GatewayClient(gateway, adminFile);
+  }
+
+  @AfterEach
+  void stopCluster() throws IOException {
+    pipeline.close();
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+  }
+
+  @Test
+  void rejectsOnlyTheOversizedRecord() throws Exception {
+    String body =
+        createRecord("first", 500_000)
+            + createRecord("second", 600_000)
+            + createRecord("first", 1)
+            + createRecord("first", 1_050_000)
+            + createRecord("first", 1);
+
+    for (String countName : List.of("saved", "duplicates")) {
+      JsonNode outcome = admin.post(EVENTS + 0, body).parseBody();
+      assertThat(outcome.path(countName).asInt()).as(outcome.toString()).isEqualTo(4);
+      assertThat(outcome.path("rejected").findValuesAsText("line")).containsExactly("4");
+    }
+    assertThat(pipeline.readDrained("events")).hasSize(4);
+  }
+
+  @Test
+  void savesNothingOfAnUploadThatEndsAfterTheRevocation() throws Exception {
+    Path file =
+        Path.of(
+            CommandResult.execute(
+                    "credentials",
+                    "--cluster",
+                    directory,
+                    "--role",
+                    "producer",
+                    "--name",
+                    "events/0")
+                .output()
+                .strip());
+    GatewayClient producer = new GatewayClient(gateway, file);
+    String body = createRecord("first", 1);
+    Socket upload = startUpload(file, body.length());
+    assertThat(producer.get(PRODUCER).status()).isEqualTo(200);
+
+    try (SealflowClient client = SealflowClient.connect(pipeline.cluster.getClusterFile(), file)) {
+      assertThat(
+              CommandResult.execute("credentials", "revoke", file, "--cluster", directory).status())
+          .isZero();
+      waitUntil(
+          "the gateway refuses the credential", () -> producer.get("/health").status() == 403);
+      for (int attempt = 0; attempt < 2; attempt++) {
+        assertThatThrownBy(client.openProducer(ProducerOptions.of("events", "0"))::join)
+            .hasMessageContaining("revoked");
+      }
+    }
+    upload.getOutputStream().write(body.getBytes(UTF_8));
+
+    assertThat(readStatusLine(upload)).isEqualTo("HTTP/1.1 403");
+    assertThat(admin.get(PRODUCER).body()).contains("\"next_sequence\":0");
+  }
+
+  @Test
+  void servesOthersWhileUploadsStallAndClosesThose() throws Exception {
+    for (int index = 0; index < 70; index++) {
+      startUpload(adminFile, 100).getOutputStream().write('{');
+    }
+
+    assertThat(admin.post(EVENTS + 0, createRecord("first", 1)).status()).isEqualTo(200);
+    for (Socket socket : sockets) {
+      assertThat(
+              catchThrowable(() -> socket.getInputStream().readAllBytes())
+                  instanceof SocketTimeoutException)
+          .isFalse();
+    }
+  }
+
+  @Test
+  void servesANameWhoseEarlierClientDoesNotReadItsAnswer() throws Exception {
+    String body = ("{\"id\": \"" + "x".repeat(100) + "\"}\n").repeat(100_000);
+    Socket paused = startUpload(adminFile, body.length());
+    paused.getOutputStream().write(body.getBytes(UTF_8));
+    assertThat(readStatusLine(paused)).isEqualTo("HTTP/1.1 422");
+
+    assertThat(admin.send("PUT", PRODUCER, "").status()).isEqualTo(200);
+  }
+
+  @Test
+  void savesSparseRecordsThatExceedTheHeapWhenDecoded() throws Exception {
+    String path = "/v1/sources/wide/producers/0/events?first_sequence=0";
+    String body = "{\"id\":1}\n".repeat(100_000);
+
+    assertThat(admin.post(path, body).body()).startsWith("{\"saved\":100000,");
+    assertThat(admin.post(path, body).body()).startsWith("{\"saved\":0,\"duplicates\":100000,");
+    String keys = "{\"before\":\"end\",\"keys\":[" + "1,".repeat(8_000_000) + "1]}";
+    assertThat(admin.post(PRODUCER + "/seal", keys).status()).isEqualTo(413);
+  }
+
+  @Test
+  void servesConcurrentReadsOfABacklogBesideWaitingReads() throws Exception {
+    for (int start = 0; start < 20_000; start += 5000) {
+      String body =
+          IntStream.range(start, start + 5000)
+              .mapToObj(id -> "{\"id\":1,\"first\":\"" + id + "x".repeat(2000) + "\"}\n")
+              .collect(joining());
+      assertThat(admin.post(EVENTS + start, body).status()).isEqualTo(200);
+    }
+    pipeline.waitUntilDrained();
+    Callable<Integer> read = () -> admin.get("/v1/sinks/events").status();
+
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Future<Reply>> waiting =
+          IntStream.range(0, 8)
+              .mapToObj(_ -> executor.submit(() -> admin.get("/v1/sinks/ids?wait_ms=30000")))
+              .toList();
+      for (Future<Integer> status : executor.invokeAll(Collections.nCopies(48, read))) {
+        assertThat(status.get()).isEqualTo(200);
+      }
+      admin.post("/v1/sources/wide/producers/0/events?first_sequence=0", "{\"id\":1}");
+      for (Future<Reply> reply : waiting) {
+        assertThat(reply.get().status()).isEqualTo(200);
+      }
+    }
+  }
+
+  @Test
+  void comparesARetryOverTheFieldsThatItsEventHad() throws Exception {
+    String body = "{\"id\":1,\"channel\":\"pos\"}\n";
+    assertThat(admin.post(EVENTS + 0, body).status()).isEqualTo(200);
+
+    addChannelField();
+
+    assertThat(admin.post(EVENTS + 0, body + body).body())
+        .startsWith("{\"saved\":1,\"duplicates\":1,");
+    Reply changed = admin.post(EVENTS + 0, body.replace("\"id\":1", "\"id\":1,\"first\":\"a\""));
+    assertThat(changed.body()).contains("SEQUENCE_CONFLICT", "\"next_sequence\":2");
+    assertThat(admin.post(EVENTS + 1, body.replace("pos", "web")).status()).isEqualTo(409);
+  }
+
+  @Test
+  void reportsARetryThatCannotBeComparedAsUnknown() throws Exception {
+    admin.post(EVENTS + 0, createRecord("first", 1).repeat(50_000));
+
+    Reply reply = admin.post(EVENTS + 9000, createRecord("first", 2));
+
+    assertThat(reply.status()).isEqualTo(503);
+    assertThat(reply.body()).contains("{\"code\":\"OUTCOME_UNKNOWN\"", "\"next_sequence\":50000");
+  }
+
+  @Test
+  void getKeepsTheSessionTimeoutOffAndARefusedSealKeepsTheSession() throws Exception {
+    String producers = "/v1/sources/timed/producers/";
+    pipeline
+        .client
+        .openProducer(ProducerOptions.of("timed", "batch").withoutSessionTimeout())
+        .join()
+        .close();
+    assertThat(admin.get(producers + "batch").status()).isEqualTo(200);
+    assertThat(
+            pipeline
+                .client
+                .getAdminClient()
+                .describeProducer("timed", "batch")
+                .join()
+                .hasSessionTimeout())
+        .isFalse();
+
+    pipeline.openProducers("timed", 4);
+    assertThat(admin.post(producers + "live/seal", "{\"before\":\"2200-01-01T00:00:00Z\"}").body())
+        .contains("SEAL_REFUSED");
+    pipeline.client.openProducer(ProducerOptions.of("timed", "crashed")).join().abort();
+    waitUntil("the later session expires", () -> !isMember("crashed"));
+
+    assertThat(isMember("live")).isTrue();
+  }
+
+  @Test
+  void refusesAnInvalidNameAndAClosedClientAtOnce() throws Exception {
+    assertThat(admin.send("PUT", PRODUCER + "x".repeat(200), "").status()).isEqualTo(400);
+
+    SealflowClient client = pipeline.cluster.connect();
+    client.close();
+    assertThatThrownBy(
+            () -> client.openProducer(ProducerOptions.of("events", "0")).get(1, TimeUnit.MINUTES))
+        .hasMessageContainingAll("OPEN_FAILED", "closed");
+  }
+
+  private boolean isMember(String name) {
+    return pipeline.client.getAdminClient().describeProducer("timed", name).join().isMember();
+  }
+
+  private void addChannelField() throws Exception {
+    Path file =
+        Files.writeString(
+            directory.resolve("added.yaml"),
+            PIPELINE.replace(
+                "second: {type: string, optional: true}",
+                "second: {type: string, optional: true}, channel: {type: string, optional: true}"));
+    CommandResult result =
+        CommandResult.execute("deploy", file, "--replace", "--cluster", directory);
+    assertThat(result.status()).as(result.error()).isZero();
+    assertThat(admin.send("PUT", PRODUCER, "").status()).isEqualTo(200);
+  }
+
+  /** Sends only the headers of a request for events. */
+  private Socket startUpload(Path credentialFile, int bodyLength) throws IOException {
+    Socket socket =
+        Credential.read(credentialFile)
+            .createJdkContext()
+            .getSocketFactory()
+            .createSocket("127.0.0.1", gateway.httpPort());
+    sockets.add(socket);
+    socket.setSoTimeout((int) DeployedPipeline.TIMEOUT.toMillis());
+    socket
+        .getOutputStream()
+        .write(
+            ("POST "
+                    + EVENTS
+                    + "0 HTTP/1.1\r\nHost: localhost\r\nContent-Length: "
+                    + bodyLength
+                    + "\r\n\r\n")
+                .getBytes(UTF_8));
+    return socket;
+  }
+
+  private static String readStatusLine(Socket socket) throws IOException {
+    return new String(socket.getInputStream().readNBytes("HTTP/1.1 200".length()), UTF_8);
+  }
+
+  private static String createRecord(String field, int length) {
+    return "{\"id\":1,\"" + field + "\":\"" + "x".repeat(length) + "\"}\n";
+  }
+}
