@@ -24,6 +24,7 @@ import io.sealflow.protocol.control.SealExplanation;
 import io.sealflow.protocol.control.StallRequests;
 import io.sealflow.protocol.control.StorageRequests;
 import io.sealflow.protocol.control.SubscriptionRequests.DeleteSubscription;
+import io.sealflow.protocol.control.SubscriptionRequests.GetSubscription;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Network;
 import io.sealflow.protocol.id.LogPosition;
@@ -37,10 +38,12 @@ import io.sealflow.protocol.seal.SealKey;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.protocol.topology.Topology;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -263,6 +266,19 @@ public final class AdminClient {
   /** Makes every node refuse {@code revocations}, also on open connections. It cannot be undone. */
   public CompletableFuture<Done> revokeCredentials(Revocations revocations) {
     return sendCall(new AdminRequests.RevokeCredentials(revocations));
+  }
+
+  /** Returns the last commit of a subscription; empty if it is absent or has no commit. */
+  public CompletableFuture<Optional<Cursor>> findCommittedCursor(String sink, String name) {
+    return sendCall(new GetSubscription(sink, name, false))
+        .thenApply(stored -> new String(stored.consumerState(), StandardCharsets.UTF_8))
+        .exceptionallyCompose(
+            failure ->
+                failure.getCause() instanceof ControlException cause
+                        && cause.getCode() == ControlException.Code.NOT_FOUND
+                    ? CompletableFuture.completedFuture("")
+                    : CompletableFuture.failedFuture(failure))
+        .thenApply(text -> text.isEmpty() ? Optional.empty() : Optional.of(Cursor.parse(text)));
   }
 
   /** Deletes a subscription, so that the sink is no longer retained for it. */

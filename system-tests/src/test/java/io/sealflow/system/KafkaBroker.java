@@ -3,6 +3,7 @@ package io.sealflow.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.node.LoopbackPorts;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,6 +16,7 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.StringDeserializer;
@@ -31,6 +33,8 @@ final class KafkaBroker implements AutoCloseable {
       controller.listener.names=CONTROLLER
       log.dirs=%3$s
       log.cleaner.dedupe.buffer.size=4194304
+      authorizer.class.name=org.apache.kafka.metadata.authorizer.StandardAuthorizer
+      allow.everyone.if.no.acl.found=true
       auto.create.topics.enable=false
       offsets.topic.num.partitions=1
       offsets.topic.replication.factor=1
@@ -65,7 +69,40 @@ final class KafkaBroker implements AutoCloseable {
   }
 
   void createTopic(String topic, int partitionCount) throws Exception {
-    admin.createTopics(List.of(new NewTopic(topic, partitionCount, (short) 1))).all().get();
+    createTopic(topic, partitionCount, Map.of());
+  }
+
+  void createTopic(String topic, int partitionCount, Map<String, String> settings)
+      throws Exception {
+    admin
+        .createTopics(List.of(new NewTopic(topic, partitionCount, (short) 1).configs(settings)))
+        .all()
+        .get();
+  }
+
+  void deleteTopic(String topic) throws Exception {
+    admin.deleteTopics(List.of(topic)).all().get();
+    Conditions.waitUntil(
+        "the topic is deleted", () -> !admin.listTopics().names().get().contains(topic));
+  }
+
+  void sendIds(String topic, int partition, long firstId, int count) {
+    try (var producer = createTransactionalProducer(topic)) {
+      producer.beginTransaction();
+      for (long id = firstId; id < firstId + count; id++) {
+        producer.send(new ProducerRecord<>(topic, partition, null, "{\"id\": " + id + "}"));
+      }
+      producer.commitTransaction();
+    }
+  }
+
+  ChildProcess startConnector(
+      Path clusterDirectory, String direction, String stream, String topic, String... options)
+      throws IOException {
+    List<String> arguments = new ArrayList<>(List.of("kafka", direction, stream, "--topic", topic));
+    arguments.addAll(List.of("--bootstrap-server", address, "--cluster=" + clusterDirectory));
+    arguments.addAll(List.of(options));
+    return ChildProcess.startSealflow(clusterDirectory, arguments.toArray());
   }
 
   KafkaProducer<String, String> createTransactionalProducer(String transactionalId) {

@@ -178,16 +178,16 @@ class KafkaTest {
     broker.createTopic("memos", 1);
     try (ChildProcess importer = startConnector("import", "memos", "memos", "--no-seal");
         SinkRecords copies = pipeline.openSink("memo_copies")) {
-      sendIds("memos", 0, 0, 1);
+      broker.sendIds("memos", 0, 0, 1);
       assertThat(copies.readAtLeast(1)).hasSize(1);
       broker.admin.createPartitions(Map.of("memos", NewPartitions.increaseTo(2))).all().get();
-      sendIds("memos", 1, 0, 1);
+      broker.sendIds("memos", 1, 0, 1);
       assertThat(copies.readAtLeast(2)).hasSize(2);
       importer.checkRunning();
     }
-    deleteTopic("memos");
+    broker.deleteTopic("memos");
     broker.createTopic("memos", 1);
-    sendIds("memos", 0, 0, 5);
+    broker.sendIds("memos", 0, 0, 5);
 
     try (ChildProcess importer = startConnector("import", "memos", "memos", "--no-seal")) {
       assertThat(importer.waitForExit().error()).contains("memos-0", "--producer-prefix");
@@ -248,12 +248,12 @@ class KafkaTest {
     broker.createTopic("drafts", 1);
     try (ChildProcess importer = startConnector("import", "drafts", "drafts", "--no-seal");
         SinkRecords copies = pipeline.openSink("drafts")) {
-      sendIds("drafts", 0, 0, 3);
+      broker.sendIds("drafts", 0, 0, 3);
       assertThat(copies.readAtLeast(3)).hasSize(3);
       importer.sendSignal("STOP");
-      deleteTopic("drafts");
+      broker.deleteTopic("drafts");
       broker.createTopic("drafts", 1);
-      sendIds("drafts", 0, 100, 20);
+      broker.sendIds("drafts", 0, 100, 20);
       importer.sendSignal("CONT");
 
       assertThat(importer.waitForExit().error()).contains("--producer-prefix");
@@ -264,7 +264,7 @@ class KafkaTest {
             startConnector("import", "drafts", "drafts", "--no-seal", "--producer-prefix=new");
         SinkRecords copies = pipeline.openSink("drafts")) {
       assertThat(copies.readAtLeast(23)).hasSize(23);
-      deleteTopic("drafts");
+      broker.deleteTopic("drafts");
 
       assertThat(importer.waitForExit().error()).contains("'drafts' was deleted");
     }
@@ -307,7 +307,7 @@ class KafkaTest {
   @Test
   void commitsLeaderEpochsAndStopsWhenSavedOffsetsHoldOtherRecords() throws Exception {
     broker.createTopic("forms", 1);
-    sendIds("forms", 0, 0, 3);
+    broker.sendIds("forms", 0, 0, 3);
     String group = "sealflow-" + pipeline.client.getClusterId() + "-forms-0-forms";
     TopicPartition partition = new TopicPartition("forms", 0);
     try (ChildProcess importer = startConnector("import", "forms", "forms", "--no-seal")) {
@@ -320,9 +320,9 @@ class KafkaTest {
             return committed != null && committed.leaderEpoch().isPresent();
           });
     }
-    deleteTopic("forms");
+    broker.deleteTopic("forms");
     broker.createTopic("forms", 1);
-    sendIds("forms", 0, 100, 6);
+    broker.sendIds("forms", 0, 100, 6);
     broker
         .admin
         .alterConsumerGroupOffsets(group, Map.of(partition, new OffsetAndMetadata(0)))
@@ -331,22 +331,6 @@ class KafkaTest {
 
     try (ChildProcess importer = startConnector("import", "forms", "forms", "--no-seal")) {
       assertThat(importer.waitForExit().error()).contains("replaced imported records", "forms-0@0");
-    }
-  }
-
-  private static void deleteTopic(String topic) throws Exception {
-    broker.admin.deleteTopics(List.of(topic)).all().get();
-    waitUntil(
-        "the topic is deleted", () -> !broker.admin.listTopics().names().get().contains(topic));
-  }
-
-  private static void sendIds(String topic, int partition, long firstId, int count) {
-    try (var producer = broker.createTransactionalProducer(topic)) {
-      producer.beginTransaction();
-      for (long id = firstId; id < firstId + count; id++) {
-        producer.send(new ProducerRecord<>(topic, partition, null, "{\"id\": " + id + "}"));
-      }
-      producer.commitTransaction();
     }
   }
 
@@ -456,9 +440,6 @@ class KafkaTest {
 
   private static ChildProcess startConnector(
       String direction, String stream, String topic, String... options) throws IOException {
-    List<String> arguments = new ArrayList<>(List.of("kafka", direction, stream, "--topic", topic));
-    arguments.addAll(List.of("--bootstrap-server", broker.address, "--cluster=" + directory));
-    arguments.addAll(List.of(options));
-    return ChildProcess.startSealflow(directory, arguments.toArray());
+    return broker.startConnector(directory, direction, stream, topic, options);
   }
 }

@@ -21,7 +21,11 @@ final class ExportRouter {
   private final KafkaClients kafka;
   private final String topic;
   private final String oversizedTopic;
-  private int maxMessageBytes;
+  private int maxMessageBytes = Integer.MAX_VALUE;
+
+  /** The size of the largest value that the open transaction has sent to {@link #topic}. */
+  private int largestValueBytes;
+
   private long refreshNanos;
   private boolean hasOversizedTopic;
 
@@ -38,6 +42,7 @@ final class ExportRouter {
       refreshLimit();
     }
     if (isWithinLimit(value)) {
+      largestValueBytes = Math.max(largestValueBytes, value.length);
       return new ProducerRecord<>(topic, partition, null, value);
     }
     if (!hasOversizedTopic) {
@@ -45,12 +50,27 @@ final class ExportRouter {
       hasOversizedTopic = true;
     }
     LOGGER.warn(
-        "A record of {} bytes exceeds max.message.bytes={} of the topic '{}', and is written to '{}'",
+        "A record of {} bytes exceeds max.message.bytes of the topic '{}', and is written to '{}'",
         value.length,
-        maxMessageBytes,
         topic,
         oversizedTopic);
     return new ProducerRecord<>(oversizedTopic, 0, null, value);
+  }
+
+  void beginTransaction() {
+    largestValueBytes = 0;
+  }
+
+  /**
+   * Handles a transaction that Kafka has refused for the size of a record. If the limit may not be
+   * read, it is taken to lie just below the largest value. Returns whether that value is diverted
+   * from now on.
+   */
+  boolean lowerLimit() throws InterruptedException, ExecutionException {
+    int refusedBytes = largestValueBytes + BATCH_OVERHEAD_BYTES;
+    maxMessageBytes = refusedBytes - 1;
+    refreshLimit();
+    return largestValueBytes > 0 && maxMessageBytes < refusedBytes;
   }
 
   private boolean isWithinLimit(byte[] value) {
@@ -58,7 +78,7 @@ final class ExportRouter {
   }
 
   private void refreshLimit() throws InterruptedException, ExecutionException {
-    maxMessageBytes = kafka.findMaxMessageBytes(topic).orElse(Integer.MAX_VALUE);
+    maxMessageBytes = kafka.findMaxMessageBytes(topic).orElse(maxMessageBytes);
     refreshNanos = System.nanoTime() + LIMIT_REFRESH_PERIOD.toNanos();
   }
 }

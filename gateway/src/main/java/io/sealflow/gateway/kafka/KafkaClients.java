@@ -6,19 +6,25 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
@@ -32,6 +38,8 @@ public record KafkaClients(Map<String, String> properties) {
 
   /** Without a timeout, a client waits forever for a transaction on a deleted topic. */
   static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
+
+  private static final Duration NEW_TOPIC_TIMEOUT = Duration.ofSeconds(30);
 
   private static final int DEFAULT_POLL_RECORDS = 100_000;
 
@@ -52,10 +60,16 @@ public record KafkaClients(Map<String, String> properties) {
     return new KafkaConsumer<>(config, new ByteArrayDeserializer(), new ByteArrayDeserializer());
   }
 
-  /** Fences earlier producers with {@code transactionalId} and ends their open transaction. */
-  KafkaProducer<byte[], byte[]> createProducer(String transactionalId) {
+  /**
+   * Fences earlier producers with {@code transactionalId} and ends their open transaction. Batches
+   * stay within the limit of {@code topic}, because the client may retry a larger one forever.
+   */
+  KafkaProducer<byte[], byte[]> createProducer(String transactionalId, String topic)
+      throws InterruptedException, ExecutionException {
     Map<String, Object> config = new HashMap<>(properties);
-    config.putIfAbsent(ProducerConfig.BATCH_SIZE_CONFIG, DEFAULT_BATCH_BYTES);
+    findMaxMessageBytes(topic)
+        .map(limit -> Math.min(limit, DEFAULT_BATCH_BYTES))
+        .ifPresent(size -> config.putIfAbsent(ProducerConfig.BATCH_SIZE_CONFIG, size));
     config.putIfAbsent(ProducerConfig.MAX_REQUEST_SIZE_CONFIG, MAX_RECORD_BYTES);
     config.putIfAbsent(ProducerConfig.BUFFER_MEMORY_CONFIG, 2L * MAX_RECORD_BYTES);
     config.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, transactionalId);
@@ -76,20 +90,70 @@ public record KafkaClients(Map<String, String> properties) {
   }
 
   /** Returns the {@code max.message.bytes} of {@code topic}, or empty if it may not be read. */
-  OptionalInt findMaxMessageBytes(String topic) throws InterruptedException, ExecutionException {
+  Optional<Integer> findMaxMessageBytes(String topic)
+      throws InterruptedException, ExecutionException {
+    return findTopicSetting(topic, TopicConfig.MAX_MESSAGE_BYTES_CONFIG).map(Integer::valueOf);
+  }
+
+  /** Returns the setting {@code name} of {@code topic}, or empty if it may not be read. */
+  Optional<String> findTopicSetting(String topic, String name)
+      throws InterruptedException, ExecutionException {
     ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
-    try (Admin admin = createAdmin()) {
-      return admin.describeConfigs(List.of(resource)).all().get().values().stream()
-          .map(config -> config.get(TopicConfig.MAX_MESSAGE_BYTES_CONFIG))
+    try {
+      return queryTopic(admin -> admin.describeConfigs(List.of(resource)).all()).values().stream()
+          .map(config -> config.get(name))
           .filter(Objects::nonNull)
-          .mapToInt(entry -> Integer.parseInt(entry.value()))
+          .map(ConfigEntry::value)
           .findFirst();
     } catch (ExecutionException exception) {
       if (exception.getCause() instanceof AuthorizationException) {
-        return OptionalInt.empty();
+        return Optional.empty();
       }
       throw exception;
     }
+  }
+
+  /** Sums the ends of the first {@code partitionCount} partitions, with uncommitted records. */
+  long sumEndOffsets(String topic, int partitionCount)
+      throws InterruptedException, ExecutionException {
+    Map<TopicPartition, OffsetSpec> partitions = new HashMap<>();
+    for (int index = 0; index < partitionCount; index++) {
+      partitions.put(new TopicPartition(topic, index), OffsetSpec.latest());
+    }
+    return queryTopic(admin -> admin.listOffsets(partitions).all()).values().stream()
+        .mapToLong(ListOffsetsResultInfo::offset)
+        .sum();
+  }
+
+  /** Repeats {@code query} while a broker does not yet know a topic that was just created. */
+  private <T> T queryTopic(Function<Admin, KafkaFuture<T>> query)
+      throws InterruptedException, ExecutionException {
+    long deadlineNanos = System.nanoTime() + NEW_TOPIC_TIMEOUT.toNanos();
+    try (Admin admin = createAdmin()) {
+      while (true) {
+        try {
+          return query.apply(admin).get();
+        } catch (ExecutionException exception) {
+          if (!(exception.getCause() instanceof UnknownTopicOrPartitionException)
+              || System.nanoTime() - deadlineNanos >= 0) {
+            throw exception;
+          }
+          Thread.sleep(Duration.ofMillis(100));
+        }
+      }
+    }
+  }
+
+  String getClusterId() throws InterruptedException, ExecutionException {
+    try (Admin admin = createAdmin()) {
+      return admin.describeCluster().clusterId().get();
+    }
+  }
+
+  /** A failed transaction reports only that the producer is in an error state. */
+  static Throwable getRootCause(Throwable exception) {
+    Throwable cause = exception.getCause();
+    return cause == null ? exception : getRootCause(cause);
   }
 
   boolean hasTopic(String name) throws InterruptedException {

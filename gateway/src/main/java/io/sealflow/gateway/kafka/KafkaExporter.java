@@ -1,34 +1,26 @@
 package io.sealflow.gateway.kafka;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.Cursor;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.client.SinkBatch;
 import io.sealflow.client.SinkConsumer;
 import io.sealflow.gateway.format.JsonLinesWriter;
+import io.sealflow.protocol.control.ControlException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.TopicConfig;
-import org.jspecify.annotations.Nullable;
+import org.apache.kafka.common.errors.RecordTooLargeException;
 
 /**
- * Writes a sink to a topic exactly once. Each transaction holds records and, in a compacted topic,
- * the cursor after them. Consumer group offsets would not do, because Kafka expires them.
+ * Writes a sink to a topic exactly once. Each transaction holds records and, in {@link
+ * ExportPositions}, the cursor after them.
  */
 public final class KafkaExporter {
   private static final Duration TRANSACTION_DURATION = Duration.ofMillis(100);
@@ -38,61 +30,134 @@ public final class KafkaExporter {
   private final KafkaClients kafka;
   private final String sink;
   private final String topic;
-  private final TopicPartition cursorPartition;
-  private final String exportId;
+  private final ExportPositions positions;
 
   public KafkaExporter(SealflowClient client, KafkaClients kafka, String sink, String topic) {
     this.client = client;
     this.kafka = kafka;
     this.sink = sink;
     this.topic = topic;
-    cursorPartition = new TopicPartition(topic + ".sealflow-cursor", 0);
-    exportId = String.join("-", "sealflow", client.getClusterId(), sink, topic);
+    String exportId = String.join("-", "sealflow", client.getClusterId(), sink, topic);
+    positions = new ExportPositions(kafka, topic + ".sealflow-cursor", exportId);
   }
 
   /** Exports until the thread is interrupted or an error occurs. */
   public void run() throws IOException, InterruptedException, ExecutionException {
     kafka.createTopicIfAbsent(KafkaClients.defineLargeRecordTopic(topic));
-    kafka.createTopicIfAbsent(
-        new NewTopic(cursorPartition.topic(), Optional.of(1), Optional.empty())
-            .configs(
-                Map.of(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_COMPACT)));
-    var producer = kafka.createProducer(exportId);
-    try {
-      exportRecords(producer);
-    } finally {
-      producer.close(KafkaClients.CLOSE_TIMEOUT);
+    String policy = kafka.findTopicSetting(topic, TopicConfig.CLEANUP_POLICY_CONFIG).orElse("");
+    if (policy.contains(TopicConfig.CLEANUP_POLICY_COMPACT)) {
+      throw new IllegalArgumentException(
+          "the topic '%s' has cleanup.policy=%s, which needs keys, but exported records have none"
+              .formatted(topic, policy));
+    }
+    positions.prepareTopic();
+    ExportRouter router = new ExportRouter(kafka, topic);
+    while (true) {
+      // A new producer aborts the failed transaction of its predecessor.
+      var producer = kafka.createProducer(positions.exportId(), topic);
+      try {
+        resumeExport(producer, router);
+        return;
+      } catch (KafkaException exception) {
+        Throwable cause = KafkaClients.getRootCause(exception);
+        if (!(cause instanceof RecordTooLargeException) || !router.lowerLimit()) {
+          throw new KafkaException(
+              "cannot export to the topic '%s': %s".formatted(topic, cause.getMessage()),
+              exception);
+        }
+      } finally {
+        producer.close(KafkaClients.CLOSE_TIMEOUT);
+      }
     }
   }
 
-  private void exportRecords(KafkaProducer<byte[], byte[]> producer)
+  private void resumeExport(KafkaProducer<byte[], byte[]> producer, ExportRouter router)
       throws IOException, InterruptedException, ExecutionException {
-    ConsumerOptions options = ConsumerOptions.of(sink).withSubscription("kafka-" + topic);
-    try (SinkConsumer consumer = client.openConsumer(options.withCursor(readCursor())).get()) {
-      int partitionCount = producer.partitionsFor(topic).size();
-      ExportRouter router = new ExportRouter(kafka, topic);
-      CompletableFuture<Void> retentionUpdate = CompletableFuture.completedFuture(null);
+    var subscription =
+        new ExportSubscription(client.getAdminClient(), sink, topic, kafka.getClusterId());
+    ExportPositions.Position start = positions.readLatest();
+    Integer storedCount = start == null ? null : start.partitionCount();
+    int partitionCount = producer.partitionsFor(topic).size();
+    if (kafka.sumEndOffsets(topic, partitionCount) > 0) {
+      if (start == null) {
+        subscription.findCommittedCursor().ifPresent(this::throwMissingCursor);
+      } else if (storedCount != null) {
+        partitionCount = Math.min(partitionCount, storedCount);
+      }
+    }
+    ConsumerOptions options =
+        ConsumerOptions.of(sink)
+            .withSubscription(subscription.getName())
+            .withCursor(start == null ? null : start.cursor());
+    try (SinkConsumer consumer = client.openConsumer(options).get()) {
+      if (start != null && storedCount == null) {
+        subscription.deletePredecessor();
+      }
+      // In this order, an exported record implies a commit, and a commit implies a stored position.
+      producer.beginTransaction();
+      commitTransaction(producer, consumer.getCursor(), partitionCount);
+      consumer.commit(consumer.getCursor()).get();
+      exportRecords(producer, router, consumer, partitionCount);
+    }
+  }
+
+  private void throwMissingCursor(Cursor committed) {
+    throw new IllegalStateException(
+        ("the sink '%s' has been exported to the topic '%s', but '%s' holds no cursor, so records"
+                + " could be written twice. To continue regardless, write a record with the key %s"
+                + " and the value %s to '%3$s'")
+            .formatted(sink, topic, positions.topic(), positions.exportId(), committed));
+  }
+
+  private void exportRecords(
+      KafkaProducer<byte[], byte[]> producer,
+      ExportRouter router,
+      SinkConsumer consumer,
+      int partitionCount)
+      throws IOException, InterruptedException, ExecutionException {
+    CompletableFuture<Void> retentionUpdate = CompletableFuture.allOf();
+    try {
       while (!Thread.interrupted()) {
         SinkBatch batch = consumer.poll(IDLE_COMMIT_PERIOD);
         producer.beginTransaction();
+        router.beginTransaction();
         long deadlineNanos = System.nanoTime() + TRANSACTION_DURATION.toNanos();
         while (batch != null) {
           sendRecords(producer, router, batch, partitionCount);
           long remainingNanos = deadlineNanos - System.nanoTime();
           batch = remainingNanos > 0 ? consumer.poll(Duration.ofNanos(remainingNanos)) : null;
         }
-        byte[] cursor = consumer.getCursor().toString().getBytes(UTF_8);
-        var unused =
-            producer.send(
-                new ProducerRecord<>(cursorPartition.topic(), 0, exportId.getBytes(UTF_8), cursor));
-        // Fails if any record of the transaction has failed.
-        producer.commitTransaction();
-        // The subscription only releases the sink's storage, so a failed update is just repeated.
+        commitTransaction(producer, consumer.getCursor(), partitionCount);
         if (retentionUpdate.isDone()) {
+          awaitRetentionUpdate(retentionUpdate);
           retentionUpdate = consumer.commit(consumer.getCursor());
         }
       }
+    } catch (KafkaException exception) {
+      // A pending commit would conflict with the first one of the next consumer.
+      awaitRetentionUpdate(retentionUpdate);
+      throw exception;
     }
+  }
+
+  /** Ignores only a timeout: a deleted or shared subscription no longer retains the records. */
+  private static void awaitRetentionUpdate(CompletableFuture<Void> update)
+      throws InterruptedException, ExecutionException {
+    try {
+      update.get();
+    } catch (ExecutionException exception) {
+      if (!(exception.getCause() instanceof ControlException failure
+          && failure.getCode() == ControlException.Code.UNAVAILABLE)) {
+        throw exception;
+      }
+    }
+  }
+
+  private void commitTransaction(
+      KafkaProducer<byte[], byte[]> producer, Cursor cursor, int partitionCount) {
+    var unused = producer.send(positions.createRecord(cursor, partitionCount));
+    // Fails if any record of the transaction has failed.
+    producer.commitTransaction();
   }
 
   /** Sends all records of one shard to one partition, which keeps their order. */
@@ -113,31 +178,5 @@ public final class KafkaExporter {
         line.reset();
       }
     }
-  }
-
-  private @Nullable Cursor readCursor() throws InterruptedException, ExecutionException {
-    // The end includes uncommitted records: a reader's own end stops at any open transaction.
-    long endOffset;
-    try (Admin admin = kafka.createAdmin()) {
-      endOffset =
-          admin
-              .listOffsets(Map.of(cursorPartition, OffsetSpec.latest()))
-              .partitionResult(cursorPartition)
-              .get()
-              .offset();
-    }
-    Cursor cursor = null;
-    try (var reader = kafka.createConsumer(exportId)) {
-      reader.assign(List.of(cursorPartition));
-      reader.seekToBeginning(List.of(cursorPartition));
-      while (reader.position(cursorPartition) < endOffset) {
-        for (var record : reader.poll(TRANSACTION_DURATION)) {
-          if (Arrays.equals(record.key(), exportId.getBytes(UTF_8))) {
-            cursor = Cursor.parse(new String(record.value(), UTF_8));
-          }
-        }
-      }
-    }
-    return cursor;
   }
 }

@@ -61,7 +61,7 @@ public final class KafkaImporter {
       throw new IllegalArgumentException("the Kafka topic '" + topic + "' does not exist");
     }
     kafka.createTopicIfAbsent(KafkaClients.defineLargeRecordTopic(deadLetterTopic));
-    var writer = kafka.createProducer(importId);
+    var writer = kafka.createProducer(importId, deadLetterTopic);
     try (Admin admin = kafka.createAdmin();
         var reader = kafka.createConsumer(importId)) {
       importRecords(new TopicIdentity(admin, topic), reader, writer);

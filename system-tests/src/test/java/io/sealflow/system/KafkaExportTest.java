@@ -1,0 +1,224 @@
+package io.sealflow.system;
+
+import static io.sealflow.system.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealflow.client.ConsumerOptions;
+import io.sealflow.client.Cursor;
+import io.sealflow.client.Producer;
+import io.sealflow.client.SinkConsumer;
+import io.sealflow.node.ClusterLayout;
+import io.sealflow.node.LocalCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** How {@code kafka export} continues when its topics are unusual or have changed. */
+class KafkaExportTest {
+  private static final String PIPELINE =
+      """
+      pipeline: exports
+      sources:
+        shared: {fields: {text: string}}
+        orphaned: {fields: {text: string}}
+        upgraded: {fields: {text: string}}
+        texts: {fields: {text: string}}
+        keys: {fields: {text: string}}
+      components:
+        numbered: {type: sequence, input: keys, by: [text]}
+        restricted: {type: sequence, input: texts}
+      sinks: [shared, orphaned, upgraded, restricted, numbered]
+      """;
+
+  @TempDir static Path directory;
+  private static KafkaBroker broker;
+  private static DeployedPipeline pipeline;
+
+  @BeforeAll
+  static void startServers() throws Exception {
+    broker = new KafkaBroker(directory);
+    pipeline =
+        new DeployedPipeline(LocalCluster.start(directory, ClusterLayout.DEFAULT), PIPELINE, 2);
+  }
+
+  @AfterAll
+  static void stopServers() {
+    try (var _ = broker;
+        var _ = pipeline) {}
+  }
+
+  @Test
+  void equallyNamedTopicsOfTwoClustersHaveSeparateSubscriptions() throws Exception {
+    openSubscription("shared", "test").close();
+    sendTexts("shared", List.of("first"));
+    try (var second = new KafkaBroker(Files.createDirectory(directory.resolve("second")))) {
+      exportRecords(second, "shared", 1);
+      String name = "kafka-shared-" + second.admin.describeCluster().clusterId().get();
+      Cursor committed = findCommittedCursor("shared", name).orElseThrow();
+      for (int recordCount = 2; recordCount <= 3; recordCount++) {
+        sendTexts("shared", List.of("later"));
+        exportRecords(broker, "shared", recordCount);
+      }
+
+      assertThat(findCommittedCursor("shared", name)).contains(committed);
+      assertThat(exportRecords(second, "shared", 3)).hasSize(3);
+    }
+  }
+
+  @Test
+  void continuesAnExportOfAnEarlierReleaseAndDeletesItsSubscription() throws Exception {
+    broker.createTopic("upgraded", 1);
+    broker.sendIds("upgraded", 0, 0, 1);
+    broker.createTopic("upgraded.sealflow-cursor", 1, Map.of("cleanup.policy", "compact"));
+    try (SinkConsumer consumer = openSubscription("upgraded", "kafka-upgraded")) {
+      sendTexts("upgraded", List.of("first"));
+      assertThat(consumer.poll(DeployedPipeline.TIMEOUT)).isNotNull();
+      consumer.commit(consumer.getCursor()).join();
+      String key = "sealflow-" + pipeline.client.getClusterId() + "-upgraded-upgraded";
+      storeCursor("upgraded", key, consumer.getCursor().toString());
+    }
+    sendTexts("upgraded", List.of("second"));
+
+    assertThat(exportRecords(broker, "upgraded", 2))
+        .map(ConsumerRecord::value)
+        .containsExactly("{\"id\": 0}", "{\"text\":\"second\"}");
+    assertThat(findCommittedCursor("upgraded", "kafka-upgraded")).isEmpty();
+  }
+
+  @Test
+  void stopsWithoutItsCursorUntilTheNamedOneIsStored() throws Exception {
+    openSubscription("orphaned", "test").close();
+    sendTexts("orphaned", List.of("first"));
+    exportRecords(broker, "orphaned", 1);
+    broker.deleteTopic("orphaned.sealflow-cursor");
+
+    Matcher remedy =
+        Pattern.compile("holds no cursor.* key (\\S+) and the value (\\S+)")
+            .matcher(getExportError("orphaned"));
+
+    assertThat(remedy.find()).isTrue();
+    assertThat(broker.readCommitted("orphaned")).hasSize(1);
+    storeCursor("orphaned", remedy.group(1), remedy.group(2));
+    sendTexts("orphaned", List.of("second", "third"));
+    assertThat(exportRecords(broker, "orphaned", 3))
+        .anyMatch(record -> record.value().contains("second"));
+  }
+
+  @Test
+  void shardsKeepTheirPartitionWhenTheTopicGrows() throws Exception {
+    List<String> keys = IntStream.range(0, 50).mapToObj(String::valueOf).toList();
+    openSubscription("numbered", "test").close();
+    sendTexts("keys", keys);
+    exportRecords(broker, "numbered", keys.size());
+    broker.admin.createPartitions(Map.of("numbered", NewPartitions.increaseTo(2))).all().get();
+    sendTexts("keys", keys);
+
+    assertThat(exportRecords(broker, "numbered", 2 * keys.size()))
+        .map(ConsumerRecord::partition)
+        .containsOnly(0);
+  }
+
+  @Test
+  void namesAnUnsuitableCleanupPolicy() throws Exception {
+    broker.createTopic("compacted", 1, Map.of("cleanup.policy", "compact"));
+    broker.createTopic("expiring.sealflow-cursor", 1);
+
+    assertThat(getExportError("expiring"))
+        .contains("'expiring.sealflow-cursor' has cleanup.policy=delete");
+    assertThat(getExportError("compacted")).contains("'compacted' has cleanup.policy=compact");
+  }
+
+  @Test
+  void divertsOversizedRecordsWithoutPermissionToReadTheLimit() throws Exception {
+    broker.createTopic("restricted", 1, Map.of("max.message.bytes", "50000"));
+    broker
+        .admin
+        .createAcls(
+            List.of(
+                createAcl(AclOperation.ALL, AclPermissionType.ALLOW),
+                createAcl(AclOperation.DESCRIBE_CONFIGS, AclPermissionType.DENY)))
+        .all()
+        .get();
+    openSubscription("restricted", "test").close();
+    sendTexts(
+        "texts",
+        IntStream.of(30, 70, 40, 60, 20).mapToObj(size -> "x".repeat(1000 * size)).toList());
+
+    assertThat(exportRecords(broker, "restricted", 3))
+        .map(record -> record.value().length() / 1000)
+        .containsExactly(30, 40, 20);
+    waitUntil(
+        "both records are diverted",
+        () -> broker.readCommitted("restricted.sealflow-oversized").size() == 2);
+  }
+
+  private static AclBinding createAcl(AclOperation operation, AclPermissionType permission) {
+    return new AclBinding(
+        new ResourcePattern(ResourceType.TOPIC, "restricted", PatternType.LITERAL),
+        new AccessControlEntry("User:*", "*", operation, permission));
+  }
+
+  private static Optional<Cursor> findCommittedCursor(String sink, String name) {
+    return pipeline.client.getAdminClient().findCommittedCursor(sink, name).join();
+  }
+
+  private static SinkConsumer openSubscription(String sink, String name) {
+    return pipeline.client.openConsumer(ConsumerOptions.of(sink).withSubscription(name)).join();
+  }
+
+  private static void storeCursor(String topic, String key, String cursor) {
+    try (var producer = broker.createTransactionalProducer(topic)) {
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>(topic + ".sealflow-cursor", key, cursor));
+      producer.commitTransaction();
+    }
+  }
+
+  private static void sendTexts(String source, List<String> texts) {
+    try (Producer producer = pipeline.openProducers(source, 1).getFirst()) {
+      texts.stream()
+          .map(text -> producer.send(List.of(text)))
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
+  }
+
+  private static String getExportError(String topic) throws Exception {
+    try (ChildProcess exporter = broker.startConnector(directory, "export", "orphaned", topic)) {
+      return exporter.waitForExit().error();
+    }
+  }
+
+  private static List<ConsumerRecord<String, String>> exportRecords(
+      KafkaBroker target, String sink, int minRecordCount) throws Exception {
+    try (ChildProcess exporter = target.startConnector(directory, "export", sink, sink)) {
+      waitUntil(
+          "the records are exported",
+          () -> {
+            exporter.checkRunning();
+            return target.readCommitted(sink).size() >= minRecordCount;
+          });
+    }
+    return target.readCommitted(sink);
+  }
+}
