@@ -57,7 +57,8 @@ def check_retries(deployment: Deployment, session: BulkClient, rows: list[list[i
         )
         refusals = result.get("refusals", [])
         max_range_length = 1 if count == EVENT_COUNTS["few"] else max(1, min(sequence, count - 1 - sequence) // 16)
-        if conflict not in refusals or len(refusals) > max_range_length + 1:
+        expected = conflict if len(refusals) == 1 else [sequence, "OUTCOME_UNKNOWN"]
+        if expected not in refusals or len(refusals) > max_range_length + 1:
             yield f"a retry of {count} events that differs at {sequence} has {len(refusals)} refusals: {result}"
         if sequence in ends or count == EVENT_COUNTS["few"]:
             result = session.get_result("send", first_sequence=sequence, rows=[changed_row])

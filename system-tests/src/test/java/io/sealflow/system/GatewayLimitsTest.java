@@ -209,6 +209,7 @@ class GatewayLimitsTest {
     assertThat(admin.post(EVENTS + 0, body).status()).isEqualTo(200);
 
     addChannelField();
+    assertThat(admin.send("PUT", PRODUCER, "").status()).isEqualTo(200);
 
     assertThat(admin.post(EVENTS + 0, body + body).body())
         .startsWith("{\"saved\":1,\"duplicates\":1,");
@@ -265,6 +266,47 @@ class GatewayLimitsTest {
         .hasMessageContainingAll("OPEN_FAILED", "closed");
   }
 
+  @Test
+  void parsesABodyWithTheFieldsOfAReplacementThatTheGatewayHasMissed() throws Exception {
+    assertThat(admin.get(PRODUCER + "1").status()).isEqualTo(200);
+    String body = "{\"id\":1,\"channel\":\"pos\"}\n";
+    pipeline.cluster.pause(gateway.id());
+    addChannelField();
+    // The gateway can then fetch no metadata until it has parsed the body.
+    int controllerId = pipeline.getNodeIds(NodeRole.CONTROLLER).getFirst();
+    pipeline.cluster.kill(controllerId);
+    pipeline.cluster.resume(gateway.id());
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      Future<Reply> reply = executor.submit(() -> admin.post(EVENTS + 0, body));
+      pipeline.cluster.restart(controllerId);
+      assertThat(reply.get().status()).isIn(200, 503);
+    }
+
+    waitUntil("the event is saved", () -> admin.post(EVENTS + 0, body).status() == 200);
+    waitUntil(
+        "the field is in the sink",
+        () -> admin.get("/v1/sinks/events").body().contains("\"id\":1"));
+    assertThat(admin.get("/v1/sinks/events").body()).contains("\"channel\":\"pos\"");
+  }
+
+  @Test
+  void doesNotRepeatARequestThatWasFencedWhileItWaited() throws Exception {
+    String body = createRecord("first", 1);
+    assertThat(admin.post(EVENTS + 0, body).status()).isEqualTo(200);
+    pipeline.getNodeIds(NodeRole.INGEST).forEach(pipeline.cluster::kill);
+    Socket abandoned = startUpload(adminFile, 2 * body.length());
+    abandoned.getOutputStream().write((body + body).getBytes(UTF_8));
+    Thread.sleep(3000);
+    pipeline.cluster.pause(gateway.id());
+    pipeline.getNodeIds(NodeRole.INGEST).forEach(pipeline.cluster::restart);
+    assertThat(pipeline.openProducers("events", 1).getFirst().getLastSavedSequence()).isZero();
+
+    pipeline.cluster.resume(gateway.id());
+
+    assertThat(readStatusLine(abandoned)).isEqualTo("HTTP/1.1 503");
+    assertThat(pipeline.readDrained("events")).hasSize(1);
+  }
+
   private boolean isMember(String name) {
     return pipeline.client.getAdminClient().describeProducer("timed", name).join().isMember();
   }
@@ -279,7 +321,6 @@ class GatewayLimitsTest {
     CommandResult result =
         CommandResult.execute("deploy", file, "--replace", "--cluster", directory);
     assertThat(result.status()).as(result.error()).isZero();
-    assertThat(admin.send("PUT", PRODUCER, "").status()).isEqualTo(200);
   }
 
   /** Sends only the headers of a request for events. */

@@ -20,6 +20,7 @@ import io.sealflow.protocol.seal.KeyRange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -42,7 +43,7 @@ class RepeatedInputTest {
       pipeline: ids
       sources:
         events:
-          fields: {id: int64, time: timestamp}
+          fields: {id: {type: int64, min: -1000}, time: timestamp}
           derived: {tick: "window(time, '100ms')"}
           seal: [id, tick]
           producers: 2 # The second is silent, so nothing closes.
@@ -66,6 +67,33 @@ class RepeatedInputTest {
   @AfterAll
   static void stopCluster() throws IOException {
     pipeline.close();
+  }
+
+  @Test
+  void refusedLineAdvancesNoSeal() throws Exception {
+    Path file =
+        Files.writeString(
+            directory.resolve("refused.csv"),
+            "id,time\n-900,2026-01-01T00:00:01Z\n-1001,2026-06-01T00:00:00Z\n");
+
+    CommandResult result =
+        CommandResult.execute(
+            "produce",
+            "events",
+            file,
+            "--producer=refused",
+            "--max-lateness=1s",
+            "--rejected",
+            directory.resolve("refused.jsonl"),
+            "--cluster",
+            directory.resolve("cluster"));
+
+    assertThat(result.output()).contains("1 saved", "1 rejected");
+    try (Producer producer =
+        pipeline.client.openProducer(ProducerOptions.of("events", "refused")).join()) {
+      assertThat(Instant.ofEpochMilli(producer.getSealedRegion().getMinTime()))
+          .isEqualTo("2026-01-01T00:00:00Z");
+    }
   }
 
   @Test

@@ -6,10 +6,15 @@ import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerException.Code;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.SendResult;
+import io.sealflow.logclient.writer.LogWriter;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
+import io.sealflow.protocol.batch.BatchCodec;
+import io.sealflow.protocol.log.LogEntry;
+import io.sealflow.protocol.log.LogRequests;
 import io.sealflow.protocol.metadata.MembershipChange;
 import io.sealflow.protocol.metadata.RecordKey;
+import io.sealflow.protocol.metadata.RetiredProducer;
 import io.sealflow.simulator.SimulatedClient;
 import io.sealflow.simulator.SimulatedNode;
 import java.util.ArrayList;
@@ -211,6 +216,75 @@ class RetryComparisonTest {
 
     assertThat(findConflicts(successor, 0, 500, id -> false)).isEmpty();
     assertThat(findConflicts(successor, 0, 500, id -> true)).hasSize(500);
+  }
+
+  @Test
+  void oldestRetiredNamesGetUnknownOutcomesBeyondTheMemoryLimit() {
+    for (int index = 0; index < 90; index++) {
+      Producer producer = openProducer("name" + index);
+      sendRange(producer, 0, 30_000, id -> false);
+      producer.abort();
+      cluster.await(cluster.createAdmin().removeProducer(LogCluster.SOURCE, "name" + index));
+      cluster.deleteRecords(
+          cluster
+              .getMetadata()
+              .getRecords(RecordKey.Kind.MEMBERSHIP_CHANGE, 0, MembershipChange.class));
+      cluster.runFor(1000);
+    }
+
+    assertThat(
+            cluster
+                .getMetadata()
+                .getRecords(RecordKey.Kind.RETIRED_PRODUCER, 0, RetiredProducer.class)
+                .stream()
+                .mapToLong(retired -> retired.state().getDigestBytes())
+                .sum())
+        .isBetween(7L << 20, 9L << 20);
+    assertThat(findConflicts(openProducer("name80"), 500, 510, id -> true)).hasSize(10);
+    assertThat(sendRange(openProducer("name1"), 500, 510, id -> true))
+        .hasSize(10)
+        .allMatch(refusal -> refusal.code() == Code.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void acknowledgesEventsWithoutDigestsOnlyForImmutableInput() {
+    CompletableFuture<Long> opened = new CompletableFuture<>();
+    LogWriter writer =
+        LogCluster.createWriters(cluster.simulation.addClient())
+            .openProducerWriter(
+                new LogRequests.JoinSource(LogCluster.SOURCE, "first", true),
+                new LogWriter.Listener() {
+                  @Override
+                  public void onOpened(long endOffset) {
+                    opened.complete(endOffset);
+                  }
+
+                  @Override
+                  public void onCommitted(long endOffset) {}
+
+                  @Override
+                  public void onFenced(String reason) {}
+                });
+    cluster.await(opened);
+    byte[] batch = BatchCodec.encode(createBatch(0, 10, id -> false));
+    writer.append(new LogEntry.Events(0, 9, new long[0], new long[0], batch));
+    cluster.runUntil(() -> writer.getCommittedOffset() == 1);
+    Producer successor = cluster.openProducer();
+
+    // The second round follows events that have digests.
+    for (int round = 0; round < 2; round++) {
+      assertThat(sendRange(successor, 0, 20, id -> true))
+          .hasSize(10)
+          .allMatch(refusal -> refusal.code() == Code.OUTCOME_UNKNOWN);
+    }
+    ProducerOptions immutable = ProducerOptions.of(LogCluster.SOURCE, "first").withImmutableInput();
+    assertThat(
+            sendRange(
+                cluster.openProducer(cluster.simulation.addClient(), immutable),
+                0,
+                10,
+                id -> false))
+        .isEmpty();
   }
 
   private Producer openProducer(String name) {
