@@ -42,7 +42,8 @@ final class ConsumeCommand implements Callable<Integer> {
   @Option(
       names = "--subscription",
       paramLabel = "NAME",
-      description = "Continue this subscription, and commit what has been printed.")
+      description =
+          "Continue this subscription, and commit what has been printed. With --with-cursors, commit only --cursor.")
   private @Nullable String subscription;
 
   @Option(names = "--unsubscribe", description = "Delete the subscription instead of reading.")
@@ -102,6 +103,9 @@ final class ConsumeCommand implements Callable<Integer> {
     SinkCopier copier =
         new SinkCopier(consumer, Utf8Writer.getStream(output), maxRecordCount, includesCursors);
     Cursor committed = copier.getCursor();
+    if (subscription != null && includesCursors && cursor != null) {
+      consumer.commit(committed).join();
+    }
     long commitNanos = System.nanoTime();
     while (!copier.isAtLimit() && !isFinished(consumer, ends)) {
       copier.copyBatches();
@@ -123,8 +127,12 @@ final class ConsumeCommand implements Callable<Integer> {
     return commitCursor(consumer, copier.getCursor());
   }
 
+  /**
+   * A reader of cursors may return to any printed record, so only its {@code --cursor} is
+   * committed.
+   */
   private Cursor commitCursor(SinkConsumer consumer, Cursor printed) {
-    if (subscription != null) {
+    if (subscription != null && !includesCursors) {
       consumer.commit(printed).join();
     }
     return printed;

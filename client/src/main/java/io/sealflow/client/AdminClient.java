@@ -313,7 +313,7 @@ public final class AdminClient {
                 .thenCompose(
                     cluster ->
                         nodeQueries
-                            .queryNodes(DrainCheck.getQueriedNodes(cluster), NODE_POLL_TIMEOUT)
+                            .pollNodes(DrainCheck.getQueriedNodes(cluster), NODE_POLL_TIMEOUT)
                             .thenApply(nodes -> examine.apply(cluster, nodes))));
   }
 

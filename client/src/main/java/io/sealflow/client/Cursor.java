@@ -115,6 +115,17 @@ public final class Cursor {
     return logs.get(slot);
   }
 
+  /**
+   * Returns whether an entry or row that precedes {@code other}, of the same sink, follows this
+   * cursor.
+   */
+  boolean isBehind(Cursor other) {
+    return pipelineVersion == other.pipelineVersion
+        ? IntStream.range(0, Math.min(logs.size(), other.logs.size()))
+            .anyMatch(slot -> getLog(slot).isBefore(other.getLog(slot)))
+        : pipelineVersion < other.pipelineVersion;
+  }
+
   Cursor withLog(int slot, LogCursor position) {
     List<LogCursor> moved = new ArrayList<>(logs);
     moved.set(slot, position);

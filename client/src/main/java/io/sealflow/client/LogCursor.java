@@ -36,6 +36,10 @@ record LogCursor(long offset, int rowCount, long suffixLength, long suffixChecks
     return new LogCursor(offset, rowCount + count, 1, checksum);
   }
 
+  boolean isBefore(LogCursor other) {
+    return offset == other.offset ? rowCount < other.rowCount : offset < other.offset;
+  }
+
   long getSuffixEnd() {
     return rowCount > 0 ? offset + 1 : offset;
   }

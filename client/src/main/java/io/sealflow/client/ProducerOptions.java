@@ -8,7 +8,8 @@ import java.time.Duration;
  * @param name the producer's name within {@code source}; opening it fences an earlier session
  * @param allowedLateness how far automatic seals stay behind
  * @param timeout for opening, for a blocked send and for an outcome. A session whose oldest event
- *     has no outcome for this long ends with {@code OUTCOME_UNKNOWN}.
+ *     has no outcome for this long, counted from the previous outcome at the earliest, ends with
+ *     {@code OUTCOME_UNKNOWN}.
  * @param hasSessionTimeout whether the source's {@code session_timeout} may remove this producer
  * @param isInputImmutable whether a sequence number always stands for the same event, or for none
  */

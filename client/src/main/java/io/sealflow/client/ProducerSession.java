@@ -40,6 +40,7 @@ final class ProducerSession {
 
   private long maxEventTime = SealMap.OPEN;
   private long lastEventsNanos;
+  private long lastOutcomeNanos;
   private boolean isWaitingForCommit;
   private boolean ended;
   private volatile ProducerState committedState;
@@ -53,6 +54,7 @@ final class ProducerSession {
     this.options = options;
     this.writer = writer;
     source = writer.getSource();
+    lastOutcomeNanos = loop.getMonotonicNanos();
     admission = new SealAdmission(loop, writer, options.timeout());
     ProducerState state = writer.getCommittedState();
     committedState = state;
@@ -149,6 +151,7 @@ final class ProducerSession {
         observeEventTimes(events);
         assembler.recordAcknowledgement(events.getSequence(events.batch.rowCount() - 1));
       }
+      lastOutcomeNanos = loop.getMonotonicNanos();
       request.complete();
     }
   }
@@ -163,7 +166,8 @@ final class ProducerSession {
     ProducerRequest oldest =
         appendedRequests.isEmpty() ? waitingRequests.peek() : appendedRequests.peek();
     if (oldest != null
-        && loop.getMonotonicNanos() - oldest.receivedNanos > options.timeout().toNanos()) {
+        && loop.getMonotonicNanos() - oldest.receivedNanos > options.timeout().toNanos()
+        && loop.getMonotonicNanos() - lastOutcomeNanos > options.timeout().toNanos()) {
       end(
           Code.OUTCOME_UNKNOWN,
           "no acknowledgement within %d ms, because %s"

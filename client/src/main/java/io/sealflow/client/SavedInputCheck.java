@@ -5,18 +5,15 @@ import static io.sealflow.protocol.id.Replication.QUORUM;
 import io.sealflow.protocol.control.AdminRequests.NodeStatus;
 import io.sealflow.protocol.control.AdminRequests.SourceLogStatus;
 import io.sealflow.protocol.control.ClusterStatus;
-import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.seal.SealMap;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +45,7 @@ final class SavedInputCheck {
       return null;
     }
     ClusterStatus.SourceStatus status = cluster.sources().get(source);
-    String reason = findPendingLog(status, findSilentNode(cluster, nodes), nodes);
+    String reason = findPendingLog(status, nodes);
     if (reason != null) {
       return reason;
     }
@@ -73,29 +70,30 @@ final class SavedInputCheck {
   }
 
   private @Nullable String findPendingLog(
-      ClusterStatus.SourceStatus status,
-      @Nullable String silentNode,
-      Map<Integer, NodeStatus> nodes) {
-    if (silentNode != null && marksOffsets.size() < logCount) {
-      return "node " + silentNode + " does not answer";
-    }
-    Map<LogId, List<SourceLogStatus>> replicas =
-        nodes.values().stream()
-            .flatMap(node -> node.sourceLogs().stream())
-            .collect(Collectors.groupingBy(SourceLogStatus::log));
-    Set<LogId> openLogs = new HashSet<>(status.openLogs());
+      ClusterStatus.SourceStatus status, Map<Integer, NodeStatus> nodes) {
+    Map<LogId, Map<Integer, SourceLogStatus>> replicas = new HashMap<>();
+    nodes.forEach(
+        (nodeId, node) ->
+            node.sourceLogs()
+                .forEach(
+                    report ->
+                        replicas
+                            .computeIfAbsent(report.log(), unused -> new TreeMap<>())
+                            .put(nodeId, report)));
     String reason = null;
     for (SourceLogStatus leader : status.logs().subList(0, logCount)) {
       LogId log = leader.log();
-      List<SourceLogStatus> reports = new ArrayList<>(replicas.getOrDefault(log, List.of()));
-      // Any two replicas include one that has stored each acknowledged entry.
-      if (!marksOffsets.containsKey(log) && (reports.size() >= QUORUM || !openLogs.contains(log))) {
+      Map<Integer, SourceLogStatus> reportsByNode = replicas.getOrDefault(log, Map.of());
+      WrittenLog.Segment segment = status.openSegments().get(log);
+      if (!marksOffsets.containsKey(log)
+          && (segment == null || coversAcknowledgedEntries(segment, reportsByNode))) {
+        List<SourceLogStatus> reports = new ArrayList<>(reportsByNode.values());
         reports.add(leader);
         examineLog(log, reports);
       }
       Long marksOffset = marksOffsets.get(log);
       if (marksOffset == null) {
-        reason = "the replicas of log " + log + " do not know its committed end";
+        reason = "the replicas of log " + log + " do not answer or do not know its committed end";
       } else if (leader.marksOffset() < marksOffset) {
         reason = "the marks of log " + log + " have not reached the controllers";
       }
@@ -116,14 +114,21 @@ final class SavedInputCheck {
         .forEach(report -> marksOffsets.merge(log, report.marksOffset(), Math::max));
   }
 
-  private static @Nullable String findSilentNode(
-      ClusterStatus cluster, Map<Integer, NodeStatus> nodes) {
-    return cluster.nodes().stream()
-        .filter(node -> node.record().live() && node.segmentCount() > 0)
-        .map(node -> node.record().spec())
-        .filter(spec -> !nodes.containsKey(spec.id()))
-        .map(NodeSpec::name)
-        .findFirst()
-        .orElse(null);
+  /**
+   * Each acknowledged entry is on two voters. As in a recovery, a voter that may have lost entries
+   * counts only if all voters answer.
+   */
+  private static boolean coversAcknowledgedEntries(
+      WrittenLog.Segment segment, Map<Integer, SourceLogStatus> reports) {
+    List<Integer> voters =
+        segment.replicas().stream()
+            .filter(WrittenLog.Replica::isVoter)
+            .map(WrittenLog.Replica::nodeId)
+            .toList();
+    long intactCount =
+        reports.values().stream()
+            .filter(report -> report.intactSegment() == segment.number())
+            .count();
+    return intactCount > voters.size() - QUORUM || reports.keySet().containsAll(voters);
   }
 }

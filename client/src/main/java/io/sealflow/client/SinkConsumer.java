@@ -27,7 +27,6 @@ public final class SinkConsumer implements AutoCloseable {
   private Cursor cursor;
   private SinkFetcher.@Nullable Failure failure;
   private CompletableFuture<String> refusal = new CompletableFuture<>();
-  private boolean hasCaughtUp;
 
   /** {@code sinkLogs} are those of the version of {@code start}. */
   SinkConsumer(
@@ -86,7 +85,7 @@ public final class SinkConsumer implements AutoCloseable {
 
   /** Returns whether {@link #poll} has returned all records that the sink held at the opening. */
   public boolean hasCaughtUp() {
-    return hasCaughtUp;
+    return fetcher.hasReachedOpeningEnd(cursor);
   }
 
   /** Returns whether all records before {@code ends} have been returned; ignores other logs. */
@@ -121,8 +120,8 @@ public final class SinkConsumer implements AutoCloseable {
       cursor = sinkLogs.createCursor(next.history(), log -> 0);
     } else if (item instanceof SinkFetcher.Failure cause) {
       failure = cause;
-    } else {
-      hasCaughtUp = true;
+    } else if (item instanceof SinkFetcher.MovedStart moved) {
+      cursor = cursor.withLog(moved.slot(), LogCursor.atOffset(moved.offset()));
     }
     return null;
   }

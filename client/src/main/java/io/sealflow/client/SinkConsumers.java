@@ -3,6 +3,7 @@ package io.sealflow.client;
 import io.sealflow.logclient.control.ControllerClient;
 import io.sealflow.logclient.feed.Feeds;
 import io.sealflow.protocol.control.AdminRequests;
+import io.sealflow.protocol.control.PendingCommits;
 import io.sealflow.protocol.control.SubscriptionRequests;
 import io.sealflow.protocol.control.SubscriptionRequests.GetSubscription;
 import io.sealflow.protocol.env.EventLoop;
@@ -32,6 +33,7 @@ public final class SinkConsumers {
   private final ClusterMetadata metadata;
   private final ControllerClient controllers;
   private final String clusterId;
+  private final PendingCommits pendingCommits = new PendingCommits();
 
   /** Whether the cluster has been restored to a state before {@link #metadata}. */
   private boolean isHistoryLost;
@@ -119,13 +121,21 @@ public final class SinkConsumers {
     if (name == null) {
       committer.complete(null);
     } else {
-      controllers.call(
-          new GetSubscription(sink, name, true),
-          options.timeout(),
-          subscription ->
-              committer.complete(
-                  new SubscriptionCommitter(controllers, subscription, options.timeout())),
-          committer::completeExceptionally);
+      pendingCommits.runAfterCommits(
+          name,
+          () ->
+              controllers.call(
+                  new GetSubscription(sink, name, true),
+                  options.timeout(),
+                  subscription ->
+                      committer.complete(
+                          new SubscriptionCommitter(
+                              controllers,
+                              pendingCommits,
+                              loop.getRandom().nextLong(),
+                              subscription,
+                              options.timeout())),
+                  committer::completeExceptionally));
     }
     return committer;
   }
@@ -142,7 +152,14 @@ public final class SinkConsumers {
         valid -> {
           SinkLogs logs = resolveSink(options).getLogsOf(valid);
           SinkFetcher fetcher =
-              new SinkFetcher(loop, feeds, metadata, () -> isHistoryLost, logs, valid);
+              new SinkFetcher(
+                  loop,
+                  feeds,
+                  metadata,
+                  () -> isHistoryLost,
+                  logs,
+                  valid,
+                  cursor == null && committer == null);
           return new SinkConsumer(loop, fetcher, logs, valid, committer);
         });
   }

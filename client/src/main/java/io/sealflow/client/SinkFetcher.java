@@ -15,6 +15,7 @@ import io.sealflow.protocol.metadata.PipelineVersion;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -27,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches the entries of a sink into a bounded queue, one pipeline version after the other. It runs
- * on the event loop, apart from {@link #takeItem} and {@link #close}.
+ * on the event loop, apart from {@link #takeItem}, {@link #hasReachedOpeningEnd} and {@link
+ * #close}.
  */
 final class SinkFetcher {
   private static final long MAX_QUEUED_BYTES = 16 << 20;
@@ -42,8 +44,8 @@ final class SinkFetcher {
   /** All entries of the previous version precede this item. */
   record NextVersion(SinkLogs logs, HistoryPosition history) implements Item {}
 
-  /** All entries that the sink held at the opening precede this item. */
-  record CaughtUp() implements Item {}
+  /** The log in {@code slot}, of which nothing has been read, now starts at {@code offset}. */
+  record MovedStart(int slot, long offset) implements Item {}
 
   /** The last item. */
   enum Failure implements Item {
@@ -59,12 +61,18 @@ final class SinkFetcher {
   private final AtomicLong queuedBytes = new AtomicLong();
   private final List<Feeds.Subscription> subscriptions = new ArrayList<>();
   private final EventLoop.Timer checkTimer;
+  private final SinkEndQuery endQuery;
   private SinkLogs sinkLogs;
 
   /** By slot, the offset after the last queued entry. */
   private long[] offsets;
 
-  private boolean isCaughtUpQueued;
+  /** The slots of this version of which an entry has been queued. */
+  private final BitSet startedSlots = new BitSet();
+
+  /** Whether the caller has named no start, and nothing of an earlier version has been queued. */
+  private boolean startsAtOldest;
+
   private boolean isStopped;
 
   SinkFetcher(
@@ -73,18 +81,21 @@ final class SinkFetcher {
       ClusterMetadata metadata,
       BooleanSupplier isHistoryLost,
       SinkLogs sinkLogs,
-      Cursor start) {
+      Cursor start,
+      boolean startsAtOldest) {
     this.loop = loop;
     this.feeds = feeds;
     this.metadata = metadata;
     this.isHistoryLost = isHistoryLost;
     this.sinkLogs = sinkLogs;
+    this.startsAtOldest = startsAtOldest;
+    endQuery = new SinkEndQuery(feeds, metadata, sinkLogs);
     checkTimer = loop.scheduleRepeating(CHECK_PERIOD, this::checkPosition);
     offsets =
         IntStream.range(0, start.getLogCount())
             .mapToLong(slot -> start.getLog(slot).offset())
             .toArray();
-    skipFinishedVersions();
+    advanceToRetainedEntries();
     subscribeToLogs();
     for (int millis = 2; millis < CHECK_PERIOD.toMillis(); millis *= 2) {
       loop.schedule(Duration.ofMillis(millis), this::checkPosition);
@@ -102,6 +113,12 @@ final class SinkFetcher {
       }
     }
     return item;
+  }
+
+  /** Returns whether all records that the sink held at the opening precede {@code cursor}. */
+  boolean hasReachedOpeningEnd(Cursor cursor) {
+    Cursor end = endQuery.getEnd();
+    return end != null && !cursor.isBehind(end);
   }
 
   void close() {
@@ -129,6 +146,7 @@ final class SinkFetcher {
     int next = 0;
     for (FeedChunk.Range range : chunk.ranges()) {
       int slot = firstSlot + range.logIndex();
+      startedSlots.set(slot);
       for (; offsets[slot] < range.toOffset(); offsets[slot]++) {
         LogEntry content = chunk.entries().get(next++);
         queuedBytes.addAndGet(FeedChunk.getSizeBytes(content));
@@ -147,7 +165,8 @@ final class SinkFetcher {
     if (isStopped) {
       return;
     }
-    if (skipFinishedVersions()) {
+    endQuery.checkVersion();
+    if (advanceToRetainedEntries()) {
       closeSubscriptions();
       subscribeToLogs();
     }
@@ -157,23 +176,50 @@ final class SinkFetcher {
     } else if (subscriptions.stream().anyMatch(Feeds.Subscription::isExpired)) {
       stopReading();
       queue.add(Failure.EXPIRED);
-    } else if (!isCaughtUpQueued
-        && getCurrentVersion().isActive()
-        && subscriptions.stream().allMatch(Feeds.Subscription::isCaughtUp)) {
-      isCaughtUpQueued = true;
-      queue.add(new CaughtUp());
     }
   }
 
-  /** Moves past each version whose logs are queued to their ends; returns whether it has moved. */
-  private boolean skipFinishedVersions() {
-    int firstNumber = sinkLogs.version().number();
+  /**
+   * Moves past deleted starts, and past each version whose logs are queued to their ends. Returns
+   * whether it has moved.
+   */
+  private boolean advanceToRetainedEntries() {
+    boolean hasMoved = moveDeletedStarts();
     while (isVersionFinished()) {
       sinkLogs = sinkLogs.inVersion(metadata.getVersions(), sinkLogs.version().number() + 1);
       offsets = new long[sinkLogs.logs().size()];
+      startsAtOldest &= startedSlots.isEmpty();
+      startedSlots.clear();
       queue.add(new NextVersion(sinkLogs, HistoryPosition.getLatest(metadata)));
+      moveDeletedStarts();
+      hasMoved = true;
     }
-    return sinkLogs.version().number() > firstNumber;
+    return hasMoved;
+  }
+
+  /** Follows a truncation that precedes a log's first chunk, unless it deletes later output too. */
+  private boolean moveDeletedStarts() {
+    boolean hasMoved = false;
+    for (int slot = 0; startsAtOldest && slot < offsets.length; slot++) {
+      long startOffset = metadata.getTruncationOffset(sinkLogs.logs().get(slot));
+      if (!startedSlots.get(slot)
+          && startOffset > offsets[slot]
+          && !isAfterOpeningEnd(slot, startOffset)) {
+        offsets[slot] = startOffset;
+        queue.add(new MovedStart(slot, startOffset));
+        hasMoved = true;
+      }
+    }
+    return hasMoved;
+  }
+
+  private boolean isAfterOpeningEnd(int slot, long offset) {
+    Cursor end = endQuery.getEnd();
+    return end != null
+        && end.isBehind(
+            sinkLogs
+                .createCursor(HistoryPosition.UNKNOWN, log -> 0)
+                .withLog(slot, LogCursor.atOffset(offset)));
   }
 
   private boolean isVersionFinished() {

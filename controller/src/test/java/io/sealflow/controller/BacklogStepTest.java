@@ -45,7 +45,8 @@ class BacklogStepTest {
               endOffset,
               1,
               ProducerProgress.NEVER_HEARD,
-              EventTimeBound.EMPTY));
+              EventTimeBound.EMPTY,
+              ProducerProgress.NO_SEGMENT));
     }
 
     cluster.runForSeconds(1);

@@ -105,7 +105,8 @@ class KeyRangeSealTest {
             offset,
             1,
             ProducerProgress.NEVER_HEARD,
-            EventTimeBound.EMPTY);
+            EventTimeBound.EMPTY,
+            ProducerProgress.NO_SEGMENT);
   }
 
   private boolean countReport(int senderAddress, int receiverAddress, Message message) {

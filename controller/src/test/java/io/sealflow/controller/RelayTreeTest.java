@@ -182,7 +182,8 @@ class RelayTreeTest {
               markCount,
               1,
               nowNanos,
-              EventTimeBound.EMPTY));
+              EventTimeBound.EMPTY,
+              ProducerProgress.NO_SEGMENT));
     }
     return logs;
   }

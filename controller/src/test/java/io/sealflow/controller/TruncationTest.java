@@ -28,6 +28,7 @@ import io.sealflow.protocol.topology.Source;
 import io.sealflow.protocol.wire.Principal;
 import io.sealflow.simulator.SimulatedNode;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -48,6 +49,7 @@ class TruncationTest {
   private long checkpointStep;
   private long outputOffset;
   private long rebuildProgress;
+  private final Map<String, SinkSubscription.CommitId> openedCommits = new HashMap<>();
 
   /** Taking each log's second highest offset would leave no usable checkpoint here. */
   @ParameterizedTest
@@ -339,7 +341,10 @@ class TruncationTest {
   }
 
   private SinkSubscription getSubscription(String name) {
-    return cluster.call(Principal.Role.CONSUMER, new GetSubscription(SINK, name, true));
+    SinkSubscription opened =
+        cluster.call(Principal.Role.CONSUMER, new GetSubscription(SINK, name, true));
+    openedCommits.put(name, opened.getCommitId());
+    return opened;
   }
 
   private SinkSubscription commitCursor(String name, long revision, long offset) {
@@ -347,7 +352,8 @@ class TruncationTest {
     return cluster.call(
         Principal.Role.CONSUMER,
         new CommitSubscription(
-            new SinkSubscription(0, name, revision, positions, new byte[0]),
+            new SinkSubscription(0, name, revision, positions, new byte[0], 1),
+            openedCommits.getOrDefault(name, new SinkSubscription.CommitId(0, 0)),
             HistoryPosition.UNKNOWN));
   }
 }

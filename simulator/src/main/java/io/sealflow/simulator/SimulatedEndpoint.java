@@ -55,6 +55,11 @@ final class SimulatedEndpoint implements Network {
     }
 
     @Override
+    public long getPartialFramePosition() {
+      return network.getPartialFramePosition(address, process.getAddress());
+    }
+
+    @Override
     public int hashCode() {
       return address;
     }

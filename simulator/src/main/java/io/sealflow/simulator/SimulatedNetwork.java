@@ -6,12 +6,14 @@ import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCodec;
 import io.sealflow.protocol.wire.Principal;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 
@@ -31,7 +33,13 @@ public final class SimulatedNetwork {
   private static final long MAX_LATENCY_NANOS = 1_000_000;
   private static final long MAX_REORDER_DELAY_NANOS = 200_000_000;
 
+  /** A message on a link with limited bandwidth, whose first byte arrives at {@code startNanos}. */
+  private record Transfer(long startNanos, long startPosition) {}
+
   private static final class Link {
+    final Queue<Transfer> transfers = new ArrayDeque<>(0);
+    double nanosPerByte;
+    long transferredBytes;
     boolean isCut;
     long extraDelayNanos;
     long lastArrivalNanos;
@@ -82,6 +90,11 @@ public final class SimulatedNetwork {
   /** Adds {@code delay} to the latency in one direction, keeping the order. */
   public void setDelay(int senderAddress, int receiverAddress, Duration delay) {
     getLink(senderAddress, receiverAddress).extraDelayNanos = delay.toNanos();
+  }
+
+  /** Limits the bandwidth in one direction. Each message then has a frame of its own. */
+  public void setBandwidth(int senderAddress, int receiverAddress, long bytesPerSecond) {
+    getLink(senderAddress, receiverAddress).nanosPerByte = 1e9 / bytesPerSecond;
   }
 
   /** Drops all messages from and to {@code address}. */
@@ -152,6 +165,15 @@ public final class SimulatedNetwork {
         || getLink(sender, receiver).queuedBytes < HIGH_WATER_BYTES;
   }
 
+  long getPartialFramePosition(int sender, int receiver) {
+    Link link = getLink(sender, receiver);
+    Transfer transfer = link.transfers.peek();
+    long nowNanos = getSendNanos(receiver);
+    return transfer == null || nowNanos <= transfer.startNanos
+        ? 0
+        : transfer.startPosition + (long) ((nowNanos - transfer.startNanos) / link.nanosPerByte);
+  }
+
   void send(int sender, int receiver, Message message) {
     writer.reset();
     MessageCodec.encode(message, writer);
@@ -178,6 +200,8 @@ public final class SimulatedNetwork {
     }
     if (drawFault(reorderProbability)) {
       sendOutOfOrder(link, sender, receiver, encoded);
+    } else if (link.nanosPerByte > 0) {
+      startTransfer(link, sender, receiver, encoded);
     } else {
       addToFrame(link, sender, receiver, encoded);
     }
@@ -204,6 +228,18 @@ public final class SimulatedNetwork {
     }
     link.queuedBytes += encoded.length;
     link.frame.add(encoded);
+  }
+
+  private void startTransfer(Link link, int sender, int receiver, byte[] encoded) {
+    long startNanos =
+        Math.max(
+            link.lastArrivalNanos, getSendNanos(sender) + MIN_LATENCY_NANOS + link.extraDelayNanos);
+    link.transfers.add(new Transfer(startNanos, link.transferredBytes));
+    link.transferredBytes += encoded.length;
+    link.queuedBytes += encoded.length;
+    link.lastArrivalNanos = startNanos + (long) Math.ceil(encoded.length * link.nanosPerByte);
+    simulation.scheduleAt(link.lastArrivalNanos, link.transfers::remove);
+    scheduleArrival(link, sender, receiver, List.of(encoded), link.lastArrivalNanos);
   }
 
   private void sendOutOfOrder(Link link, int sender, int receiver, byte[] encoded) {

@@ -59,6 +59,12 @@ class ClusterCommandsTest {
       String cursor = first.error().strip().substring("cursor: ".length());
       String rest = execute("consume", "totals", "--cursor", cursor).output();
       assertThat(rest).contains("\"total_cents\":20", "\"total_cents\":30").hasLineCount(2);
+      // The reader of these cursors may have stored none, so the subscription must not advance.
+      assertThat(
+              execute("consume", "totals", "--subscription", "payouts", "--with-cursors").output())
+          .hasLineCount(2);
+      execute("consume", "totals", "--subscription", "audit", "--with-cursors", "--cursor", cursor);
+      assertThat(execute("consume", "totals", "--subscription", "audit").output()).isEqualTo(rest);
       assertThat(execute("consume", "totals", "--subscription", "payouts").output())
           .isEqualTo(rest);
       assertThat(execute("consume", "totals", "--subscription", "payouts").output()).isEmpty();

@@ -83,6 +83,10 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     return unsentBytes;
   }
 
+  long getPartialFramePosition() {
+    return decoder.getPartialFramePosition();
+  }
+
   void writeFrame(WireWriter body) {
     int sizeBytes = body.size();
     unsentBytes += sizeBytes;

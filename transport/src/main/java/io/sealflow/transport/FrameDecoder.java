@@ -20,6 +20,7 @@ final class FrameDecoder {
   private final ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
   private byte[] body = {};
   private int bodySize;
+  private long receivedBytes;
 
   static ByteBuf encodeFrame(WireWriter body, ByteBufAllocator allocator) {
     return allocator
@@ -53,6 +54,7 @@ final class FrameDecoder {
     }
     input.readBytes(body, bodySize, count);
     bodySize += count;
+    receivedBytes += count;
     if (bodySize < length) {
       return null;
     }
@@ -64,5 +66,10 @@ final class FrameDecoder {
     bodySize = 0;
     header.clear();
     return frame;
+  }
+
+  /** Returns the count of all body bytes so far if they end inside a frame, and otherwise 0. */
+  long getPartialFramePosition() {
+    return bodySize > 0 ? receivedBytes : 0;
   }
 }

@@ -93,6 +93,12 @@ final class RemotePeer implements Peer {
     return failureCount > 0 && !isConnected() && lastFailure.contains("Connection refused");
   }
 
+  @Override
+  public long getPartialFramePosition() {
+    Connection connection = getConnection();
+    return connection == null ? 0 : connection.getPartialFramePosition();
+  }
+
   boolean isConnected() {
     return getConnection() != null;
   }

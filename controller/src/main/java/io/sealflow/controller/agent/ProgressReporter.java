@@ -56,7 +56,8 @@ final class ProgressReporter {
                     progress.log(),
                     progress.committedOffset(),
                     progress.storedOffset(),
-                    progress.marksOffset()))
+                    progress.marksOffset(),
+                    progress.intactSegment()))
         .toList();
   }
 

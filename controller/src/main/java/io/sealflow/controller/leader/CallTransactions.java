@@ -17,6 +17,15 @@ public final class CallTransactions {
    */
   public static <R> void commitAndReply(
       MetadataStore store, IncomingCall<R> call, Function<Transaction, R> body) {
+    commitAndReply(store, call, body, () -> {});
+  }
+
+  /** Also runs {@code onAnswered} after the reply or the failure. */
+  public static <R> void commitAndReply(
+      MetadataStore store,
+      IncomingCall<R> call,
+      Function<Transaction, R> body,
+      Runnable onAnswered) {
     Transaction transaction = store.beginTransaction();
     try {
       R result = body.apply(transaction);
@@ -25,13 +34,18 @@ public final class CallTransactions {
           applied -> {
             if (applied) {
               call.reply(result);
+              onAnswered.run();
             } else {
-              commitAndReply(store, call, body);
+              commitAndReply(store, call, body, onAnswered);
             }
           },
-          reason -> call.fail(ControlException.Code.INVALID_REQUEST, reason));
+          reason -> {
+            call.fail(ControlException.Code.INVALID_REQUEST, reason);
+            onAnswered.run();
+          });
     } catch (ControlException failure) {
       call.fail(failure.getCode(), String.valueOf(failure.getMessage()));
+      onAnswered.run();
     }
   }
 }

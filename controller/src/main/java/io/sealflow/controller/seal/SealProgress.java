@@ -12,6 +12,7 @@ import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.EventTimeBound;
 import io.sealflow.protocol.log.MarkPosition;
+import io.sealflow.protocol.log.ProducerProgress;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.MetadataChange;
@@ -201,19 +202,24 @@ public final class SealProgress {
                         entry.record.getLog(),
                         entry.committedOffset,
                         metadata.getWrittenLog(entry.record.getLog()).baseOffset(),
-                        entry.marksOffset))
+                        entry.marksOffset,
+                        ProducerProgress.NO_SEGMENT))
             .toList();
     SourceClosure closure = metadata.getClosure(source.getIndex());
+    Map<LogId, WrittenLog.Segment> openSegments = new TreeMap<>();
+    for (SourceLogStatus log : logs) {
+      WrittenLog.Segment segment = metadata.getWrittenLog(log.log()).getOpenSegment();
+      if (segment != null) {
+        openSegments.put(log.log(), segment);
+      }
+    }
     return new ClusterStatus.SourceStatus(
         closure.lastStep(),
         closure.region().covers(closable)
             ? null
             : new ClusterStatus.PendingStep(
                 closable.omitKnown(closure.region()), closure.getCopiedRegion()),
-        logs.stream()
-            .map(SourceLogStatus::log)
-            .filter(log -> metadata.getWrittenLog(log).getOpenSegment() != null)
-            .toList(),
+        openSegments,
         logs);
   }
 

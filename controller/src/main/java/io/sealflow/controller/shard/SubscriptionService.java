@@ -9,6 +9,7 @@ import io.sealflow.controller.store.Transaction;
 import io.sealflow.protocol.call.Done;
 import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.control.ControlException.Code;
+import io.sealflow.protocol.control.PendingCommits;
 import io.sealflow.protocol.control.SubscriptionRequests.CommitSubscription;
 import io.sealflow.protocol.control.SubscriptionRequests.DeleteSubscription;
 import io.sealflow.protocol.control.SubscriptionRequests.GetSubscription;
@@ -21,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -30,15 +32,21 @@ public final class SubscriptionService {
   private static final int MAX_CONSUMER_STATE_BYTES = 256 << 10;
 
   private final ClusterMetadata metadata;
+  private final RandomGenerator random;
+  private final PendingCommits pendingCommits = new PendingCommits();
 
   public SubscriptionService(LeaderContext context) {
     metadata = context.getMetadata();
+    random = context.getLoop().getRandom();
     MetadataStore store = context.getStore();
     context.setCallHandler(
         GetSubscription.class,
         (request, call) ->
-            CallTransactions.commitAndReply(
-                store, call, transaction -> getSubscription(request, transaction)));
+            pendingCommits.runAfterCommits(
+                request.name(),
+                () ->
+                    CallTransactions.commitAndReply(
+                        store, call, transaction -> getSubscription(request, transaction))));
     context.setCallHandler(
         CommitSubscription.class, (request, call) -> handleCommit(context, request, call));
     context.setCallHandler(
@@ -90,7 +98,7 @@ public final class SubscriptionService {
     List<LogPosition> positions =
         logs.stream().map(log -> new LogPosition(log, metadata.getTruncationOffset(log))).toList();
     SinkSubscription created =
-        new SinkSubscription(sink, request.name(), 0, positions, new byte[0]);
+        new SinkSubscription(sink, request.name(), 0, positions, new byte[0], random.nextLong());
     transaction.put(created);
     return created;
   }
@@ -108,7 +116,8 @@ public final class SubscriptionService {
             CallTransactions.commitAndReply(
                 context.getStore(),
                 call,
-                transaction -> commitCursor(request.subscription(), transaction));
+                transaction -> commitCursor(request, transaction),
+                pendingCommits.beginCommit(request.subscription().name()));
           } else {
             call.fail(
                 Code.INVALID_REQUEST,
@@ -117,12 +126,18 @@ public final class SubscriptionService {
         });
   }
 
-  private SinkSubscription commitCursor(SinkSubscription subscription, Transaction transaction) {
+  private SinkSubscription commitCursor(CommitSubscription request, Transaction transaction) {
+    SinkSubscription subscription = request.subscription();
     SinkSubscription stored = findSubscription(subscription.sink(), subscription.name());
     if (stored == null) {
       throw createNotFound(subscription.name());
     }
-    if (subscription.revision() <= stored.revision()) {
+    boolean isSuccessor =
+        stored.committerId() == subscription.committerId()
+            ? subscription.revision() > stored.revision()
+            : stored.getCommitId().equals(request.predecessor());
+    if (!isSuccessor) {
+      transaction.require(stored.getKey());
       return stored;
     }
     if (subscription.consumerState().length > MAX_CONSUMER_STATE_BYTES) {

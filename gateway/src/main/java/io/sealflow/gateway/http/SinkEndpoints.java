@@ -1,5 +1,6 @@
 package io.sealflow.gateway.http;
 
+import io.sealflow.client.ConsumerException;
 import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.Cursor;
 import io.sealflow.client.SealflowClient;
@@ -9,6 +10,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /** The endpoints of consumers. They keep no state between requests. */
@@ -88,7 +90,15 @@ final class SinkEndpoints {
   void commitSubscription(Request request, String sink, String name) throws IOException {
     try (SinkConsumer consumer = openConsumer(request, sink, name)) {
       request.checkCredential();
-      consumer.commit(consumer.getCursor()).join();
+      try {
+        consumer.commit(consumer.getCursor()).join();
+      } catch (CompletionException failure) {
+        // A request that overlaps its own retry is no second consumer.
+        if (!(failure.getCause() instanceof ConsumerException)
+            || !isCommitted(sink, name, consumer.getCursor())) {
+          throw failure;
+        }
+      }
       request.sendJson(200, Map.of("cursor", consumer.getCursor().toString()));
     }
   }
@@ -97,6 +107,13 @@ final class SinkEndpoints {
     request.requireConsumerRole();
     client.getAdminClient().deleteSubscription(sink, name).join();
     request.sendJson(200, Map.of());
+  }
+
+  private boolean isCommitted(String sink, String name, Cursor cursor) {
+    try (SinkConsumer consumer =
+        client.openConsumer(ConsumerOptions.of(sink).withSubscription(name)).join()) {
+      return consumer.getCursor().equals(cursor);
+    }
   }
 
   private SinkConsumer openConsumer(Request request, String sink, @Nullable String subscription) {

@@ -47,6 +47,7 @@ public final class FeedClient implements Feeds {
   private final Map<Integer, FeedSession> sessions = new TreeMap<>();
   private final Map<Long, RoutedReader> readers = new LinkedHashMap<>();
   private final FailoverPolicy entriesPolicy;
+  private final LogEndQueries endQueries;
   private long nextId;
   private int roundTicks = 1;
   private int ticksSinceRound;
@@ -69,6 +70,7 @@ public final class FeedClient implements Feeds {
     this.loop = loop;
     this.network = network;
     this.locator = locator;
+    endQueries = new LogEndQueries(loop, network, locator);
     // A server may still hold streams of this node's previous process.
     nextId = loop.getRandom().nextLong(1L << 48);
     network.setHandler(
@@ -137,6 +139,11 @@ public final class FeedClient implements Feeds {
     return reader;
   }
 
+  @Override
+  public EventLoop.Timer queryEnds(LogGroup group, Consumer<long[]> onEnds) {
+    return endQueries.startQuery(createId(), group, onEnds);
+  }
+
   long createId() {
     return nextId++;
   }
@@ -192,6 +199,7 @@ public final class FeedClient implements Feeds {
     long minRoundMillis = 0;
     for (FeedSession session : sessions.values()) {
       if (session.hasStreams()) {
+        session.countTick();
         serverCount++;
         minRoundMillis = Math.max(minRoundMillis, PERIODS_PER_ROUND * session.getPeriodMillis());
       }

@@ -51,8 +51,5 @@ public interface FeedReader {
   /** Returns whether an unread entry lies below the truncation offset of its log. */
   boolean isExpired();
 
-  /** Returns whether two replicas of each log have recently known of no unread entry. */
-  boolean isCaughtUp();
-
   void close();
 }

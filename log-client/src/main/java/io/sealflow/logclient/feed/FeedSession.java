@@ -18,6 +18,9 @@ import java.util.function.Consumer;
 
 /** A reader's streams on one server, their credit, and whether the server answers. */
 final class FeedSession {
+  /** The gap between two parts of a frame that still counts as one transfer. */
+  private static final int TRANSFER_GAP_TICKS = 4;
+
   private final FeedClient client;
   private final Peer server;
   private final Map<Long, ReaderStream> streams = new LinkedHashMap<>();
@@ -26,6 +29,8 @@ final class FeedSession {
   private boolean isAnswerAwaited;
   private int unansweredRounds;
   private long periodMillis;
+  private long partialFramePosition;
+  private int remainingTransferTicks;
 
   FeedSession(FeedClient client, Peer server) {
     this.client = client;
@@ -56,6 +61,17 @@ final class FeedSession {
   /** Returns the period that the server last announced, or 0. */
   long getPeriodMillis() {
     return periodMillis;
+  }
+
+  /** A stream is not idle while the server's answers wait behind a frame that is arriving. */
+  void countTick() {
+    long position = isAnswerAwaited ? server.getPartialFramePosition() : 0;
+    remainingTransferTicks =
+        position > partialFramePosition
+            ? TRANSFER_GAP_TICKS
+            : Math.max(0, remainingTransferTicks - 1);
+    partialFramePosition = position;
+    streams.values().forEach(stream -> stream.countTick(remainingTransferTicks > 0));
   }
 
   void sendProbe(Probe probe) {

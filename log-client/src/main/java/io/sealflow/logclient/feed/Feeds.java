@@ -1,5 +1,6 @@
 package io.sealflow.logclient.feed;
 
+import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.feed.FeedView;
 import io.sealflow.protocol.id.LogGroup;
@@ -34,6 +35,14 @@ public interface Feeds {
       long[] startOffsets,
       Consumer<FeedChunk> listener);
 
+  /**
+   * Passes the ends of the logs of an output to {@code onEnds}, by log index, once two replicas of
+   * each have reported them. That happens only while the output's pipeline version is active.
+   *
+   * @return cancels the query
+   */
+  EventLoop.Timer queryEnds(LogGroup group, Consumer<long[]> onEnds);
+
   /** An open read with a listener. */
   interface Subscription {
     /** While paused, the listener is not called, and the servers stop when their credit is used. */
@@ -41,9 +50,6 @@ public interface Feeds {
 
     /** Returns whether an unread entry lies below the truncation offset of its log. */
     boolean isExpired();
-
-    /** Returns whether two replicas of each log have recently known of no unread entry. */
-    boolean isCaughtUp();
 
     void close();
   }

@@ -34,11 +34,6 @@ final class ListenerSubscription implements Feeds.Subscription {
   }
 
   @Override
-  public boolean isCaughtUp() {
-    return reader.isCaughtUp();
-  }
-
-  @Override
   public void close() {
     reader.close();
   }

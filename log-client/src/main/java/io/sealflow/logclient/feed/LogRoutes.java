@@ -37,6 +37,7 @@ final class LogRoutes {
   private static final class Route {
     final LogId log;
     long offset;
+    long maxReportedOffset;
     boolean hasProgressed;
     long probeRoundOffset = -1;
     boolean isProbed;
@@ -123,23 +124,17 @@ final class LogRoutes {
     return routes.stream().anyMatch(route -> route.offset < locator.getTruncationOffset(route.log));
   }
 
-  boolean isCaughtUp() {
-    for (Route route : routes) {
-      updateReplicas(route);
-      long replyCount =
-          Arrays.stream(route.latestOffsets)
-              .filter(offset -> offset != FeedMessages.UNAVAILABLE)
-              .count();
-      if (replyCount < Math.min(2, route.replicas.size())
-          || Arrays.stream(route.latestOffsets).anyMatch(offset -> offset > route.offset)) {
-        return false;
-      }
-    }
-    return true;
+  /** Returns whether a replica has reported an entry that has not arrived. */
+  boolean hasUnreadEntries() {
+    return routes.stream().anyMatch(route -> route.maxReportedOffset > route.offset);
   }
 
-  /** Returns whether the server of any log has changed. */
-  boolean chooseServers(Review review, IntPredicate isResponsive) {
+  /**
+   * Returns whether the server of any log has changed.
+   *
+   * @param isChunkExpected by node, whether its logs stay on it as long as it is their replica
+   */
+  boolean chooseServers(Review review, IntPredicate isResponsive, IntPredicate isChunkExpected) {
     if (onlyLogIndex == Feeds.ALL_LOGS) {
       int logCount = locator.getLogCount(group);
       while (routes.size() < logCount) {
@@ -152,7 +147,8 @@ final class LogRoutes {
           || route.isMarked
           || (review == Review.IDLE && !route.hasProgressed)) {
         updateReplicas(route);
-        List<Integer> server = chooseServer(route, isResponsive);
+        List<Integer> server =
+            isPinned(route, isChunkExpected) ? route.server : chooseServer(route, isResponsive);
         hasChanged |= !server.equals(route.server);
         route.server = server;
       }
@@ -186,7 +182,7 @@ final class LogRoutes {
    * @param isWaiting whether the reader has taken all chunks, so that every server has credit
    * @param roundTicks the length of a round; servers send at least two frames in one
    */
-  boolean excludeStalledServers(boolean isWaiting, int roundTicks) {
+  boolean excludeStalledServers(boolean isWaiting, int roundTicks, IntPredicate isChunkExpected) {
     boolean hasStall = false;
     for (Route route : routes) {
       int serverIndex = route.server.isEmpty() ? -1 : route.replicas.indexOf(route.server.get(0));
@@ -198,7 +194,8 @@ final class LogRoutes {
       route.stalledTicks = isWaiting && isBehind ? route.stalledTicks + 1 : 0;
       if (serverIndex >= 0
           && route.stalledTicks >= STALL_TICK_COUNT
-          && route.idleTicks >= roundTicks / 2 + STALL_TICK_COUNT) {
+          && route.idleTicks >= roundTicks / 2 + STALL_TICK_COUNT
+          && !isPinned(route, isChunkExpected)) {
         route.latestOffsets[serverIndex] = FeedMessages.UNAVAILABLE;
         route.previousOffsets = route.latestOffsets.clone();
         route.isMarked = true;
@@ -239,8 +236,16 @@ final class LogRoutes {
       Route route = findRoute(reply.logIndexes()[index]);
       if (route != null && route.replicas.contains(nodeId)) {
         route.latestOffsets[route.replicas.indexOf(nodeId)] = reply.committedOffsets()[index];
+        route.maxReportedOffset =
+            Math.max(route.maxReportedOffset, reply.committedOffsets()[index]);
       }
     }
+  }
+
+  private static boolean isPinned(Route route, IntPredicate isChunkExpected) {
+    return !route.server.isEmpty()
+        && isChunkExpected.test(route.server.get(0))
+        && route.replicas.containsAll(route.server);
   }
 
   private boolean hasMoved(Route route, long offset) {

@@ -39,6 +39,8 @@ final class ReaderStream {
   private long unreportedBytes;
   private int unreportedRangeCount;
   private boolean isLagging;
+  private boolean isTransferring;
+  private long idleTicks;
   private Backlog backlog = Backlog.NONE;
   private boolean isOpen = true;
 
@@ -68,6 +70,20 @@ final class ReaderStream {
 
   boolean hasMissingEntries() {
     return backlog == Backlog.MISSING;
+  }
+
+  boolean hasReceivedEntries() {
+    return receivedEntryCount > 0;
+  }
+
+  void countTick(boolean isFrameArriving) {
+    isTransferring = isFrameArriving;
+    idleTicks = isFrameArriving ? 0 : idleTicks + 1;
+  }
+
+  /** Returns whether a chunk may be on its way, given that it can take {@code timeoutTicks}. */
+  boolean isChunkExpected(int timeoutTicks) {
+    return isOpen && !hasMissingEntries() && (isTransferring || idleTicks < timeoutTicks);
   }
 
   boolean hasChunk() {
@@ -183,6 +199,7 @@ final class ReaderStream {
       return false;
     }
     receivedCount++;
+    idleTicks = 0;
     return true;
   }
 

@@ -31,6 +31,7 @@ final class RoutedReader implements FeedReader {
   private final LogRoutes routes;
   private final int windowBytes;
   private final Runnable onArrival;
+  private final FailoverBackoff backoff = new FailoverBackoff();
   private final Map<Integer, ReaderStream> streamsByNode = new TreeMap<>();
 
   /** The open streams, in round-robin order. */
@@ -132,11 +133,6 @@ final class RoutedReader implements FeedReader {
   }
 
   @Override
-  public boolean isCaughtUp() {
-    return !hasChunk() && routes.isCaughtUp();
-  }
-
-  @Override
   public void close() {
     isClosed = true;
     List.copyOf(openStreams).forEach(ReaderStream::close);
@@ -187,10 +183,12 @@ final class RoutedReader implements FeedReader {
 
   /** Makes the decisions that must not wait for a round, which is long with many servers. */
   void onTick() {
+    backoff.countTick();
     int roundTicks = client.getRoundTicks();
     boolean hasMovedLog = roundTicks > 1 && routes.markMovedLogs();
     boolean hasStall =
-        policy.detectsStalls() && routes.excludeStalledServers(!hasChunk(), roundTicks);
+        policy.detectsStalls()
+            && routes.excludeStalledServers(!hasChunk(), roundTicks, this::isChunkExpected);
     if (hasMovedLog || hasStall) {
       updateStreams(Review.MARKED);
     }
@@ -222,11 +220,19 @@ final class RoutedReader implements FeedReader {
     if (isClosed || !closedStreams.isEmpty()) {
       return;
     }
-    boolean hasChanged = routes.chooseServers(review, this::isResponsive);
+    boolean hasChanged = routes.chooseServers(review, this::isResponsive, this::isChunkExpected);
     if (!hasChanged && streamsByNode.size() == openStreams.size()) {
       return;
     }
     Map<Integer, Positions> positionsByNode = routes.getPositionsByServer();
+    if (routes.hasUnreadEntries()
+        && streamsByNode.entrySet().stream()
+            .anyMatch(
+                entry ->
+                    !entry.getValue().hasReceivedEntries()
+                        && !entry.getValue().readsLogsOf(positionsByNode.get(entry.getKey())))) {
+      backoff.recordFailedStream();
+    }
     streamsByNode.forEach(
         (nodeId, stream) -> {
           if (!stream.readsLogsOf(positionsByNode.get(nodeId))) {
@@ -246,6 +252,13 @@ final class RoutedReader implements FeedReader {
   private boolean isResponsive(int nodeId) {
     return client.getUnansweredRounds(nodeId)
         < policy.getMaxUnansweredRounds(client.getRoundTicks());
+  }
+
+  private boolean isChunkExpected(int nodeId) {
+    ReaderStream stream = streamsByNode.get(nodeId);
+    return policy.detectsStalls()
+        && stream != null
+        && stream.isChunkExpected(backoff.getTimeoutTicks());
   }
 
   private boolean isQueuedOn(int nodeId) {

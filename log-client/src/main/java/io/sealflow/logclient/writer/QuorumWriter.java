@@ -195,7 +195,7 @@ public final class QuorumWriter implements LogWriter {
           changeSegment(createRoll(List.of()));
         }
       }
-      case ACCEPTED, RESTARTED -> {
+      case ACCEPTED, RESTARTED, RECEIVING -> {
         long nowNanos = loop.getMonotonicNanos();
         for (ReplicaChannel channel : channels) {
           if (channel.nodeId == nodeId) {
@@ -283,6 +283,8 @@ public final class QuorumWriter implements LogWriter {
             source == null ? null : source.seal());
     writers.addWriter(this);
     enterSegment(opened.segment());
+    // The heartbeat names the connection, on which a large first append may take long.
+    channels.forEach(channel -> channel.handleTick(loop.getMonotonicNanos()));
     marks = new UnclosedMarkTracker(writers, getLog(), window);
     Runnable onOpened = () -> listener.onOpened(window.getNextOffset());
     if (opened.closedStep() == 0) {

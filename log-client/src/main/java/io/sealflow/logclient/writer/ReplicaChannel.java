@@ -39,6 +39,7 @@ final class ReplicaChannel {
   private long lastEntryNanos;
   private long entryIntervalNanos;
   private long lastAnswerNanos;
+  private long lastContactNanos;
   private long lastProgressNanos;
   private long retransmissionNanos = MIN_RETRANSMISSION_NANOS;
   private boolean hasCredit = true;
@@ -57,6 +58,7 @@ final class ReplicaChannel {
     durableOffset = window.getCommittedOffset();
     sentOffset = durableOffset;
     lastAnswerNanos = writers.loop.getMonotonicNanos();
+    lastContactNanos = lastAnswerNanos;
     lastProgressNanos = lastAnswerNanos;
     lastSendNanos = lastAnswerNanos - HEARTBEAT_NANOS;
     lastEntryNanos = lastSendNanos;
@@ -138,6 +140,10 @@ final class ReplicaChannel {
       isVoter = false;
       return;
     }
+    lastContactNanos = nowNanos;
+    if (acknowledgement.status() == LogMessages.AppendStatus.RECEIVING) {
+      return;
+    }
     boolean wasSilent = nowNanos - lastAnswerNanos >= SUSPICION_NANOS;
     lastAnswerNanos = nowNanos;
     hasCredit = acknowledgement.hasCredit();
@@ -159,7 +165,7 @@ final class ReplicaChannel {
   }
 
   boolean isSuspected(long nowNanos) {
-    return !isVoter || nowNanos - lastAnswerNanos >= SUSPICION_NANOS;
+    return !isVoter || nowNanos - lastContactNanos >= SUSPICION_NANOS;
   }
 
   /** Skips the entries that others have committed; returns whether any entry is left to send. */

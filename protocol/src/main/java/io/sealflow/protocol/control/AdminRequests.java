@@ -178,7 +178,8 @@ public final class AdminRequests implements MessageCatalog {
    *     stores an entry before it learns that it is committed.
    * @param marksOffset the offset below which it knows all marks; no mark that is both stored and
    *     committed follows
+   * @param intactSegment as in {@code ProducerProgress}
    */
   public record SourceLogStatus(
-      LogId log, long committedOffset, long storedOffset, long marksOffset) {}
+      LogId log, long committedOffset, long storedOffset, long marksOffset, long intactSegment) {}
 }

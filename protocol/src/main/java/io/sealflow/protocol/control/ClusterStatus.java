@@ -2,11 +2,13 @@ package io.sealflow.protocol.control;
 
 import io.sealflow.protocol.control.ReplacementMessages.ReplacementStatus;
 import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.Deployment;
 import io.sealflow.protocol.metadata.NodeRecord;
 import io.sealflow.protocol.metadata.ShardPlacement;
 import io.sealflow.protocol.seal.SealMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,13 +54,13 @@ public record ClusterStatus(
    *
    * @param lastStep the last step that advanced the source
    * @param pendingStep null unless the known marks close more than the committed steps
-   * @param openLogs the logs that have a writer or are being recovered
+   * @param openSegments those of the logs that have a writer or are being recovered
    * @param logs by producer index
    */
   public record SourceStatus(
       long lastStep,
       @Nullable PendingStep pendingStep,
-      List<LogId> openLogs,
+      Map<LogId, WrittenLog.Segment> openSegments,
       List<AdminRequests.SourceLogStatus> logs) {}
 
   /** What the known marks allow to close, and a part of what steps have closed. */

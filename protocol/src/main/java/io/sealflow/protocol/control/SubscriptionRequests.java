@@ -24,11 +24,13 @@ public final class SubscriptionRequests implements MessageCatalog {
   }
 
   /**
-   * Stores {@code subscription} if its revision is above the stored one; returns the stored one.
-   * Fails with INVALID_REQUEST if the cluster lacks the {@code history} of its cursor.
+   * Stores {@code subscription} if the stored one is {@code predecessor} or an earlier revision of
+   * the same committer; returns the stored one. Fails with INVALID_REQUEST if the cluster lacks the
+   * {@code history} of its cursor.
    */
   @MessageType(id = 212, senders = Role.CONSUMER)
-  public record CommitSubscription(SinkSubscription subscription, HistoryPosition history)
+  public record CommitSubscription(
+      SinkSubscription subscription, SinkSubscription.CommitId predecessor, HistoryPosition history)
       implements ControlRequest<SinkSubscription> {
     @Override
     public Class<SinkSubscription> getReplyType() {

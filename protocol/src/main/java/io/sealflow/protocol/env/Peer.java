@@ -28,4 +28,12 @@ public interface Peer {
   default boolean isRefused() {
     return false;
   }
+
+  /**
+   * Returns the count of all bytes received on the connection if they end inside a frame, and
+   * otherwise 0. A peer is not silent while this grows, although none of its messages arrives.
+   */
+  default long getPartialFramePosition() {
+    return 0;
+  }
 }

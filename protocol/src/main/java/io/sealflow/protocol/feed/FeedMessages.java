@@ -150,4 +150,12 @@ public final class FeedMessages implements MessageCatalog {
   public record ProbeReply(
       long subscriptionId, int[] logIndexes, long[] committedOffsets, boolean isJournalFull)
       implements Message {}
+
+  /** Asks where the logs of an output of the active pipeline version end. */
+  @MessageType(id = 306, senders = Role.CONSUMER)
+  public record GetLogEnds(long queryId, LogGroup group) implements Message {}
+
+  /** By log index, the committed end, or {@link #UNAVAILABLE} unless the server must know it. */
+  @MessageType(id = 307)
+  public record LogEnds(long queryId, long[] endOffsets) implements Message {}
 }

@@ -15,6 +15,11 @@ public interface LogLocator {
    */
   List<Integer> getReplicaNodes(LogId log, long offset);
 
+  /** Returns the ids of the nodes that hold the end of {@code log}. Empty if there is none yet. */
+  default List<Integer> getLastReplicaNodes(LogId log) {
+    return getReplicaNodes(log, Long.MAX_VALUE - 1);
+  }
+
   /** Returns a number that changes whenever the replicas of {@code log}, or their order, may. */
   default long getPlacementVersion(LogId log) {
     return 0;

@@ -60,7 +60,9 @@ public final class LogMessages implements MessageCatalog {
     /** The segment lists an earlier incarnation of the node. */
     RESTARTED,
     /** The writer is not authorized, or an entry violates the schema or the log's marks. */
-    INVALID
+    INVALID,
+    /** Bytes of the writer's process are arriving, but no append. It acknowledges nothing. */
+    RECEIVING
   }
 
   /** Asks a peer for the entries {@code fromOffset} to {@code toOffset - 1} of one epoch. */

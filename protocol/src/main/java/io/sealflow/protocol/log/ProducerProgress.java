@@ -17,6 +17,8 @@ import java.util.List;
  * @param lastContactNanos the monotonic time of the last message of that writer, or {@link
  *     #NEVER_HEARD}. A live writer sends one at least every 250 ms, also under backpressure.
  * @param eventTimes covers the entries below {@code storedOffset}
+ * @param intactSegment the number of the open segment if this node is sure to hold all that it has
+ *     acknowledged in it, or else {@link #NO_SEGMENT}
  */
 public record ProducerProgress(
     LogId log,
@@ -27,7 +29,9 @@ public record ProducerProgress(
     long storedOffset,
     long epoch,
     long lastContactNanos,
-    EventTimeBound eventTimes) {
+    EventTimeBound eventTimes,
+    long intactSegment) {
+  public static final long NO_SEGMENT = -1;
   public static final long NEVER_HEARD = Long.MIN_VALUE;
 
   /** The progress of the producer logs that one ingest node stores. */

@@ -3,6 +3,7 @@ package io.sealflow.protocol.metadata;
 import io.sealflow.protocol.feed.LogLocator;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.topology.Topology;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -37,6 +38,14 @@ final class MetadataLogLocator implements LogLocator {
     List<Integer> nodes = new ArrayList<>(getUnsortedNodes(log, offset));
     nodes.sort(Comparator.comparingInt(this::getRank));
     return nodes;
+  }
+
+  @Override
+  public List<Integer> getLastReplicaNodes(LogId log) {
+    List<WrittenLog.Segment> segments = metadata.getWrittenLog(log).segments();
+    return segments.isEmpty()
+        ? getUnsortedNodes(log, 0)
+        : segments.get(segments.size() - 1).getNodeIds();
   }
 
   @Override

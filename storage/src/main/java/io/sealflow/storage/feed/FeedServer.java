@@ -6,6 +6,7 @@ import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.env.Peer;
+import io.sealflow.protocol.feed.FeedMessages.GetLogEnds;
 import io.sealflow.protocol.feed.FeedMessages.Poll;
 import io.sealflow.protocol.feed.FeedMessages.Probe;
 import io.sealflow.protocol.feed.FeedView;
@@ -114,6 +115,11 @@ public final class FeedServer {
         .setHandler(
             Probe.class,
             (reader, probe) -> probes.onProbe(reader, probe, loop.getMonotonicNanos()));
+    context
+        .network()
+        .setHandler(
+            GetLogEnds.class,
+            new LogEndResponder(context.node().id(), logs, metadata)::handleQuery);
     context.metrics().addCollector(sender::collectMetrics);
     context.metrics().addCollector(cache::collectMetrics);
     context

@@ -38,6 +38,12 @@ final class AppendHandler {
   private static final long SILENCE_NANOS = Duration.ofSeconds(3).toNanos();
   private static final int APPEND_OVERHEAD_BYTES = 128;
 
+  /** Above the interval of a writer's heartbeats. */
+  private static final long MIN_TRANSFER_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** The most that a connection queues ahead of a heartbeat. */
+  private static final long MAX_TRANSFER_BYTES = 32 << 20;
+
   /** An append whose segment this node does not know yet. */
   private record DeferredAppend(Peer peer, Append append, long byteCount, long receivedNanos) {}
 
@@ -56,6 +62,11 @@ final class AppendHandler {
     long lastContactNanos = ProducerProgress.NEVER_HEARD;
     long segmentNumber;
     long silentSinceNanos;
+
+    // The first and the latest position in a frame that have been seen since the last append.
+    long firstTransferPosition;
+    long lastTransferPosition;
+
     long advisedSegmentNumber;
     long unreportedBytes;
     boolean acknowledgementQueued;
@@ -156,6 +167,47 @@ final class AppendHandler {
         "sealflow_ingest_acknowledgement_seconds_total", Map.of(), acknowledgementNanos / 1e9);
   }
 
+  /**
+   * Counts the growth of an incomplete frame as contact with the writers of its connection, whose
+   * heartbeats wait behind it, and tells them that this replica is alive.
+   */
+  void checkTransfers() {
+    long nowNanos = context.loop().getMonotonicNanos();
+    for (WriterSession session : sessions.getValues()) {
+      Peer peer = session.peer;
+      SegmentTail tail = session.replica.getTail();
+      if (peer == null
+          || tail == null
+          || !session.replica.isOpen()
+          || session.peerWriterId != session.replica.getRecord().writerId()
+          || nowNanos - session.lastContactNanos < MIN_TRANSFER_NANOS) {
+        continue;
+      }
+      long position = peer.getPartialFramePosition();
+      if (session.firstTransferPosition == 0) {
+        session.firstTransferPosition = position;
+      }
+      if (position > session.lastTransferPosition
+          && position - session.firstTransferPosition < MAX_TRANSFER_BYTES) {
+        session.lastTransferPosition = position;
+        session.lastContactNanos = nowNanos;
+        session.silentSinceNanos = nowNanos;
+        outbox.add(
+            peer,
+            new Acknowledgement(
+                session.replica.log,
+                session.peerWriterId,
+                tail.segmentNumber,
+                AppendStatus.RECEIVING,
+                0,
+                false,
+                false,
+                ""),
+            0);
+      }
+    }
+  }
+
   /** Returns the open segments whose writers have sent nothing for several heartbeats. */
   List<SegmentId> findSilentSegments() {
     long nowNanos = context.loop().getMonotonicNanos();
@@ -216,6 +268,8 @@ final class AppendHandler {
       return true;
     }
     session.peer = peer;
+    session.firstTransferPosition = 0;
+    session.lastTransferPosition = 0;
     session.peerWriterId = append.writerId();
     session.claimedOffset = append.committedOffset();
     session.peerSegmentNumber = append.segmentNumber();

@@ -42,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IngestRole implements CommittedLogs, ProducerProgress.Provider {
   private static final Duration REPAIR_PERIOD = Duration.ofMillis(100);
+  private static final Duration TRANSFER_CHECK_PERIOD = Duration.ofMillis(300);
   private static final Duration SILENCE_REPORT_PERIOD = Duration.ofMillis(500);
 
   private static final Duration GAP_REPORT_PERIOD = Duration.ofSeconds(2);
@@ -76,6 +77,7 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
     journal.addCorruptionListener(this::handleCorruption);
     metadata.addListener(this::handleMetadataChange);
     context.loop().scheduleRepeating(REPAIR_PERIOD, this::repairReplicas);
+    context.loop().scheduleRepeating(TRANSFER_CHECK_PERIOD, appendHandler::checkTransfers);
     context.loop().scheduleRepeating(SILENCE_REPORT_PERIOD, this::reportSilentWriters);
     context.loop().scheduleRepeating(GAP_REPORT_PERIOD, this::reportLastingGaps);
     context.metrics().addCollector(this::collectMetrics);
@@ -120,7 +122,10 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
               tail == null ? record.baseOffset() : tail.getOffset(),
               record.segments().getLast().epoch(),
               appendHandler.getLastContactNanos(replica.log),
-              (tail == null ? record.baseState() : tail.getState()).eventTimes()));
+              (tail == null ? record.baseState() : tail.getState()).eventTimes(),
+              tail != null && replica.hasIntactTail(context.incarnation())
+                  ? tail.segmentNumber
+                  : ProducerProgress.NO_SEGMENT));
     }
     return progress;
   }

@@ -200,7 +200,7 @@ final class LogReplica {
    * acknowledged until a roll or a recovery records the segment's end.
    */
   boolean isRepaired(long incarnation) {
-    return (tail == null || (tail.incarnation == incarnation && !hasShortenedTail()))
+    return (tail == null || hasIntactTail(incarnation))
         && unsyncedFetchCount == 0
         && findGap() == null;
   }
@@ -246,6 +246,13 @@ final class LogReplica {
       tail.restoreCheckpoint(checkpoint);
       tail.advanceOverStoredEntries();
     }
+  }
+
+  /**
+   * Returns whether the tail is sure to hold all that this node has acknowledged in its segment.
+   */
+  boolean hasIntactTail(long incarnation) {
+    return tail != null && tail.incarnation == incarnation && !hasShortenedTail();
   }
 
   /** Returns whether the tail is shorter than this start of the node may have acknowledged. */

@@ -1,0 +1,80 @@
+package io.sealflow.node;
+
+import static io.sealflow.node.CopyPipeline.CONSUMER;
+import static io.sealflow.node.CopyPipeline.PRODUCER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealflow.client.Producer;
+import io.sealflow.client.SealflowClient;
+import io.sealflow.client.SinkConsumer;
+import io.sealflow.protocol.feed.FeedMessages;
+import io.sealflow.simulator.SimulatedClient;
+import io.sealflow.simulator.SimulatedNode;
+import io.sealflow.simulator.Simulation;
+import java.time.Duration;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Consumers whose links are slower than their failover timeout. */
+class SlowConsumerLinkTest {
+  private final Simulation simulation = new Simulation(1);
+  private final CopyPipeline pipeline = new CopyPipeline(simulation, 3);
+  private final Producer producer = pipeline.waitFor(pipeline.client.openProducer(PRODUCER));
+  private final SimulatedClient process = simulation.addClient();
+  private final SealflowClient client = pipeline.connect(process);
+
+  @ParameterizedTest
+  @ValueSource(longs = {20_000, 200_000, 1_000_000})
+  void readsABacklogWithoutDownloadingItRepeatedly(long bytesPerSecond) {
+    int recordCount = 250_000;
+    pipeline.produceRecords(producer, recordCount);
+    simulation
+        .getNodes()
+        .forEach(
+            node ->
+                simulation
+                    .getNetwork()
+                    .setBandwidth(node.getAddress(), process.getAddress(), bytesPerSecond));
+    long[] sentBytes = {0};
+    simulation
+        .getNetwork()
+        .setFilter(
+            (_, _, message) -> {
+              sentBytes[0] +=
+                  message instanceof FeedMessages.Data data ? data.chunk().getSizeBytes() : 0;
+              return true;
+            });
+    SinkConsumer consumer = pipeline.waitFor(client.openConsumer(CONSUMER));
+
+    assertThat(pipeline.readIds(consumer, _ -> consumer.hasCaughtUp()))
+        .isEqualTo(LongStream.range(0, recordCount).boxed().toList());
+    assertThat(sentBytes[0]).isLessThan(2L * Long.BYTES * recordCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {100, 150, 400, 1500})
+  void continuesAfterEachNodeHasPaused(long delayMillis) {
+    SinkConsumer consumer = pipeline.waitFor(client.openConsumer(CONSUMER));
+    for (SimulatedNode node : simulation.getNodes()) {
+      simulation
+          .getNetwork()
+          .setDelay(node.getAddress(), process.getAddress(), Duration.ofMillis(delayMillis));
+      simulation
+          .getNetwork()
+          .setDelay(process.getAddress(), node.getAddress(), Duration.ofMillis(delayMillis));
+    }
+    for (int index = 0; index < 3; index++) {
+      SimulatedNode node = simulation.getNode(3 + index);
+      simulation.schedule(Duration.ofMillis(3000 + 5000L * index), node::pause);
+      simulation.schedule(Duration.ofMillis(4500 + 5000L * index), node::resume);
+    }
+    for (int count = 0; count < 200; count++) {
+      var _ = pipeline.sendEvents(producer, 1);
+      simulation.runFor(Duration.ofMillis(100));
+    }
+
+    assertThat(pipeline.readIds(consumer, ids -> ids.size() >= 200))
+        .isEqualTo(LongStream.range(0, 200).boxed().toList());
+  }
+}

@@ -1,0 +1,55 @@
+package io.sealflow.storage.feed;
+
+import io.sealflow.protocol.env.Peer;
+import io.sealflow.protocol.feed.FeedMessages;
+import io.sealflow.protocol.feed.FeedMessages.GetLogEnds;
+import io.sealflow.protocol.feed.FeedMessages.LogEnds;
+import io.sealflow.protocol.feed.LogLocator;
+import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.log.CommittedLogs;
+import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.Replacement;
+import java.util.Arrays;
+
+/**
+ * Tells consumers where output logs end. A consumer's metadata may be stale, so a node reports no
+ * end if the output may have continued on other nodes or in another pipeline version.
+ */
+final class LogEndResponder {
+  private final int nodeId;
+  private final CommittedLogs logs;
+  private final ClusterMetadata metadata;
+  private final LogLocator locator;
+
+  LogEndResponder(int nodeId, CommittedLogs logs, ClusterMetadata metadata) {
+    this.nodeId = nodeId;
+    this.logs = logs;
+    this.metadata = metadata;
+    locator = metadata.createLogLocator(null);
+  }
+
+  void handleQuery(Peer reader, GetLogEnds query) {
+    LogGroup group = query.group();
+    long[] endOffsets = new long[isActiveOutput(group) ? locator.getLogCount(group) : 0];
+    Arrays.setAll(endOffsets, logIndex -> getEndOffset(group.getLog(logIndex)));
+    reader.send(new LogEnds(query.queryId(), endOffsets));
+  }
+
+  /**
+   * An activation needs two replicas of each shard in CHECKPOINTING, but they may not learn of it.
+   */
+  private boolean isActiveOutput(LogGroup group) {
+    Replacement replacement = metadata.getReplacement();
+    return group.kind() == LogGroup.Kind.OUTPUT
+        && metadata.getDeployment() != null
+        && metadata.getVersions().getActive().outputs().contains(group.index())
+        && (replacement == null || replacement.phase() != Replacement.Phase.CHECKPOINTING);
+  }
+
+  private long getEndOffset(LogId log) {
+    return locator.getLastReplicaNodes(log).contains(nodeId) && !logs.isRecovering(log)
+        ? logs.getCommittedOffset(log)
+        : FeedMessages.UNAVAILABLE;
+  }
+}
