@@ -16,9 +16,12 @@ import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.Stage;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -374,6 +377,82 @@ class ChangedLogicTest {
     test.append("events", 1000, 0, 3);
 
     assertThat(finishAndRead(test, "counts")).containsExactly(createRow(0, 1), createRow(1000, 2));
+  }
+
+  /** Each version gets records of all open times, and has its own bound. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "sum(value) >= %d | order_by: [time] | 1",
+            "sum(value) >= %d | order_by: [time] | 1000000000",
+        "sum(value) >= %d | order_by: [time], release: prefix | 1000000000",
+            "sum(value) + 1 > %d | order_by: [time] | 1000000000",
+        "sum(value) >= %d | force_order: false | 1000000000"
+      })
+  void waitingRecordsKeepTheConditionOfTheirVersion(
+      String when, String order, long memoryLimitBytes) throws IOException {
+    String text =
+        """
+        components:
+          positive: {type: filter, input: events, where: value > 0}
+          firsts: {type: deduplicate, input: positive, by: [key, hour], order_by: [time]}
+          totals: {type: aggregate, input: events, by: [key, hour], compute: {total: sum(value)}}
+          holds: {type: threshold, input: events, by: [key, hour], %s, when: %s, select: {at: time}}
+        sinks: [holds, firsts, totals]
+        """
+            .formatted(order, when);
+    long[] bounds = {100, 300, 300, 60};
+    Random random = new Random(1);
+    long[][] values = new long[200][];
+    Arrays.setAll(values, _ -> random.longs(12, -40, 70).toArray());
+    PipelineFixture test =
+        new PipelineFixture(text.formatted(bounds[0]), Map.of(), memoryLimitBytes);
+    for (int version = 0; version < bounds.length; version++) {
+      test.applyChange(text.formatted(bounds[version]));
+      for (int second = version; second < 12; second += bounds.length) {
+        int index = second;
+        test.append(
+            "events",
+            IntStream.range(0, values.length)
+                .boxed()
+                .flatMapToLong(key -> LongStream.of(1000L * index, key, values[key][index]))
+                .toArray());
+      }
+      test.pipeline.seal("events", SealMap.ofAllKeys(1000L * (version + 1)));
+    }
+
+    List<List<Object>> expected = new ArrayList<>();
+    for (int key = 0; key < values.length; key++) {
+      long sum = 0;
+      for (int second = 0; second < 12; second++) {
+        sum += values[key][second];
+        if (sum >= bounds[second % bounds.length]) {
+          expected.add(createRow(key, 0, 1000L * second));
+          break;
+        }
+      }
+    }
+    assertThat(finishAndRead(test, "holds")).containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  @Test
+  void earlierConditionKeepsAFieldAndAnAggregateThatTheNewOneLacks() throws IOException {
+    String text =
+        """
+        components:
+          rows: {type: map, input: events, select: {%stime: time, key: key, value: value, hour: hour}}
+          holds: {type: threshold, input: rows, by: [key, hour], order_by: [time], when: count(*) >= 3%s, select: {at: time}}
+        sinks: [holds]
+        """;
+    PipelineFixture test =
+        new PipelineFixture(text.formatted("second: second, ", " OR avg(value) > 9.5"));
+    test.append("events", 5, 1, 10, 5, 2, 1);
+
+    test.applyChange(text.formatted("", ""));
+    test.append("events", 6, 2, 100);
+
+    assertThat(finishAndRead(test, "holds")).containsExactly(createRow(1, 0, 5));
   }
 
   /** The distinct count keeps the feeds from combining the rows. */

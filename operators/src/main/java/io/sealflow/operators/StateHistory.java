@@ -1,5 +1,6 @@
 package io.sealflow.operators;
 
+import io.sealflow.model.expression.Expression;
 import java.util.List;
 import java.util.Map;
 
@@ -9,10 +10,17 @@ import java.util.Map;
  * @param addedAggregates by component, the names of the aggregates that lack earlier records
  * @param changedThresholds the confluent thresholds whose state was built under another {@code
  *     when}
+ * @param earlierConditions by sorting threshold, each earlier {@code when}, oldest first
  */
 public record StateHistory(
-    Map<String, List<String>> addedAggregates, List<String> changedThresholds) {
-  public static final StateHistory NONE = new StateHistory(Map.of(), List.of());
+    Map<String, List<String>> addedAggregates,
+    List<String> changedThresholds,
+    Map<String, List<Expression>> earlierConditions) {
+  public static final StateHistory NONE = new StateHistory(Map.of(), List.of(), Map.of());
+
+  public List<Expression> getEarlierConditions(String component) {
+    return earlierConditions.getOrDefault(component, List.of());
+  }
 
   public List<String> getAddedAggregates(String component) {
     return addedAggregates.getOrDefault(component, List.of());

@@ -99,7 +99,8 @@ public final class OperatorCatalog {
   /** Returns at least the fields that the operator reads. */
   public List<String> getShippedFields(Component component, int input) {
     if (!(component instanceof Component.Custom)) {
-      return getReadFields(component, createFactory(component), input);
+      Component extended = EarlierConditions.extendComponent(component, history);
+      return getReadFields(extended, createFactory(extended), input);
     }
     String reads = options.get(getReadsOption(component, input));
     return reads == null
@@ -108,11 +109,13 @@ public final class OperatorCatalog {
   }
 
   public boolean canFail(Component component) {
-    return component instanceof Component.Custom || createFactory(component).canFail();
+    return component instanceof Component.Custom
+        || createFactory(EarlierConditions.extendComponent(component, history)).canFail();
   }
 
   public boolean canSpeculate(Component component) {
-    return !(component instanceof Component.Custom) && createFactory(component).canSpeculate();
+    return !(component instanceof Component.Custom)
+        && createFactory(EarlierConditions.extendComponent(component, history)).canSpeculate();
   }
 
   public boolean canCombine(Component component) {

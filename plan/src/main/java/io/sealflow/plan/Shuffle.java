@@ -1,6 +1,7 @@
 package io.sealflow.plan;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rows that a stage receives, through one feed for each origin. The comments give the columns.
@@ -26,14 +27,26 @@ public sealed interface Shuffle {
    * subset i.
    *
    * @param shardFields the fields whose hash selects the shard
+   * @param constants the values of the last {@code fields}, which the shard adds; null if there are
+   *     none, and in a stored plan
    */
   record Records(
       String stream,
       List<String> fields,
       List<String> subsets,
       List<String> shardFields,
-      List<Port> ports)
-      implements Shuffle {}
+      List<Port> ports,
+      @Nullable List<Long> constants)
+      implements Shuffle {
+    public Records(
+        String stream,
+        List<String> fields,
+        List<String> subsets,
+        List<String> shardFields,
+        List<Port> ports) {
+      this(stream, fields, subsets, shardFields, ports, null);
+    }
+  }
 
   /**
    * The input of a commutative aggregate. A batch has either the columns of {@code records}, or a

@@ -27,6 +27,16 @@ public final class AggregateFactories {
         .toList();
   }
 
+  /**
+   * Returns the names of the aggregates of {@code expression} whose argument or filter can fail.
+   */
+  public static List<String> getFailingAggregateNames(Expression expression) {
+    return AggregateList.of(List.of(expression)).declared().stream()
+        .filter(ExpressionProperties::canFail)
+        .map(ExpressionText::format)
+        .toList();
+  }
+
   /** Creates a factory whose aggregates {@code addedNames} were added to existing state. */
   public static OperatorFactory createAggregate(
       Component.Aggregate component, List<String> addedNames) {

@@ -134,10 +134,7 @@ final class StateComparison {
           case Component.Aggregate _ -> next.inputs().getFirst().handling() == Handling.FOLD;
           case Component.Threshold threshold ->
               after.getStage(name).mode().hasWrittenOutputs()
-                  && Definitions.describeSyntax(threshold.when())
-                      .equals(
-                          Definitions.describeSyntax(
-                              ((Component.Threshold) previous.component()).when()));
+                  && StateHistories.hasEqualCondition(previous.component(), threshold);
           default -> false;
         };
   }
@@ -335,6 +332,10 @@ final class StateComparison {
         (next instanceof Component.Threshold ? conflicts : meaningChanges)
             .add("'" + result.name() + "' has a new aggregate, which would start empty");
       }
+    }
+    if (StateHistories.losesCondition(before, after, name)) {
+      addInputChange(
+          "the previous 'when' cannot be evaluated for the rows that wait, so the new one would apply to them");
     }
     boolean hasIgnoredRows =
         before.plan().graph().getDefinition().addedFilters().stream()

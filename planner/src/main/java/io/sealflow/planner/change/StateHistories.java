@@ -1,12 +1,17 @@
 package io.sealflow.planner.change;
 
 import io.sealflow.model.Component;
+import io.sealflow.model.expression.Expression;
 import io.sealflow.operators.StateHistory;
 import io.sealflow.operators.aggregate.AggregateFactories;
+import io.sealflow.plan.EarlierConditions;
+import io.sealflow.plan.Task;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Extends the {@link StateHistory} of the running plan by one replacement. */
 final class StateHistories {
@@ -18,7 +23,20 @@ final class StateHistories {
     StateHistory history = before.plan().catalog().getHistory();
     Map<String, List<String>> addedAggregates = new TreeMap<>();
     List<String> changedThresholds = new ArrayList<>();
+    Map<String, List<Expression>> earlierConditions = new TreeMap<>();
     for (String name : restoredNames) {
+      if (keepsSorting(before, after, name)) {
+        Component.Threshold threshold = (Component.Threshold) after.getComponent(name);
+        earlierConditions.put(
+            name,
+            findEarlierConditions(before, threshold).stream()
+                .map(
+                    condition ->
+                        Objects.requireNonNullElse(
+                            EarlierConditions.adaptCondition(condition, threshold),
+                            threshold.when()))
+                .toList());
+      }
       Component previous = before.getComponent(name);
       if (after.getComponent(name) instanceof Component.Aggregate next) {
         List<String> known = AggregateFactories.getAggregateNames((Component.Aggregate) previous);
@@ -31,13 +49,45 @@ final class StateHistories {
                 .toList());
       } else if (after.getComponent(name) instanceof Component.Threshold next
           && after.analysis().getComponent(name).thresholdViolation() == null
-          && (history.changedThresholds().contains(name)
-              || !Definitions.describeSyntax(next.when())
-                  .equals(Definitions.describeSyntax(((Component.Threshold) previous).when())))) {
+          && (history.changedThresholds().contains(name) || !hasEqualCondition(previous, next))) {
         changedThresholds.add(name);
       }
     }
     addedAggregates.values().removeIf(List::isEmpty);
-    return new StateHistory(addedAggregates, changedThresholds);
+    earlierConditions.values().removeIf(List::isEmpty);
+    return new StateHistory(addedAggregates, changedThresholds, earlierConditions);
+  }
+
+  /** Returns whether the waiting rows of {@code name} could not keep the running {@code when}. */
+  static boolean losesCondition(PlannedVersion before, PlannedVersion after, String name) {
+    return keepsSorting(before, after, name)
+        && before.getComponent(name) instanceof Component.Threshold previous
+        && after.getComponent(name) instanceof Component.Threshold next
+        && !hasEqualCondition(previous, next)
+        && EarlierConditions.adaptCondition(previous.when(), next) == null;
+  }
+
+  static boolean hasEqualCondition(Component previous, Component.Threshold next) {
+    return Definitions.describeSyntax(next.when())
+        .equals(Definitions.describeSyntax(((Component.Threshold) previous).when()));
+  }
+
+  private static boolean keepsSorting(PlannedVersion before, PlannedVersion after, String name) {
+    return after.getComponent(name) instanceof Component.Threshold
+        && Stream.of(before, after)
+            .allMatch(
+                version ->
+                    version.getTask(name).inputs().getFirst().handling() == Task.Handling.SORT);
+  }
+
+  private static List<Expression> findEarlierConditions(
+      PlannedVersion before, Component.Threshold next) {
+    List<Expression> conditions =
+        new ArrayList<>(before.plan().catalog().getHistory().getEarlierConditions(next.getName()));
+    var previous = (Component.Threshold) before.getComponent(next.getName());
+    if (!hasEqualCondition(previous, next)) {
+      conditions.add(previous.when());
+    }
+    return conditions;
   }
 }

@@ -88,7 +88,9 @@ final class TaskPlanner {
         analysis.gate(),
         analysis.orderBy(),
         // The default order is a window, in which all rows would tie.
-        inputs.size() == 1 && !signature.orderBy().isEmpty(),
+        inputs.size() == 1
+            && !signature.orderBy().isEmpty()
+            && catalog.getHistory().getEarlierConditions(signature.name()).isEmpty(),
         analysis.release() == Release.PREFIX && analysis.component().interval() == null
             ? analysis.orderBy().getFirst().field()
             : null,
