@@ -2,6 +2,7 @@ package io.sealflow.cli;
 
 import io.sealflow.cli.run.InputFiles;
 import io.sealflow.cli.run.InputNumbering;
+import io.sealflow.cli.run.InputSelection;
 import io.sealflow.cli.run.InputSender;
 import io.sealflow.cli.run.RejectionFile;
 import io.sealflow.cli.run.RepeatableSender;
@@ -17,6 +18,7 @@ import io.sealflow.protocol.metadata.ProducerInputs.Input;
 import io.sealflow.protocol.topology.SealSpec;
 import java.io.FileInputStream;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -93,14 +95,11 @@ final class ProduceCommand implements Callable<Integer> {
     if (isNewInput && firstSequence != null) {
       throw new CommandException(ExitStatus.USAGE, "--new-input excludes --first-sequence");
     }
-    List<Path> files = new ArrayList<>();
-    for (Path path : paths.equals(List.of(Path.of("-"))) ? List.<Path>of() : paths) {
-      files.addAll(InputFiles.listFiles(path));
-    }
-    Long fingerprint = InputFiles.computeFingerprint(files);
+    InputSelection all = InputSelection.selectAll(listFiles());
     try (SealflowClient client = clusterOptions.connect()) {
       AdminClient admin = client.getAdminClient();
-      try (Producer producer = client.openProducer(createOptions(admin, fingerprint)).join();
+      try (Producer producer =
+              client.openProducer(createOptions(admin, all.getFingerprint())).join();
           RejectionFile rejections = new RejectionFile(rejectedPath)) {
         Long sealTime =
             sealBefore == null ? null : SealKeys.parseTime(producer.getSource(), sealBefore);
@@ -112,8 +111,9 @@ final class ProduceCommand implements Callable<Integer> {
                     admin
                         .storeInputs(source, producerName, producer.getSessionId(), changed)
                         .join());
-        Input input = beginInput(numbering, fingerprint, producer);
-        InputSender sender = sendInput(files, producer, input, rejections);
+        InputSelection selection = selectFiles(all, numbering);
+        Input input = beginInput(numbering, selection, producer);
+        InputSender sender = sendInput(selection, producer, input, rejections);
         if (sealsAll) {
           producer.sealAll().join();
         } else if (sealTime != null) {
@@ -124,7 +124,11 @@ final class ProduceCommand implements Callable<Integer> {
             .printf(
                 "%d saved, %d already saved, %d rejected%n",
                 sender.getSavedCount(), sender.getDuplicateCount(), rejections.getCount());
-        numbering.completeInput(input.firstSequence());
+        if (sender.hasConflict() && sender.getDuplicateCount() == 0) {
+          numbering.endConflictingInput(input, producer.getLastSavedSequence() + 1);
+        } else {
+          numbering.completeInput(input);
+        }
         if (rejections.getCount() > 0) {
           throw new CommandException(
               ExitStatus.INVALID_INPUT, rejections.describeRejections(rejectedPath));
@@ -132,6 +136,39 @@ final class ProduceCommand implements Callable<Integer> {
       }
     }
     return ExitStatus.SUCCESS;
+  }
+
+  /** A directory does not stand for the file to which this command appends its rejections. */
+  private List<Path> listFiles() throws IOException {
+    List<Path> files = new ArrayList<>();
+    if (paths.isEmpty() || paths.equals(List.of(Path.of("-")))) {
+      return files;
+    }
+    boolean hasRejectedFile = Files.exists(rejectedPath);
+    for (Path path : paths) {
+      for (Path file : InputFiles.listFiles(path)) {
+        if (file.equals(path) || !hasRejectedFile || !Files.isSameFile(file, rejectedPath)) {
+          files.add(file);
+        }
+      }
+    }
+    if (files.isEmpty()) {
+      throw new IllegalArgumentException("the only file in " + paths + " is that of --rejected");
+    }
+    return files;
+  }
+
+  private InputSelection selectFiles(InputSelection all, InputNumbering numbering) {
+    InputSelection selection =
+        isNewInput ? all : all.skipSentFiles(numbering.getInputs(), firstSequence);
+    if (!selection.skipped().isEmpty()) {
+      spec.commandLine()
+          .getErr()
+          .printf(
+              "Skipping %,d of %,d files, which were sent before. --new-input saves them again.%n",
+              selection.skipped().size(), all.paths().size());
+    }
+    return selection;
   }
 
   private InputHistory getHistory(AdminClient admin) {
@@ -158,8 +195,7 @@ final class ProduceCommand implements Callable<Integer> {
     return isRepeated ? options.withImmutableInput() : options;
   }
 
-  private Input beginInput(
-      InputNumbering numbering, @Nullable Long fingerprint, Producer producer) {
+  private Input beginInput(InputNumbering numbering, InputSelection selection, Producer producer) {
     SealSpec seal = producer.getSource().seal();
     if (maxLateness != null && (seal == null || !seal.isTimed())) {
       throw new IllegalArgumentException(
@@ -167,8 +203,9 @@ final class ProduceCommand implements Callable<Integer> {
     }
     long nextSequence = producer.getLastSavedSequence() + 1;
     return numbering.beginInput(
-        fingerprint,
-        chooseFirstSequence(numbering, fingerprint, nextSequence),
+        selection.getFingerprint(),
+        selection.getFileSet(),
+        chooseFirstSequence(numbering, selection, nextSequence),
         System.currentTimeMillis(),
         new Attempt(nextSequence, producer.getSealedRegion(), getMaxLatenessMillis()));
   }
@@ -178,33 +215,37 @@ final class ProduceCommand implements Callable<Integer> {
   }
 
   private long chooseFirstSequence(
-      InputNumbering numbering, @Nullable Long fingerprint, long nextSequence) {
+      InputNumbering numbering, InputSelection selection, long nextSequence) {
     if (firstSequence != null) {
       return firstSequence;
     }
     long sequence =
-        isNewInput ? nextSequence : numbering.findFirstSequence(fingerprint, nextSequence);
+        isNewInput
+            ? nextSequence
+            : numbering.findFirstSequence(selection.getFingerprint(), nextSequence);
     if (sequence < nextSequence) {
       spec.commandLine()
           .getErr()
           .println(
               "These files were sent before; saving only what is missing. --new-input saves them again.");
+    } else if (!isNewInput) {
+      selection.checkNotInterrupted(numbering.getInputs());
     }
     return sequence;
   }
 
   private InputSender sendInput(
-      List<Path> files, Producer producer, Input input, RejectionFile rejections)
+      InputSelection selection, Producer producer, Input input, RejectionFile rejections)
       throws IOException {
     InputSender sender = new InputSender(rejections, spec.commandLine().getErr());
     RepeatableSender repeatable = new RepeatableSender(producer, input, getMaxLatenessMillis());
     RecordSender.BatchSender target =
         input.fingerprint() == null ? producer::sendParsedBatch : repeatable;
     long sequence = input.firstSequence();
-    if (files.isEmpty()) {
+    if (selection.paths().isEmpty()) {
       sender.sendInput("standard input", System.in, producer, target, sequence);
     }
-    for (Path file : files) {
+    for (Path file : selection.getSentPaths()) {
       sequence =
           sender.sendInput(
               file.toString(), new FileInputStream(file.toFile()), producer, target, sequence);

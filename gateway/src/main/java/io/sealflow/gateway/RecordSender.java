@@ -69,9 +69,15 @@ public final class RecordSender implements Consumer<ParsedRows> {
         awaitOutcomes();
       }
     }
+    collectOutcomes();
+  }
+
+  /** Reports the outcomes that have arrived, and returns whether none is outstanding. */
+  public boolean collectOutcomes() {
     while (!pendingBatches.isEmpty() && pendingBatches.element().result.isDone()) {
       completeBatch(pendingBatches.remove());
     }
+    return pendingBatches.isEmpty();
   }
 
   /** Waits until every record so far is saved or reported. */

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
@@ -57,6 +58,8 @@ class KafkaTest {
           producers: 1
         drafts: {fields: {id: int64}}
         forms: {fields: {id: int64}}
+        restored: {fields: {id: int64}}
+        extended: {fields: {id: int64}}
         letters: {fields: {text: string}}
       components:
         copies: {type: map, input: cards, select: {id: id}}
@@ -64,7 +67,7 @@ class KafkaTest {
         note_copies: {type: map, input: notes, select: {id: id}}
         memo_copies: {type: map, input: memos, select: {id: id}}
         scan_copies: {type: map, input: scans, select: {id: id}}
-      sinks: [copies, counts, note_copies, memo_copies, scan_copies, drafts, forms, letters]
+      sinks: [copies, counts, note_copies, memo_copies, scan_copies, drafts, forms, letters, restored, extended]
       """;
   private static final int PARTITION_COUNT = 3;
   private static final int KILL_COUNT = 3;
@@ -332,6 +335,73 @@ class KafkaTest {
     try (ChildProcess importer = startConnector("import", "forms", "forms", "--no-seal")) {
       assertThat(importer.waitForExit().error()).contains("replaced imported records", "forms-0@0");
     }
+  }
+
+  /** The offsets that one prefix has committed are, for another, those of a lost history. */
+  @Test
+  void stopsIfTheClusterLacksRecordsBeforeTheCommittedOffset() throws Exception {
+    broker.createTopic("restored", 1);
+    broker.sendIds("restored", 0, 0, 3);
+    OffsetAndMetadata committed = importUntilCommitted("restored", "earlier", 3);
+    TopicPartition partition = new TopicPartition("restored", 0);
+    String group = getGroup("restored", "");
+    broker.admin.alterConsumerGroupOffsets(group, Map.of(partition, committed)).all().get();
+
+    try (ChildProcess importer = startConnector("import", "restored", "restored", "--no-seal")) {
+      assertThat(importer.waitForExit().error()).contains("restore", group, "{restored-0=0}");
+    }
+
+    broker
+        .admin
+        .alterConsumerGroupOffsets(group, Map.of(partition, new OffsetAndMetadata(0)))
+        .all()
+        .get();
+    assertThat(importUntilCommitted("restored", "", 3).metadata()).isEqualTo(committed.metadata());
+  }
+
+  @Test
+  void stopsIfAnAddedPartitionHasLostRecords() throws Exception {
+    broker.createTopic("extended", 1);
+    importUntilCommitted("extended", "", 0);
+    broker.admin.createPartitions(Map.of("extended", NewPartitions.increaseTo(2))).all().get();
+    broker.sendIds("extended", 1, 0, 5);
+    broker
+        .admin
+        .deleteRecords(Map.of(new TopicPartition("extended", 1), RecordsToDelete.beforeOffset(3)))
+        .all()
+        .get();
+
+    try (ChildProcess importer = startConnector("import", "extended", "extended", "--no-seal")) {
+      assertThat(importer.waitForExit().error()).contains("at offset 0 of extended-1", "from 3");
+    }
+  }
+
+  private static String getGroup(String topic, String prefix) {
+    return String.join("-", "sealflow", pipeline.client.getClusterId(), topic, prefix + 0, topic);
+  }
+
+  /** Imports {@code topic} into the source of that name, and returns the offset of partition 0. */
+  private static OffsetAndMetadata importUntilCommitted(String topic, String prefix, long minOffset)
+      throws Exception {
+    Callable<OffsetAndMetadata> readOffset =
+        () ->
+            broker
+                .admin
+                .listConsumerGroupOffsets(getGroup(topic, prefix))
+                .partitionsToOffsetAndMetadata()
+                .get()
+                .get(new TopicPartition(topic, 0));
+    try (ChildProcess importer =
+        startConnector("import", topic, topic, "--no-seal", "--producer-prefix=" + prefix)) {
+      waitUntil(
+          "the offset is committed",
+          () -> {
+            importer.checkRunning();
+            OffsetAndMetadata committed = readOffset.call();
+            return committed != null && committed.offset() >= minOffset;
+          });
+    }
+    return readOffset.call();
   }
 
   private void killConnectorsRepeatedly() throws Exception {

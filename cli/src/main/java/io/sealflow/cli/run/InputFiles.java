@@ -1,5 +1,6 @@
 package io.sealflow.cli.run;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -10,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -47,24 +49,36 @@ public final class InputFiles {
     return Math.max(1, inputs.values().stream().mapToInt(List::size).sum());
   }
 
-  /** Returns a hash of the real paths and contents, or null unless all inputs are regular files. */
-  public static @Nullable Long computeFingerprint(List<Path> files) throws IOException {
+  /** Hashes of real paths and contents: of all files together, and of each as if it were alone. */
+  public record Fingerprints(long combined, List<Long> files) {}
+
+  /** Returns null unless all inputs are regular files. */
+  static @Nullable Fingerprints computeFingerprints(List<Path> files) throws IOException {
     if (files.isEmpty() || !files.stream().allMatch(Files::isRegularFile)) {
       return null;
     }
     MessageDigest digest = createDigest();
+    List<Long> fingerprints = new ArrayList<>();
     for (Path file : files) {
-      long size = Files.size(file);
-      digest.update((file.toRealPath() + "\0" + size + "\0").getBytes(StandardCharsets.UTF_8));
-      try (FileChannel channel = FileChannel.open(file)) {
-        LongStream.range(0, Math.ceilDiv(size, HASHED_PART_BYTES))
-            .parallel()
-            .mapToObj(part -> hashPart(channel, part * HASHED_PART_BYTES))
-            .toList()
-            .forEach(digest::update);
-      }
+      byte[] summary = summarizeFile(file);
+      digest.update(summary);
+      fingerprints.add(ByteBuffer.wrap(createDigest().digest(summary)).getLong());
     }
-    return ByteBuffer.wrap(digest.digest()).getLong();
+    return new Fingerprints(ByteBuffer.wrap(digest.digest()).getLong(), fingerprints);
+  }
+
+  private static byte[] summarizeFile(Path file) throws IOException {
+    ByteArrayOutputStream summary = new ByteArrayOutputStream();
+    long size = Files.size(file);
+    summary.writeBytes((file.toRealPath() + "\0" + size + "\0").getBytes(StandardCharsets.UTF_8));
+    try (FileChannel channel = FileChannel.open(file)) {
+      LongStream.range(0, Math.ceilDiv(size, HASHED_PART_BYTES))
+          .parallel()
+          .mapToObj(part -> hashPart(channel, part * HASHED_PART_BYTES))
+          .toList()
+          .forEach(summary::writeBytes);
+    }
+    return summary.toByteArray();
   }
 
   private static byte[] hashPart(FileChannel channel, long start) {

@@ -3,9 +3,13 @@ package io.sealflow.cli.run;
 import io.sealflow.protocol.control.ProducerRequests.InputHistory;
 import io.sealflow.protocol.metadata.ProducerInputs;
 import io.sealflow.protocol.metadata.ProducerInputs.Attempt;
+import io.sealflow.protocol.metadata.ProducerInputs.FileSet;
 import io.sealflow.protocol.metadata.ProducerInputs.Input;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,10 +22,15 @@ public final class InputNumbering {
   /** Bounds the history of a name that has sealed scattered keys through another interface. */
   private static final int MAX_INTERVAL_COUNT = 1 << 16;
 
+  private static final int MAX_FILE_COUNT = 2 * InputSelection.MAX_FILE_COUNT;
+
   private final List<Input> inputs;
   private final Consumer<InputHistory> store;
   private long revision;
   private boolean isResumable;
+
+  /** The history without the present input; null if that must stay known in any case. */
+  private @Nullable InputHistory previousHistory;
 
   /** Continues {@code history}, which was read after the present session was opened. */
   public InputNumbering(InputHistory history, long nextSequence, Consumer<InputHistory> store) {
@@ -33,6 +42,11 @@ public final class InputNumbering {
     if (inputs.removeIf(input -> input.firstSequence() >= nextSequence)) {
       isResumable = false;
     }
+  }
+
+  /** Returns the inputs that may have saved lines, oldest first. */
+  public List<Input> getInputs() {
+    return List.copyOf(inputs);
   }
 
   /**
@@ -66,25 +80,35 @@ public final class InputNumbering {
    * before. Returns the input with all its attempts.
    */
   public Input beginInput(
-      @Nullable Long fingerprint, long firstSequence, long nowMillis, Attempt attempt) {
-    int index = findIndex(firstSequence);
-    Input input = new Input(fingerprint, firstSequence, false, nowMillis, List.of(attempt));
-    if (index < 0) {
-      inputs.removeIf(other -> other.fingerprint() == null && other.isComplete());
-      if (inputs.size() == ProducerInputs.MAX_INPUT_COUNT) {
+      @Nullable Long fingerprint,
+      @Nullable FileSet files,
+      long firstSequence,
+      long nowMillis,
+      Attempt attempt) {
+    int index = findIndex(fingerprint, firstSequence);
+    Input input = new Input(fingerprint, firstSequence, false, nowMillis, List.of(attempt), files);
+    if (index < 0 || fingerprint == null) {
+      // Other files with the same first number stay known, because their lines are saved.
+      previousHistory = new InputHistory(revision, List.copyOf(inputs), isResumable);
+      inputs.removeIf(
+          other ->
+              other.fingerprint() == null
+                  && (other.isComplete() || other.firstSequence() == firstSequence));
+      removeRepeatedSkips();
+      inputs.add(input);
+      while (inputs.size() > ProducerInputs.MAX_INPUT_COUNT || countFiles() > MAX_FILE_COUNT) {
         inputs.removeFirst();
       }
-      inputs.add(input);
       isResumable = true;
-    } else if (fingerprint == null || !fingerprint.equals(inputs.get(index).fingerprint())) {
-      inputs.set(index, input);
-      isResumable = index == inputs.size() - 1;
     } else if (!inputs.get(index).isComplete() && !canResume(inputs.get(index))) {
       // Other events may have taken the numbers after the earlier attempts.
       inputs.set(index, input);
     } else {
       input = addAttempt(inputs.get(index), attempt);
       inputs.set(index, input);
+      if (!input.isComplete()) {
+        previousHistory = new InputHistory(revision, List.copyOf(inputs.subList(0, index)), false);
+      }
     }
     forgetOldAttempts();
     storeHistory();
@@ -100,10 +124,55 @@ public final class InputNumbering {
   }
 
   /** Stores that every line of the input has its outcome. */
-  public void completeInput(long firstSequence) {
-    int index = findIndex(firstSequence);
+  public void completeInput(Input input) {
+    int index = findIndex(input.fingerprint(), input.firstSequence());
     inputs.set(index, changeInput(inputs.get(index), true, inputs.get(index).attempts()));
     storeHistory();
+  }
+
+  /**
+   * Ends an input whose retried lines differ from the saved events. If it has only met numbers of
+   * other events, it is forgotten, so that it can be sent under new ones.
+   */
+  public void endConflictingInput(Input input, long nextSequence) {
+    if (previousHistory == null
+        || input.attempts().isEmpty()
+        || input.attempts().getFirst().firstSequence() < nextSequence) {
+      completeInput(input);
+      return;
+    }
+    inputs.clear();
+    inputs.addAll(previousHistory.inputs());
+    isResumable = previousHistory.isResumable();
+    storeHistory();
+  }
+
+  /** Keeps the history linear in the files of a directory that is sent whenever it has grown. */
+  private void removeRepeatedSkips() {
+    Set<Long> laterSkips = new HashSet<>();
+    for (int index = inputs.size() - 1; index >= 0; index--) {
+      Input input = inputs.get(index);
+      FileSet files = input.files();
+      if (files != null) {
+        List<Long> skipped = files.skipped().stream().filter(laterSkips::add).toList();
+        inputs.set(
+            index,
+            new Input(
+                input.fingerprint(),
+                input.firstSequence(),
+                input.isComplete(),
+                input.startMillis(),
+                input.attempts(),
+                new FileSet(files.sent(), skipped)));
+      }
+    }
+  }
+
+  private int countFiles() {
+    return inputs.stream()
+        .map(Input::files)
+        .mapToInt(files -> files == null ? 0 : files.sent().size() + files.skipped().size())
+        .sum();
   }
 
   private static Input addAttempt(Input input, Attempt attempt) {
@@ -131,15 +200,26 @@ public final class InputNumbering {
 
   private static Input changeInput(Input input, boolean isComplete, List<Attempt> attempts) {
     return new Input(
-        input.fingerprint(), input.firstSequence(), isComplete, input.startMillis(), attempts);
+        input.fingerprint(),
+        input.firstSequence(),
+        isComplete,
+        input.startMillis(),
+        attempts,
+        input.files());
   }
 
   private boolean canResume(Input input) {
     return isResumable && input.equals(inputs.getLast());
   }
 
-  private int findIndex(long firstSequence) {
-    return inputs.stream().map(Input::firstSequence).toList().indexOf(firstSequence);
+  private int findIndex(@Nullable Long fingerprint, long firstSequence) {
+    return inputs.stream()
+        .map(
+            input ->
+                input.firstSequence() == firstSequence
+                    && Objects.equals(input.fingerprint(), fingerprint))
+        .toList()
+        .indexOf(true);
   }
 
   private void storeHistory() {

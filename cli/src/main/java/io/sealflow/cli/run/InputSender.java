@@ -27,6 +27,7 @@ public final class InputSender {
   private final AtomicLong savedCount = new AtomicLong();
   private final AtomicLong duplicateCount = new AtomicLong();
   private final AtomicLong lastProgressNanos = new AtomicLong();
+  private volatile boolean hasConflict;
 
   public InputSender(RejectionFile rejections, PrintWriter progress) {
     this.rejections = rejections;
@@ -42,7 +43,15 @@ public final class InputSender {
       long firstSequence)
       throws IOException {
     RecordSender sender = createSender(name, producer, batchSender, firstSequence);
-    sendRecords(name, input, producer.getSource(), CompletableFuture.completedFuture(sender), 0);
+    sendRecords(
+        name,
+        new IdlePollingStream(input, sender::collectOutcomes),
+        producer.getSource(),
+        CompletableFuture.completedFuture(sender),
+        0);
+    if (sender.hasConflict()) {
+      hasConflict = true;
+    }
     return sender.getNextSequence();
   }
 
@@ -94,6 +103,11 @@ public final class InputSender {
     }
     savedCount.addAndGet(sender.join().getSavedCount());
     duplicateCount.addAndGet(sender.join().getDuplicateCount());
+  }
+
+  /** As {@link RecordSender#hasConflict}, for all calls of {@link #sendInput}. */
+  public boolean hasConflict() {
+    return hasConflict;
   }
 
   public long getSavedCount() {

@@ -4,8 +4,10 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.sealflow.gateway.format.ParsedRows.Rejection;
+import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,7 +19,7 @@ public final class RejectionFile implements Closeable {
   private static final JsonFactory JSON = new JsonFactoryBuilder().rootValueSeparator("").build();
 
   private final Path path;
-  private @Nullable JsonGenerator generator;
+  private @Nullable OutputStream output;
   private long count;
   private String firstRejection = "";
 
@@ -25,21 +27,24 @@ public final class RejectionFile implements Closeable {
     this.path = path;
   }
 
+  /** Appends with one unbuffered write, which survives a kill and is not split by other writers. */
   synchronized void addRejection(String inputName, Rejection rejection) {
     try {
-      if (generator == null) {
-        generator =
-            JSON.createGenerator(
-                Files.newOutputStream(path, StandardOpenOption.CREATE, StandardOpenOption.APPEND));
+      if (output == null) {
+        output = Files.newOutputStream(path, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
         firstRejection = inputName + ":" + rejection.line() + ": " + rejection.reason();
       }
-      generator.writeStartObject();
-      generator.writeStringField("file", inputName);
-      generator.writeNumberField("line", rejection.line());
-      generator.writeStringField("code", rejection.code());
-      generator.writeStringField("reason", rejection.reason());
-      generator.writeEndObject();
-      generator.writeRaw('\n');
+      ByteArrayOutputStream line = new ByteArrayOutputStream();
+      try (JsonGenerator generator = JSON.createGenerator(line)) {
+        generator.writeStartObject();
+        generator.writeStringField("file", inputName);
+        generator.writeNumberField("line", rejection.line());
+        generator.writeStringField("code", rejection.code());
+        generator.writeStringField("reason", rejection.reason());
+        generator.writeEndObject();
+        generator.writeRaw('\n');
+      }
+      line.writeTo(output);
       count++;
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
@@ -58,8 +63,8 @@ public final class RejectionFile implements Closeable {
 
   @Override
   public synchronized void close() throws IOException {
-    if (generator != null) {
-      generator.close();
+    if (output != null) {
+      output.close();
     }
   }
 }

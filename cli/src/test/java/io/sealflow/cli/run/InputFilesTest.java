@@ -18,13 +18,14 @@ class InputFilesTest {
   void fingerprintDependsOnEveryPartOfAFile() throws IOException {
     byte[] bytes = new byte[(16 << 20) + 5];
     List<Path> files = List.of(Files.write(directory.resolve("events.csv"), bytes));
-    Set<Long> fingerprints = new HashSet<>(Set.of(InputFiles.computeFingerprint(files)));
-    assertThat(fingerprints).contains(InputFiles.computeFingerprint(files));
+    Set<Long> fingerprints =
+        new HashSet<>(Set.of(InputFiles.computeFingerprints(files).combined()));
+    assertThat(fingerprints).contains(InputFiles.computeFingerprints(files).combined());
 
     for (int position : List.of(0, (8 << 20) - 1, 8 << 20, bytes.length - 1)) {
       bytes[position]++;
       Files.write(files.getFirst(), bytes);
-      assertThat(fingerprints.add(InputFiles.computeFingerprint(files))).isTrue();
+      assertThat(fingerprints.add(InputFiles.computeFingerprints(files).combined())).isTrue();
     }
   }
 }

@@ -47,9 +47,9 @@ class InputNumberingTest {
   void interruptedInputIsNotResumedOverTheNumbersOfALaterOne() {
     sendInput(1L, 4);
     InputNumbering numbering = createNumbering();
-    beginInput(numbering, 2L, 4);
+    var input = beginInput(numbering, 2L, 4);
     savedLines.add("2:0");
-    numbering.completeInput(4);
+    numbering.completeInput(input);
     assertThatThrownBy(() -> sendInput(1L, LINE_COUNT)).hasMessageContaining("cannot be resumed");
   }
 
@@ -62,9 +62,11 @@ class InputNumberingTest {
         .containsExactly(0L, 3L, 7L);
   }
 
-  private void beginInput(InputNumbering numbering, Long fingerprint, long firstSequence) {
-    numbering.beginInput(
+  private ProducerInputs.Input beginInput(
+      InputNumbering numbering, Long fingerprint, long firstSequence) {
+    return numbering.beginInput(
         fingerprint,
+        null,
         firstSequence,
         0,
         new ProducerInputs.Attempt(savedLines.size(), SealMap.EMPTY, null));
@@ -77,12 +79,12 @@ class InputNumberingTest {
   private void sendInput(Long fingerprint, int lineCount) {
     InputNumbering numbering = createNumbering();
     long firstSequence = numbering.findFirstSequence(fingerprint, savedLines.size());
-    beginInput(numbering, fingerprint, firstSequence);
+    var input = beginInput(numbering, fingerprint, firstSequence);
     for (long line = savedLines.size() - firstSequence; line < lineCount; line++) {
       savedLines.add(fingerprint + ":" + line);
     }
     if (lineCount == LINE_COUNT) {
-      numbering.completeInput(firstSequence);
+      numbering.completeInput(input);
     }
   }
 }

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.IntFunction;
@@ -28,7 +27,6 @@ import org.apache.kafka.common.TopicPartition;
  * outcome.
  */
 public final class KafkaImporter {
-  private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
   private static final Duration COMMIT_PERIOD = Duration.ofSeconds(1);
 
   private final SealflowClient client;
@@ -69,8 +67,8 @@ public final class KafkaImporter {
       // The subclass LogTruncationException reports a divergence of leader epochs.
       throw new IllegalStateException(
           ("Kafka has truncated or deleted records at the position of the import: %s. To import"
-                  + " what the topic holds now, choose another --producer-prefix")
-              .formatted(exception.getMessage()),
+                  + " what the topic holds now, %s")
+              .formatted(exception.getMessage(), ImportStart.NEW_PREFIX_ADVICE),
           exception);
     } finally {
       imports.values().forEach(PartitionImport::abort);
@@ -83,6 +81,7 @@ public final class KafkaImporter {
       KafkaConsumer<byte[], byte[]> reader,
       KafkaProducer<byte[], byte[]> writer)
       throws InterruptedException, ExecutionException {
+    ImportScheduler scheduler = new ImportScheduler(reader, imports);
     long nextCommitNanos = System.nanoTime();
     while (!Thread.interrupted()) {
       if (!deadLetters.isEmpty() || System.nanoTime() - nextCommitNanos >= 0) {
@@ -91,18 +90,10 @@ public final class KafkaImporter {
         commitOffsets(identity, reader, writer);
         nextCommitNanos = System.nanoTime() + COMMIT_PERIOD.toNanos();
       }
-      if (imports.values().stream().noneMatch(PartitionImport::hasUnsentRecords)) {
-        var records = reader.poll(POLL_TIMEOUT);
-        if (!records.isEmpty()) {
-          identity.checkUnchanged();
-        }
-        imports.forEach(
-            (partition, target) ->
-                target.setRecords(
-                    records.records(partition), records.nextOffsets().get(partition)));
+      if (scheduler.pollRecords()) {
+        identity.checkUnchanged();
       }
-      imports.values().forEach(PartitionImport::sendSlice);
-      imports.values().forEach(PartitionImport::awaitOutcomes);
+      scheduler.sendSlices();
     }
   }
 
@@ -117,47 +108,18 @@ public final class KafkaImporter {
     }
     if (!opened.isEmpty()) {
       reader.assign(Stream.concat(imports.keySet().stream(), opened.keySet().stream()).toList());
-      opened.forEach(
+      Map<TopicPartition, Producer> producers = new LinkedHashMap<>();
+      opened.forEach((partition, producer) -> producers.put(partition, producer.join()));
+      ImportStart starts = new ImportStart(identity, reader);
+      starts.checkNothingLost(producers);
+      producers.forEach(
           (partition, producer) -> {
-            OffsetAndMetadata start = findStart(identity, reader, partition, producer.join());
+            OffsetAndMetadata start = starts.findStart(partition, producer);
             reader.seek(partition, start);
             imports.put(
-                partition,
-                new PartitionImport(producer.join(), start, deadLetterTopic, deadLetters::add));
+                partition, new PartitionImport(producer, start, deadLetterTopic, deadLetters::add));
           });
     }
-  }
-
-  /** The leader epoch in the result makes the consumer detect a truncation below its offset. */
-  private static OffsetAndMetadata findStart(
-      TopicIdentity identity,
-      KafkaConsumer<byte[], byte[]> reader,
-      TopicPartition partition,
-      Producer producer) {
-    Set<TopicPartition> partitions = Set.of(partition);
-    long beginning = reader.beginningOffsets(partitions).getOrDefault(partition, 0L);
-    long end = reader.endOffsets(partitions).getOrDefault(partition, 0L);
-    OffsetAndMetadata committed = reader.committed(partitions).get(partition);
-    if (committed != null) {
-      identity.checkLabel(committed);
-    }
-    long nextUnsaved = producer.getLastSavedSequence() + 1;
-    long start = committed == null ? nextUnsaved : committed.offset();
-    long required = Math.max(start, nextUnsaved);
-    if (required > end || (required < beginning && (committed != null || nextUnsaved > 0))) {
-      throw new IllegalStateException(
-          "the import must continue at offset %d of %s, which holds the offsets from %d to before %d"
-              .formatted(required, partition, beginning, end));
-    }
-    // Offsets are committed before the first poll, and Kafka deletes them with their topic.
-    if (committed == null && nextUnsaved > 0) {
-      throw new IllegalStateException(
-          ("the producer for %s has used the sequence numbers below %d, but the consumer group '%s'"
-                  + " has no offset there. If the topic is new or was recreated, choose another"
-                  + " --producer-prefix. If the offset has expired, set it to %2$d")
-              .formatted(partition, nextUnsaved, reader.groupMetadata().groupId()));
-    }
-    return committed != null && start >= beginning ? committed : new OffsetAndMetadata(beginning);
   }
 
   private void commitOffsets(
@@ -166,7 +128,10 @@ public final class KafkaImporter {
       KafkaProducer<byte[], byte[]> writer) {
     Map<TopicPartition, OffsetAndMetadata> offsets = new LinkedHashMap<>();
     imports.forEach(
-        (partition, target) -> offsets.put(partition, identity.labelOffset(target.getPosition())));
+        (partition, target) ->
+            offsets.put(
+                partition,
+                identity.labelOffset(target.getPosition(), target.getLastSavedSequence())));
     writer.beginTransaction();
     for (var deadLetter : deadLetters) {
       var unused = writer.send(deadLetter);

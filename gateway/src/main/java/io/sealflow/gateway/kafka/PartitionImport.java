@@ -9,8 +9,14 @@ import io.sealflow.gateway.format.ParsedRows.Rejection;
 import io.sealflow.gateway.format.RecordInput;
 import io.sealflow.protocol.log.ProducerState;
 import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -25,6 +31,9 @@ final class PartitionImport {
   /** A zero byte and the id of a schema. */
   private static final int REGISTRY_HEADER_BYTES = 5;
 
+  /** For this long, the other partitions wait for the outcomes of a slice. */
+  private static final Duration ROUND_TIMEOUT = Duration.ofSeconds(1);
+
   private final Producer producer;
   private final String deadLetterTopic;
   private final Consumer<ProducerRecord<byte[], byte[]>> deadLetters;
@@ -37,6 +46,17 @@ final class PartitionImport {
   /** The position after all polled records. */
   private OffsetAndMetadata end;
 
+  /** The position after the records that have their outcome. */
+  private OffsetAndMetadata position;
+
+  /** Completes when the outstanding slice has its outcomes; null if there is no such slice. */
+  private @Nullable CompletableFuture<Void> sliceResult;
+
+  private long sliceDeadlineNanos;
+
+  /** Those of the outstanding slice, which must be committed together with its position. */
+  private final List<ProducerRecord<byte[], byte[]>> sliceDeadLetters = new ArrayList<>();
+
   PartitionImport(
       Producer producer,
       OffsetAndMetadata start,
@@ -44,6 +64,7 @@ final class PartitionImport {
       Consumer<ProducerRecord<byte[], byte[]>> deadLetters) {
     this.producer = producer;
     end = start;
+    position = start;
     this.deadLetterTopic = deadLetterTopic;
     this.deadLetters = deadLetters;
     // Offsets take the role of line numbers; line n has the sequence number 1 + n - 1.
@@ -54,18 +75,35 @@ final class PartitionImport {
   /** {@code nextPosition} is null if the poll has not advanced in this partition. */
   void setRecords(
       List<ConsumerRecord<byte[], byte[]>> polled, @Nullable OffsetAndMetadata nextPosition) {
+    position = end;
     end = nextPosition == null ? end : nextPosition;
     records = polled;
     offsets = polled.stream().mapToLong(ConsumerRecord::offset).toArray();
     sentCount = 0;
   }
 
-  boolean hasUnsentRecords() {
+  boolean needsRecords() {
+    return sliceResult == null && !hasUnsentRecords();
+  }
+
+  boolean canSendSlice() {
+    return sliceResult == null && hasUnsentRecords();
+  }
+
+  private boolean hasUnsentRecords() {
     return sentCount < records.size();
   }
 
-  /** Returns the position after the sent records, with the leader epoch of the last one. */
   OffsetAndMetadata getPosition() {
+    return needsRecords() ? end : position;
+  }
+
+  long getLastSavedSequence() {
+    return producer.getLastSavedSequence();
+  }
+
+  /** Returns the position after the sent records, with the leader epoch of the last one. */
+  private OffsetAndMetadata getSentPosition() {
     if (!hasUnsentRecords()) {
       return end;
     }
@@ -80,6 +118,8 @@ final class PartitionImport {
     }
     sentCount = sliceEnd;
     parser.flush();
+    sliceResult = producer.flush();
+    sliceDeadlineNanos = System.nanoTime() + ROUND_TIMEOUT.toNanos();
   }
 
   /** Returns the end of the longest slice from {@code start} whose refusals are all remembered. */
@@ -92,8 +132,23 @@ final class PartitionImport {
     return end;
   }
 
-  void awaitOutcomes() {
-    sender.awaitOutcomes();
+  /**
+   * Advances the position and passes on the dead letters, unless the slice is still outstanding.
+   */
+  void collectOutcomes() throws InterruptedException, ExecutionException {
+    if (sliceResult == null) {
+      return;
+    }
+    try {
+      sliceResult.get(sliceDeadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+    } catch (TimeoutException _) {
+      return;
+    }
+    sender.collectOutcomes();
+    sliceResult = null;
+    position = getSentPosition();
+    sliceDeadLetters.forEach(deadLetters);
+    sliceDeadLetters.clear();
   }
 
   void abort() {
@@ -115,8 +170,8 @@ final class PartitionImport {
     if (sender.hasConflict()) {
       throw new IllegalStateException(
           ("Kafka has replaced imported records, as after an unclean leader election: at %s, %s. To"
-                  + " import what the topic holds now, choose another --producer-prefix")
-              .formatted(origin, rejection.reason()));
+                  + " import what the topic holds now, %s")
+              .formatted(origin, rejection.reason(), ImportStart.NEW_PREFIX_ADVICE));
     }
     var deadLetter =
         new ProducerRecord<>(deadLetterTopic, null, record.key(), record.value(), record.headers());
@@ -125,6 +180,6 @@ final class PartitionImport {
         .add("sealflow-origin", origin.getBytes(UTF_8))
         .add("sealflow-code", rejection.code().getBytes(UTF_8))
         .add("sealflow-reason", rejection.reason().getBytes(UTF_8));
-    deadLetters.accept(deadLetter);
+    sliceDeadLetters.add(deadLetter);
   }
 }

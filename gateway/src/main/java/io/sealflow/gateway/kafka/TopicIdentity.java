@@ -31,14 +31,16 @@ final class TopicIdentity {
     }
   }
 
-  /** Returns {@code position} as it is committed, with the topic's id as its metadata. */
-  OffsetAndMetadata labelOffset(OffsetAndMetadata position) {
-    return new OffsetAndMetadata(position.offset(), position.leaderEpoch(), id.toString());
+  /** Returns {@code position} as it is committed, with an {@link OffsetLabel} as its metadata. */
+  OffsetAndMetadata labelOffset(OffsetAndMetadata position, long lastSavedSequence) {
+    return new OffsetLabel(id.toString(), Math.min(lastSavedSequence, position.offset() - 1))
+        .attachTo(position);
   }
 
   /** Throws if {@code committed} belongs to an earlier topic. Kafka's tools write no metadata. */
   void checkLabel(OffsetAndMetadata committed) {
-    if (!committed.metadata().isEmpty() && !committed.metadata().equals(id.toString())) {
+    String topicId = OffsetLabel.parse(committed).topicId();
+    if (!topicId.isEmpty() && !topicId.equals(id.toString())) {
       throw createReplacedException();
     }
   }
@@ -59,7 +61,7 @@ final class TopicIdentity {
   private IllegalStateException createReplacedException() {
     return new IllegalStateException(
         ("the Kafka topic '%s' was deleted or recreated after the import had started. To import a"
-                + " new topic of that name, choose another --producer-prefix")
-            .formatted(topic));
+                + " new topic of that name, %s")
+            .formatted(topic, ImportStart.NEW_PREFIX_ADVICE));
   }
 }

@@ -2,6 +2,7 @@ package io.sealflow.protocol.metadata;
 
 import io.sealflow.protocol.log.ProducerState;
 import io.sealflow.protocol.seal.SealMap;
+import io.sealflow.protocol.wire.SinceRevision;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,13 +32,32 @@ public record ProducerInputs(
    *     read twice
    * @param startMillis the wall clock time of the first attempt; later event times advance no seal
    * @param attempts in sequence order; each lasts until the next one
+   * @param files null for a stream, and if the single files are unknown
    */
   public record Input(
       @Nullable Long fingerprint,
       long firstSequence,
       boolean isComplete,
       long startMillis,
-      List<Attempt> attempts) {}
+      List<Attempt> attempts,
+      @SinceRevision(3) @Nullable FileSet files) {
+    public Input(
+        @Nullable Long fingerprint,
+        long firstSequence,
+        boolean isComplete,
+        long startMillis,
+        List<Attempt> attempts) {
+      this(fingerprint, firstSequence, isComplete, startMillis, attempts, null);
+    }
+  }
+
+  /**
+   * The fingerprints of an input's single files.
+   *
+   * @param skipped those that an earlier input had sent completely; omits those that a later input
+   *     has skipped too
+   */
+  public record FileSet(List<Long> sent, List<Long> skipped) {}
 
   /**
    * One session that has sent new lines of an input. With the lines, it determines which were late.

@@ -1,0 +1,69 @@
+package io.sealflow.cli.run;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sealflow.protocol.control.ProducerRequests.InputHistory;
+import io.sealflow.protocol.metadata.ProducerInputs;
+import io.sealflow.protocol.seal.SealMap;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class InputSelectionTest {
+  private InputHistory history = new InputHistory(0, List.of(), false);
+  private long nextSequence;
+
+  @Test
+  void growingDirectoryOutlivesTheInputsThatSentItsFiles() {
+    int fileCount = 3 * ProducerInputs.MAX_INPUT_COUNT;
+    for (int count = 1; count <= fileCount; count++) {
+      assertThat(sendDirectory(count, true)).containsExactly(Path.of("" + count));
+    }
+
+    assertThat(history.inputs())
+        .flatMap(input -> input.files().skipped())
+        .hasSizeLessThan(2 * fileCount);
+  }
+
+  @Test
+  void interruptedInputIsContinuedWithoutTheFilesThatItSkipped() {
+    sendDirectory(1, true);
+    sendDirectory(2, false);
+
+    assertThat(selectDirectory(3).skipSentFiles(history.inputs(), 1L).getSentPaths())
+        .containsExactly(Path.of("2"), Path.of("3"));
+    assertThatThrownBy(() -> selectDirectory(3).checkNotInterrupted(history.inputs()))
+        .hasMessageContaining("interrupted input from sequence number 1");
+  }
+
+  @Test
+  void refusesMoreFilesThanItCanRemember() {
+    assertThatThrownBy(() -> sendDirectory(InputSelection.MAX_FILE_COUNT + 1, true))
+        .hasMessageContaining("--new-input");
+  }
+
+  private static InputSelection selectDirectory(int fileCount) {
+    List<Long> files = LongStream.rangeClosed(1, fileCount).boxed().toList();
+    return new InputSelection(
+        files.stream().map(file -> Path.of("" + file)).toList(),
+        new InputFiles.Fingerprints(-fileCount, files),
+        Set.of());
+  }
+
+  private List<Path> sendDirectory(int fileCount, boolean isComplete) {
+    var numbering = new InputNumbering(history, nextSequence, changed -> history = changed);
+    InputSelection selection =
+        selectDirectory(fileCount).skipSentFiles(numbering.getInputs(), null);
+    var attempt = new ProducerInputs.Attempt(nextSequence, SealMap.EMPTY, null);
+    var input =
+        numbering.beginInput(
+            selection.getFingerprint(), selection.getFileSet(), nextSequence++, 0, attempt);
+    if (isComplete) {
+      numbering.completeInput(input);
+    }
+    return selection.getSentPaths();
+  }
+}

@@ -1,0 +1,76 @@
+package io.sealflow.gateway.kafka;
+
+import io.sealflow.client.Producer;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+
+/** Finds where the assigned partitions continue, and throws where that would skip records. */
+final class ImportStart {
+  /** The producers of the old prefix have no session timeout, and would hold every window open. */
+  static final String NEW_PREFIX_ADVICE =
+      "start the import with another --producer-prefix, and then remove the old producers with"
+          + " `sealflow producers remove`";
+
+  private final Consumer<byte[], byte[]> reader;
+  private final Map<TopicPartition, OffsetAndMetadata> committedOffsets;
+
+  ImportStart(TopicIdentity identity, Consumer<byte[], byte[]> reader) {
+    this.reader = reader;
+    committedOffsets = new LinkedHashMap<>(reader.committed(reader.assignment()));
+    committedOffsets.values().removeIf(Objects::isNull);
+    committedOffsets.values().forEach(identity::checkLabel);
+  }
+
+  /** Throws if a producer lacks events that it had saved when its offset was committed. */
+  void checkNothingLost(Map<TopicPartition, Producer> producers) {
+    Map<TopicPartition, Long> firstLostOffsets = new LinkedHashMap<>();
+    producers.forEach(
+        (partition, producer) -> {
+          OffsetAndMetadata committed = committedOffsets.get(partition);
+          long lastSequence = producer.getLastSavedSequence();
+          if (committed != null && lastSequence < OffsetLabel.parse(committed).lastSequence()) {
+            firstLostOffsets.put(partition, lastSequence + 1);
+          }
+        });
+    if (!firstLostOffsets.isEmpty()) {
+      throw new IllegalStateException(
+          ("the cluster lacks imported records, as after a restore. To import them again, set the"
+                  + " offsets of the consumer group '%s' to %s")
+              .formatted(reader.groupMetadata().groupId(), firstLostOffsets));
+    }
+  }
+
+  /** The leader epoch in the result makes the consumer detect a truncation below its offset. */
+  OffsetAndMetadata findStart(TopicPartition partition, Producer producer) {
+    Set<TopicPartition> partitions = Set.of(partition);
+    long beginning = reader.beginningOffsets(partitions).getOrDefault(partition, 0L);
+    long end = reader.endOffsets(partitions).getOrDefault(partition, 0L);
+    OffsetAndMetadata committed = committedOffsets.get(partition);
+    long nextUnsaved = producer.getLastSavedSequence() + 1;
+    long start = committed == null ? nextUnsaved : committed.offset();
+    long required = Math.max(start, nextUnsaved);
+    // Each commit covers all partitions, so one without an offset has been added since.
+    boolean isFirstStart = committedOffsets.isEmpty() && nextUnsaved == 0;
+    if (required > end || (required < beginning && !isFirstStart)) {
+      throw new IllegalStateException(
+          ("the import must continue at offset %d of %s, which holds the offsets from %d to before"
+                  + " %d. Its consumer group is '%s'")
+              .formatted(required, partition, beginning, end, reader.groupMetadata().groupId()));
+    }
+    // Offsets are committed before the first poll, and Kafka deletes them with their topic.
+    if (committed == null && nextUnsaved > 0) {
+      throw new IllegalStateException(
+          ("the producer for %s has used the sequence numbers below %d, but the consumer group '%s'"
+                  + " has no offset there. If the topic is new or was recreated, %s. If the offset"
+                  + " has expired, set it to %2$d")
+              .formatted(
+                  partition, nextUnsaved, reader.groupMetadata().groupId(), NEW_PREFIX_ADVICE));
+    }
+    return committed != null && start >= beginning ? committed : new OffsetAndMetadata(beginning);
+  }
+}

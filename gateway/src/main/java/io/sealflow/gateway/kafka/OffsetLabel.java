@@ -1,0 +1,24 @@
+package io.sealflow.gateway.kafka;
+
+import io.sealflow.protocol.log.ProducerState;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+
+/**
+ * The metadata of a committed offset.
+ *
+ * @param topicId empty if Kafka's tools have set the offset
+ * @param lastSequence the producer's last sequence number before the offset; {@link
+ *     ProducerState#NO_SEQUENCE} also if those tools or an earlier release have set it
+ */
+record OffsetLabel(String topicId, long lastSequence) {
+  static OffsetLabel parse(OffsetAndMetadata committed) {
+    String[] parts = committed.metadata().split(":", 2);
+    return new OffsetLabel(
+        parts[0], parts.length == 1 ? ProducerState.NO_SEQUENCE : Long.parseLong(parts[1]));
+  }
+
+  OffsetAndMetadata attachTo(OffsetAndMetadata position) {
+    return new OffsetAndMetadata(
+        position.offset(), position.leaderEpoch(), topicId + ":" + lastSequence);
+  }
+}

@@ -1,0 +1,17 @@
+# A restarted import skipped records
+
+**Cases.** `kafka-import-skips-after-restore` and `kafka-import-skips-deleted-records-of-added-partition`, found by an independent, model-run test of the connectors.
+
+**Symptom.** After a restore of the cluster, the 100 records since the backup were never saved. Nor did the import report the deleted records of a partition that was added while it was down.
+
+**Cause.** The start trusted what it had not checked. A committed offset above the last saved sequence number could follow dead letters or lost events. A partition without an offset counted as a first start.
+
+**Fix.** Each offset's metadata holds the producer's last sequence number. If a producer is behind it, the command stops before it sends anything, and names the offsets to reset. Only a group without any offset may start after offset 0.
+
+The errors that advise a new `--producer-prefix` now also say to remove the old producers, which never time out and would keep every window open. The command cannot do that itself: a producer's credential may not, and another Kafka cluster may still feed those names.
+
+**Rejected.** Always resuming after the last saved number writes dead letters twice.
+
+**Cost.** A restore needs a reset of the offsets. Offsets that an earlier release has committed are accepted unchecked.
+
+**Tests.** `KafkaTest.stopsIfTheClusterLacksRecordsBeforeTheCommittedOffset`, `.stopsIfAnAddedPartitionHasLostRecords`.

@@ -1,0 +1,161 @@
+package io.sealflow.system;
+
+import static io.sealflow.system.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealflow.client.ConsumerOptions;
+import io.sealflow.client.Producer;
+import io.sealflow.client.ProducerOptions;
+import io.sealflow.node.ClusterLayout;
+import io.sealflow.node.LocalCluster;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Sequences of {@code produce} commands with overlapping files, and streams. */
+class ProduceCommandTest {
+  private static final String PIPELINE =
+      """
+      pipeline: inputs
+      sources:
+        growing: {fields: {id: int64}}
+        rejecting: {fields: {id: int64}}
+        conflicting: {fields: {id: int64}}
+        timed:
+          fields: {time: timestamp}
+          seal: [time]
+          session_timeout: never
+      sinks: [growing, rejecting, conflicting, timed]
+      """;
+  private static final long START_MILLIS = 1_600_000_000_000L;
+
+  @TempDir static Path clusterDirectory;
+  private static DeployedPipeline pipeline;
+  @TempDir Path directory;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    pipeline =
+        new DeployedPipeline(
+            LocalCluster.start(clusterDirectory, new ClusterLayout(1, 3, 3).withSharedNodes()),
+            PIPELINE,
+            1);
+    for (String sink : List.of("growing", "rejecting", "conflicting")) {
+      pipeline
+          .client
+          .openConsumer(ConsumerOptions.of(sink).withSubscription("test"))
+          .join()
+          .close();
+    }
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    pipeline.close();
+  }
+
+  @Test
+  void unchangedFileIsSavedOnceInAnyCombinationOfFiles() throws Exception {
+    Path first = writeFile("b.csv", "id\n1\n2\n");
+    assertThat(runProduce("growing", directory).output()).startsWith("2 saved");
+    writeFile("a.csv", "id\n3\n");
+    assertThat(runProduce("growing", directory).output()).startsWith("1 saved");
+    assertThat(runProduce("growing", directory).output()).startsWith("0 saved, 1 already");
+    Files.delete(first);
+    assertThat(runProduce("growing", directory).output()).startsWith("0 saved");
+
+    assertThat(readIds("growing")).containsExactly(1L, 2L, 3L);
+    assertThat(runProduce("growing", directory, "--new-input").output()).startsWith("1 saved");
+  }
+
+  @Test
+  void directoryExcludesTheFileOfRejections() throws Exception {
+    writeFile("ids.csv", "id\n1\nx\n");
+
+    assertThat(runProduce("rejecting", directory).output())
+        .startsWith("1 saved, 0 already saved, 1 rejected");
+    assertThat(runProduce("rejecting", directory).output())
+        .startsWith("0 saved, 1 already saved, 1 rejected");
+  }
+
+  @Test
+  void refusedFirstSequenceLeavesTheHistoryUnchanged() throws Exception {
+    Path first = writeFile("first.csv", "id\n1\n2\n");
+    Path second = writeFile("second.csv", "id\n3\n4\n");
+    Path copy = Files.copy(first, directory.resolve("copy.csv"));
+    runProduce("conflicting", first);
+
+    assertThat(runProduce("conflicting", second, "--first-sequence=0").status()).isOne();
+    assertThat(runProduce("conflicting", copy, "--first-sequence=0").status()).isZero();
+
+    for (Path file : List.of(first, second, copy)) {
+      assertThat(runProduce("conflicting", file).status()).isZero();
+    }
+    assertThat(readIds("conflicting")).containsExactly(1L, 2L, 3L, 4L);
+  }
+
+  @Test
+  void idleStreamHasWrittenItsRejections() throws Exception {
+    try (Producer producer = openProducer("idle")) {
+      producer.seal(START_MILLIS + 1).join();
+    }
+    Path pipe = createPipe();
+    Path rejected = directory.resolve("rejected.jsonl");
+    try (RandomAccessFile writer = new RandomAccessFile(pipe.toFile(), "rw");
+        ChildProcess command =
+            ChildProcess.startSealflow(
+                directory, createArguments("timed", pipe, "--producer=idle"))) {
+      writer.writeBytes("time\n" + START_MILLIS + "\n");
+
+      waitUntil(
+          "the late line is listed",
+          () -> {
+            command.checkRunning();
+            return Files.exists(rejected) && Files.readString(rejected).endsWith("}\n");
+          });
+    }
+    assertThat(Files.readString(rejected)).hasLineCount(1).contains("WINDOW_SEALED");
+  }
+
+  private static Producer openProducer(String name) {
+    return pipeline.client.openProducer(ProducerOptions.of("timed", name)).join();
+  }
+
+  private Path createPipe() throws Exception {
+    Path pipe = directory.resolve("pipe");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    return pipe;
+  }
+
+  private Path writeFile(String name, String text) throws IOException {
+    return Files.writeString(directory.resolve(name), text);
+  }
+
+  private static List<Object> readIds(String sink) throws InterruptedException {
+    return pipeline.readDrained(sink).stream().map(List::getFirst).sorted().toList();
+  }
+
+  private CommandResult runProduce(Object... arguments) {
+    return CommandResult.execute(createArguments(arguments));
+  }
+
+  private Object[] createArguments(Object... arguments) {
+    List<Object> result =
+        new ArrayList<>(
+            List.of(
+                "produce",
+                "--cluster",
+                clusterDirectory,
+                "--rejected",
+                directory.resolve("rejected.jsonl")));
+    result.addAll(List.of(arguments));
+    return result.toArray();
+  }
+}
