@@ -105,7 +105,9 @@ final class LocalShards {
   void applyPlacements(CompiledPipeline pipeline) {
     for (ShardId id : List.copyOf(hosts.keySet())) {
       if (!isPlacedHere(id)) {
-        Objects.requireNonNull(hosts.remove(id)).close();
+        ShardHost host = Objects.requireNonNull(hosts.remove(id));
+        host.close();
+        host.getTransfer().releaseFiles();
       }
     }
     for (ShardId id : List.copyOf(finishedShards.keySet())) {

@@ -104,6 +104,6 @@ final class DiskIdentityStore {
   }
 
   private static int computeChecksum(ByteBuffer bytes) {
-    return Checksums.computeCrc32c(bytes.array(), 0, POSITION_BYTES);
+    return Checksums.computeCrc32c(bytes.duplicate().clear(), 0, POSITION_BYTES);
   }
 }

@@ -87,9 +87,12 @@ public final class CheckpointServer {
     leasesByNode.remove(nodeId);
   }
 
-  /** Ends all leases, because the store's files are about to be replaced or deleted. */
+  /**
+   * Ends all leases and requests, because the store's files are about to be replaced or deleted.
+   */
   public void releaseFiles() {
     leasesByNode.clear();
+    requests.clear();
     pinEndTick = 0;
   }
 
