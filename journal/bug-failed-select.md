@@ -8,6 +8,8 @@ Found by an independent, model-run test of suspected losses. Case: `failed-selec
 
 **Fix.** Under rule version 3, a record crosses only if its `select` succeeds. A `select` that is constant in the group still fails once: no record could succeed, and such a threshold may be placed `none`, where the number of failures must not depend on the order.
 
-**Cost.** `select` is evaluated twice for the records that may cross.
+**What failed.** The first fix missed `RelevantRows`, which drops the rows that cannot change `when`. Such a row can now cross. An independent, model-run test of the fix found that (`failed-select-retry-is-filtered`).
+
+**Cost.** `select` is evaluated twice for the records that may cross. A threshold whose `select` can fail gets all its rows.
 
 **Test.** `ThresholdFailureTest.laterRecordCrossesAfterAFailedSelectUnlessThePlanIsDeployed`.

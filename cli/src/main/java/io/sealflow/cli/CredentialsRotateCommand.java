@@ -57,7 +57,10 @@ final class CredentialsRotateCommand implements Callable<Integer> {
             Set.of(), Set.of(), Set.of(CredentialPolicy.formatKey(authorities.getLast()))),
         Principal.Role.NODE);
     CertificateAuthority.finishRotation(cluster);
-    spec.commandLine().getOut().println("The previous authority is retired.");
+    spec.commandLine()
+        .getOut()
+        .println(
+            "The previous authority is retired. Replace all copies of admin.pem: earlier ones still trust it.");
     return ExitStatus.SUCCESS;
   }
 }

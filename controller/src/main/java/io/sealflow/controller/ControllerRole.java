@@ -47,6 +47,7 @@ import io.sealflow.protocol.metadata.MetadataScope;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,7 +60,7 @@ public final class ControllerRole implements AutoCloseable {
   private final NodeAgent agent;
   private final Consensus consensus;
   private final LogCloser.Factory logCloserFactory;
-  private final List<NodeSpec> declaredNodes;
+  private Supplier<List<NodeSpec>> declaredNodes;
   private final UpgradePlanner upgradePlanner;
   private final MetadataStateMachine stateMachine = new MetadataStateMachine();
   private final LeaderNetwork leaderNetwork;
@@ -88,12 +89,18 @@ public final class ControllerRole implements AutoCloseable {
     this.agent = agent;
     this.consensus = consensus;
     this.logCloserFactory = logCloserFactory;
-    this.declaredNodes = List.copyOf(declaredNodes);
+    List<NodeSpec> initialNodes = List.copyOf(declaredNodes);
+    this.declaredNodes = () -> initialNodes;
     leaderNetwork = new LeaderNetwork(context.network());
     context.network().setHandler(Call.class, this::handleCall);
     context.metrics().addCollector(this::collectMetrics);
     stateMachine.getMetadata().addListener(this::publishAsFollower);
     consensus.start(new ConsensusListener());
+  }
+
+  /** Takes the declared nodes from {@code source}, which follows the edits of the cluster file. */
+  public void setDeclaredNodes(Supplier<List<NodeSpec>> source) {
+    declaredNodes = source;
   }
 
   /** Returns whether this controller votes, so that another one may be restarted. */
@@ -134,14 +141,14 @@ public final class ControllerRole implements AutoCloseable {
     SealProgress progress = new SealProgress(leader);
     ProducerMembership membership = new ProducerMembership(leader, progress, logCloserFactory);
     ShardReports shardReports = new ShardReports(leader);
-    Deployer deployer = new Deployer(leader, declaredNodes);
+    Deployer deployer = new Deployer(leader, declaredNodes.get());
     new StepCommitter(leader, progress, membership);
     new SessionMonitor(leader, progress, membership);
     new SealExplainer(leader, progress);
     new ProducerService(leader, progress);
 
     new PoisonRecordService(leader, shardReports);
-    ShardPlacer placer = new ShardPlacer(leader, shardReports, declaredNodes);
+    ShardPlacer placer = new ShardPlacer(leader, shardReports, declaredNodes.get());
     VersionActivator activator = new VersionActivator(leader, placer, progress);
     ReplacementService replacements =
         new ReplacementService(leader, deployer, shardReports, activator);
@@ -153,7 +160,8 @@ public final class ControllerRole implements AutoCloseable {
     new RevocationService(leader);
     new StorageAlarmService(leader);
     new StallService(leader, new SourceStalls(leader, progress));
-    new StatusService(leader, context.node().id(), declaredNodes, progress, shardReports);
+    new StatusService(
+        leader, context.node().id(), () -> declaredNodes.get(), progress, shardReports);
     return report -> {
       if (registry.acceptReport(report)) {
         progress.handleReport(report);

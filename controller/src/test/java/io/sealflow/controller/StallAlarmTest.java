@@ -10,6 +10,7 @@ import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.Source;
 import io.sealflow.simulator.SimulatedClient;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -116,6 +117,27 @@ class StallAlarmTest {
     cluster.runForSeconds(35);
 
     assertThat(getStalls().toString()).contains("have not sealed what the others have: '1'");
+  }
+
+  @Test
+  void staggeredProducersAreNamedOnlyAfterAMissedMark() {
+    cluster.deploy(3, 10_000);
+    List<Producer> producers = Stream.of("0", "1", "2").map(cluster::openProducer).toList();
+    for (int second = 0; second < 135; second++) {
+      if (second % 45 < 6 && second % 45 % 2 == 0) {
+        producers.get(second % 45 / 2).seal(1000L * (second + 1));
+      }
+      cluster.runForSeconds(1);
+      assertThat(getStalls())
+          .as("at %d s", second)
+          .noneMatch(stall -> stall.subject().equals(SOURCE));
+    }
+
+    producers.get(0).seal(136_000);
+    producers.get(2).seal(136_000);
+    cluster.runForSeconds(35);
+    assertThat(getStalls().toString())
+        .contains("1 of its 3 producers have not sealed what the others have: '1'");
   }
 
   private List<Stall> getStalls() {

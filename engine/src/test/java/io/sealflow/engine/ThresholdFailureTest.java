@@ -44,6 +44,23 @@ class ThresholdFailureTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"max(value) >= 100", "count(*) FILTER (WHERE value >= 100) >= 1"})
+  void recordThatChangesNoAggregateCrossesAfterAFailedSelect(String when) {
+    PipelineFixture test =
+        runThreshold(
+            "when: " + when + ", select: {share: 1000 / (150 - value)}",
+            RuleVersion.CURRENT,
+            1,
+            7,
+            150,
+            2,
+            7,
+            50);
+
+    assertThat(test.drainAndRead("holds")).containsExactly(createRow(7, 0, 10));
+  }
+
   @Test
   void deployedPlanWithAnErrorOutputKeepsItsOverflow() {
     PipelineFixture test =

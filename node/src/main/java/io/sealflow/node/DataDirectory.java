@@ -135,7 +135,7 @@ final class DataDirectory {
 
   private String readOptionalFile(String name) {
     try {
-      return Files.readString(path.resolve(name));
+      return new String(Files.readAllBytes(path.resolve(name)), StandardCharsets.UTF_8);
     } catch (NoSuchFileException absent) {
       return "";
     } catch (IOException exception) {

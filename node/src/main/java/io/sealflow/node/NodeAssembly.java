@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -107,6 +108,12 @@ public final class NodeAssembly {
               LogCoordinator::new,
               configuration.nodes(),
               configuration.upgradePlanner());
+    }
+  }
+
+  void setDeclaredNodes(Supplier<List<NodeSpec>> source) {
+    if (controller != null) {
+      controller.setDeclaredNodes(source);
     }
   }
 

@@ -158,6 +158,7 @@ public final class NodeServer {
     loop.execute(
         () -> {
           assembly = new NodeAssembly(context, configuration);
+          assembly.setDeclaredNodes(new DeclaredNodes(cluster));
           assembly.getMetadata().addListener(change -> handleMetadataChange(change, network));
           guard.start(context, assembly.getMetadata(), assembly.getControllerClient(), network);
           pollReadiness(loop);

@@ -46,6 +46,15 @@ class DataDirectoryTest {
   }
 
   @Test
+  void corruptLockFileBelongsToNoProcess() throws IOException {
+    Files.write(directory.resolve("lock"), new byte[] {(byte) 0xB1, '7'});
+    Files.write(directory.resolve("ready"), new byte[] {(byte) 0xB1, '7'});
+
+    assertThat(new DataDirectory(directory).findProcess()).isEmpty();
+    assertThat(new DataDirectory(directory).isReady(17)).isFalse();
+  }
+
+  @Test
   void createsADirectoryThatOnlyItsOwnerCanRead() throws IOException {
     Path path = directory.resolve("data/node");
     new DataDirectory(path).claim("abc", 1);

@@ -45,7 +45,7 @@ class StatusPageTest {
 
       browser.openPage(url);
       waitForText(browser, "2 of 2 producers");
-      waitForText(browser, "connected but not sealing");
+      assertThat(readPanel(browser)).doesNotContain("connected but not sealing");
       browser.evaluate(
           "window.link = document.querySelector('#sinks a'); getSelection().selectAllChildren(link)");
 
@@ -59,6 +59,7 @@ class StatusPageTest {
           .doesNotContain("fast");
       assertThat(browser.evaluate("document.images.length")).isEqualTo("0");
 
+      waitForText(browser, "connected but not sealing");
       sealBefore(slow, "2026-01-01T12:10:00Z");
       waitForText(
           browser, "hour = 2026-01-01T12:00:00Z\tcard_events\t2026-01-01T13:00:00Z\t2 of 2");
@@ -77,6 +78,8 @@ class StatusPageTest {
 
       cluster.kill(pipeline.getNodeIds(NodeRole.WORKER).getFirst());
       waitForText(browser, "worker-1 is down");
+      cluster.pause(pipeline.getNodeIds(NodeRole.GATEWAY).getFirst());
+      waitForText(browser, "the gateway has not answered yet");
       cluster.kill(pipeline.getNodeIds(NodeRole.GATEWAY).getFirst());
       waitForText(browser, "The status is out of date: no gateway answers");
       assertThat(browser.evaluate("document.getElementById('state').innerText"))

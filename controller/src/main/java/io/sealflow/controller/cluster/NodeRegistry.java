@@ -21,6 +21,7 @@ import io.sealflow.protocol.metadata.ClusterIdentity;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.HistorySummary;
 import io.sealflow.protocol.metadata.NodeRecord;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -142,7 +143,11 @@ public final class NodeRegistry {
     NodeRecord node =
         metadata.getNodes().stream()
             .filter(candidate -> candidate.spec().name().equals(request.node()))
-            .findFirst()
+            // A departed node stays registered, and a new one may have its name.
+            .max(
+                Comparator.comparing(NodeRecord::live)
+                    .thenComparing(each -> each.draining() != request.draining())
+                    .thenComparing(each -> each.spec().id()))
             .orElseThrow(
                 () ->
                     new ControlException(

@@ -130,6 +130,7 @@ public final class StallService {
               : "Start the workers that are down.");
     }
     if (stage.mode().readsCuts()
+        && metadata.getVersions().getActive().stages().contains(placement.stage())
         && metadata.getNodes().stream()
             .noneMatch(node -> node.live() && node.hasRole(NodeRole.SEQUENCER))) {
       return new Stall(

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -27,14 +28,14 @@ import java.util.stream.Stream;
 public final class StatusService {
   private final ClusterMetadata metadata;
   private final int leaderId;
-  private final List<NodeSpec> declaredNodes;
+  private final Supplier<List<NodeSpec>> declaredNodes;
   private final SealProgress progress;
   private final ShardReports shardReports;
 
   public StatusService(
       LeaderContext context,
       int leaderId,
-      List<NodeSpec> declaredNodes,
+      Supplier<List<NodeSpec>> declaredNodes,
       SealProgress progress,
       ShardReports shardReports) {
     this.leaderId = leaderId;
@@ -61,7 +62,7 @@ public final class StatusService {
                 name ->
                     "Node %s is down. Reconnect it, or run 'sealflow cluster start --node %1$s' on its host."
                         .formatted(name)),
-        declaredNodes.stream()
+        declaredNodes.get().stream()
             .filter(node -> metadata.getNode(node.id()) == null)
             .map(
                 node ->
@@ -104,7 +105,7 @@ public final class StatusService {
     return new ClusterStatus(
         leaderId,
         nodes,
-        declaredNodes.stream()
+        declaredNodes.get().stream()
             .filter(node -> metadata.getNode(node.id()) == null)
             .map(NodeSpec::name)
             .toList(),

@@ -24,6 +24,15 @@ final class ProducerEntry {
   long lastMarkNanos;
   long lastContactNanos = NEVER;
 
+  /** When the time of all its keys last advanced in this term. */
+  long lastTimeMarkNanos = NEVER;
+
+  /** The time between its last two such advances, or {@link #NEVER}. */
+  long markPeriodNanos = NEVER;
+
+  /** Whether an alarm names it for not sealing. */
+  boolean isOverdue;
+
   /** When the producer last joined or asked to open its log, or when this term began. */
   long sessionStartNanos;
 
@@ -45,7 +54,12 @@ final class ProducerEntry {
 
   /** Adds {@code newMarks}, which with the known ones make up all marks below {@code offset}. */
   void addMarks(SealMap newMarks, long offset, SealMap closed, long nowNanos) {
+    long previousTime = marks.getMinTime();
     marks = pruner.pruneMarks(marks.union(newMarks), closed);
+    if (marks.getMinTime() > previousTime) {
+      markPeriodNanos = lastTimeMarkNanos == NEVER ? NEVER : nowNanos - lastTimeMarkNanos;
+      lastTimeMarkNanos = nowNanos;
+    }
     marksOffset = offset;
     history.addMark(new MarkPosition(marks.getMinTime(), offset, 0), nowNanos);
   }

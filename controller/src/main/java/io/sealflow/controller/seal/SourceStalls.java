@@ -9,10 +9,12 @@ import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.SealSpec;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +53,9 @@ public final class SourceStalls {
 
   private void checkSource(SourceProgress source) {
     SourceClosure closure = context.getMetadata().getClosure(source.getIndex());
-    Stall stall = findReasonToWait(source, closure);
+    List<ProducerEntry> lagging = new ArrayList<>();
+    Stall stall = findReasonToWait(source, closure, lagging);
+    source.getProducers().forEach(producer -> producer.isOverdue = false);
     Suspicion previous = suspicions.remove(source.getIndex());
     if (stall != null) {
       long startNanos =
@@ -59,10 +63,15 @@ public final class SourceStalls {
               ? previous.startNanos()
               : context.getLoop().getMonotonicNanos();
       suspicions.put(source.getIndex(), new Suspicion(closure.lastStep(), startNanos, stall));
+      if (context.getLoop().getMonotonicNanos() - startNanos >= STALL_TIME.toNanos()) {
+        lagging.forEach(member -> member.isOverdue = true);
+      }
     }
   }
 
-  private @Nullable Stall findReasonToWait(SourceProgress source, SourceClosure closure) {
+  /** Adds the members that the result names for not sealing to {@code lagging}. */
+  private @Nullable Stall findReasonToWait(
+      SourceProgress source, SourceClosure closure, List<ProducerEntry> lagging) {
     if (source.getSource().seal() == null
         || !context.getMetadata().isActiveSource(source.getIndex())
         || closure.region().getMinTime() == SealMap.CLOSED
@@ -91,7 +100,7 @@ public final class SourceStalls {
     if (!silent.isEmpty()) {
       return describeWait(source, silent, "are silent", "Restart them");
     }
-    List<ProducerEntry> lagging = findLaggingMembers(source, active, closure.region());
+    lagging.addAll(findLaggingMembers(source, active, closure.region()));
     return lagging.isEmpty()
         ? null
         : describeWait(source, lagging, "have not sealed what the others have", "Let them seal");
@@ -115,13 +124,33 @@ public final class SourceStalls {
 
     long sealedTime = sealed.getMinTime();
     if (sealedTime > closed.getMinTime()) {
+      Optional<ProducerEntry> first =
+          active.stream().max(Comparator.comparingLong(member -> member.marks.getMinTime()));
       return active.stream()
           .filter(member -> member.getSealedRegion().getMinTime() < sealedTime)
+          .filter(member -> isMarkDue(member, first.orElseThrow()))
           .toList();
     }
 
     SealMap unclosed = sealed.getAdvanceOver(closed);
     return active.stream().filter(member -> !member.getSealedRegion().covers(unclosed)).toList();
+  }
+
+  /**
+   * Returns false if {@code member} seals as often as {@code first}, which is furthest ahead, and
+   * is behind only because it does so earlier in each period.
+   */
+  private boolean isMarkDue(ProducerEntry member, ProducerEntry first) {
+    if (member.lastTimeMarkNanos == ProducerEntry.NEVER) {
+      return true;
+    }
+    if (first.markPeriodNanos == ProducerEntry.NEVER) {
+      long firstTime = first.marks.getMinTime();
+      long time = member.marks.getMinTime();
+      return time == firstTime || time + STALL_TIME.toMillis() <= firstTime;
+    }
+    return context.getLoop().getMonotonicNanos() - member.lastTimeMarkNanos
+        >= first.markPeriodNanos;
   }
 
   private static Stall describeWait(

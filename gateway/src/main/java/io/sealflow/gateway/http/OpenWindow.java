@@ -29,14 +29,12 @@ record OpenWindow(
     int awaitedCount,
     List<AwaitedProducer> awaited) {
   private static final int MAX_LISTED_PRODUCERS = 5;
-  private static final long MAX_CONTACT_AGE_MILLIS = 3_000;
-  private static final long MAX_MARK_AGE_MILLIS = 10_000;
 
   /**
    * A producer that has not sealed the window.
    *
    * @param millisSinceContact -1 for a producer that has not connected
-   * @param stoppedSealing whether it is connected, but its marks have not advanced lately
+   * @param stoppedSealing whether it is connected, and a stall alarm names it
    */
   record AwaitedProducer(
       String name,
@@ -77,9 +75,6 @@ record OpenWindow(
         producer.state() == ProducerRecord.State.EXPIRED,
         formatSealedTime(producer.sealedBefore()),
         producer.millisSinceContact(),
-        producer.millisSinceContact() != ProducerStatus.NEVER
-            && producer.millisSinceContact() < MAX_CONTACT_AGE_MILLIS
-            && (producer.millisSinceMark() == ProducerStatus.NEVER
-                || producer.millisSinceMark() > MAX_MARK_AGE_MILLIS));
+        producer.isOverdue());
   }
 }

@@ -13,6 +13,7 @@
  */
 
 const REFRESH_DELAY_MILLIS = 1000;
+const MAX_STATUS_AGE_MILLIS = 4000;
 const REQUEST_TIMEOUT_MILLIS = 30000;
 const DURATION_UNITS = [['d', 86400000], ['h', 3600000], ['min', 60000]];
 
@@ -78,7 +79,7 @@ function createSinkRow({name, components, lag_steps, stopped_stages}, windows) {
   const awaited = stopped_stages.length > 0
     ? createElement('span', {class: 'warning'}, `a stopped shard of ${stopped_stages.join(', ')}`)
     : sources.length > 0 ? `seals of ${sources.join(', ')}` : 'input only';
-  return createRow(name === getSelectedName(), createLink(name), String(lag_steps), awaited);
+  return createRow(name === getSelectedName(), createLink(name), stopped_stages.length > 0 ? 'stopped' : String(lag_steps), awaited);
 }
 
 /** @type {(producer: Producer, source: string) => HTMLElement} */
@@ -147,9 +148,17 @@ function showStatus(status) {
   showWindows(status);
 }
 
+/** @type {(failure: string) => void} */
+function showFailure(failure) {
+  showState(failure ? 'unknown' : lastStatus.state);
+  updateChildren(getElement('failure'), failure ? [failure] : []);
+  getElement('live').classList.toggle('stale', failure !== '');
+}
+
 /** @type {() => Promise<void>} */
 async function refreshStatus() {
   let failure = '';
+  const staleTimer = setTimeout(() => showFailure('The status is out of date: the gateway has not answered yet.'), MAX_STATUS_AGE_MILLIS);
   try {
     const response = await fetch('v1/status', {cache: 'no-store', signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS)});
     if (!response.ok) throw new Error(await response.text());
@@ -158,9 +167,8 @@ async function refreshStatus() {
   } catch (error) {
     failure = `The status is out of date: ${error.message}`;
   }
-  showState(failure ? 'unknown' : lastStatus.state);
-  updateChildren(getElement('failure'), failure ? [failure] : []);
-  getElement('live').classList.toggle('stale', failure !== '');
+  clearTimeout(staleTimer);
+  showFailure(failure);
   setTimeout(refreshStatus, REFRESH_DELAY_MILLIS);
 }
 

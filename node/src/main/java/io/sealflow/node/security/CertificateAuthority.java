@@ -78,9 +78,13 @@ public final class CertificateAuthority {
 
   /**
    * Creates the authority and the credentials {@code node} and {@code admin}, unless they exist.
+   * Issues {@code node} again if it lacks a host of the cluster.
    */
   public static void createClusterCredentials(ClusterFile cluster) {
     if (Files.exists(cluster.getCredentialFile("node"))) {
+      if (Files.exists(cluster.getCredentialFile(AUTHORITY))) {
+        runOperation(() -> addMissingHosts(cluster));
+      }
       return;
     }
     if (!Files.exists(cluster.getCredentialFile(AUTHORITY))) {
@@ -90,6 +94,26 @@ public final class CertificateAuthority {
                   cluster, createAuthority(new X500Name(AUTHORITY_NAME), createSerialNumber())));
     }
     issueClusterCredentials(cluster);
+  }
+
+  private static void addMissingHosts(ClusterFile cluster) throws IOException {
+    Path file = cluster.getCredentialFile("node");
+    X509CertificateHolder certificate;
+    try (PEMParser parser = new PEMParser(Files.newBufferedReader(file))) {
+      certificate = (X509CertificateHolder) parser.readObject();
+    }
+    List<GeneralName> hosts =
+        List.of(
+            GeneralNames.fromExtensions(
+                    certificate.getExtensions(), Extension.subjectAlternativeName)
+                .getNames());
+    if (!cluster.nodes().stream().allMatch(node -> hosts.contains(createHostName(node.host())))) {
+      issueCredential(
+          cluster,
+          new Principal(Principal.Role.NODE, "node"),
+          Duration.between(Instant.now(), certificate.getNotAfter().toInstant()),
+          file);
+    }
   }
 
   /** Writes a credential for {@code principal}. That of a node names all hosts of the cluster. */
@@ -230,10 +254,7 @@ public final class CertificateAuthority {
   }
 
   private static void writeAuthority(ClusterFile cluster, Authority authority) throws IOException {
-    writePem(
-        cluster.getCredentialFile("ca"),
-        List.of(authority.certificate),
-        authority.transition.stream().skip(1).toList());
+    writePem(cluster.getCredentialFile("ca"), List.of(authority.certificate), List.of());
     writePem(
         cluster.getCredentialFile(AUTHORITY),
         List.of(authority.certificate, encodeKey(authority.key)),

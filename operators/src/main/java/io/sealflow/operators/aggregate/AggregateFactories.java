@@ -127,7 +127,7 @@ public final class AggregateFactories {
     return fields.stream().map(NamedExpression::expression).toList();
   }
 
-  private static boolean canEmissionFail(List<Expression> expressions) {
+  static boolean canEmissionFail(List<Expression> expressions) {
     return expressions.stream()
         .anyMatch(
             each ->

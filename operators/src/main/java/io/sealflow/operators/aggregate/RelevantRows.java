@@ -1,6 +1,7 @@
 package io.sealflow.operators.aggregate;
 
 import io.sealflow.model.Component;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.model.expression.AggregateFunction;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expression.Aggregate;
@@ -8,6 +9,7 @@ import io.sealflow.model.expression.Expression.Comparison;
 import io.sealflow.model.expression.Expression.ComparisonOperator;
 import io.sealflow.model.expression.Expressions;
 import io.sealflow.model.expression.NamedExpression;
+import io.sealflow.model.expression.ThresholdBounds;
 import io.sealflow.operators.expression.Bitmaps;
 import io.sealflow.operators.expression.ExpressionCompiler;
 import io.sealflow.operators.expression.ExpressionProperties;
@@ -32,7 +34,8 @@ public final class RelevantRows {
   public static @Nullable Expression findCondition(Component.Threshold threshold) {
     Expression when = threshold.when();
     if (!ExpressionProperties.getUngroupedColumns(when).isEmpty()
-        || ExpressionProperties.canFail(when)) {
+        || ExpressionProperties.canFail(when)
+        || mayCrossAtAnyRow(threshold)) {
       return null;
     }
     List<Expression> uses = new ArrayList<>(List.of(narrowFilters(when)));
@@ -48,6 +51,15 @@ public final class RelevantRows {
     return filters.isEmpty() || isTrueForEmptyGroup(when)
         ? null
         : new Expression.Or(filters.stream().distinct().toList());
+  }
+
+  /** After a failed {@code select}, the next row may cross although it changes no aggregate. */
+  private static boolean mayCrossAtAnyRow(Component.Threshold threshold) {
+    List<Expression> select = threshold.select().stream().map(NamedExpression::expression).toList();
+    return threshold.rules().isAtLeast(RuleVersion.V3)
+        && AggregateFactories.canEmissionFail(select)
+        && !select.stream()
+            .allMatch(each -> ThresholdBounds.isConstantInGroup(each, threshold.by()));
   }
 
   /** Returns a condition that is true exactly if {@code when} is, with narrower filters. */

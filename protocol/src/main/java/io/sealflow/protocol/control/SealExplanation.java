@@ -28,14 +28,20 @@ public record SealExplanation(
    * @param sealedBefore the time before which its marks cover the partition's keys
    * @param millisSinceMark since its marks last advanced, as seen by this leader, or {@link #NEVER}
    * @param millisSinceContact since an ingest node last heard from it, or {@link #NEVER}
+   * @param isOverdue whether a stall alarm names it for not sealing
    */
   public record ProducerStatus(
       String name,
       ProducerRecord.State state,
       long sealedBefore,
       long millisSinceMark,
-      long millisSinceContact) {
+      long millisSinceContact,
+      boolean isOverdue) {
     public static final long NEVER = -1;
+
+    public ProducerStatus(String a, ProducerRecord.State b, long c, long d, long e) {
+      this(a, b, c, d, e, false);
+    }
   }
 
   /** The producer set under which a partition closed; empty if an operator sealed it. */

@@ -41,6 +41,7 @@ final class JournalFiles {
   private boolean directoryDirty;
   private long lastGeneration;
   private long nextNameNumber;
+  private final long lastInheritedGeneration;
 
   /**
    * Reads the headers of the files. Writes nothing unless all of them have a known format version.
@@ -62,6 +63,7 @@ final class JournalFiles {
         lastGeneration = Math.max(lastGeneration, file.generation);
       }
     }
+    lastInheritedGeneration = lastGeneration;
     files.sort(Comparator.comparingLong(file -> file.generation));
     for (JournalFile file : files) {
       if (file.generation == JournalFile.FREE) {
@@ -111,6 +113,17 @@ final class JournalFiles {
   /** Returns the oldest file unless it is the newest one too. */
   @Nullable JournalFile getOldestFullFile() {
     return usedFiles.size() > 1 ? usedFiles.getFirst() : null;
+  }
+
+  /**
+   * Returns the bytes of {@code file} that take no further record. A file from before a restart is
+   * never continued. The rest of one that a large record did not fit is omitted, since a copy would
+   * not free it.
+   */
+  long getOccupiedBytes(JournalFile file) {
+    return file.generation <= lastInheritedGeneration
+        ? Math.max(fileBytes, file.writePosition)
+        : file.writePosition;
   }
 
   long getUsedBytes() {

@@ -84,7 +84,7 @@ final class JournalSpace {
     for (JournalFile file : files.getUsedFiles()) {
       recordCount += file.getRecordCount();
       liveBytes += file.liveBytes;
-      garbageBytes += file.writePosition - file.liveBytes;
+      garbageBytes += files.getOccupiedBytes(file) - file.liveBytes;
     }
     measuredWrittenBytes = committer.getWrittenBytes();
     long unusedBytes = budgetBytes - files.getUsedBytes();

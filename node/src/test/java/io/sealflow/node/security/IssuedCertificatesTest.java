@@ -1,0 +1,64 @@
+package io.sealflow.node.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.env.NodeSpec;
+import io.sealflow.transport.ClusterFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.openssl.PEMParser;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class IssuedCertificatesTest {
+  @TempDir Path directory;
+
+  @Test
+  void nodeCredentialIsIssuedAgainOnlyForAnAddedHost() throws Exception {
+    CertificateAuthority.createClusterCredentials(createCluster("127.0.0.2"));
+    List<X509Certificate> first = readCertificates("node");
+    CertificateAuthority.createClusterCredentials(createCluster("127.0.0.2"));
+    assertThat(readCertificates("node")).isEqualTo(first);
+
+    CertificateAuthority.createClusterCredentials(createCluster("127.0.0.3"));
+    assertThat(readCertificates("node").getFirst().getSubjectAlternativeNames().toString())
+        .contains("127.0.0.3");
+  }
+
+  @Test
+  void rotatedTrustFileLacksThePreviousAuthority() throws Exception {
+    ClusterFile cluster = createCluster("127.0.0.1");
+    CertificateAuthority.createClusterCredentials(cluster);
+    List<X509Certificate> previous = readCertificates("ca");
+
+    CertificateAuthority.beginRotation(cluster);
+
+    assertThat(readCertificates("ca")).hasSize(1).doesNotContainAnyElementsOf(previous);
+  }
+
+  private ClusterFile createCluster(String host) {
+    return new ClusterFile(
+        directory.resolve("cluster.yaml"),
+        List.of(new NodeSpec(1, "node-1", "zone", host, 7001, 7002, Set.of(NodeRole.CONTROLLER))),
+        Map.of());
+  }
+
+  private List<X509Certificate> readCertificates(String name) throws Exception {
+    List<X509Certificate> certificates = new ArrayList<>();
+    try (PEMParser parser =
+        new PEMParser(Files.newBufferedReader(directory.resolve("credentials/" + name + ".pem")))) {
+      while (parser.readObject() instanceof X509CertificateHolder holder) {
+        certificates.add(new JcaX509CertificateConverter().getCertificate(holder));
+      }
+    }
+    return certificates;
+  }
+}
