@@ -12,7 +12,9 @@ its expressions, and gave a `map` the rows of its input.
 **Fix.** Keys are compared with constants through aggregates and through fields with several originals. Each expression
 of a union is paired with the rows of its branch. A new operation that can fail is refused like another `where`.
 
-**Rejected.** Counting windows and shifts of timestamps as failing would refuse every added window field; they fail only
+**Rejected.** The first fix compared sets of operations, so a copy under `CASE` hid a new one
+(`unguarded-division-is-not-refused`). An operation now counts with its conditions and its rows.
+Counting windows and shifts of timestamps as failing would refuse every added window field; they fail only
 at the limits of the type, and such a row still goes to `errors`. Removing a failing field and changing the table of a
 looked-up key stay accepted, as the manual promises.
 

@@ -14,8 +14,11 @@ speculation has applied, and emits its held output. Meanwhile its replica answer
 deny rows that it is about to emit. A further awaited source is a longer wait. Added fields are traced to all their
 originals.
 
-**Rejected.** With another `when` as well, the rows that replicas have applied in advance would matter, so that takes
-two replacements.
+**Rejected.** With another `when` as well, the rows that replicas have applied in advance would matter, so
+that stays refused. The first fix was too wide in two ways, which an independent, model-run test found. It proved a threshold
+monotone from ranges that its waiting rows did not have (`monotone-switch-reorders-waiting-rows`), so the plan now records whether
+anything upstream has changed. And it took an added input for a longer wait, whose rows reopened closed windows
+(`added-input-reopens-closed-partition`). `PartialResultsTest` has both.
 
 **Cost.** None in steady state.
 

@@ -11,12 +11,16 @@ import java.util.Map;
  * @param changedThresholds the confluent thresholds whose state was built under another {@code
  *     when}
  * @param earlierConditions by sorting threshold, each earlier {@code when}, oldest first
+ * @param mixedInputs the sorting thresholds whose waiting rows may come from other upstream
+ *     definitions
  */
 public record StateHistory(
     Map<String, List<String>> addedAggregates,
     List<String> changedThresholds,
-    Map<String, List<Expression>> earlierConditions) {
-  public static final StateHistory NONE = new StateHistory(Map.of(), List.of(), Map.of());
+    Map<String, List<Expression>> earlierConditions,
+    List<String> mixedInputs) {
+  public static final StateHistory NONE =
+      new StateHistory(Map.of(), List.of(), Map.of(), List.of());
 
   public List<Expression> getEarlierConditions(String component) {
     return earlierConditions.getOrDefault(component, List.of());

@@ -115,7 +115,7 @@ final class ChangeDetails {
   }
 
   /** A built-in's schemas and paths follow from its inputs, and are no part of its definition. */
-  private static Object describeDefinition(Component component) {
+  static Object describeDefinition(Component component) {
     Signature signature = component.signature();
     return List.of(
         component instanceof Component.Mapping mapping

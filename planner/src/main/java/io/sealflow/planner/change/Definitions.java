@@ -75,15 +75,16 @@ final class Definitions {
   }
 
   /**
-   * Returns the operations of the stateless components and sources before {@code stream} that can
-   * fail, and so remove a row. Those that yield timestamps fail only at the limits of that type,
-   * and are left out.
+   * Returns, with their rows and how many components have them, the operations of the stateless
+   * components and sources before {@code stream} that can fail, and so remove a row. Those that
+   * yield timestamps fail only at the limits of that type, and are left out.
    */
-  Set<Object> describeFailures(String stream) {
-    Set<Object> failures = new HashSet<>();
+  Map<Object, Integer> countFailures(String stream) {
+    Map<Object, Integer> counts = new HashMap<>();
     Set<String> visited = new HashSet<>(Set.of(stream));
     for (Deque<String> pending = new ArrayDeque<>(visited); !pending.isEmpty(); ) {
       String current = pending.remove();
+      Set<Object> failures = new HashSet<>();
       Component component = findStatelessProducer(current);
       if (analysis.getStream(current).component() == null) {
         analysis
@@ -95,6 +96,8 @@ final class Definitions {
         String input = mapping.getInputs().getFirst().stream();
         mapping.fields().forEach(field -> addFailures(field.expression(), input, failures));
       }
+      failures.forEach(
+          failure -> counts.merge(List.of(failure, describeRows(current)), 1, Integer::sum));
       if (component != null) {
         component.getInputs().stream()
             .map(Signature.Input::stream)
@@ -102,20 +105,34 @@ final class Definitions {
             .forEach(pending::add);
       }
     }
-    return failures;
+    return counts;
   }
 
+  /** An operation that is evaluated only under a condition counts together with that condition. */
   private void addFailures(Expression expression, String input, Set<Object> failures) {
+    boolean isConditional =
+        switch (expression) {
+          case Expression.Case _,
+              Expression.Coalesce _,
+              Expression.And _,
+              Expression.Or _,
+              Expression.In _ ->
+              true;
+          default -> false;
+        };
+    Set<Object> nested = isConditional ? new HashSet<>() : failures;
+    expression.getOperands().forEach(operand -> addFailures(operand, input, nested));
     boolean isTimeArithmetic =
         expression.type() == FieldType.TIMESTAMP && !(expression instanceof Expression.Cast);
-    if (ExpressionProperties.canNodeFail(expression) && !isTimeArithmetic) {
+    if (isConditional
+        ? !nested.isEmpty()
+        : ExpressionProperties.canNodeFail(expression) && !isTimeArithmetic) {
       failures.add(
           describeValue(
               expression,
               Constants.IGNORED,
               field -> describeField(input, field, Constants.IGNORED)));
     }
-    expression.getOperands().forEach(operand -> addFailures(operand, input, failures));
   }
 
   /** Returns the definition of the set of rows that {@code stream} has. */
@@ -219,7 +236,7 @@ final class Definitions {
     };
   }
 
-  private Map<Object, Long> countInputRows(Component component) {
+  Map<Object, Long> countInputRows(Component component) {
     return component.getInputs().stream()
         .map(input -> describeRows(input.stream()))
         .collect(Collectors.groupingBy(rows -> rows, Collectors.counting()));

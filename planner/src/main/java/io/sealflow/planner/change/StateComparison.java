@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -115,6 +116,13 @@ final class StateComparison {
               .formatted(previousSources, getAwaitedSources(next)));
     }
     compareWaits(previous.finishTerms(), next.finishTerms());
+    if (!previousSources.isEmpty()
+        && hasOtherUpstreamRows()
+        && !getTerms(next)
+            .allMatch(
+                term -> getTerms(previous).anyMatch(earlier -> closesNoEarlier(earlier, term)))) {
+      conflicts.add("its new input may have rows for windows that it has closed");
+    }
     compareModes(next.component());
     compareHeldOutput(previous, next);
     compareAggregates(previous.component(), next.component());
@@ -126,7 +134,8 @@ final class StateComparison {
   /**
    * Returns whether the results of {@code next} do not depend on the order that {@code previous}
    * established, so that the restore can apply the waiting rows. Replicas of a threshold have
-   * applied different rows in advance, which only the same {@code when} cannot observe.
+   * applied different rows in advance, which only the same {@code when} cannot observe. Its proof
+   * of monotonicity must also cover the waiting rows.
    */
   private boolean stopsSorting(Task previous, Task next) {
     return previous.inputs().getFirst().handling() == Handling.SORT
@@ -134,6 +143,8 @@ final class StateComparison {
           case Component.Aggregate _ -> next.inputs().getFirst().handling() == Handling.FOLD;
           case Component.Threshold threshold ->
               after.getStage(name).mode().hasWrittenOutputs()
+                  && !StateHistories.hasMixedInput(before, after, name)
+                  && before.plan().catalog().getHistory().getEarlierConditions(name).isEmpty()
                   && StateHistories.hasEqualCondition(previous.component(), threshold);
           default -> false;
         };
@@ -149,6 +160,19 @@ final class StateComparison {
         : before.analysis().getStream(stream).terms().stream()
             .flatMap(term -> Stream.ofNullable(term.restrictTo(previous.gate())))
             .toList();
+  }
+
+  /** Returns whether this component, or one with state upstream, gets other rows. */
+  private boolean hasOtherUpstreamRows() {
+    return Stream.concat(Stream.of(name), after.findUpstream(name, _ -> true).stream())
+        .filter(after::hasState)
+        .anyMatch(
+            each ->
+                !before.hasState(each)
+                    || !before
+                        .definitions()
+                        .countInputRows(before.getComponent(each))
+                        .equals(after.definitions().countInputRows(after.getComponent(each))));
   }
 
   private void compareHandling(Task previous, Task.Input input, Task next, Task.Input nextInput) {
@@ -209,10 +233,7 @@ final class StateComparison {
     Signature.Input newInput = next.component().getInputs().get(nextInput.index());
     if (!hasEqualRows(oldInput, newInput)) {
       addInputChange("its input '" + newInput.stream() + "' selects other rows");
-    } else if (!before
-        .definitions()
-        .describeFailures(oldInput.stream())
-        .containsAll(after.definitions().describeFailures(newInput.stream()))) {
+    } else if (hasNewFailure(oldInput, newInput)) {
       addInputChange(
           "its input '" + newInput.stream() + "' lacks the rows for which a new expression fails");
     }
@@ -249,6 +270,12 @@ final class StateComparison {
         .filter(field -> other.fields().contains(field) && !task.gate().contains(field))
         .filter(field -> task.orderBy().stream().noneMatch(key -> key.field().equals(field)))
         .toList();
+  }
+
+  private boolean hasNewFailure(Signature.Input oldInput, Signature.Input newInput) {
+    Map<Object, Integer> known = before.definitions().countFailures(oldInput.stream());
+    return after.definitions().countFailures(newInput.stream()).entrySet().stream()
+        .anyMatch(entry -> entry.getValue() > known.getOrDefault(entry.getKey(), 0));
   }
 
   private boolean hasEqualRows(Signature.Input oldInput, Signature.Input newInput) {
@@ -400,13 +427,15 @@ final class StateComparison {
   }
 
   private static Set<String> getAwaitedSources(Task task) {
+    return getTerms(task).map(SealTerm::source).collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private static Stream<SealTerm> getTerms(Task task) {
     return Stream.concat(
             Stream.of(task.finishTerms(), task.freeTerms()),
             task.inputs().stream()
                 .flatMap(input -> Stream.of(input.waitTerms(), input.progressTerms())))
-        .flatMap(List::stream)
-        .map(SealTerm::source)
-        .collect(Collectors.toCollection(TreeSet::new));
+        .flatMap(List::stream);
   }
 
   private static List<String> getInputNames(Task task) {

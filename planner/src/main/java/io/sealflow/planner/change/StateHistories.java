@@ -55,7 +55,35 @@ final class StateHistories {
     }
     addedAggregates.values().removeIf(List::isEmpty);
     earlierConditions.values().removeIf(List::isEmpty);
-    return new StateHistory(addedAggregates, changedThresholds, earlierConditions);
+    return new StateHistory(
+        addedAggregates,
+        changedThresholds,
+        earlierConditions,
+        restoredNames.stream()
+            .filter(name -> keepsSorting(before, after, name) && hasMixedInput(before, after, name))
+            .toList());
+  }
+
+  /**
+   * Returns false only if the rows that wait for {@code name} are within the ranges of its new
+   * input.
+   */
+  static boolean hasMixedInput(PlannedVersion before, PlannedVersion after, String name) {
+    return before.plan().catalog().getHistory().mixedInputs().contains(name)
+        || !describeUpstream(before, name).equals(describeUpstream(after, name));
+  }
+
+  private static List<Object> describeUpstream(PlannedVersion version, String name) {
+    return version.findUpstream(name, _ -> true).stream()
+        .<Object>map(
+            upstream ->
+                List.of(
+                    upstream,
+                    version.hasComponent(upstream)
+                        ? ChangeDetails.describeDefinition(version.getComponent(upstream))
+                        : Definitions.describeSyntax(
+                            version.analysis().pipeline().getSource(upstream).derived())))
+        .toList();
   }
 
   /** Returns whether the waiting rows of {@code name} could not keep the running {@code when}. */

@@ -140,6 +140,67 @@ class PartialResultsTest {
         .contains("firsts: ", "[key, value, day] to [value, key, day]", "keeps the state");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"CASE WHEN key > 0 THEN value / key ELSE 0 END", "coalesce(value, value / key)"})
+  void guardedCopyDoesNotCoverANewFailure(String guarded) {
+    String text = PIPELINE.replace("add: {", "add: {safe: '" + guarded + "', ");
+
+    assertThat(
+            analyzeVersions(text, text.replace("add: {", "add: {price: value / key, "))
+                .getRefusals())
+        .anyMatch(refusal -> refusal.startsWith("hours: "));
+  }
+
+  @Test
+  void thresholdKeepsSortingRowsThatItsNewRangesDoNotCover() {
+    String text =
+        PIPELINE.replace(
+            "# more",
+            """
+      clamped: {type: map, input: events, add: {exposure: "greatest(value, %d)"}}
+        holds: {type: threshold, input: clamped, by: [key, hour], when: sum(exposure) >= 100%s}
+      """);
+    String select = ", select: {at: time}";
+
+    assertThat(analyzeVersions(text.formatted(-9, ""), text.formatted(0, "")).getRefusals())
+        .singleElement()
+        .asString()
+        .contains("holds: its state is lost");
+    assertThat(
+            analyzeVersions(
+                    text.formatted(-9, select), text.formatted(0, select), text.formatted(0, ""))
+                .getRefusals())
+        .singleElement()
+        .asString()
+        .contains("holds: its state is lost");
+  }
+
+  /** The rows of {@code firsts} arrive when their day closes. */
+  @ParameterizedTest
+  @ValueSource(strings = {"others", "firsts"})
+  void addedInputThatClosesLaterStartsAtACompleteWindow(String stream) {
+    String path = "{from: %s, to: out, label: OW, gate: [key, hour], final: true}";
+    String text =
+        PIPELINE.replace(
+            "# more",
+            """
+      firsts: {type: deduplicate, input: events, by: [key, day]}
+        own: {type: custom, class: '%s', parameters: {slots: 1}, inputs: {in: events%s}, outputs: {out: {key: int64}}, paths: [%s]}
+      """);
+    String className = ChangeAnalyzerTest.Slots.class.getName();
+
+    assertThat(
+            analyzeVersions(
+                    text.formatted(className, "", path.formatted("in")),
+                    text.formatted(
+                        className,
+                        ", added: " + stream,
+                        path.formatted("in") + ", " + path.formatted("added")))
+                .getStarts())
+        .containsEntry("own", ComponentStart.COMPLETE_WINDOWS);
+  }
+
   @Test
   void resetIsRefusedBeyondAnAcceptedReader() {
     assertThat(
@@ -184,6 +245,17 @@ class PartialResultsTest {
         .singleElement()
         .asString()
         .contains("added: ", "recorded no event times", "--accept added");
+  }
+
+  /** Returns the report of the last of consecutive replacements. */
+  private static ChangeReport analyzeVersions(String first, String... replacements) {
+    Bundle bundle = Bundles.create(first, Map.of());
+    ChangeReport report = null;
+    for (String text : replacements) {
+      report = analyze(new ChangeAnalyzer.Running(bundle, Map.of(), Map.of()), text);
+      bundle = report.bundle();
+    }
+    return report;
   }
 
   private static ChangeReport analyze(ChangeAnalyzer.Running running, String text) {
