@@ -151,7 +151,7 @@ public final class SealflowClient implements AutoCloseable {
     return consumerCalls.trackResult(
         submit(() -> getService(SinkConsumers.class, this::createConsumers))
             .thenCompose(consumers -> consumers.open(options))
-            .thenApply(consumer -> consumer.failOnRefusal(refusal)));
+            .thenApply(consumer -> consumer.failOnRefusal(refusal, consumerCalls)));
   }
 
   /** Returns the administration client, which needs an administrator's credential. */

@@ -27,6 +27,7 @@ public final class SinkConsumer implements AutoCloseable {
   private Cursor cursor;
   private SinkFetcher.@Nullable Failure failure;
   private CompletableFuture<String> refusal = new CompletableFuture<>();
+  private PendingResults commits = new PendingResults();
 
   /** {@code sinkLogs} are those of the version of {@code start}. */
   SinkConsumer(
@@ -102,7 +103,7 @@ public final class SinkConsumer implements AutoCloseable {
     List<LogPosition> positions = sinkLogs.getPositions(committed);
     CompletableFuture<Void> result = new CompletableFuture<>();
     loop.execute(() -> target.commit(committed, positions, result));
-    return result;
+    return commits.trackResult(result);
   }
 
   @Override
@@ -147,8 +148,12 @@ public final class SinkConsumer implements AutoCloseable {
         checksum);
   }
 
-  /** Makes {@link #poll} fail once {@code reason}, why the credential is refused, is complete. */
-  SinkConsumer failOnRefusal(CompletableFuture<String> reason) {
+  /**
+   * Makes {@link #poll} fail once {@code reason}, why the credential is refused, is complete, and
+   * commits fail with {@code calls}.
+   */
+  SinkConsumer failOnRefusal(CompletableFuture<String> reason, PendingResults calls) {
+    commits = calls;
     refusal = reason;
     return this;
   }

@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.SealflowClient;
+import io.sealflow.client.SinkConsumer;
 import io.sealflow.node.ClusterLayout;
 import io.sealflow.node.LocalCluster;
 import io.sealflow.protocol.env.NodeRole;
@@ -260,7 +262,11 @@ class GatewayLimitsTest {
     assertThat(admin.send("PUT", PRODUCER + "x".repeat(200), "").status()).isEqualTo(400);
 
     SealflowClient client = pipeline.cluster.connect();
+    SinkConsumer consumer =
+        client.openConsumer(ConsumerOptions.of("events").withSubscription("audit")).join();
     client.close();
+    assertThatThrownBy(() -> consumer.commit(consumer.getCursor()).get(1, TimeUnit.MINUTES))
+        .hasMessageContaining("closed");
     assertThatThrownBy(
             () -> client.openProducer(ProducerOptions.of("events", "0")).get(1, TimeUnit.MINUTES))
         .hasMessageContainingAll("OPEN_FAILED", "closed");
