@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.seal.SealMap;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WindowStateLimitTest {
   private static final int LIMIT_BYTES = 1 << 20;
@@ -45,6 +49,104 @@ class WindowStateLimitTest {
     assertThat(fixture.drainAndRead("totals"))
         .hasSize(KEY_COUNT * SECOND_COUNT)
         .allMatch(row -> row.get(2).equals(2 * (Long) row.get(0)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "threshold, input: events, by: [key, second], when: count(*) >= 2",
+        "threshold, input: events, by: [key, second], when: sum(value) >= 900, order_by: [time], select: {at: time}",
+        "aggregate, input: events, by: [key, second], compute: {total: sum(value)}",
+        "aggregate, input: events, by: [key, second], compute: {total: count(DISTINCT time)}",
+        "aggregate, input: events, by: [key], compute: {total: sum(value)}, sliding: {time: time, size: 3s, every: 1s}",
+        "top, input: events, by: [key, second], order_by: [time], limit: 1",
+        "join, inputs: {left: events, right: events}, on: [key, second], force_order: true",
+        "join, inputs: {left: events, right: events}, on: [key], interval: {time: time, from: 0s, to: 1s}"
+      })
+  void windowsThatOneStepClosesSpillWithoutChangingTheOutput(String definition) {
+    String text = "components: {results: {type: %s}}\nsinks: [results]".formatted(definition);
+    Map<String, String> options = Map.of("combine", "false");
+    PipelineFixture limited = new PipelineFixture(text, options, 3 * LIMIT_BYTES);
+    PipelineFixture unlimited = new PipelineFixture(text, options, Long.MAX_VALUE);
+    for (PipelineFixture fixture : List.of(limited, unlimited)) {
+      for (int pass = 0; pass < 2; pass++) {
+        for (long second = 0; second < SECOND_COUNT; second++) {
+          appendKeys(fixture, 1000 * second + pass);
+          assertThat(fixture.pipeline.getMemoryBudget().isWindowHeapFull()).isFalse();
+        }
+      }
+    }
+    limited.pipeline.finish();
+    unlimited.pipeline.finish();
+    assertThat(limited.pipeline.findDivergentOutputs()).isEmpty();
+    assertThat(limited.pipeline.getWindowStateBytes()).isZero();
+    assertThat(countRows(limited)).isNotEmpty().isEqualTo(countRows(unlimited));
+  }
+
+  @Test
+  void rowsOfAnIntervalJoinAreWindowState() {
+    PipelineFixture fixture =
+        new PipelineFixture(
+"""
+components:
+  results: {type: join, inputs: {left: events, right: events}, on: [key], interval: {time: time, from: 0s, to: 1s}}
+sinks: [results]
+""");
+    appendKeys(fixture, 0);
+    assertThat(fixture.pipeline.getWindowStateBytes()).isGreaterThan(32L * KEY_COUNT);
+    fixture.pipeline.finish();
+    assertThat(fixture.pipeline.getWindowStateBytes()).isZero();
+    assertThat(fixture.drainAndRead("results")).hasSize(KEY_COUNT);
+  }
+
+  @Test
+  void windowOfOnePartitionCountsWithItsOverhead() {
+    PipelineFixture fixture =
+        new PipelineFixture(
+"""
+components: {results: {type: threshold, input: local, by: [key, time], when: count(*) >= 1}}
+sinks: [results]
+""");
+    fixture.append(
+        "local",
+        LongStream.range(0, KEY_COUNT).flatMap(key -> LongStream.of(key, key, key)).toArray());
+    assertThat(fixture.drainAndRead("results")).hasSize(KEY_COUNT);
+    assertThat(fixture.pipeline.getWindowStateBytes()).isGreaterThan(500L * KEY_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"by: [key, hour]", "by: [key], sliding: {time: time, size: 2h, every: 1h}"})
+  void errorsOfOneOpenWindowSpill(String grouping) throws IOException {
+    String text =
+"""
+components: {results: {type: aggregate, input: events, %s, compute: {total: sum(value / (key - value))}}}
+sinks: [results]
+"""
+            .formatted(grouping);
+    PipelineFixture fixture = new PipelineFixture(text, Map.of(), LIMIT_BYTES / 8);
+    for (long time = 0; time < SECOND_COUNT; time++) {
+      appendKeys(fixture, time);
+    }
+    assertThat(fixture.pipeline.getSpillFileCount()).isPositive();
+    assertThat(fixture.pipeline.getWindowStateBytes()).isLessThan(LIMIT_BYTES);
+    assertThat(fixture.drainAndRead("errors")).isEmpty();
+    fixture.replace(text, 3, "results");
+    fixture.pipeline.finish();
+    assertThat(fixture.pipeline.findDivergentOutputs()).isEmpty();
+    assertThat(fixture.drainAndRead("errors").size()).isEqualTo(KEY_COUNT * SECOND_COUNT);
+  }
+
+  private static void appendKeys(PipelineFixture fixture, long time) {
+    fixture.append(
+        "events",
+        LongStream.range(0, KEY_COUNT).flatMap(key -> LongStream.of(time, key, key)).toArray());
+    fixture.pipeline.drain();
+  }
+
+  private static Map<String, Long> countRows(PipelineFixture fixture) {
+    return fixture.drainAndRead("results").stream()
+        .collect(Collectors.groupingBy(Object::toString, Collectors.counting()));
   }
 
   @Test

@@ -2,10 +2,27 @@ package io.sealflow.operators;
 
 import io.sealflow.operators.row.ErrorSink;
 import io.sealflow.protocol.batch.Batch;
+import java.util.function.BooleanSupplier;
 
 /** Receives the output of a {@link StatefulOperator}. */
 public interface OperatorOutput extends ErrorSink {
 
   /** Accepts at least one row, with all columns of the component's output at {@code output}. */
   void emit(int output, Batch rows);
+
+  /**
+   * Takes errors that must wait for the close of their partition, whose gate values are {@code
+   * keys}. Returns false if the operator has to keep them in its own state.
+   */
+  default boolean holdErrors(Batch keys, Batch errors) {
+    return false;
+  }
+
+  /**
+   * Returns the work of emitting the held errors of a sliding aggregate's panes before {@code
+   * pane}.
+   */
+  default BooleanSupplier releaseErrorsBefore(long pane) {
+    return () -> true;
+  }
 }

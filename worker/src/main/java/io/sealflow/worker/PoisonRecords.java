@@ -98,7 +98,8 @@ final class PoisonRecords {
     Manifest manifest = store.getManifest();
     Frontier checkpointed = manifest == null ? context.getInitialFrontier() : manifest.frontier();
     InputPoint point =
-        (program.switchPoint() == null ? replica.getFrontier() : checkpointed).toInputPoint();
+        (program.switchPoint() == null ? replica.getCompletedFrontier() : checkpointed)
+            .toInputPoint();
     marker =
         new Marker(
             new PoisonStop(

@@ -40,7 +40,9 @@ final class Restoration {
     this.loop = loop;
     this.replicaFactory = replicaFactory;
     slices =
-        store.readStateFile(manifest.getStateFile(), input -> createReplica().readState(input));
+        store.readStateFile(
+            manifest.getStateFile(),
+            input -> createReplica().readState(input, manifest.getFileNames()));
     isInheriting = false;
   }
 

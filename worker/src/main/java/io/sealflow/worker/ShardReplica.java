@@ -15,6 +15,7 @@ import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.worker.arrival.ArrivalLogs;
+import io.sealflow.worker.arrival.SpilledOutput;
 import io.sealflow.worker.handover.BarrierParticipant;
 import io.sealflow.worker.input.CutDriver;
 import io.sealflow.worker.input.InheritedOrderDriver;
@@ -34,6 +35,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a shard replica, from a checkpoint on: its input driver, engine and output logs. */
@@ -91,7 +93,8 @@ final class ShardReplica implements BarrierParticipant.Target {
                   start,
                   windowBytes,
                   memoryBudget,
-                  resources.hasSpillSpace());
+                  resources.hasSpillSpace(),
+                  this::getEmittedRowCount);
           case ORDER ->
               new CutDriver(
                   context,
@@ -109,7 +112,13 @@ final class ShardReplica implements BarrierParticipant.Target {
           mode.hasWrittenOutputs()
               ? resources
                   .arrivalLogs()
-                  .openLog(context, log, position.offset(), driver, this::getStartedFrontier)
+                  .openLog(
+                      context,
+                      log,
+                      position.offset(),
+                      driver,
+                      this::getStartedFrontier,
+                      new SpilledOutput(directory, log, resources.hasSpillSpace()))
               : resources.computedLogs().openLog(context, log, position));
     }
   }
@@ -120,16 +129,26 @@ final class ShardReplica implements BarrierParticipant.Target {
     if (isAtBoundary) {
       committedInput.onBoundary();
     }
+    for (OutputLog output : outputs) {
+      if (output.loadSpilledOutput()) {
+        return true;
+      }
+    }
     if (isAtInputLimit()) {
       return false;
     }
     boolean hasCredit = true;
+    boolean isCycleFull = false;
     for (OutputLog output : outputs) {
       hasCredit &= isAtBoundary ? output.hasCredit() : output.hasReserve();
+      isCycleFull |= output.isCycleFull();
     }
-    if (hasCredit) {
-      return processInput(inputLimit);
-    }
+    driver.setFeedbackOnly(isCycleFull);
+    return (hasCredit && processInput(inputLimit))
+        || ((!hasCredit || isCycleFull) && processRequiredInput());
+  }
+
+  private boolean processRequiredInput() {
     for (OutputLog output : outputs) {
       Frontier required = output.getRequiredFrontier();
       if (required != null && processInput(required)) {
@@ -142,7 +161,8 @@ final class ShardReplica implements BarrierParticipant.Target {
   private boolean processInput(@Nullable Frontier limit) {
     isOutOfSpillSpace =
         memoryBudget.isExhausted(
-            directory, steps.isRunning() ? STEP_MEMORY_FACTOR : INPUT_MEMORY_FACTOR);
+                directory, steps.isRunning() ? STEP_MEMORY_FACTOR : INPUT_MEMORY_FACTOR)
+            || (!steps.isRunning() && memoryBudget.awaitsWindowSpill(directory));
     if (isOutOfSpillSpace) {
       return !steps.isRunning() && driver.beginReadyStep(limit);
     }
@@ -182,6 +202,14 @@ final class ShardReplica implements BarrierParticipant.Target {
 
   boolean isOutOfStateMemory() {
     return driver.isOutOfStateMemory();
+  }
+
+  boolean isOutOfHeap() {
+    return driver.isOutOfHeap();
+  }
+
+  Frontier getCompletedFrontier() {
+    return driver.getCompletedFrontier();
   }
 
   boolean hasPendingWork() {
@@ -245,7 +273,10 @@ final class ShardReplica implements BarrierParticipant.Target {
 
   @Override
   public List<String> getSpillFiles() {
-    return engine.getSpillFiles();
+    return Stream.concat(
+            engine.getSpillFiles().stream(),
+            outputs.stream().flatMap(log -> log.getSpillFiles().stream()))
+        .toList();
   }
 
   @Override
@@ -276,9 +307,10 @@ final class ShardReplica implements BarrierParticipant.Target {
     return engine.writeSnapshot(output);
   }
 
-  SlicedIo readState(DataInput input) throws IOException {
+  SlicedIo readState(DataInput input, List<String> fileNames) throws IOException {
     for (OutputLog log : outputs) {
       log.readState(input);
+      log.adoptSpillFiles(fileNames);
     }
     return engine.readSnapshot(input);
   }

@@ -198,4 +198,9 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
     samples.add("sealflow_worker_writer_takeovers_total", Map.of(), (double) takeoverCount);
     samples.add("sealflow_worker_buffered_bytes", Map.of(), (double) bufferedBytes);
   }
+
+  @Override
+  public boolean isJournalFull() {
+    return !resources.journal().hasCredit();
+  }
 }

@@ -31,7 +31,7 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
   private record Chunk(Run.Range open, long[] minimums, long byteCount) {}
 
   private final RowOrder order;
-  private final RowOrder runOrder;
+  private final boolean keepsTies;
   private final RadixSorter sorter = new RadixSorter();
   private final ArrayPool pool = new ArrayPool();
 
@@ -51,13 +51,14 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
   /**
    * Creates an empty buffer.
    *
-   * @param runOrder leading keys of {@code order} on which few rows tie
+   * @param keepsTies whether rows that tie in {@code order} are released in one slice, however many
+   *     they are
    * @param region what is already closed
    */
   public RowBuffer(
-      RowOrder order, RowOrder runOrder, ClosedRegion region, Disk directory, MemoryBudget budget) {
+      RowOrder order, boolean keepsTies, ClosedRegion region, Disk directory, MemoryBudget budget) {
     this.order = order;
-    this.runOrder = runOrder;
+    this.keepsTies = keepsTies;
     this.region = region;
     this.directory = directory;
     this.budget = budget;
@@ -82,7 +83,7 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
   /** Adds {@code rows} of {@code batch}, which must be open. Reorders the array. */
   public void add(Batch batch, int[] rows) {
     if (rows.length > 0) {
-      sorter.sort(batch, rows, runOrder);
+      sorter.sort(batch, rows, order);
       Chunk chunk = createChunk(batch, rows);
       region.requireOpen(chunk.open().batch(), chunk.minimums());
       chunks.add(chunk);
@@ -120,7 +121,7 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
         runs.add(new Run(run.release(directory, previous, newRegion)));
       }
     }
-    return new SortedRows(order, runOrder, runs, this::recycleBatches);
+    return new SortedRows(order, keepsTies, runs, this::recycleBatches);
   }
 
   public boolean isEmpty() {
@@ -179,19 +180,19 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
 
   /** Returns whether {@code closed} holds the rows below some value of the first sort key. */
   public boolean isReleasedInOrder(ClosedRegion closed) {
-    return !runOrder.keys().isEmpty()
-        && !runOrder.keys().getFirst().descending()
+    return !order.keys().isEmpty()
+        && !order.keys().getFirst().descending()
         && !closed.parts().isEmpty()
-        && closed.isPrefixOf(runOrder.keys().getFirst().column());
+        && closed.isPrefixOf(order.keys().getFirst().column());
   }
 
   /** Returns that value, for a region that {@link #isReleasedInOrder}. */
   public long getClosedTime(ClosedRegion closed) {
-    return closed.getClosedTime(runOrder.keys().getFirst().column());
+    return closed.getClosedTime(order.keys().getFirst().column());
   }
 
   private boolean isSortedByAwaitedTime(Batch batch) {
-    for (RowOrder.Key key : runOrder.keys()) {
+    for (RowOrder.Key key : order.keys()) {
       if (!batch.getColumn(key.column()).isConstant()) {
         return !key.descending() && region.isPrefixOf(key.column());
       }
@@ -275,7 +276,7 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
       addMemory(-chunk.byteCount());
     }
     chunks.subList(0, oldest.size()).clear();
-    SortedRows sorted = new SortedRows(order, runOrder, oldest, () -> {});
+    SortedRows sorted = new SortedRows(order, keepsTies, oldest, () -> {});
     spilledRuns.add(SpilledRun.write(directory, chooseFileName(), sorted, region, groupColumn));
   }
 

@@ -65,10 +65,13 @@ final class Run {
     return takeUntil(end);
   }
 
-  /** Takes the rows of the current block that are not above {@code boundRow} of {@code bound}. */
-  Range takeUpTo(RowOrder order, Batch bound, int boundRow, int stride) {
+  /**
+   * Takes the rows of the current block that are not above {@code boundRow} of {@code bound}.
+   * Unless it {@code keepsTies}, it takes at most {@code stride} rows; any others equal the bound.
+   */
+  Range takeUpTo(RowOrder order, Batch bound, int boundRow, int stride, boolean keepsTies) {
     int low = position;
-    int high = end;
+    int high = keepsTies ? end : Math.min(end, position + stride);
     // Most runs have either nothing or less than a stride below the bound. Probing there first
     // keeps the search within the rows that are about to be read.
     for (int probe = low; low < high; ) {

@@ -11,9 +11,8 @@ import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Merges runs that are sorted by the leading keys of an order. Each slice takes from every run the
- * rows up to a common bound, and radix-sorts them by all keys. So rows that tie are in one slice,
- * and all random access stays within the CPU cache.
+ * Merges sorted runs. Each slice takes from every run the rows up to a common bound, and
+ * radix-sorts them, so all random access stays within the CPU cache.
  */
 public final class SortedRows {
   private static final int SLICE_ROW_COUNT = 6144;
@@ -34,7 +33,7 @@ public final class SortedRows {
   }
 
   private final RowOrder order;
-  private final RowOrder runOrder;
+  private final boolean keepsTies;
   private final List<Run> runs;
   private final SliceSorter sorter = new SliceSorter();
   private final Runnable onEnd;
@@ -42,10 +41,10 @@ public final class SortedRows {
   private int stride;
 
   /** Creates a merge that calls {@code onEnd} when it no longer reads the runs. */
-  SortedRows(RowOrder order, RowOrder runOrder, List<Run> runs, Runnable onEnd) {
+  SortedRows(RowOrder order, boolean keepsTies, List<Run> runs, Runnable onEnd) {
     this.onEnd = onEnd;
     this.order = order;
-    this.runOrder = runOrder;
+    this.keepsTies = keepsTies;
     this.runs = runs;
     stride = getTargetRowCount() / Math.max(1, runs.size());
   }
@@ -72,13 +71,13 @@ public final class SortedRows {
     return parts.remove();
   }
 
-  /** Divides a slice with long strings into {@link #parts}, between rows that do not tie. */
+  /** Divides a slice with long strings into {@link #parts}. */
   private void splitSlice(Slice slice) {
     Batch sorted = slice.toBatch();
     int rowCount = sorted.rowCount();
     for (int from = 0, to; from < rowCount; from = to) {
       to = BatchSizes.findEnd(sorted, from, rowCount, BatchSizes.MAX_BYTES);
-      while (to < rowCount && order.compare(sorted, to - 1, sorted, to) == 0) {
+      while (keepsTies && to < rowCount && order.compare(sorted, to - 1, sorted, to) == 0) {
         to++;
       }
       Batch part = BatchSizes.trimDictionaries(sorted.slice(from, to));
@@ -96,8 +95,7 @@ public final class SortedRows {
     int boundRow = 0;
     for (Run run : runs) {
       int row = run.findRowAhead(stride);
-      if (row >= 0
-          && (bound == null || runOrder.compare(run.getBlock(), row, bound, boundRow) < 0)) {
+      if (row >= 0 && (bound == null || order.compare(run.getBlock(), row, bound, boundRow) < 0)) {
         bound = run.getBlock();
         boundRow = row;
       }
@@ -106,11 +104,13 @@ public final class SortedRows {
     for (Run run : runs) {
       do {
         Run.Range range =
-            bound == null ? run.takeBlock() : run.takeUpTo(runOrder, bound, boundRow, stride);
+            bound == null
+                ? run.takeBlock()
+                : run.takeUpTo(order, bound, boundRow, stride, keepsTies);
         if (range.getRowCount() > 0) {
           ranges.add(range);
         }
-      } while (run.isBlockExhausted() && run.loadRows());
+      } while (keepsTies && run.isBlockExhausted() && run.loadRows());
     }
     return ranges;
   }

@@ -85,9 +85,7 @@ final class BufferedInput {
     buffer =
         new RowBuffer(
             order,
-            startsWithTimestamp(first)
-                ? new RowOrder(order.keys().subList(0, hasLanes ? 2 : 1))
-                : order,
+            isShared,
             condition.resolve(sources),
             context.spillDirectory(),
             context.memoryBudget());
@@ -109,7 +107,7 @@ final class BufferedInput {
         && !LaneKey.findFields(members).isEmpty();
   }
 
-  /** Returns whether the order starts with a sealed timestamp, on which few rows tie. */
+  /** Returns whether the order starts with a sealed timestamp. */
   private static boolean startsWithTimestamp(Member member) {
     List<SortKey> orderBy = member.runner().getTask().orderBy();
     return !orderBy.isEmpty()

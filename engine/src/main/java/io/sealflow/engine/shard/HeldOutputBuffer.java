@@ -47,7 +47,7 @@ final class HeldOutputBuffer {
     buffer =
         new RowBuffer(
             new RowOrder(keys),
-            new RowOrder(List.of(rowNumber)),
+            false,
             condition.resolve(sources),
             context.spillDirectory(),
             context.memoryBudget());

@@ -97,7 +97,7 @@ final class PostponedFold {
     table = member.runner().getTables().getLast().table();
     timeColumn = layout.requireColumn(timeField);
     budget = context.memoryBudget();
-    // Rows that tie are released in one slice, so all columns are sorted.
+
     RowOrder order =
         new RowOrder(
             IntStream.concat(IntStream.of(timeColumn), IntStream.range(0, fields.size()))
@@ -105,7 +105,7 @@ final class PostponedFold {
                 .mapToObj(column -> new RowOrder.Key(column, false))
                 .toList());
     buffer =
-        new RowBuffer(order, order, condition.resolve(sources), context.spillDirectory(), budget);
+        new RowBuffer(order, false, condition.resolve(sources), context.spillDirectory(), budget);
   }
 
   /**

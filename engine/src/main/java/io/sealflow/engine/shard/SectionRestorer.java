@@ -91,6 +91,8 @@ final class SectionRestorer implements SnapshotFormat.SnapshotReader {
   public SlicedIo readSection(Section section, SnapshotFormat.Blocks blocks) {
     return switch (section) {
       case Section.WaitingRows rows -> restoreWaitingRows(rows, blocks);
+      case Section.HeldRows rows when rows.stream().equals(HeldErrors.STREAM) ->
+          restoreHeldErrors(rows, blocks);
       case Section.HeldRows rows -> restoreHeldRows(rows, blocks);
     };
   }
@@ -282,6 +284,31 @@ final class SectionRestorer implements SnapshotFormat.SnapshotReader {
       runner.emitRows(
           section.stream(), Batches.select(rows, findOwnOutput(runner, rows, schema.getNames())));
     };
+  }
+
+  private SlicedIo restoreHeldErrors(Section.HeldRows section, SnapshotFormat.Blocks blocks) {
+    List<RowTarget> targets = new ArrayList<>();
+    for (TaskRunner runner : findRunners(section.owner())) {
+      HeldErrors errors = runner.findHeldErrors().orElse(null);
+      if (errors == null) {
+        continue;
+      }
+      if (origin.isOwnShard()) {
+        errors.adoptSpill(section.spill());
+      }
+      StoredRows converter =
+          new StoredRows(section.fields(), errors.getFields(), errors.getFieldNames());
+      targets.add(
+          (stored, _) -> {
+            Batch rows = converter.convertFields(stored);
+            errors.getBuffer().add(rows, findOwnRows(runner, rows, errors.getFieldNames()));
+          });
+    }
+    return readRows(
+        origin.isOwnShard() ? List.of() : section.spill().runs(),
+        section.spill().released(),
+        blocks,
+        targets);
   }
 
   /** Passes on the rows, except those in {@code released}. */

@@ -3,8 +3,10 @@ package io.sealflow.engine.shard;
 import io.sealflow.engine.buffer.RowBuffer;
 import io.sealflow.engine.snapshot.OlderSnapshots;
 import io.sealflow.model.Component;
+import io.sealflow.model.Component.JoinKind;
 import io.sealflow.operators.OperatorFactory;
 import io.sealflow.operators.SharedTable;
+import io.sealflow.operators.state.WindowSpiller;
 import io.sealflow.plan.Plan;
 import io.sealflow.plan.Shuffle;
 import io.sealflow.plan.Speculations;
@@ -56,7 +58,9 @@ public final class ShardEngine implements StageEngine {
   private final @Nullable Rebatcher orderedRows;
 
   private final MemoryBudget budget;
+  private final WindowSpiller spiller;
   private long reportedStateBytes;
+  private long reportedSpilledBytes;
   private int orderedShuffle;
   private int nextPhase;
   private SlicedTask work = SlicedTask.DONE;
@@ -71,6 +75,11 @@ public final class ShardEngine implements StageEngine {
     stage.stepSources().forEach(source -> sources.put(getSourceName(source), SealMap.EMPTY));
     outputs = new StageOutputs(plan.graph(), stagePlan, context.emitter());
     runners = createRunners(stagePlan, context);
+    spiller =
+        new WindowSpiller(
+            runners.stream().flatMap(runner -> runner.getTables().stream()).toList(),
+            context.spillDirectory(),
+            budget);
     inputs = new StageInputs(stagePlan.shuffles(), runners, outputs, sources, context);
     snapshots =
         new ShardSnapshots(
@@ -188,6 +197,7 @@ public final class ShardEngine implements StageEngine {
     runners.forEach(runner -> phases.add(runner::deletePartitions));
     addAction(outputs::flush);
     addAction(this::freeLanesAtEnd);
+    addAction(() -> runners.forEach(TaskRunner::retainClosedWindows));
     addAction(this::reportWindowState);
   }
 
@@ -286,17 +296,22 @@ public final class ShardEngine implements StageEngine {
 
   private SlicedIo reportDuring(SlicedIo restore) {
     return new SlicedIo() {
+      /** The window state at which the restore must return to the engine's thread, to spill. */
+      private long maxStateBytes;
+
       @Override
       public boolean proceed() throws IOException {
         if (!isDetachable()) {
+          runners.forEach(TaskRunner::retainClosedWindows);
           reportWindowState();
+          maxStateBytes = reportedStateBytes + budget.getUnreportedWindowBytes();
         }
         return restore.proceed();
       }
 
       @Override
       public boolean isDetachable() {
-        return restore.isDetachable();
+        return restore.isDetachable() && getWindowStateBytes() <= maxStateBytes;
       }
     };
   }
@@ -320,23 +335,47 @@ public final class ShardEngine implements StageEngine {
   public long getWindowStateBytes() {
     long byteCount = 0;
     for (TaskRunner runner : runners) {
-      byteCount += runner.getWindowStateBytes();
+      byteCount += runner.getWindowStateBytes() + runner.getSpilledWindowBytes();
     }
     return byteCount;
   }
 
   @Override
+  public boolean hasUnboundedFanOut() {
+    return runners.stream()
+        .anyMatch(
+            runner ->
+                runner.getTask().component() instanceof Component.Join join
+                    && (join.kind() == JoinKind.INNER || join.kind() == JoinKind.LEFT));
+  }
+
+  @Override
   public void close() {
-    reportWindowState(0);
+    reportWindowState(0, 0);
+    spiller.close();
     inputs.closeUnspillableRows();
     getBuffers().forEach(RowBuffer::close);
   }
 
   private void reportWindowState() {
-    reportWindowState(getWindowStateBytes());
+    measureWindowState();
+    if (budget.getExcessWindowBytes() > 0) {
+      spiller.spillExcess();
+      measureWindowState();
+    }
   }
 
-  private void reportWindowState(long byteCount) {
+  private void measureWindowState() {
+    long spilledBytes = 0;
+    for (TaskRunner runner : runners) {
+      spilledBytes += runner.getSpilledWindowBytes();
+    }
+    reportWindowState(getWindowStateBytes(), spilledBytes);
+  }
+
+  private void reportWindowState(long byteCount, long spilledBytes) {
+    budget.addSpilledWindowState(spilledBytes - reportedSpilledBytes);
+    reportedSpilledBytes = spilledBytes;
     budget.addWindowState(byteCount - reportedStateBytes);
     reportedStateBytes = byteCount;
   }
@@ -353,7 +392,10 @@ public final class ShardEngine implements StageEngine {
     return Stream.of(
             inputs.getBufferedInputs().stream().map(BufferedInput::getBuffer),
             getPostponedFolds().map(PostponedFold::getBuffer),
-            getHeldOutputs().map(HeldOutputBuffer::getBuffer))
+            getHeldOutputs().map(HeldOutputBuffer::getBuffer),
+            runners.stream()
+                .flatMap(runner -> runner.findHeldErrors().stream())
+                .map(HeldErrors::getBuffer))
         .flatMap(buffers -> buffers);
   }
 

@@ -67,6 +67,8 @@ final class ShardSnapshots {
     runners.forEach(
         runner ->
             runner.getDeferredRecords().forEach(deferred -> sections.add(deferred::getContents)));
+    runners.forEach(
+        runner -> runner.findHeldErrors().ifPresent(errors -> sections.add(errors::getContents)));
     List<SnapshotFormat.InputTime> inputTimes =
         runners.stream().flatMap(runner -> runner.getInputTimes().stream()).toList();
     return new SnapshotEncoder(

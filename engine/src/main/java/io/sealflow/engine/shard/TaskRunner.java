@@ -15,6 +15,7 @@ import io.sealflow.operators.OperatorOutput;
 import io.sealflow.operators.SharedTable;
 import io.sealflow.operators.Speculation;
 import io.sealflow.operators.StatefulOperator;
+import io.sealflow.operators.keyed.Gate;
 import io.sealflow.operators.row.Rows;
 import io.sealflow.operators.state.NamedTable;
 import io.sealflow.operators.state.PartitionTable;
@@ -33,6 +34,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -56,11 +58,12 @@ final class TaskRunner {
   private final List<int[]> gateColumns;
   private final List<String> windowFields;
   private final StatefulOperator operator;
+  private final @Nullable HeldErrors heldErrors;
   private final Sharing sharing;
   private final Map<Integer, PostponedFold> postponedFolds = new TreeMap<>();
   private final Map<Integer, DeferredRecords> deferredRecords = new TreeMap<>();
 
-  /** The tables that are divided into windows, without those of another task. */
+  /** The tables whose state steps close by time, without those of another task. */
   private final List<PartitionTable> windowTables;
 
   private boolean isApplyingWrites;
@@ -109,6 +112,7 @@ final class TaskRunner {
             .collect(Collectors.toSet());
     inputProgress = InputProgress.of(task);
     this.sharing = sharing;
+    heldErrors = createHeldErrors(schemas, context);
     operator =
         factory.createOperator(
             new OperatorOptions(
@@ -120,10 +124,12 @@ final class TaskRunner {
                 sharing.table),
             new Router());
     windowTables =
-        (windowFields.isEmpty() && component.sliding() == null)
-                || (sharing.isSpeculative && sharing.table != null)
+        sharing.isSpeculative && sharing.table != null
             ? List.of()
-            : operator.getTables().stream().map(NamedTable::table).toList();
+            : operator.getTables().stream()
+                .filter(this::isClosedByTime)
+                .map(NamedTable::table)
+                .toList();
     addPostponedFolds(context);
     addDeferredRecords(context.callbackPolicy().deferredRecords());
   }
@@ -142,6 +148,40 @@ final class TaskRunner {
                 new Member(this, input), hashes, factory.getReadColumns(input.index())));
       }
     }
+  }
+
+  /** An interval join has a table for each input, which the progress of the other input frees. */
+  private boolean isClosedByTime(NamedTable table) {
+    if (!windowFields.isEmpty() || component.sliding() != null) {
+      return true;
+    }
+    return component instanceof Component.Join join
+        && join.interval() != null
+        && !task.inputs()
+            .get(operator.getTables().reversed().indexOf(table))
+            .progressTerms()
+            .isEmpty();
+  }
+
+  /** Under the first rules, a reader's errors were held too, although its partition was closed. */
+  private @Nullable HeldErrors createHeldErrors(List<Schema> schemas, StageEngine.Context context) {
+    List<Task.Input> held = task.inputs().stream().filter(Task.Input::isOutputHeld).toList();
+    List<SealTerm> terms = finisher == null ? task.freeTerms() : task.finishTerms();
+    boolean isSliding = component.sliding() != null;
+    if (!factory.canFail()
+        || held.isEmpty()
+        || (terms.isEmpty() && !isSliding)
+        || held.stream().anyMatch(input -> input.handling() != Task.Handling.FOLD)) {
+      return null;
+    }
+    return new HeldErrors(
+        Section.Owner.of(task),
+        Gate.of(component.signature()).fields(),
+        windowFields,
+        isSliding ? null : ClosingCondition.of(terms, factory.getGateFields(), schemas),
+        sources,
+        context,
+        new Router());
   }
 
   private void addHeldOutputs(List<Schema> schemas, StageEngine.Context context) {
@@ -304,6 +344,27 @@ final class TaskRunner {
     return byteCount;
   }
 
+  long getSpilledWindowBytes() {
+    long byteCount = 0;
+    for (PartitionTable table : windowTables) {
+      byteCount += table.getSpilledBytes();
+    }
+    return byteCount;
+  }
+
+  /** Closed windows that stay for an unsealed reader are not window state: no step frees them. */
+  void retainClosedWindows() {
+    if (deleter == null && finisher != null) {
+      for (PartitionTable table : windowTables) {
+        table.retainWindows(finisher);
+      }
+    }
+  }
+
+  Optional<HeldErrors> findHeldErrors() {
+    return Optional.ofNullable(heldErrors);
+  }
+
   Collection<HeldOutputBuffer> getHeldOutputs() {
     return heldOutputs.values();
   }
@@ -341,7 +402,8 @@ final class TaskRunner {
       return SlicedTask.DONE;
     }
     operator.beginClose(closer, isStateRetained);
-    return operator::continueClose;
+    SlicedTask errors = heldErrors == null ? SlicedTask.DONE : heldErrors.releaseErrors(sources);
+    return errors.andThen(operator::continueClose);
   }
 
   long getPartitionCount() {
@@ -382,6 +444,7 @@ final class TaskRunner {
   }
 
   SlicedIo finishRestore() {
+    retainClosedWindows();
     return operator.finishRestore();
   }
 
@@ -396,6 +459,19 @@ final class TaskRunner {
           || task.outputs().contains(output)) {
         outputs.writeStream(output.stream(), rows);
       }
+    }
+
+    @Override
+    public boolean holdErrors(Batch keys, Batch errors) {
+      if (heldErrors != null) {
+        heldErrors.addErrors(keys, errors);
+      }
+      return heldErrors != null;
+    }
+
+    @Override
+    public BooleanSupplier releaseErrorsBefore(long pane) {
+      return (heldErrors == null ? SlicedTask.DONE : heldErrors.releasePanesBefore(pane))::proceed;
     }
 
     @Override

@@ -21,6 +21,7 @@ import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.simulator.SimulatedNode;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -118,6 +119,30 @@ class RowBufferTest {
     assertThat(slices.stream().mapToInt(Batch::rowCount).sum()).isEqualTo(100_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 1_000_000})
+  void releasesRowsOfOneTimestampInSmallSlices(long idCount) {
+    RowOrder byTimeAndId =
+        new RowOrder(List.of(new RowOrder.Key(0, false), new RowOrder.Key(1, false)));
+    RowBuffer buffer = createBuffer(byTimeAndId, new MemoryBudget(300_000));
+    long[] ids = new Random(1).longs(100_000, 0, idCount).toArray();
+    for (int from = 0; from < ids.length; from += 1000) {
+      buffer.add(
+          Batch.of(
+              1000,
+              Column.of(FieldType.TIMESTAMP, new long[1000]),
+              Column.of(FieldType.INT64, Arrays.copyOfRange(ids, from, from + 1000))));
+    }
+    List<Batch> slices = readSlices(buffer.release(closeBefore(1)));
+    assertThat(slices).map(Batch::rowCount).allMatch(rowCount -> rowCount < 20_000);
+    assertThat(
+            slices.stream()
+                .flatMapToLong(
+                    slice -> Arrays.stream(slice.getColumn(1).values(), 0, slice.rowCount()))
+                .toArray())
+        .isEqualTo(Arrays.stream(ids).sorted().toArray());
+  }
+
   @Test
   void releaseReadsNoSpilledBlockOfLaterTimesInAnyLane() {
     RowOrder byLaneAndTime =
@@ -136,7 +161,7 @@ class RowBufferTest {
     RowBuffer buffer =
         new RowBuffer(
             byLaneAndTime,
-            byLaneAndTime,
+            false,
             closeBefore(SealMap.OPEN),
             countingDisk,
             new MemoryBudget(Long.MAX_VALUE));
@@ -227,7 +252,7 @@ class RowBufferTest {
   private RowBuffer createBuffer(RowOrder order, MemoryBudget budget) {
     return new RowBuffer(
         order,
-        new RowOrder(order.keys().subList(0, 1)),
+        order.keys().size() == 1,
         closeBefore(SealMap.OPEN),
         node.getContext().disk(),
         budget);

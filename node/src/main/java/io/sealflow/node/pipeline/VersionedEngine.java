@@ -76,6 +76,11 @@ final class VersionedEngine implements StageEngine {
   }
 
   @Override
+  public boolean hasUnboundedFanOut() {
+    return engine.hasUnboundedFanOut();
+  }
+
+  @Override
   public long getWindowStateBytes() {
     return engine.getWindowStateBytes();
   }

@@ -112,7 +112,8 @@ final class SlidingLogic implements OperatorLogic {
     }
     BooleanSupplier merge = merger == null ? () -> true : merger.emitWindows(fromWindow, toWindow);
     BooleanSupplier close = context.closePartitions(new EarlierWindows(toWindow), false);
-    return () -> merge.getAsBoolean() && close.getAsBoolean();
+    BooleanSupplier errors = context.releaseErrorsBefore(toWindow);
+    return () -> merge.getAsBoolean() && errors.getAsBoolean() && close.getAsBoolean();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.sealflow.operators.custom;
 
 import io.sealflow.api.Schema;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.model.Signature;
 import io.sealflow.operators.ErrorReporter;
 import io.sealflow.operators.guard.CallbackMonitor;
@@ -22,6 +23,7 @@ final class CallbackGuard implements GuardedCode {
   private final Signature signature;
   private final Schema keySchema;
   private final Invocation invocation;
+  private final RuleVersion rules;
 
   /** The sorted hashes of the component's skipped and known records. */
   private final long[] listedHashes;
@@ -29,7 +31,12 @@ final class CallbackGuard implements GuardedCode {
   private CallbackMonitor monitor = CallbackMonitor.getCurrent();
 
   CallbackGuard(
-      CallbackPolicy policy, Signature signature, Schema keySchema, Invocation invocation) {
+      CallbackPolicy policy,
+      Signature signature,
+      Schema keySchema,
+      Invocation invocation,
+      RuleVersion rules) {
+    this.rules = rules;
     this.policy = policy;
     this.signature = signature;
     this.keySchema = keySchema;
@@ -70,6 +77,11 @@ final class CallbackGuard implements GuardedCode {
   @Override
   public CallbackPolicy getPolicy() {
     return policy;
+  }
+
+  @Override
+  public boolean reportsResourceErrors() {
+    return !rules.isAtLeast(RuleVersion.V3);
   }
 
   @Override

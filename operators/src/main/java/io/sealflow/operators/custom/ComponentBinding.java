@@ -17,6 +17,7 @@ import io.sealflow.model.Component.Custom;
 import io.sealflow.model.ComponentPath;
 import io.sealflow.model.PathLabel;
 import io.sealflow.model.Release;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.model.Signature;
 import io.sealflow.model.TimerRules;
 import io.sealflow.operators.keyed.Gate;
@@ -106,6 +107,10 @@ final class ComponentBinding implements Configuration {
   /** Returns 0 if state never expires. */
   long getTimeToLiveMillis() {
     return timeToLiveMillis;
+  }
+
+  RuleVersion getRules() {
+    return definition.rules();
   }
 
   boolean hasTimers() {

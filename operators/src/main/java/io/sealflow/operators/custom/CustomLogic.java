@@ -63,7 +63,9 @@ final class CustomLogic implements OperatorLogic {
     component = binding.instance;
     invocation = binding.invocation;
     Signature signature = context.getSignature();
-    guard = new CallbackGuard(policy, signature, context.getGate().getSchema(), invocation);
+    guard =
+        new CallbackGuard(
+            policy, signature, context.getGate().getSchema(), invocation, binding.getRules());
     isWriter = new boolean[signature.inputs().size()];
     signature.getWriters().forEach(input -> isWriter[signature.inputs().indexOf(input)] = true);
     hasState = binding.layout.addFlag("written");
@@ -107,6 +109,9 @@ final class CustomLogic implements OperatorLogic {
     }
     removeEmptyPartitions(slots);
     flushOutputs(false);
+    if (binding.hasTimers() && time.clearObsoleteQueue(table.getPartitionCount())) {
+      table.visitPartitions(this::enqueueTimers);
+    }
   }
 
   @Override

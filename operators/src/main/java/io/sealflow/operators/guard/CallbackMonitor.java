@@ -5,7 +5,10 @@ import io.sealflow.protocol.engine.PoisonRecordException;
 import io.sealflow.protocol.id.PoisonRecord;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -157,10 +160,26 @@ public final class CallbackMonitor {
       reason = "ran out of memory";
     } else if (reason == null && failure instanceof NoClassDefFoundError && hasAbortedInitializer) {
       reason = "needs a class whose initialization was aborted";
+    } else if (reason == null && !source.reportsResourceErrors()) {
+      reason = findResourceError(failure);
     }
     if (reason != null) {
       throw new PoisonRecordException(source.describeCallback(), reason);
     }
+  }
+
+  /** The depth at which a stack overflows depends on which methods this process has compiled. */
+  private static @Nullable String findResourceError(@Nullable Throwable failure) {
+    Set<Throwable> visited = Collections.newSetFromMap(new IdentityHashMap<>());
+    for (Throwable cause = failure; cause != null && visited.add(cause); cause = cause.getCause()) {
+      if (cause instanceof StackOverflowError) {
+        return "overflowed the stack";
+      }
+      if (cause instanceof OutOfMemoryError) {
+        return "ran out of memory";
+      }
+    }
+    return null;
   }
 
   private @Nullable String takeAbortReason() {

@@ -9,4 +9,9 @@ public interface GuardedCode {
 
   /** Describes the running callback. The watchdog calls it only while that callback is stuck. */
   PoisonRecord describeCallback();
+
+  /** Returns whether a stack overflow is an ordinary failure, whose committed error must replay. */
+  default boolean reportsResourceErrors() {
+    return false;
+  }
 }

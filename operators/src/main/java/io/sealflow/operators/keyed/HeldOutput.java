@@ -11,6 +11,7 @@ import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
+import java.util.Arrays;
 import java.util.List;
 
 /** Output and errors that wait for the close of their partition. */
@@ -39,7 +40,32 @@ final class HeldOutput {
   }
 
   void holdErrors(Batch errors, Batch keys) {
-    holdRows(schemas.size(), errors, keys);
+    if (!output.holdErrors(keys, errors)) {
+      holdRows(schemas.size(), errors, keys);
+    }
+  }
+
+  /**
+   * Earlier releases kept all errors in the table. They must be sorted together with later ones.
+   */
+  void handOverErrors() {
+    StateLayout.Flag isFinished =
+        new StateLayout.Flag(0, StateLayout.FINISHED_FIELD.getBits().mask());
+    table.visitPartitions(
+        (slots, keySupplier) -> {
+          Batch keys = keySupplier.get();
+          for (int row = 0; row < slots.getCount(); row++) {
+            if (slots.getObject(row, schemas.size()) instanceof RowList errors
+                && !isFinished.isSet(slots.getWords(row), slots.getOffset(row))) {
+              int[] keyRows = new int[errors.size()];
+              Arrays.fill(keyRows, row);
+              if (output.holdErrors(
+                  keys.gather(keyRows, 0, keyRows.length), errors.toBatch(ErrorSink.SCHEMA))) {
+                slots.setObject(row, schemas.size(), null);
+              }
+            }
+          }
+        });
   }
 
   private void releasePartitions(Slots slots) {

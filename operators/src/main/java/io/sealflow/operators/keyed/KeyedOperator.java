@@ -104,6 +104,7 @@ public class KeyedOperator implements StatefulOperator {
 
   @Override
   public SlicedIo finishRestore() {
+    context.onRestore();
     return logic.onRestore();
   }
 

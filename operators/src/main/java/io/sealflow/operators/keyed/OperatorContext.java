@@ -171,6 +171,17 @@ public final class OperatorContext {
     };
   }
 
+  /** See {@link OperatorOutput#releaseErrorsBefore}. */
+  public BooleanSupplier releaseErrorsBefore(long pane) {
+    return output.releaseErrorsBefore(pane);
+  }
+
+  void onRestore() {
+    if (heldOutput != null) {
+      heldOutput.handOverErrors();
+    }
+  }
+
   List<RegisteredTable> getTables() {
     return tables;
   }

@@ -126,7 +126,7 @@ final class ChunkProber {
   /** Returns true if it has also set {@link #differences}, and the slots are in the cache. */
   private boolean findCandidates(WindowTable window, EncodedKeys keys, int rowCount, int[] slots) {
     if (keys.words().length == 1 && keys.strings().length == 0) {
-      window.denseKeys.resize(window.getLiveCount());
+      window.resizeDenseKeys();
     }
     boolean isDense = window.denseKeys.isEnabled();
     KeyIndex index = window.getIndex(keys.computeHash(0));

@@ -22,6 +22,10 @@ final class DenseKeyCache {
     return slots != null;
   }
 
+  long getByteCount() {
+    return slots == null ? 0 : (long) Integer.BYTES * slots.length;
+  }
+
   void includeKey(long key) {
     minKey = Math.min(minKey, key);
     maxKey = Math.max(maxKey, key);

@@ -27,6 +27,12 @@ public final class PartitionTable {
 
   private static final int RECENT_WINDOW_COUNT = 8;
 
+  /** The heap of a window apart from its slots, also while it is on disk. */
+  private static final long WINDOW_BYTES = 640;
+
+  /** A search for idle windows inspects at most this many for each accessed row. */
+  private static final int SCANNED_WINDOWS_PER_ROW = 2;
+
   private final TreeMap<Batch, WindowTable> windows =
       new TreeMap<>(CanonicalOrder::compareFirstRows);
   private final List<Field> fields;
@@ -42,6 +48,8 @@ public final class PartitionTable {
 
   /** The rows that have been probed or closed; the clock by which windows become idle. */
   private long accessCount;
+
+  private long nextScanAccessCount;
 
   /** The bytes that probes have loaded from disk and that later rows have not yet paid for. */
   private long loadDebtBytes;
@@ -190,7 +198,7 @@ public final class PartitionTable {
 
   /** Returns an estimate of the heap of the partitions, except those of {@link #retainWindows}. */
   public long estimateBytes() {
-    return Math.max(0, store.estimateBytes() - retainedBytes);
+    return Math.max(0, store.estimateBytes() + WINDOW_BYTES * windows.size() - retainedBytes);
   }
 
   /** Returns what {@link #estimateBytes} would add if the spilled windows were loaded. */
@@ -207,7 +215,7 @@ public final class PartitionTable {
         countSpills(window, -1);
         window.isRetained = true;
       }
-      retainedBytes += window.isRetained ? window.estimateBytes() : 0;
+      retainedBytes += window.isRetained ? WINDOW_BYTES + window.estimateBytes() : 0;
     }
   }
 
@@ -215,10 +223,15 @@ public final class PartitionTable {
    * Returns, least recently used first, the windows in memory that no access has reached while
    * others got half as many rows as they have partitions. No sliced task holds their slot numbers.
    */
-  List<WindowTable> findIdleWindows() {
+  List<WindowTable> findIdleWindows(long minBytes) {
+    if (accessCount < nextScanAccessCount) {
+      return List.of();
+    }
+    nextScanAccessCount = accessCount + windows.size() / SCANNED_WINDOWS_PER_ROW;
     return windows.values().stream()
         .filter(window -> !window.isRetained && window.getLiveCount() > 0)
         .filter(window -> accessCount - window.lastAccessCount > window.getLiveCount() / 2)
+        .filter(window -> window.estimateBytes() >= minBytes)
         .sorted(Comparator.comparingLong(window -> window.lastAccessCount))
         .toList();
   }

@@ -46,6 +46,9 @@ final class SlotStore {
   /** The snapshot in progress, which must see each slot before it changes. */
   @Nullable TableSnapshot snapshot;
 
+  /** The heap of the {@link DenseKeyCache}s of all windows. */
+  long denseKeyBytes;
+
   private int[] pageSlotCounts = {1};
 
   /** A page of objects is allocated when its first object is stored. */
@@ -231,7 +234,10 @@ final class SlotStore {
   }
 
   long estimateBytes() {
-    return estimateBytes(slotCount, opaqueCount) + objectBytes + keyStrings.getByteCount();
+    return estimateBytes(slotCount, opaqueCount)
+        + objectBytes
+        + denseKeyBytes
+        + keyStrings.getByteCount();
   }
 
   private long estimateBytes(long slots, long opaqueObjects) {

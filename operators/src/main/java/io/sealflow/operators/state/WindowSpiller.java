@@ -58,7 +58,7 @@ public final class WindowSpiller implements AutoCloseable {
       if (table.isThrashing() && !budget.isWindowHeapFull()) {
         continue;
       }
-      for (WindowTable window : table.findIdleWindows()) {
+      for (WindowTable window : table.findIdleWindows(budget.getMinSpilledWindowBytes())) {
         long windowBytes = window.estimateBytes();
         if (remainingBytes <= 0 || !budget.requestSpillSpace(directory, windowBytes)) {
           return;

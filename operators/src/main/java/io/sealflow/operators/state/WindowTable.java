@@ -63,12 +63,19 @@ final class WindowTable {
 
   /** Returns an estimate of the heap of the partitions that are in memory. */
   long estimateBytes() {
-    return Arrays.stream(pages, 0, pageCount).mapToLong(store::estimatePageBytes).sum();
+    return Arrays.stream(pages, 0, pageCount).mapToLong(store::estimatePageBytes).sum()
+        + denseKeys.getByteCount();
   }
 
   /** Returns the number of positions in the window's pages. */
   int getCapacity() {
     return pageCount << store.pageShift;
+  }
+
+  void resizeDenseKeys() {
+    store.denseKeyBytes -= denseKeys.getByteCount();
+    denseKeys.resize(liveCount);
+    store.denseKeyBytes += denseKeys.getByteCount();
   }
 
   KeyIndex getIndex(long hash) {
@@ -138,6 +145,7 @@ final class WindowTable {
   }
 
   private void resetIndexes() {
+    store.denseKeyBytes -= denseKeys.getByteCount();
     indexes = new KeyIndex[] {new KeyIndex()};
     denseKeys = new DenseKeyCache();
     pageCount = 0;

@@ -32,7 +32,18 @@ class CallbackLimitsTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"loop", "recursion", "stream", "regex", "sleep", "catch", "array", "string"})
+      strings = {
+        "loop",
+        "recursion",
+        "stream",
+        "regex",
+        "sleep",
+        "catch",
+        "array",
+        "string",
+        "stack",
+        "wrapped"
+      })
   void runawayCallbackFailsTheOperatorAndCausesNoOutput(String name) {
     ComponentHarness harness = createHarness(Duration.ofMillis(200), List.of(), null);
     assertThatThrownBy(() -> sendRecord(harness, name, 7))

@@ -6,6 +6,7 @@ import io.sealflow.api.InputField;
 import io.sealflow.api.Output;
 import io.sealflow.api.Row;
 import io.sealflow.api.State;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
 
@@ -26,6 +27,12 @@ public final class RunawayComponent implements Component {
     switch (row.getString(name)) {
       case "loop" -> runLoop();
       case "recursion" -> result = countPaths(200);
+      case "stack" -> result = countPaths(Integer.MAX_VALUE);
+      case "wrapped" ->
+          result =
+              CompletableFuture.completedFuture(Integer.MAX_VALUE)
+                  .thenApply(RunawayComponent::countPaths)
+                  .join();
       case "stream" -> result = LongStream.iterate(0, value -> value + 1).sum();
       case "regex" -> result = ("a".repeat(200) + "!").matches("(a+)+\\1b") ? 1 : 0;
       case "sleep" -> sleepForever();

@@ -20,6 +20,8 @@ public final class MemoryBudget {
   /** Starts the names of the files in a spill directory that the engine deletes by itself. */
   public static final String SCRATCH_PREFIX = "scratch-";
 
+  private static final long MIN_SPILLED_WINDOW_BYTES = 1 << 10;
+
   /** A buffer that can move rows to disk. */
   public interface Spillable {
     long getMemoryBytes();
@@ -155,6 +157,11 @@ public final class MemoryBudget {
   public long getExcessWindowBytes() {
     long excessBytes = windowStateBytes - spilledWindowBytes - limitBytes;
     return excessBytes > limitBytes / 4 ? Math.min(MAX_SPILL_BYTES, excessBytes) : 0;
+  }
+
+  /** Returns the size below which a window is not worth a spill. */
+  public long getMinSpilledWindowBytes() {
+    return Math.min(MIN_SPILLED_WINDOW_BYTES, limitBytes / 1024);
   }
 
   /** Returns whether the window state in memory has reached the last limit that the heap allows. */

@@ -113,10 +113,15 @@ public interface StageEngine extends AutoCloseable {
   long getPartitionCount();
 
   /**
-   * Returns an estimate of the heap that the state of open windows takes. It costs a few
-   * nanoseconds for each component.
+   * Returns an estimate of the heap that the state of open windows takes, or would take if none
+   * were spilled. It costs a few nanoseconds for each component.
    */
   long getWindowStateBytes();
+
+  /** Returns whether one row of {@link #acceptRows} can cause any number of output rows. */
+  default boolean hasUnboundedFanOut() {
+    return false;
+  }
 
   /** Returns the engine's memory to the budget. */
   @Override

@@ -11,6 +11,7 @@ import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.worker.arrival.ArrivalMessages.Confirmation;
 import io.sealflow.worker.arrival.ArrivalMessages.ConfirmationRequest;
+import io.sealflow.worker.arrival.ArrivalMessages.CycleFull;
 import io.sealflow.worker.arrival.ArrivalMessages.MarkerQuery;
 import io.sealflow.worker.arrival.ArrivalMessages.RowMissing;
 import io.sealflow.worker.arrival.ArrivalMessages.RowQuery;
@@ -18,6 +19,7 @@ import io.sealflow.worker.arrival.ArrivalMessages.WriterBehind;
 import io.sealflow.worker.arrival.ArrivalMessages.WriterFrontier;
 import io.sealflow.worker.election.WriterElection;
 import io.sealflow.worker.input.InputDriver;
+import io.sealflow.worker.shard.Cycles;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.OutputLog;
 import io.sealflow.worker.shard.OutputPosition;
@@ -46,6 +48,17 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   /** Pending output may take this much memory for each row of its limit. */
   private static final long PENDING_BYTES_PER_ROW = 64;
 
+  /** The multiple of the limit of pending output beyond which further output spills. */
+  private static final int SPILL_FACTOR = 3;
+
+  private static final int SPILL_FILES_PER_LIMIT = 4;
+
+  /** The time without progress that is a stall; 1 s. */
+  private static final int STALL_TICKS = 25;
+
+  /** The time for which {@link CycleFull} is valid. */
+  private static final int CYCLE_FULL_TICKS = 5;
+
   private final ArrivalLogs owner;
   private final ShardContext context;
   private final LogId log;
@@ -56,6 +69,8 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   private final ConfirmedRows confirmedRows;
   private final RowAudit audit;
   private final WriterElection election;
+  private final SpilledOutput spilled;
+  private final boolean isOnCycle;
 
   /** Null exactly while this replica is the writer and has read the log up to its own entries. */
   private Feeds.@Nullable Subscription subscription;
@@ -65,6 +80,14 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   private @Nullable Frontier requiredFrontier;
   private long producedStep;
   private boolean isStopped;
+  private long lastSettledCount;
+  private int stalledTickCount;
+  private int cycleFullTickCount;
+
+  /**
+   * The pending rows up to which spilled output is loaded without credit, to confirm the writer's.
+   */
+  private long searchRowCount;
 
   ArrivalLog(
       ArrivalLogs owner,
@@ -72,7 +95,10 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
       LogId log,
       long offset,
       InputDriver driver,
-      Supplier<Frontier> startedFrontier) {
+      Supplier<Frontier> startedFrontier,
+      SpilledOutput spilled) {
+    this.spilled = spilled;
+    isOnCycle = Cycles.containsOutput(context.topology(), log.group());
     this.owner = owner;
     this.context = context;
     this.log = log;
@@ -88,13 +114,27 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
 
   @Override
   public void appendRows(Batch rows) {
-    PendingOutput output = PendingOutput.ofRows(rows);
+    appendOutput(PendingOutput.ofRows(rows));
+  }
+
+  private void appendOutput(PendingOutput output) {
+    if (spilled.isEmpty()
+        && (isPendingBelow(Math.max(searchRowCount, (long) SPILL_FACTOR * maxPendingRows))
+            || !spilled.hasDiskSpace())) {
+      addToDifference(output);
+    } else {
+      long fileRowCount = maxPendingRows / SPILL_FILES_PER_LIMIT;
+      spilled.addOutput(output, fileRowCount, PENDING_BYTES_PER_ROW * fileRowCount);
+    }
+  }
+
+  private void addToDifference(PendingOutput output) {
     difference.addOutput(output);
     if (difference.getHead() != null) {
       sendConfirmation(output);
     }
     advanceLog();
-    if (writer != null) {
+    if (writer != null && !output.isMarker()) {
       backlogOrder.onOutput(hasCredit());
     }
   }
@@ -102,21 +142,68 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   @Override
   public void appendMarker(long step) {
     producedStep = step;
-    difference.addOutput(PendingOutput.ofMarker(step));
-    advanceLog();
+    appendOutput(PendingOutput.ofMarker(step));
+  }
+
+  @Override
+  public boolean hasCredit() {
+    return spilled.isEmpty() && isPendingBelow(getCreditRowCount());
   }
 
   /** A standby learns of a commit after the writer, so it needs more credit to follow it. */
-  @Override
-  public boolean hasCredit() {
-    long maxRows = backlogOrder.isFollowing() ? 2L * maxPendingRows : maxPendingRows;
+  private long getCreditRowCount() {
+    return backlogOrder.isFollowing() ? 2L * maxPendingRows : maxPendingRows;
+  }
+
+  private boolean isPendingBelow(long maxRows) {
     return difference.getProducedCount() - difference.getSettledCount() < maxRows
         && difference.getPendingBytes() < PENDING_BYTES_PER_ROW * maxRows;
   }
 
+  /**
+   * A stalled log may wait for truncation, which needs a checkpoint, which needs the end of the
+   * step or chunk. So that work continues, and its output spills.
+   */
   @Override
   public boolean hasReserve() {
-    return hasCredit();
+    return hasCredit() || (stalledTickCount == STALL_TICKS && spilled.hasDiskSpace());
+  }
+
+  @Override
+  public boolean loadSpilledOutput() {
+    if (spilled.isEmpty() || !isPendingBelow(Math.max(searchRowCount, getCreditRowCount()))) {
+      return false;
+    }
+    spilled.removeOldest().forEach(this::addToDifference);
+    return true;
+  }
+
+  @Override
+  public List<String> getSpillFiles() {
+    return spilled.getFileNames();
+  }
+
+  @Override
+  public void adoptSpillFiles(List<String> checkpointNames) {
+    spilled.adoptFiles(checkpointNames);
+  }
+
+  @Override
+  public boolean isCycleFull() {
+    return cycleFullTickCount > 0 || isUsingJournalReserve();
+  }
+
+  void onCycleFull() {
+    cycleFullTickCount = CYCLE_FULL_TICKS;
+  }
+
+  private boolean isUsingJournalReserve() {
+    return isOnCycle && writer != null && writer.isJournalFull();
+  }
+
+  /** Only the cycle itself can free its log, and to do that it must write. */
+  private boolean canAppend(LogWriter logWriter) {
+    return logWriter.hasCredit() || (isOnCycle && logWriter.hasWindowCapacity());
   }
 
   /**
@@ -125,14 +212,21 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
    */
   @Override
   public @Nullable Frontier getRequiredFrontier() {
-    if (requiredFrontier != null && driver.getFrontier().hasReached(requiredFrontier)) {
+    if (requiredFrontier != null && driver.getCompletedFrontier().hasReached(requiredFrontier)) {
       requiredFrontier = null;
     }
-    return requiredFrontier;
+    return spilled.isEmpty() ? requiredFrontier : null;
   }
 
   @Override
   public BooleanSupplier createCommitBarrier() {
+    if (!spilled.isEmpty()) {
+      return spilled.createLoadBarrier(this::createSettleBarrier);
+    }
+    return createSettleBarrier();
+  }
+
+  private BooleanSupplier createSettleBarrier() {
     long producedCount = difference.getProducedCount();
     return () -> difference.getSettledCount() >= producedCount;
   }
@@ -271,13 +365,33 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
       if (query.isFromWriter()) {
         onConfirmationRequest(nodeId);
       }
-    } else if (driver.getFrontier().hasReached(query.frontier())) {
+    } else if (spilled.isEmpty() && driver.getCompletedFrontier().hasReached(query.frontier())) {
       context.sendMessage(nodeId, new RowMissing(log, query.queryId(), difference.getOffset()));
-    } else if (query.isFromWriter()) {
+    } else if (query.isFromWriter() || (writer != null && isCycleFull())) {
+      // A standby of a full cycle may have stopped its other input later than the writer.
       requiredFrontier = query.frontier();
+      extendSearch();
       context.listener().onReady();
     } else if (writer != null && writer.hasCredit()) {
       context.sendMessage(nodeId, new WriterBehind(log, query.queryId()));
+    }
+  }
+
+  /** A peer's row may be among the spilled ones, if it has read its input in another order. */
+  private void extendSearch() {
+    while (!spilled.isEmpty() && !isPendingBelow(searchRowCount)) {
+      searchRowCount += maxPendingRows;
+    }
+  }
+
+  private void updateBackpressure() {
+    boolean isStalled = !hasCredit() && difference.getSettledCount() == lastSettledCount;
+    lastSettledCount = difference.getSettledCount();
+    stalledTickCount = isStalled ? Math.min(STALL_TICKS, stalledTickCount + 1) : 0;
+    searchRowCount = hasCredit() ? 0 : searchRowCount;
+    cycleFullTickCount = Math.max(0, cycleFullTickCount - 1);
+    if (isUsingJournalReserve()) {
+      context.getPeerNodes().forEach(id -> context.sendMessage(id, new CycleFull(log)));
     }
   }
 
@@ -303,10 +417,11 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
     if (isStopped) {
       return;
     }
+    updateBackpressure();
     confirmedRows.onTick();
     backlogOrder.onTick(writer != null);
     boolean isWriting = writer != null && subscription == null;
-    if (isWriting && !Objects.requireNonNull(writer).hasCredit()) {
+    if (isWriting && !canAppend(Objects.requireNonNull(writer))) {
       audit.reset();
     }
     audit.onTick(isWriting);
@@ -344,7 +459,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
       }
       unsubscribe();
     }
-    while (writer != null && writer.hasCredit()) {
+    while (writer != null && canAppend(writer)) {
       LogEntry entry = difference.takeEntry(confirmedRows::containsHash);
       if (entry == null) {
         return;

@@ -8,6 +8,7 @@ import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.worker.arrival.ArrivalMessages.Confirmation;
 import io.sealflow.worker.arrival.ArrivalMessages.ConfirmationRequest;
+import io.sealflow.worker.arrival.ArrivalMessages.CycleFull;
 import io.sealflow.worker.arrival.ArrivalMessages.MarkerQuery;
 import io.sealflow.worker.arrival.ArrivalMessages.RowMissing;
 import io.sealflow.worker.arrival.ArrivalMessages.RowQuery;
@@ -59,6 +60,7 @@ public final class ArrivalLogs {
         WriterFrontier.class,
         WriterFrontier::log,
         (log, _, message) -> log.onWriterFrontier(message));
+    setHandler(CycleFull.class, CycleFull::log, (log, _, _) -> log.onCycleFull());
     setHandler(MarkerQuery.class, MarkerQuery::log, ArrivalLog::onMarkerQuery);
     setHandler(RowMissing.class, RowMissing::log, ArrivalLog::onRowMissing);
     setHandler(WriterBehind.class, WriterBehind::log, (log, _, reply) -> log.onWriterBehind(reply));
@@ -77,8 +79,10 @@ public final class ArrivalLogs {
       LogId log,
       long offset,
       InputDriver driver,
-      Supplier<Frontier> startedFrontier) {
-    ArrivalLog opened = new ArrivalLog(this, context, log, offset, driver, startedFrontier);
+      Supplier<Frontier> startedFrontier,
+      SpilledOutput spilled) {
+    ArrivalLog opened =
+        new ArrivalLog(this, context, log, offset, driver, startedFrontier, spilled);
     logs.put(log, opened);
     return opened;
   }

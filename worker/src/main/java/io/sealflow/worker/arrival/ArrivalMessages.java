@@ -62,4 +62,10 @@ public final class ArrivalMessages implements MessageCatalog {
    */
   @MessageType(id = 415)
   public record WriterBehind(LogId log, long queryId) implements Message {}
+
+  /**
+   * States that the writer of {@code log}, which is on a cycle, uses the reserve of a full journal.
+   */
+  @MessageType(id = 418)
+  public record CycleFull(LogId log) implements Message {}
 }

@@ -1,5 +1,6 @@
 package io.sealflow.worker.checkpoint;
 
+import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.DiskFile;
@@ -164,6 +165,7 @@ public final class CheckpointStore {
     names.remove(TEMPORARY_NAME);
     names.remove(MARKER_NAME);
     usedNames.forEach(names::remove);
+    names.removeIf(name -> name.startsWith(MemoryBudget.SCRATCH_PREFIX));
     getStagedNames().forEach(names::remove);
     if (manifest != null) {
       manifest.getFileNames().forEach(names::remove);

@@ -131,6 +131,12 @@ public final class FeedInput {
     return reader.isLagging();
   }
 
+  /** Returns whether writers may be waiting for this read, whose owner is about to pause it. */
+  boolean probeFullJournal() {
+    reader.requestProbes();
+    return reader.isJournalFull();
+  }
+
   /** Returns the encoded size of the chunks that have been taken. */
   long getReceivedBytes() {
     return receivedBytes;

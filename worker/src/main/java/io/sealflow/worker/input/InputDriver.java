@@ -45,6 +45,16 @@ public interface InputDriver {
     return false;
   }
 
+  /** Returns whether {@link #isOutOfStateMemory} although the input has filled a journal. */
+  default boolean isOutOfHeap() {
+    return false;
+  }
+
+  /**
+   * In mode ARRIVAL, sets whether only the feeds on a cycle are read, unless a limit names others.
+   */
+  default void setFeedbackOnly(boolean isFeedbackOnly) {}
+
   /** Returns whether the engine has been flushed and {@link #getFrontier} describes its state. */
   boolean isAtBoundary();
 
@@ -52,6 +62,11 @@ public interface InputDriver {
   boolean hasPendingInput();
 
   Frontier getFrontier();
+
+  /** Returns {@link #getFrontier} without a chunk that the engine has got only in part. */
+  default Frontier getCompletedFrontier() {
+    return getFrontier();
+  }
 
   /** Returns the encoded bytes that have been read since the replica started. */
   long getReceivedBytes();

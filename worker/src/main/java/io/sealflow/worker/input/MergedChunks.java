@@ -58,12 +58,13 @@ final class MergedChunks {
 
   /** Returns null if there is no row. The rows are valid until this thread's next call. */
   @Nullable Batch decodeRows() {
-    if (batches.isEmpty()) {
-      return null;
-    }
     ArrayArena arena = DECODING_ARENA.get();
     arena.reset();
-    return BatchDecoder.decodeAll(batches, arena);
+    return decodeRows(arena);
+  }
+
+  @Nullable Batch decodeRows(ArrayArena arena) {
+    return batches.isEmpty() ? null : BatchDecoder.decodeAll(batches, arena);
   }
 
   private void add(FeedChunk chunk) {

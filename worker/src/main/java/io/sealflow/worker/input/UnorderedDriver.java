@@ -1,5 +1,6 @@
 package io.sealflow.worker.input;
 
+import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.control.ShardStatus.GroupOffsets;
 import io.sealflow.protocol.engine.MemoryBudget;
@@ -7,11 +8,13 @@ import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.id.GroupPosition;
 import io.sealflow.protocol.seal.SealStep;
+import io.sealflow.worker.shard.Cycles;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.ShardContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,11 +26,14 @@ public final class UnorderedDriver implements InputDriver {
   /** No step frees memory before a barrier, so this much of the input before it is always taken. */
   private static final long BARRIER_ADMISSION_BYTES = 64 << 20;
 
-  private record Input(int feed, boolean isAwaited, FeedInput chunks) {
+  private record Input(int feed, boolean isAwaited, boolean isFeedback, FeedInput chunks) {
     InputTracker getTracker() {
       return chunks.getTracker();
     }
   }
+
+  /** A chunk that the engine has got in part, and the frontier before it. */
+  private record OpenChunk(SlicedRows rows, Frontier start) {}
 
   private final ShardContext context;
   private final StageEngine engine;
@@ -35,10 +41,16 @@ public final class UnorderedDriver implements InputDriver {
   private final BooleanSupplier hasSpillSpace;
   private final MemoryBudget memoryBudget;
   private final boolean isSealed;
+  private final boolean hasUnboundedFanOut;
+  private final LongSupplier emittedRowCount;
   private final List<Input> inputs = new ArrayList<>();
   private int nextInputIndex;
   private boolean isFollowing;
   private boolean isOutOfStateMemory;
+  private boolean isJournalFull;
+  private boolean isReadAheadPaused;
+  private boolean isFeedbackOnly;
+  private @Nullable OpenChunk openChunk;
 
   /** The received bytes up to which input is taken although open windows have filled the memory. */
   private long admittedBytesEnd;
@@ -50,19 +62,23 @@ public final class UnorderedDriver implements InputDriver {
       Frontier start,
       int windowBytes,
       MemoryBudget memoryBudget,
-      BooleanSupplier hasSpillSpace) {
+      BooleanSupplier hasSpillSpace,
+      LongSupplier emittedRowCount) {
+    this.emittedRowCount = emittedRowCount;
     this.memoryBudget = memoryBudget;
     this.context = context;
     this.engine = engine;
     this.steps = steps;
     this.hasSpillSpace = hasSpillSpace;
     isSealed = context.getStage().mode().emitsOnlyAtSteps();
+    hasUnboundedFanOut = !isSealed && engine.hasUnboundedFanOut();
     for (GroupPosition position : start.feeds()) {
       int feed = context.getStage().feeds().get(inputs.size());
       inputs.add(
           new Input(
               feed,
               context.topology().feeds().get(feed).awaited(),
+              Cycles.containsFeed(context.topology(), context.topology().feeds().get(feed)),
               FeedInput.openRows(context, feed, position, windowBytes)));
     }
     requestSteps();
@@ -72,6 +88,7 @@ public final class UnorderedDriver implements InputDriver {
   public boolean beginReadyStep(@Nullable Frontier limit) {
     SealStep step = steps.getNextStep();
     return step != null
+        && openChunk == null
         && (limit == null || step.number() <= limit.step())
         && isReady(step)
         && steps.beginNextStep();
@@ -79,6 +96,11 @@ public final class UnorderedDriver implements InputDriver {
 
   @Override
   public boolean processInput(@Nullable Frontier limit) {
+    if (openChunk != null) {
+      continueChunk(openChunk);
+      return true;
+    }
+    updateMemoryState(limit != null);
     requestSteps();
     if (limit != null && isFollowing) {
       followWriter(limit);
@@ -143,18 +165,30 @@ public final class UnorderedDriver implements InputDriver {
   }
 
   @Override
+  public boolean isOutOfHeap() {
+    return isOutOfStateMemory() && isJournalFull;
+  }
+
+  @Override
+  public void setFeedbackOnly(boolean isFeedbackOnly) {
+    this.isFeedbackOnly = isFeedbackOnly;
+  }
+
+  @Override
   public boolean isLagging() {
     return inputs.stream().anyMatch(input -> input.chunks.isLagging());
   }
 
   @Override
   public boolean isAtBoundary() {
-    return true;
+    return openChunk == null;
   }
 
   @Override
   public boolean hasPendingInput() {
-    return steps.getNextStep() != null || inputs.stream().anyMatch(in -> in.chunks.hasChunk());
+    return openChunk != null
+        || steps.getNextStep() != null
+        || inputs.stream().anyMatch(in -> in.chunks.hasChunk());
   }
 
   @Override
@@ -163,6 +197,11 @@ public final class UnorderedDriver implements InputDriver {
         inputs.stream().map(input -> input.getTracker().getPosition()).toList(),
         0,
         steps.getAppliedStep());
+  }
+
+  @Override
+  public Frontier getCompletedFrontier() {
+    return openChunk == null ? getFrontier() : openChunk.start;
   }
 
   @Override
@@ -175,14 +214,53 @@ public final class UnorderedDriver implements InputDriver {
     inputs.forEach(input -> input.chunks.close());
   }
 
-  /** In mode ARRIVAL, steps only order a backlog and never limit it. */
+  /**
+   * A seal may be behind events for which a full journal has no space, so the shard then reads on
+   * for as long as its heap allows. Otherwise it discards what it has read ahead: a server sends
+   * its logs in one stream, so a late mark would arrive behind all of that.
+   */
+  private void updateMemoryState(boolean hasLimit) {
+    boolean hasStep = steps.getNextStep() != null;
+    boolean isExhausted =
+        context.readsSteps()
+            && memoryBudget.isWindowStateExhausted(engine.getWindowStateBytes())
+            && getReceivedBytes() >= admittedBytesEnd;
+    isJournalFull =
+        isExhausted
+            && inputs.stream()
+                .anyMatch(input -> input.isAwaited && input.chunks.probeFullJournal());
+    isOutOfStateMemory =
+        isExhausted && (hasStep || !isJournalFull || memoryBudget.isWindowHeapFull());
+    boolean wasPaused = isReadAheadPaused;
+    isReadAheadPaused = !hasLimit && !isFollowing && (isOutOfStateMemory || (wasPaused && hasStep));
+    for (Input input : inputs) {
+      if (!wasPaused && isReadAheadPaused(input)) {
+        input.chunks.restart();
+      }
+    }
+  }
+
+  private boolean isReadAheadPaused(Input input) {
+    return isReadAheadPaused && input.isAwaited && input.getTracker().isSource();
+  }
+
+  /** Records that are on a cycle go first, so that they do not accumulate in its logs. */
+  private boolean isOutsideInputPaused() {
+    boolean isPaused = isFeedbackOnly;
+    for (Input input : inputs) {
+      isPaused |= input.isFeedback && input.chunks.isLagging() && input.chunks.hasChunk();
+    }
+    return isPaused && !isFollowing;
+  }
+
+  /** In mode ARRIVAL, steps only order a backlog, until open windows have filled the memory. */
   private void requestSteps() {
     if (isFollowing) {
       return;
     }
     for (Input input : inputs) {
       boolean isComplete = input.chunks.requestSteps(context.metadata(), steps.getAppliedStep());
-      input.chunks.setReadAhead(isComplete || !isSealed);
+      input.chunks.setReadAhead((isComplete || !isSealed) && !isReadAheadPaused(input));
     }
   }
 
@@ -202,16 +280,15 @@ public final class UnorderedDriver implements InputDriver {
    * all read, because the missing marker may wait for the journal space that this frees.
    */
   private @Nullable FeedChunk pollChunk(Input input) {
+    if (!input.isFeedback && isOutsideInputPaused()) {
+      return null;
+    }
     SealStep step = steps.getNextStep();
-    isOutOfStateMemory =
-        context.readsSteps()
-            && memoryBudget.isWindowStateExhausted(engine.getWindowStateBytes())
-            && getReceivedBytes() >= admittedBytesEnd;
     if (!(isSealed || isOutOfStateMemory) || (step != null && !input.isAwaited)) {
       return input.chunks.pollChunk();
     }
     if (step == null) {
-      return !isOutOfStateMemory && hasSpillSpace.getAsBoolean() ? input.chunks.pollChunk() : null;
+      return hasSpaceWithoutStep(input) ? input.chunks.pollChunk() : null;
     }
     if (input.getTracker().isSource()) {
       return pollChunkBelow(input, input.getTracker().getStepOffsets(step));
@@ -219,6 +296,11 @@ public final class UnorderedDriver implements InputDriver {
     return input.getTracker().coversStep(step, context.topology())
         ? null
         : input.chunks.pollChunk();
+  }
+
+  /** An input that no step awaits opens no window. */
+  private boolean hasSpaceWithoutStep(Input input) {
+    return !(isOutOfStateMemory && input.isAwaited) && hasSpillSpace.getAsBoolean();
   }
 
   private static @Nullable FeedChunk pollChunkBelow(Input input, long[] endOffsets) {
@@ -241,13 +323,22 @@ public final class UnorderedDriver implements InputDriver {
   }
 
   private void applyChunks(Input input, MergedChunks merged) {
-    Batch rows = merged.decodeRows();
-    if (rows != null) {
+    Batch rows = hasUnboundedFanOut ? merged.decodeRows(ArrayArena.HEAP) : merged.decodeRows();
+    if (rows != null && hasUnboundedFanOut) {
+      openChunk = new OpenChunk(new SlicedRows(input.feed, rows), getFrontier());
+      continueChunk(openChunk);
+    } else if (rows != null) {
       engine.acceptRows(input.feed, rows);
       if (!isSealed) {
         engine.flush();
       }
     }
     merged.getChunks().forEach(input.getTracker()::advance);
+  }
+
+  private void continueChunk(OpenChunk chunk) {
+    if (chunk.rows.applySlices(engine, emittedRowCount)) {
+      openChunk = null;
+    }
   }
 }

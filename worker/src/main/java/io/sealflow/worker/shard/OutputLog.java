@@ -5,6 +5,7 @@ import io.sealflow.protocol.batch.BatchSizes;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,26 @@ public interface OutputLog {
   default @Nullable Frontier getRequiredFrontier() {
     return null;
   }
+
+  /** Returns whether the log is on a cycle that must drain before further records enter it. */
+  default boolean isCycleFull() {
+    return false;
+  }
+
+  /** Moves some output from disk toward the log; returns false if there is none, or no credit. */
+  default boolean loadSpilledOutput() {
+    return false;
+  }
+
+  /**
+   * Returns the files that hold output; after {@link #writeState}, those that its checkpoint needs.
+   */
+  default List<String> getSpillFiles() {
+    return List.of();
+  }
+
+  /** Follows {@link #readState}, with the names of all files of its checkpoint. */
+  default void adoptSpillFiles(List<String> checkpointNames) {}
 
   /** Returns a test of whether everything that has been appended up to now is committed. */
   BooleanSupplier createCommitBarrier();

@@ -1,0 +1,334 @@
+package io.sealflow.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealflow.api.Component;
+import io.sealflow.api.Configuration;
+import io.sealflow.api.FieldType;
+import io.sealflow.api.Input;
+import io.sealflow.api.LongSlot;
+import io.sealflow.api.Output;
+import io.sealflow.api.Row;
+import io.sealflow.api.State;
+import io.sealflow.client.ConsumerOptions;
+import io.sealflow.client.Producer;
+import io.sealflow.client.ProducerOptions;
+import io.sealflow.client.SealflowClient;
+import io.sealflow.client.SinkBatch;
+import io.sealflow.client.SinkConsumer;
+import io.sealflow.engine.PipelineCompiler;
+import io.sealflow.planner.Bundles;
+import io.sealflow.planner.plan.PlannerOptions;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.engine.CompiledPipeline;
+import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.topology.Bundle;
+import io.sealflow.simulator.SimulatedNode;
+import io.sealflow.simulator.Simulation;
+import io.sealflow.storage.journal.JournalSettings;
+import io.sealflow.worker.WorkerSettings;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Work that exceeds the memory limits or the journals must still end, with its whole output. */
+class WorkerBackpressureTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(5);
+  private static final int MEMORY_BYTES = 1 << 20;
+  private static final int JOURNAL_BYTES = 256 << 10;
+  private static final int MAX_PENDING_ROWS = 1 << 12;
+  private static final int BATCH_ROW_COUNT = 1000;
+  private static final String PIPELINE =
+      """
+      pipeline: backpressure
+      sources:
+        events:
+          fields: {key: int64, time: timestamp, value: int64}
+          derived: {second: "window(time, '1s')"}
+          seal: [second]
+          session_timeout: never
+        queries: {fields: {key: int64, second: timestamp, value: int64}}
+      components:
+      %s
+      sinks: [results]
+      """;
+
+  /** Answers a query with the number of events of its key and second. */
+  public static final class EventCounts implements Component {
+    private Input events;
+    private LongSlot count;
+    private Output output;
+
+    @Override
+    public void configure(Configuration configuration) {
+      events = configuration.getInput("events");
+      count = configuration.declareLong();
+      output = configuration.getOutput("answers");
+    }
+
+    @Override
+    public void onRecord(Row row, State state) {
+      if (row.getInput().equals(events)) {
+        state.setLong(count, state.getLong(count) + 1);
+      } else {
+        output.setLong(output.getField("total"), state.getLong(count)).emit();
+      }
+    }
+  }
+
+  private final Simulation simulation = new Simulation(1);
+  private SealflowClient client;
+  private SinkConsumer consumer;
+  private Producer events;
+  private Producer queries;
+
+  /** The sum of the first column of the sink. */
+  private long deliveredSum;
+
+  @Test
+  void closedWindowsDoNotStopTheirUnsealedReader() {
+    startCluster(
+        1L << 30,
+        """
+        counts:
+          type: custom
+          class: %s
+          inputs: {events: events, queries: queries}
+          outputs: {answers: {total: int64}}
+          paths:
+            - {from: events, to: answers, label: OW, gate: [key, second], commutative: true, emits: false}
+            - {from: queries, to: answers, label: OR, gate: [key, second]}
+        results: {type: map, input: counts.answers, select: {total: total}}
+        """
+            .formatted(EventCounts.class.getName()));
+    sendRows(events, 100_000, row -> row, _ -> 0);
+    await(events.seal(1000));
+    simulation.runFor(Duration.ofSeconds(5));
+    sendRows(queries, 10, row -> row, _ -> 0);
+    assertDeliveredSum(10);
+    assertThat(getWorkerMetrics("sealflow_shard_state_memory_full")).containsOnly(0.0);
+  }
+
+  @Test
+  void windowWhoseInputExceedsTheJournalCloses() {
+    startCounts();
+    sendRows(events, 300_000, row -> row % 38_000, _ -> 0);
+    await(events.seal(1000));
+    assertDeliveredSum(300_000);
+  }
+
+  @Test
+  void windowsThatExceedBothHeapAndJournalSpillAndSurviveARestart() {
+    startAlerts(JOURNAL_BYTES);
+    sendRows(events, 200_000, row -> row, row -> row / 2);
+    assertThat(getWorkers())
+        .allMatch(
+            node ->
+                node.getDisk().getFileSizes().keySet().stream()
+                    .anyMatch(path -> path.contains("/scratch-")));
+    getWorkers().forEach(SimulatedNode::restart);
+    await(events.seal(200_000));
+    assertDeliveredSum(200_000);
+  }
+
+  @Test
+  void oneWindowThatExceedsBothHeapAndJournalRaisesAnAlarm() {
+    startCounts();
+    for (int from = 0; from < 200_000; from += BATCH_ROW_COUNT) {
+      var _ = events.sendBatch(createBatch(from, from + BATCH_ROW_COUNT, row -> row, _ -> 0));
+    }
+    simulation.runFor(Duration.ofSeconds(90));
+    assertThat(await(client.getAdminClient().getStatus()).alarms())
+        .isNotEmpty()
+        .allMatch(alarm -> alarm.message().contains("raise the setting memory or disk_budget"));
+  }
+
+  @Test
+  void lateSealDoesNotTakeWhatWasReadAhead() {
+    startAlerts(1L << 30);
+    Producer stalled = openProducer("events", "stalled");
+    for (int second = 0; second < 100; second++) {
+      long time = 1000L * second;
+      sendRows(events, 1000, row -> time + row, _ -> time);
+      await(events.seal(time + 1000));
+      consumeResults();
+    }
+    long previousSum = deliveredSum;
+    assertThat(previousSum).isLessThan(60_000);
+    await(stalled.seal(1000));
+    IntStream.range(0, 25).forEach(_ -> consumeResults());
+    assertThat(deliveredSum).isLessThan(previousSum + 20_000);
+    await(stalled.seal(100_000));
+    assertDeliveredSum(100_000);
+  }
+
+  @Test
+  void cycleDrainsABurstThatExceedsTheJournal() {
+    startCluster(
+        8 * JOURNAL_BYTES,
+        """
+        entering: {type: map, input: queries, select: {depth: 0, key: key, value: value, half: value / 2}}
+        merged: {type: union, inputs: [entering, returning]}
+        passed: {type: map, input: merged, select: {depth: depth + 1, key: key, value: value, half: half}}
+        returning: {type: filter, input: passed, where: depth < 6}
+        results: {type: filter, input: passed, where: depth = 6 AND key % 100 = 0}
+        """);
+    getWorkers().forEach(SimulatedNode::crash);
+    sendRows(queries, 80_000, row -> row, _ -> 0);
+    getWorkers().forEach(SimulatedNode::restart);
+    sendRows(queries, 70_000, row -> row, _ -> 0);
+    assertDeliveredSum(6 * 1500);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stepWhoseOutputExceedsTheJournalEnds(boolean restartsWorkers) {
+    startCluster(
+        JOURNAL_BYTES,
+        """
+        joined: {type: join, kind: left, inputs: {left: queries, right: events}, on: [key, second]}
+        results: {type: map, input: joined, select: {key: key, value: value}}
+        """);
+    sendRows(queries, 150_000, row -> row, _ -> 0);
+    await(events.seal(1000));
+    long expectedSum = LongStream.range(0, 150_000).sum();
+    if (restartsWorkers) {
+      consumeUntil(() -> deliveredSum > expectedSum / 4);
+      getWorkers().forEach(SimulatedNode::losePower);
+      getWorkers().forEach(SimulatedNode::restart);
+    }
+    assertDeliveredSum(expectedSum);
+  }
+
+  @Test
+  void joinGetsABurstOfOneKeyInSlices() {
+    startCluster(
+        1L << 30,
+        """
+        pairs: {type: join, inputs: {left: events, right: events}, on: [key]}
+        results: {type: map, input: pairs, select: {one: 1, value: value, other: right_value}}
+        """);
+    var _ = events.sendBatch(createBatch(0, 600, _ -> 0, _ -> 0));
+    SimulatedNode worker = getWorkers().getFirst();
+    simulation.runUntil(() -> worker.getMetric("sealflow_shard_output_rows_total") > 0, TIMEOUT);
+    assertThat(worker.getMetric("sealflow_shard_output_rows_total")).isLessThan(100_000);
+    assertDeliveredSum(600 * 600);
+  }
+
+  private void startAlerts(long journalBytes) {
+    startCluster(
+        journalBytes,
+        """
+        alerts: {type: threshold, input: events, by: [key, second], when: count(*) >= 1}
+        results: {type: map, input: alerts, select: {one: 1, key: key}}
+        """);
+  }
+
+  private void startCounts() {
+    startCluster(
+        JOURNAL_BYTES,
+        """
+        counts: {type: aggregate, input: events, by: [key, second], compute: {total: count(*) FILTER (WHERE value <> key)}}
+        results: {type: map, input: counts, select: {total: total}}
+        """);
+  }
+
+  private void startCluster(long journalBytes, String components) {
+    CompiledPipeline.Compiler compiler = new PipelineCompiler();
+    client =
+        new AssembledCluster(
+                simulation,
+                ClusterLayout.DEFAULT.createNodes(),
+                new WorkerSettings(
+                    MEMORY_BYTES, Duration.ofSeconds(2), 1 << 20, MAX_PENDING_ROWS, 0),
+                JournalSettings.SMALL.withBudgetBytes(journalBytes))
+            .connect(simulation.addClient());
+    Bundle bundle =
+        Bundles.create(
+            PIPELINE.formatted(components.indent(2)), Map.of(PlannerOptions.COMBINE, "false"));
+    await(client.getAdminClient().deploy(bundle, compiler.compile(bundle).getTopology()));
+    consumer = await(client.openConsumer(ConsumerOptions.of("results").withSubscription("reader")));
+    events = openProducer("events", "0");
+    queries = openProducer("queries", "0");
+  }
+
+  private Producer openProducer(String source, String name) {
+    return await(client.openProducer(ProducerOptions.of(source, name).withTimeout(TIMEOUT)));
+  }
+
+  private void sendRows(
+      Producer producer, int rowCount, LongUnaryOperator keys, LongUnaryOperator times) {
+    for (int from = 0; from < rowCount; from += BATCH_ROW_COUNT) {
+      var result =
+          producer.sendBatch(
+              createBatch(from, Math.min(rowCount, from + BATCH_ROW_COUNT), keys, times));
+      simulation.runFor(Duration.ofMillis(20));
+      consumeUntil(result::isDone);
+      await(result);
+    }
+  }
+
+  private Batch createBatch(int from, int to, LongUnaryOperator keys, LongUnaryOperator times) {
+    return Batch.of(
+        to - from,
+        Column.of(FieldType.INT64, LongStream.range(from, to).map(keys).toArray()),
+        Column.of(FieldType.TIMESTAMP, LongStream.range(from, to).map(times).toArray()),
+        Column.of(FieldType.INT64, simulation.getRandom().longs(to - from).toArray()));
+  }
+
+  private void assertDeliveredSum(long expectedSum) {
+    consumeUntil(() -> deliveredSum >= expectedSum);
+    IntStream.range(0, 25).forEach(_ -> consumeResults());
+    assertThat(deliveredSum).isEqualTo(expectedSum);
+    assertThat(await(client.getAdminClient().getStatus()).alarms()).isEmpty();
+  }
+
+  private void consumeUntil(BooleanSupplier condition) {
+    long deadlineNanos = simulation.getElapsedNanos() + TIMEOUT.toNanos();
+    while (!condition.getAsBoolean()) {
+      assertThat(simulation.getElapsedNanos())
+          .as(
+              () ->
+                  "sum " + deliveredSum + ", stalls " + await(client.getAdminClient().getStalls()))
+          .isLessThan(deadlineNanos);
+      consumeResults();
+    }
+  }
+
+  private void consumeResults() {
+    simulation.runFor(Duration.ofMillis(200));
+    try {
+      for (SinkBatch batch; (batch = consumer.poll(Duration.ZERO)) != null; ) {
+        deliveredSum +=
+            Arrays.stream(batch.getRows().getColumn(0).values(), 0, batch.getRowCount()).sum();
+      }
+    } catch (InterruptedException e) {
+      throw new IllegalStateException(e);
+    }
+    await(consumer.commit(consumer.getCursor()));
+  }
+
+  private List<SimulatedNode> getWorkers() {
+    return simulation.getNodes().stream()
+        .filter(node -> node.getSpec().roles().contains(NodeRole.WORKER))
+        .toList();
+  }
+
+  private List<Double> getWorkerMetrics(String name) {
+    return getWorkers().stream().map(node -> node.getMetric(name)).toList();
+  }
+
+  private <T> T await(CompletableFuture<T> future) {
+    return simulation.runUntilDone(future, TIMEOUT);
+  }
+}

@@ -1,0 +1,47 @@
+package io.sealflow.worker.input;
+
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.engine.StageEngine;
+import java.util.function.LongSupplier;
+
+/**
+ * The rows of a chunk that the engine has yet to get, in a stage where one row can cause any number
+ * of output rows. The size of a slice follows the output of the previous one.
+ */
+final class SlicedRows {
+  private static final int FIRST_SLICE_ROW_COUNT = 32;
+  private static final int MAX_SLICE_ROW_COUNT = 1024;
+
+  /** The output after which a call ends, so that the replica checks its credit. */
+  private static final long TARGET_OUTPUT_ROW_COUNT = 1 << 15;
+
+  private final int feed;
+  private final Batch rows;
+  private int position;
+  private int sliceRowCount = FIRST_SLICE_ROW_COUNT;
+
+  /** The arrays of {@code rows} must not be reused. */
+  SlicedRows(int feed, Batch rows) {
+    this.feed = feed;
+    this.rows = rows;
+  }
+
+  /** Applies some rows and flushes; returns true when none remains. */
+  boolean applySlices(StageEngine engine, LongSupplier emittedRowCount) {
+    long endCount = emittedRowCount.getAsLong() + TARGET_OUTPUT_ROW_COUNT;
+    while (position < rows.rowCount() && emittedRowCount.getAsLong() < endCount) {
+      long startCount = emittedRowCount.getAsLong();
+      int end = Math.min(rows.rowCount(), position + sliceRowCount);
+      engine.acceptRows(feed, rows.slice(position, end));
+      position = end;
+      long outputCount = Math.max(1, emittedRowCount.getAsLong() - startCount);
+      sliceRowCount =
+          Math.clamp(
+              sliceRowCount * TARGET_OUTPUT_ROW_COUNT / outputCount,
+              1,
+              Math.min(MAX_SLICE_ROW_COUNT, 4 * sliceRowCount));
+    }
+    engine.flush();
+    return position == rows.rowCount();
+  }
+}
