@@ -250,7 +250,7 @@ final class ProduceCommand implements Callable<Integer> {
           sender.sendInput(
               file.toString(), new FileInputStream(file.toFile()), producer, target, sequence);
     }
-    repeatable.sealSentLines().join();
+    (input.fingerprint() == null ? producer.flushAutoSeal() : repeatable.sealSentLines()).join();
     return sender;
   }
 }

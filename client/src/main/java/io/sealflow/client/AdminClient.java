@@ -212,6 +212,15 @@ public final class AdminClient {
     return sendCall(new ProducerRequests.StoreInputs(source, producer, sessionId, history));
   }
 
+  /**
+   * Refuses, until the producer is removed, every session that is not opened {@link
+   * ProducerOptions#withOwner with} {@code owner}. Fails with CONFLICT if the session is fenced.
+   */
+  public CompletableFuture<Done> reserveProducer(
+      String source, String producer, long sessionId, String owner) {
+    return sendCall(new ProducerRequests.ReserveProducer(source, producer, sessionId, owner));
+  }
+
   /** Adds a member. Nothing more closes until it seals. */
   public CompletableFuture<Done> addProducer(String source, String producer) {
     return sendCall(new SetMembership(source, producer, true));

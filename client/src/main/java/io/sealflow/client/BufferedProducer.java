@@ -129,6 +129,20 @@ final class BufferedProducer implements Producer {
   }
 
   @Override
+  public CompletableFuture<Void> flushAutoSeal() {
+    return flush().thenComposeAsync(unused -> addAutoSeal(), loop);
+  }
+
+  private CompletableFuture<Void> addAutoSeal() {
+    long time = session.getAutomaticSealTime();
+    return time == SealMap.OPEN
+            || roundDown(SealMap.ofAllKeys(time), checkSeal(time)).getMinTime()
+                <= getSealedRegion().getMinTime()
+        ? CompletableFuture.allOf()
+        : seal(time);
+  }
+
+  @Override
   public void close() {
     CompletableFuture<Boolean> ended =
         flush()

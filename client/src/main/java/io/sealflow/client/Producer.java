@@ -82,6 +82,12 @@ public interface Producer extends AutoCloseable {
   CompletableFuture<Void> flush();
 
   /**
+   * As {@link #flush}, and then commits the automatic seal that those calls allow, which otherwise
+   * follows within 100 ms.
+   */
+  CompletableFuture<Void> flushAutoSeal();
+
+  /**
    * Waits up to {@link ProducerOptions#timeout} for outstanding outcomes, then ends the session. It
    * seals nothing, and the producer stays in the source's producer set.
    */

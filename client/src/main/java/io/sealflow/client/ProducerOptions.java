@@ -1,6 +1,7 @@
 package io.sealflow.client;
 
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of a producer session.
@@ -12,6 +13,7 @@ import java.time.Duration;
  *     {@code OUTCOME_UNKNOWN}.
  * @param hasSessionTimeout whether the source's {@code session_timeout} may remove this producer
  * @param isInputImmutable whether a sequence number always stands for the same event, or for none
+ * @param owner must match if the name is {@link AdminClient#reserveProducer reserved}
  */
 public record ProducerOptions(
     String source,
@@ -21,14 +23,15 @@ public record ProducerOptions(
     int maxBufferedEvents,
     Duration timeout,
     boolean hasSessionTimeout,
-    boolean isInputImmutable) {
+    boolean isInputImmutable,
+    @Nullable String owner) {
 
   /** What drives automatic seals. */
   public enum AutoSeal {
     NONE,
     /** Seals the wall clock time minus the allowed lateness, also while the producer is idle. */
     WALL_CLOCK,
-    /** Seals the highest event time that was not in the future, minus the allowed lateness. */
+    /** Seals the highest event time that the clock has passed, minus the allowed lateness. */
     EVENT_TIME
   }
 
@@ -50,7 +53,15 @@ public record ProducerOptions(
   /** Returns the defaults: no automatic seals, 262,144 buffered events and a 2-minute timeout. */
   public static ProducerOptions of(String source, String name) {
     return new ProducerOptions(
-        source, name, AutoSeal.NONE, Duration.ZERO, 1 << 18, Duration.ofMinutes(2), true, false);
+        source,
+        name,
+        AutoSeal.NONE,
+        Duration.ZERO,
+        1 << 18,
+        Duration.ofMinutes(2),
+        true,
+        false,
+        null);
   }
 
   public ProducerOptions withAutoSeal(AutoSeal mode, Duration lateness) {
@@ -62,7 +73,8 @@ public record ProducerOptions(
         maxBufferedEvents,
         timeout,
         hasSessionTimeout,
-        isInputImmutable);
+        isInputImmutable,
+        owner);
   }
 
   public ProducerOptions withMaxBufferedEvents(int eventCount) {
@@ -74,7 +86,8 @@ public record ProducerOptions(
         eventCount,
         timeout,
         hasSessionTimeout,
-        isInputImmutable);
+        isInputImmutable,
+        owner);
   }
 
   public ProducerOptions withTimeout(Duration newTimeout) {
@@ -86,7 +99,21 @@ public record ProducerOptions(
         maxBufferedEvents,
         newTimeout,
         hasSessionTimeout,
-        isInputImmutable);
+        isInputImmutable,
+        owner);
+  }
+
+  public ProducerOptions withOwner(String newOwner) {
+    return new ProducerOptions(
+        source,
+        name,
+        autoSeal,
+        allowedLateness,
+        maxBufferedEvents,
+        timeout,
+        hasSessionTimeout,
+        isInputImmutable,
+        newOwner);
   }
 
   /** Keeps windows open for a successor however long it takes; for input that can be replayed. */
@@ -99,7 +126,8 @@ public record ProducerOptions(
         maxBufferedEvents,
         timeout,
         false,
-        isInputImmutable);
+        isInputImmutable,
+        owner);
   }
 
   /**
@@ -116,6 +144,7 @@ public record ProducerOptions(
         maxBufferedEvents,
         timeout,
         hasSessionTimeout,
-        true);
+        true,
+        owner);
   }
 }

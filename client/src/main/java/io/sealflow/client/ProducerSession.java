@@ -2,6 +2,7 @@ package io.sealflow.client;
 
 import io.sealflow.client.ProducerException.Code;
 import io.sealflow.logclient.writer.QuorumWriter;
+import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.log.ProducerState;
 import io.sealflow.protocol.seal.SealLimits;
@@ -28,6 +29,7 @@ final class ProducerSession {
   private final EntryAssembler assembler;
   private final RetryResolver retries;
   private final SealAdmission admission;
+  private final EventTimeTracker eventTimes;
 
   /** Requests that wait for credit, or behind one that does. */
   private final ArrayDeque<ProducerRequest> waitingRequests = new ArrayDeque<>();
@@ -38,7 +40,6 @@ final class ProducerSession {
   /** The highest end offset of any request. */
   private long requiredOffset;
 
-  private long maxEventTime = SealMap.OPEN;
   private long lastEventsNanos;
   private long lastOutcomeNanos;
   private boolean isWaitingForCommit;
@@ -55,6 +56,7 @@ final class ProducerSession {
     this.writer = writer;
     source = writer.getSource();
     lastOutcomeNanos = loop.getMonotonicNanos();
+    eventTimes = new EventTimeTracker(options.allowedLateness().toMillis());
     admission = new SealAdmission(loop, writer, options.timeout());
     ProducerState state = writer.getCommittedState();
     committedState = state;
@@ -323,12 +325,12 @@ final class ProducerSession {
         && admission.findViolation(assembler.getMarks(), region) == null;
   }
 
-  private long getAutomaticSealTime() {
+  long getAutomaticSealTime() {
     long time =
         switch (options.autoSeal()) {
           case NONE -> SealMap.OPEN;
           case WALL_CLOCK -> loop.getWallClockMillis();
-          case EVENT_TIME -> maxEventTime;
+          case EVENT_TIME -> eventTimes.advanceClock(loop.getWallClockMillis());
         };
     return SealMap.subtractLateness(time, options.allowedLateness().toMillis());
   }
@@ -338,9 +340,13 @@ final class ProducerSession {
     if (options.autoSeal() == ProducerOptions.AutoSeal.EVENT_TIME && seal != null) {
       BitSet refusedRows = new BitSet();
       request.refusals.forEach(refusal -> refusedRows.set(refusal.row()));
-      maxEventTime =
-          seal.findMaxTime(
-              request.batch, maxEventTime, loop.getWallClockMillis(), row -> !refusedRows.get(row));
+      Column times = request.batch.getColumn(seal.timeField());
+      long nowMillis = loop.getWallClockMillis();
+      for (int row = 0; row < request.batch.rowCount(); row++) {
+        if (!refusedRows.get(row) && !times.isNull(row)) {
+          eventTimes.addSavedTime(times.values()[row], nowMillis);
+        }
+      }
     }
   }
 

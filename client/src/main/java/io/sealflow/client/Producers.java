@@ -152,7 +152,7 @@ public final class Producers {
       writer =
           writers.openProducerWriter(
               new LogRequests.JoinSource(
-                  options.source(), options.name(), options.hasSessionTimeout()),
+                  options.source(), options.name(), options.hasSessionTimeout(), options.owner()),
               this);
       String reason =
           "timed out after %d ms; it needs a controller leader, three registered ingest nodes, and the replicas of any earlier session"

@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.Producer;
+import io.sealflow.client.ProducerOptions;
+import io.sealflow.gateway.kafka.KafkaImporter;
 import io.sealflow.node.ClusterLayout;
 import io.sealflow.node.LocalCluster;
 import io.sealflow.protocol.log.ProducerState;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -60,6 +63,7 @@ class KafkaTest {
         forms: {fields: {id: int64}}
         restored: {fields: {id: int64}}
         extended: {fields: {id: int64}}
+        reserved: {fields: {id: int64}}
         letters: {fields: {text: string}}
       components:
         copies: {type: map, input: cards, select: {id: id}}
@@ -67,7 +71,7 @@ class KafkaTest {
         note_copies: {type: map, input: notes, select: {id: id}}
         memo_copies: {type: map, input: memos, select: {id: id}}
         scan_copies: {type: map, input: scans, select: {id: id}}
-      sinks: [copies, counts, note_copies, memo_copies, scan_copies, drafts, forms, letters, restored, extended]
+      sinks: [copies, counts, note_copies, memo_copies, scan_copies, drafts, forms, letters, restored, extended, reserved]
       """;
   private static final int PARTITION_COUNT = 3;
   private static final int KILL_COUNT = 3;
@@ -225,7 +229,12 @@ class KafkaTest {
             "import", "scans", "scans", "--no-seal", "--dead-letter-topic=scans.small")) {
       assertThat(importer.waitForExit().status()).isNotZero();
     }
-    try (Producer producer = pipeline.openProducers("scans", 1).getFirst()) {
+    try (Producer producer =
+        pipeline
+            .client
+            .openProducer(
+                ProducerOptions.of("scans", "0").withOwner(KafkaImporter.getOwner("scans")))
+            .join()) {
       assertThat(producer.getLastSavedSequence())
           .isGreaterThan(2 * ProducerState.MAX_REFUSED_RANGES);
       producer.seal(START_MILLIS + producer.getLastSavedSequence()).join();
@@ -374,6 +383,20 @@ class KafkaTest {
     try (ChildProcess importer = startConnector("import", "extended", "extended", "--no-seal")) {
       assertThat(importer.waitForExit().error()).contains("at offset 0 of extended-1", "from 3");
     }
+  }
+
+  @Test
+  void nameOfAPartitionIsReservedUntilItsProducerIsRemoved() throws Exception {
+    broker.createTopic("reserved", 1);
+    importUntilCommitted("reserved", "", 0);
+    Path file = Files.writeString(directory.resolve("corrections.csv"), "id\n-1\n");
+    Object[] command = {"produce", "reserved", file, "--cluster", directory};
+
+    assertThat(CommandResult.execute(command).error())
+        .contains("reserved for the import of the Kafka topic 'reserved'");
+
+    broker.sendIds("reserved", 0, 0, 1);
+    importUntilCommitted("reserved", "", 1);
   }
 
   private static String getGroup(String topic, String prefix) {

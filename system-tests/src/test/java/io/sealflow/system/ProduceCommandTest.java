@@ -124,6 +124,23 @@ class ProduceCommandTest {
     assertThat(Files.readString(rejected)).hasLineCount(1).contains("WINDOW_SEALED");
   }
 
+  @Test
+  void everyStreamEndsWithItsSeal() throws Exception {
+    Path pipe = createPipe();
+    for (int index = 1; index <= 20; index++) {
+      long time = START_MILLIS + 1000L * index;
+      Path file = writeFile("times.csv", "time\n" + time + "\n");
+      try (var _ =
+          new ChildProcess(directory, new ProcessBuilder("cp", file.toString(), pipe.toString()))) {
+        assertThat(runProduce("timed", pipe, "--max-lateness=1s").output()).startsWith("1 saved");
+      }
+
+      try (Producer producer = openProducer("0")) {
+        assertThat(producer.getSealedRegion().getMinTime()).isEqualTo(time - 1000);
+      }
+    }
+  }
+
   private static Producer openProducer(String name) {
     return pipeline.client.openProducer(ProducerOptions.of("timed", name)).join();
   }

@@ -4,6 +4,7 @@ import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.leader.LeaderContext.IncomingCall;
 import io.sealflow.controller.leader.LogCloser;
 import io.sealflow.controller.leader.ProducerAdmission;
+import io.sealflow.controller.leader.TopologyLookup;
 import io.sealflow.protocol.call.Done;
 import io.sealflow.protocol.control.AdminRequests.AcceptLoss;
 import io.sealflow.protocol.control.AdminRequests.GetBlockedLogs;
@@ -20,6 +21,7 @@ import io.sealflow.protocol.log.LogRequests.OpenedSegment;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.LogAccess;
+import io.sealflow.protocol.metadata.ProducerInputs;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.Replacement;
 import io.sealflow.protocol.topology.Source;
@@ -171,11 +173,23 @@ public final class LogCoordinator implements LogCloser {
 
   private void handleJoin(LogRequests.JoinSource request, IncomingCall<LogDescription> call) {
     ProducerAdmission.authorizeProducer(call.getPrincipal(), request.source(), request.producer());
+    checkOwner(request);
     admission.admitProducer(
         request.source(),
         request.producer(),
         request.hasSessionTimeout(),
         producer -> call.reply(describeLog(producer.getLog())));
+  }
+
+  private void checkOwner(LogRequests.JoinSource request) {
+    int source = TopologyLookup.findSource(metadata, request.source());
+    String owner = ProducerInputs.getRecord(metadata, source, request.producer()).owner();
+    if (owner != null && !owner.equals(request.owner())) {
+      throw new ControlException(
+          ControlException.Code.INVALID_REQUEST,
+          "the name is reserved for %s; choose another producer name, or release this one with `sealflow producers remove`"
+              .formatted(owner));
+    }
   }
 
   private void handleDescribe(LogRequests.DescribeLog request, IncomingCall<LogDescription> call) {

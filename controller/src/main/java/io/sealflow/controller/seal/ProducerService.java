@@ -10,6 +10,7 @@ import io.sealflow.protocol.control.ControlException.Code;
 import io.sealflow.protocol.control.ProducerRequests.DescribeProducer;
 import io.sealflow.protocol.control.ProducerRequests.InputHistory;
 import io.sealflow.protocol.control.ProducerRequests.ProducerDescription;
+import io.sealflow.protocol.control.ProducerRequests.ReserveProducer;
 import io.sealflow.protocol.control.ProducerRequests.StoreInputs;
 import io.sealflow.protocol.log.ProducerState;
 import io.sealflow.protocol.log.WrittenLog;
@@ -22,6 +23,8 @@ import io.sealflow.protocol.wire.RecordCodec;
 public final class ProducerService {
   /** The inputs share a metadata change with the record of their log. */
   private static final int MAX_HISTORY_BYTES = 4 << 20;
+
+  private static final int MAX_OWNER_LENGTH = 512;
 
   private final ClusterMetadata metadata;
   private final SealProgress progress;
@@ -45,6 +48,35 @@ public final class ProducerService {
           CallTransactions.commitAndReply(
               context.getStore(), call, transaction -> storeInputs(request, transaction));
         });
+    context.setCallHandler(
+        ReserveProducer.class,
+        (request, call) -> {
+          ProducerAdmission.authorizeProducer(
+              call.getPrincipal(), request.source(), request.producer());
+          CallTransactions.commitAndReply(
+              context.getStore(), call, transaction -> reserveProducer(request, transaction));
+        });
+  }
+
+  private Done reserveProducer(ReserveProducer request, Transaction transaction) {
+    SourceProgress source = progress.findSource(request.source());
+    ProducerEntry entry = source.requireProducer(request.producer());
+    if (request.owner().length() > MAX_OWNER_LENGTH) {
+      throw new ControlException(
+          Code.INVALID_REQUEST, "owner has more than " + MAX_OWNER_LENGTH + " characters");
+    }
+    WrittenLog log = metadata.getWrittenLog(entry.record.getLog());
+    if (!entry.record.isMember() || log.writerId() != request.sessionId()) {
+      throw new ControlException(
+          Code.CONFLICT, "the session of producer '" + request.producer() + "' has been fenced");
+    }
+    transaction
+        .require(RecordKey.ofWrittenLog(log.id()))
+        .require(entry.record.getKey())
+        .put(
+            ProducerInputs.getRecord(metadata, source.getIndex(), request.producer())
+                .withOwner(request.owner()));
+    return new Done();
   }
 
   private ProducerDescription describeProducer(DescribeProducer request, Transaction transaction) {
@@ -95,7 +127,8 @@ public final class ProducerService {
                   history.revision(),
                   history.isResumable() ? log.writerId() : 0,
                   log.baseState().lastSequence(),
-                  history.inputs()));
+                  history.inputs(),
+                  stored.owner()));
     } else if (history.revision() != stored.revision()
         || !history.inputs().equals(stored.inputs())) {
       throw new ControlException(

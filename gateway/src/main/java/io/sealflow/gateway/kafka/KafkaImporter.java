@@ -104,7 +104,8 @@ public final class KafkaImporter {
     for (int index = imports.size(); index < partitionCount; index++) {
       opened.put(
           new TopicPartition(topic, index),
-          client.openProducer(optionsOfPartition.apply(index).withImmutableInput()));
+          client.openProducer(
+              optionsOfPartition.apply(index).withImmutableInput().withOwner(getOwner(topic))));
     }
     if (!opened.isEmpty()) {
       reader.assign(Stream.concat(imports.keySet().stream(), opened.keySet().stream()).toList());
@@ -119,7 +120,25 @@ public final class KafkaImporter {
             imports.put(
                 partition, new PartitionImport(producer, start, deadLetterTopic, deadLetters::add));
           });
+      // Only now is it known that the sequence numbers of these names are offsets of this topic.
+      producers.entrySet().stream()
+          .map(entry -> reserveName(entry.getKey(), entry.getValue()))
+          .toList()
+          .forEach(CompletableFuture::join);
     }
+  }
+
+  /** Returns the owner for which an import of {@code topic} reserves its producers' names. */
+  public static String getOwner(String topic) {
+    return "the import of the Kafka topic '" + topic + "'";
+  }
+
+  private CompletableFuture<?> reserveName(TopicPartition partition, Producer producer) {
+    ProducerOptions options = optionsOfPartition.apply(partition.partition());
+    return client
+        .getAdminClient()
+        .reserveProducer(
+            options.source(), options.name(), producer.getSessionId(), getOwner(topic));
   }
 
   private void commitOffsets(

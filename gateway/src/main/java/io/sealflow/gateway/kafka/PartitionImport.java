@@ -118,7 +118,8 @@ final class PartitionImport {
     }
     sentCount = sliceEnd;
     parser.flush();
-    sliceResult = producer.flush();
+    // A restart does not read committed records again, so their seal must precede the commit.
+    sliceResult = producer.flushAutoSeal();
     sliceDeadlineNanos = System.nanoTime() + ROUND_TIMEOUT.toNanos();
   }
 

@@ -67,6 +67,21 @@ class ImportSchedulerTest {
     assertThat(blocked.getPosition().offset()).isEqualTo(4);
   }
 
+  @Test
+  void positionWaitsForTheSealOfItsRecords() throws Exception {
+    CompletableFuture<Void> sealed = new CompletableFuture<>();
+    PartitionImport target = createImport(done, sealed);
+    ImportScheduler scheduler = createScheduler(Map.of(LAGGING, target));
+    addRecord(LAGGING, 0, VALID);
+
+    runRound(scheduler);
+    assertThat(target.getPosition().offset()).isZero();
+
+    sealed.complete(null);
+    runRound(scheduler);
+    assertThat(target.getPosition().offset()).isOne();
+  }
+
   private static void runRound(ImportScheduler scheduler) throws Exception {
     scheduler.pollRecords();
     scheduler.sendSlices();

@@ -53,4 +53,17 @@ public final class ProducerRequests implements MessageCatalog {
       return Done.class;
     }
   }
+
+  /**
+   * Lets only {@code owner} open a member's name until that member is removed. Fails with CONFLICT
+   * if the session is fenced.
+   */
+  @MessageType(id = 297, senders = Principal.Role.PRODUCER)
+  public record ReserveProducer(String source, String producer, long sessionId, String owner)
+      implements ControlRequest<Done> {
+    @Override
+    public Class<Done> getReplyType() {
+      return Done.class;
+    }
+  }
 }

@@ -15,10 +15,18 @@ import org.jspecify.annotations.Nullable;
  * name the writer that it replaces; a delayed copy of it therefore never fences a later writer.
  */
 public final class LogRequests implements MessageCatalog {
-  /** Makes a producer a member of its source and describes its log. */
+  /**
+   * Makes a producer a member of its source and describes its log. Fails with INVALID_REQUEST if
+   * the name is reserved for another {@code owner}.
+   */
   @MessageType(id = 120, senders = Principal.Role.PRODUCER)
-  public record JoinSource(String source, String producer, boolean hasSessionTimeout)
+  public record JoinSource(
+      String source, String producer, boolean hasSessionTimeout, @Nullable String owner)
       implements ControlRequest<LogDescription> {
+    public JoinSource(String source, String producer, boolean hasSessionTimeout) {
+      this(source, producer, hasSessionTimeout, null);
+    }
+
     @Override
     public Class<LogDescription> getReplyType() {
       return LogDescription.class;

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastSequence the last sequence number at the end of that session. The input can be resumed
  *     while no session has used a higher one.
  * @param inputs oldest first
+ * @param owner the only opener of a name whose sequence numbers are positions in an external input
  */
 public record ProducerInputs(
     int source,
@@ -21,7 +22,8 @@ public record ProducerInputs(
     long revision,
     long writerId,
     long lastSequence,
-    List<Input> inputs)
+    List<Input> inputs,
+    @SinceRevision(3) @Nullable String owner)
     implements MetadataRecord {
   public static final int MAX_INPUT_COUNT = 256;
 
@@ -72,12 +74,16 @@ public record ProducerInputs(
   public static ProducerInputs getRecord(ClusterMetadata metadata, int source, String producer) {
     ProducerInputs stored = metadata.getRecord(getKey(source, producer), ProducerInputs.class);
     return stored == null
-        ? new ProducerInputs(source, producer, 0, 0, ProducerState.NO_SEQUENCE, List.of())
+        ? new ProducerInputs(source, producer, 0, 0, ProducerState.NO_SEQUENCE, List.of(), null)
         : stored;
   }
 
   public ProducerInputs withLastSequence(long sequence) {
-    return new ProducerInputs(source, producer, revision, writerId, sequence, inputs);
+    return new ProducerInputs(source, producer, revision, writerId, sequence, inputs, owner);
+  }
+
+  public ProducerInputs withOwner(@Nullable String newOwner) {
+    return new ProducerInputs(source, producer, revision, writerId, lastSequence, inputs, newOwner);
   }
 
   public static RecordKey getKey(int source, String producer) {

@@ -1,0 +1,55 @@
+package io.sealflow.controller.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealflow.client.Producer;
+import io.sealflow.client.ProducerOptions;
+import io.sealflow.client.ProducerOptions.AutoSeal;
+import io.sealflow.protocol.seal.SealMap;
+import io.sealflow.simulator.Simulation;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class EventTimeSealTest {
+  private static final long FUTURE_MILLIS = Simulation.START_WALL_CLOCK_MILLIS + 60_000;
+
+  private final LogCluster cluster = new LogCluster(3, 3);
+  private final Producer producer =
+      openProducer(
+          ProducerOptions.of(LogCluster.SOURCE, "first")
+              .withAutoSeal(AutoSeal.EVENT_TIME, Duration.ofSeconds(1)));
+
+  @Test
+  void futureTimesCountOneByOneAsTheClockPassesThem() {
+    producer.send(List.of(0, FUTURE_MILLIS, 1));
+    producer.send(List.of(1, FUTURE_MILLIS + 60_000, 1));
+    cluster.runFor(1000);
+    assertThat(producer.getSealedRegion()).isEqualTo(SealMap.EMPTY);
+    cluster.runFor(60_000);
+    assertThat(producer.getSealedRegion()).isEqualTo(SealMap.ofAllKeys(FUTURE_MILLIS - 1000));
+    cluster.runFor(60_000);
+    assertThat(producer.getSealedRegion()).isEqualTo(SealMap.ofAllKeys(FUTURE_MILLIS + 59_000));
+  }
+
+  @Test
+  void futureTimeWithinABacklogNeverCounts() {
+    producer.send(List.of(0, FUTURE_MILLIS, 1));
+    producer.send(List.of(1, 5000, 1));
+    cluster.runFor(120_000);
+    assertThat(producer.getSealedRegion()).isEqualTo(SealMap.ofAllKeys(4000));
+  }
+
+  @Test
+  void flushAutoSealDoesNotDependOnTheTimer() {
+    for (int time = 2000; time <= 20_000; time += 1000) {
+      producer.send(List.of(0, time, 1));
+      cluster.await(producer.flushAutoSeal());
+      assertThat(producer.getSealedRegion()).isEqualTo(SealMap.ofAllKeys(time - 1000));
+    }
+  }
+
+  private Producer openProducer(ProducerOptions options) {
+    return cluster.openProducer(cluster.simulation.addClient(), options);
+  }
+}

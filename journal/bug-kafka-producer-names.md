@@ -1,0 +1,15 @@
+# One `produce` command stopped an import for good
+
+**Case.** `kafka-import-stops-after-produce`, found by an independent, model-run test of the connectors.
+
+**Symptom.** After three corrections were sent with default options, every start of the import reported replaced records.
+
+**Cause.** The default name of `produce`, `0`, is also that of partition 0. Nothing recorded that its sequence numbers were Kafka offsets, so `produce` fenced the import and took the next three.
+
+**Fix.** Once an import has validated its start, it reserves its names for the topic. The controllers refuse any other opener, through any interface, before they fence. `producers remove` releases a name.
+
+**Rejected.** Another default name would make `produce` forget its history. Reserving at the join would let a mistaken import take the name of a running application.
+
+**Cost.** A new call, and a new component of `JoinSource` and `ProducerInputs`. An import of an earlier release is protected from its first start on this one.
+
+**Test.** `KafkaTest.nameOfAPartitionIsReservedUntilItsProducerIsRemoved`.
