@@ -165,20 +165,7 @@ final class ProducerSession {
             > Math.min(IDLE_NANOS, options.timeout().toNanos() / 2)) {
       handleIdlePeriod();
     }
-    ProducerRequest oldest =
-        appendedRequests.isEmpty() ? waitingRequests.peek() : appendedRequests.peek();
-    if (oldest != null
-        && loop.getMonotonicNanos() - oldest.receivedNanos > options.timeout().toNanos()
-        && loop.getMonotonicNanos() - lastOutcomeNanos > options.timeout().toNanos()) {
-      end(
-          Code.OUTCOME_UNKNOWN,
-          "no acknowledgement within %d ms, because %s"
-              .formatted(
-                  options.timeout().toMillis(),
-                  appendedRequests.isEmpty() && !(isWaitingForCommit && writer.hasCredit())
-                      ? "the ingest nodes have no disk space"
-                          + (storageAlarms.isEmpty() ? "" : ". " + storageAlarms.get(0))
-                      : "two ingest replicas are unreachable"));
+    if (endIfTimedOut(storageAlarms)) {
       return;
     }
     if (waitingRequests.peek() instanceof SealRequest) {
@@ -221,6 +208,26 @@ final class ProducerSession {
     appendedRequests.clear();
     waitingRequests.clear();
     outstanding.forEach(request -> request.fail(error));
+  }
+
+  private boolean endIfTimedOut(List<String> storageAlarms) {
+    ProducerRequest oldest =
+        appendedRequests.isEmpty() ? waitingRequests.peek() : appendedRequests.peek();
+    if (oldest != null
+        && loop.getMonotonicNanos() - oldest.receivedNanos > options.timeout().toNanos()
+        && loop.getMonotonicNanos() - lastOutcomeNanos > options.timeout().toNanos()) {
+      end(
+          Code.OUTCOME_UNKNOWN,
+          "no acknowledgement within %d ms, because %s"
+              .formatted(
+                  options.timeout().toMillis(),
+                  appendedRequests.isEmpty() && !(isWaitingForCommit && writer.hasCredit())
+                      ? "the ingest nodes have no disk space"
+                          + (storageAlarms.isEmpty() ? "" : ". " + storageAlarms.get(0))
+                      : "two ingest replicas are unreachable"));
+      return true;
+    }
+    return false;
   }
 
   private void handleIdlePeriod() {

@@ -303,6 +303,7 @@ class ProducerTest {
     SimulatedClient process = cluster.simulation.addClient();
     Producer producer = cluster.openProducer(process);
     producer.send(0, List.of(0, 50, 1));
+    producer.flush();
     cluster.await(producer.seal(100));
     cluster.ingestNodes.forEach(
         node -> cluster.simulation.getNetwork().cut(node.getAddress(), process.getAddress()));
