@@ -20,6 +20,8 @@ A shard that stops reading also discards what it has read ahead, and then reques
 
 The first plan was to bound the input: to split marks in the controller, and to limit how far sequencers and upstream stages lead their readers. That takes three protocols, and each new wait needs its own exception against deadlock.
 
+At first, a new engine deleted the scratch files of its directory. But a replacement tests codecs with a second engine there, so the replica now does that.
+
 Windows that are in use cannot spill. So input whose every batch touches all of its windows, one window beyond the heap, and an interval join whose interval is below one second must still fit if one step or cut covers them. Each window also keeps 640 bytes in memory.
 
 ## Cost

@@ -2,7 +2,10 @@ package io.sealflow.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.engine.MemoryBudget;
+import io.sealflow.protocol.engine.StageEngine;
+import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.seal.SealMap;
 import java.io.IOException;
 import java.util.List;
@@ -81,6 +84,25 @@ class WindowStateLimitTest {
     assertThat(limited.pipeline.findDivergentOutputs()).isEmpty();
     assertThat(limited.pipeline.getWindowStateBytes()).isZero();
     assertThat(countRows(limited)).isNotEmpty().isEqualTo(countRows(unlimited));
+  }
+
+  @Test
+  void secondEngineOfADirectoryKeepsTheSpilledWindowsOfTheFirst() {
+    Disk directory = TestDisks.createDisk();
+    String name = MemoryBudget.SCRATCH_PREFIX + 0;
+    directory.openFile(name).close();
+    String text =
+        PipelineFixture.getText(
+"""
+components: {results: {type: aggregate, input: events, by: [second], compute: {total: sum(value)}}}
+sinks: [results]
+""");
+    new PipelineCompiler()
+        .compile(Bundles.create(text, Map.of()))
+        .createEngine(
+            0, 0, new StageEngine.Context((_, _) -> {}, directory, new MemoryBudget(LIMIT_BYTES)))
+        .close();
+    assertThat(directory.listNames()).containsExactly(name);
   }
 
   @Test

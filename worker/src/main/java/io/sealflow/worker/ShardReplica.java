@@ -74,6 +74,7 @@ final class ShardReplica implements BarrierParticipant.Target {
     this.context = context;
     memoryBudget = resources.memoryBudget();
     this.directory = directory;
+    deleteScratchFiles(directory);
     arrivalLogs = resources.arrivalLogs();
     engine =
         pipeline.createEngine(
@@ -121,6 +122,13 @@ final class ShardReplica implements BarrierParticipant.Target {
                       new SpilledOutput(directory, log, resources.hasSpillSpace()))
               : resources.computedLogs().openLog(context, log, position));
     }
+  }
+
+  /** Deletes the windows that an earlier run has spilled. */
+  private static void deleteScratchFiles(Disk directory) {
+    directory.listNames().stream()
+        .filter(name -> name.startsWith(MemoryBudget.SCRATCH_PREFIX))
+        .forEach(directory::delete);
   }
 
   /** Does a bounded amount of work; returns false if there was none that it could do. */

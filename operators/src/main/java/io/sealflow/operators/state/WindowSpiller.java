@@ -22,7 +22,8 @@ public final class WindowSpiller implements AutoCloseable {
   private long nextFileNumber;
 
   /**
-   * Creates the spiller, and deletes the scratch files of an earlier run.
+   * Creates the spiller. The owner of {@code directory} deletes the scratch files of an earlier
+   * run.
    *
    * @param tables all tables of the engine, in the order in which its snapshots list them
    */
@@ -37,11 +38,6 @@ public final class WindowSpiller implements AutoCloseable {
                     Collectors.groupingBy(
                         NamedTable::table, LinkedHashMap::new, Collectors.toList()))
                 .values());
-    if (!sharersByTable.isEmpty()) {
-      directory.listNames().stream()
-          .filter(name -> name.startsWith(MemoryBudget.SCRATCH_PREFIX))
-          .forEach(directory::delete);
-    }
   }
 
   /** Spills what the budget asks for. No {@link Slots} of the tables may be in use. */
