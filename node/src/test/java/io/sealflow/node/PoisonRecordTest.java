@@ -364,7 +364,7 @@ class PoisonRecordTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = SILENT_RELEASE)
+  @ValueSource(ints = {SILENT_RELEASE, EARLY_FAILING_RELEASE})
   void jarThatDoesNotReproduceStoredOutputCanBeCorrectedAgain(int release) {
     deployPipeline(Placement.SEAL, Integer.MAX_VALUE, 1, 1);
     producer = await(client.openProducer(ProducerOptions.of("events", "0")));

@@ -95,10 +95,9 @@ final class PoisonRecords {
   boolean recordFailure(PoisonRecordException failure, ShardProgram program, ShardReplica replica) {
     Marker known =
         marker != null && marker.stop.record().equals(failure.getRecord()) ? marker : null;
-    Manifest manifest = store.getManifest();
-    Frontier checkpointed = manifest == null ? context.getInitialFrontier() : manifest.frontier();
+
     InputPoint point =
-        (program.switchPoint() == null ? replica.getCompletedFrontier() : checkpointed)
+        (program.switchPoint() == null ? replica.getCompletedFrontier() : getCheckpointedFrontier())
             .toInputPoint();
     marker =
         new Marker(
@@ -141,14 +140,22 @@ final class PoisonRecords {
    */
   @Nullable PoisonStop getStop(boolean isAtMarker) {
     if (isAtMarker) {
-      return Objects.requireNonNull(marker).isFirstAttempt ? marker.stop : null;
+      return Objects.requireNonNull(marker).isFirstAttempt || context.hasCorrection()
+          ? marker.stop
+          : null;
     }
 
-    Manifest manifest = store.getManifest();
-    return manifest == null || decisions.isEmpty() || decisions.getLast().correction() == null
+    return decisions.isEmpty() || decisions.getLast().correction() == null
         ? null
         : new PoisonStop(
-            decisions.getLast().record(), decisions.size(), manifest.frontier().toInputPoint());
+            decisions.getLast().record(),
+            decisions.size(),
+            getCheckpointedFrontier().toInputPoint());
+  }
+
+  private Frontier getCheckpointedFrontier() {
+    Manifest stored = store.getManifest();
+    return stored == null ? context.getInitialFrontier() : stored.frontier();
   }
 
   /** Returns the cause and the remedies of the marker, which must exist. */
@@ -158,6 +165,9 @@ final class PoisonRecords {
         ? ("%s. Send it to the sink errors with 'sealflow cluster skip-record %s', deploy a"
                 + " corrected jar with --replace, or %s")
             .formatted(marker.message, marker.stop.record().getId(), retry)
-        : marker.message + ". This replica has processed it before, so " + retry;
+        : marker.message
+            + ". This replica has processed it before, so "
+            + (context.hasCorrection() ? "deploy a further jar with --replace, or " : "")
+            + retry;
   }
 }

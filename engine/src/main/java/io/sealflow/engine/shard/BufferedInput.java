@@ -47,6 +47,7 @@ final class BufferedInput {
   private final RowOrder leadingOrder;
   private final List<Reader> readers = new ArrayList<>();
   private final RowBuffer buffer;
+  private final Map<String, SealMap> sources;
   private final @Nullable PreSortBuffer preSortBuffer;
 
   BufferedInput(
@@ -55,6 +56,7 @@ final class BufferedInput {
       Map<String, SealMap> sources,
       StageEngine.Context context) {
     this.members = members;
+    this.sources = sources;
     first = members.getFirst();
     columns = new SharedColumns(members, shuffleLayout);
     layout = columns.getLayout();
@@ -225,7 +227,7 @@ final class BufferedInput {
   OptionalLong findClosedTime(TaskRunner runner) {
     String timeField = runner.getTask().timeField();
     return timeField != null && members.stream().map(Member::runner).anyMatch(runner::equals)
-        ? OptionalLong.of(buffer.getRegion().getClosedTime(layout.requireColumn(timeField)))
+        ? OptionalLong.of(condition.resolve(sources).getClosedTime(layout.requireColumn(timeField)))
         : OptionalLong.empty();
   }
 

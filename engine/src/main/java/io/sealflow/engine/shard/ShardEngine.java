@@ -249,6 +249,7 @@ public final class ShardEngine implements StageEngine {
       sources.computeIfPresent(
           getSourceName(advance.source()), (_, closed) -> closed.union(advance.region()));
     }
+    snapshots.onStep();
     nextPhase = 0;
     work = SlicedTask.DONE;
   }

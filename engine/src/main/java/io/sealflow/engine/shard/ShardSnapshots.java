@@ -6,6 +6,7 @@ import io.sealflow.engine.snapshot.SnapshotEncoder;
 import io.sealflow.engine.snapshot.SnapshotFormat;
 import io.sealflow.operators.state.NamedTable;
 import io.sealflow.plan.StagePlan;
+import io.sealflow.plan.Task;
 import io.sealflow.protocol.engine.InheritedState;
 import io.sealflow.protocol.engine.ShardRange;
 import io.sealflow.protocol.engine.SlicedIo;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -30,6 +32,7 @@ final class ShardSnapshots {
   private final List<TaskRunner> runners;
   private final StageInputs inputs;
   private final Disk spillDirectory;
+  private boolean awaitsFirstStep;
 
   /** Creates the snapshots of an engine; a restore updates its {@code sources}. */
   ShardSnapshots(
@@ -72,7 +75,14 @@ final class ShardSnapshots {
     List<SnapshotFormat.InputTime> inputTimes =
         runners.stream().flatMap(runner -> runner.getInputTimes().stream()).toList();
     return new SnapshotEncoder(
-        new SnapshotFormat.Header(keys, sources, inputTimes), sections, tables, output);
+        new SnapshotFormat.Header(keys, sources, inputTimes, awaitsFirstStep),
+        sections,
+        tables,
+        output);
+  }
+
+  void onStep() {
+    awaitsFirstStep = false;
   }
 
   SlicedIo readSnapshot(DataInput input, OlderSnapshots olderSnapshots) throws IOException {
@@ -85,12 +95,14 @@ final class ShardSnapshots {
           .andThen(this::finishRestore);
     }
     SnapshotFormat.Header header = SnapshotFormat.readHeader(input, version);
+    awaitsFirstStep = header.awaitsFirstStep();
     restoreSources(header.closedSources());
     restoreInputTimes(header, _ -> true);
     return SnapshotFormat.readContents(input, version, restorer).andThen(this::finishRestore);
   }
 
   SlicedIo restoreSections(InheritedState inherited) {
+    awaitsFirstStep = true;
     restoreSources(inherited.closedSources());
     return SlicedIo.forEach(
             inherited.snapshots(),
@@ -126,7 +138,14 @@ final class ShardSnapshots {
 
   private void restoreSources(Map<String, SealMap> closedSources) {
     sources.replaceAll(closedSources::getOrDefault);
-    inputs.getBufferedInputs().forEach(input -> input.restoreRegion(sources));
+    Map<String, SealMap> released = new TreeMap<>(sources);
+    if (awaitsFirstStep) {
+      released.replaceAll((_, _) -> SealMap.EMPTY);
+    }
+    for (BufferedInput input : inputs.getBufferedInputs()) {
+      input.restoreRegion(
+          input.getFirstMember().input().handling() == Task.Handling.SORT ? released : sources);
+    }
     runners.forEach(TaskRunner::restoreRegions);
   }
 

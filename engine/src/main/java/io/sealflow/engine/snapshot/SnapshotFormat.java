@@ -49,11 +49,17 @@ public final class SnapshotFormat {
   static final RecordCodec<Section> SECTION_CODEC = RecordCodec.of(Section.class);
   static final RecordCodec<StoredTable> TABLE_CODEC = RecordCodec.of(StoredTable.class);
 
-  /** The keys of the shard, and by source name what its last step has closed. */
+  /**
+   * The keys of the shard, and by source name what its last step has closed.
+   *
+   * @param awaitsFirstStep whether no step has followed a replacement, so that sorted rows may wait
+   *     although they are closed
+   */
   public record Header(
       ShardRange keys,
       Map<String, SealMap> closedSources,
-      @SinceRevision(3) List<InputTime> inputTimes) {}
+      @SinceRevision(3) List<InputTime> inputTimes,
+      @SinceRevision(3) boolean awaitsFirstStep) {}
 
   /** The least time that an operator still expects of an input. */
   public record InputTime(Section.Reader input, long timeMillis) {}

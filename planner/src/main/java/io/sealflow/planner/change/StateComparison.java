@@ -189,8 +189,28 @@ final class StateComparison {
         && !previous.orderBy().equals(next.orderBy())) {
       conflicts.add("its order changes from " + previous.orderBy() + " to " + next.orderBy());
     } else if (waits) {
-      compareWaits(input.waitTerms(), nextInput.waitTerms());
+      compareWaits(addPartitionFields(previous, input), nextInput.waitTerms());
     }
+  }
+
+  /**
+   * A sorted row need not wait beyond the close of its partition. Release c5113af omitted that from
+   * some terms; the first step of the new version releases such rows.
+   */
+  private static List<SealTerm> addPartitionFields(Task task, Task.Input input) {
+    List<SealTerm> terms = new ArrayList<>();
+    for (SealTerm term : input.waitTerms()) {
+      List<SealTerm.TimeField> fields = new ArrayList<>(term.timeFields());
+      if (input.handling() == Handling.SORT && term.isTimed()) {
+        task.freeTerms().stream()
+            .filter(free -> free.source().equals(term.source()))
+            .flatMap(free -> free.timeFields().stream())
+            .filter(field -> term.findTimeField(field.name()) == null)
+            .forEach(fields::add);
+      }
+      terms.add(new SealTerm(term.source(), term.keyCopies(), fields));
+    }
+    return terms;
   }
 
   /** What still waits at the barrier must not be closed already, or its output would come late. */

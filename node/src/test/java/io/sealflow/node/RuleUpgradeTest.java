@@ -1,0 +1,153 @@
+package io.sealflow.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealflow.client.AdminClient;
+import io.sealflow.client.ConsumerOptions;
+import io.sealflow.client.Producer;
+import io.sealflow.client.ProducerOptions;
+import io.sealflow.client.SealflowClient;
+import io.sealflow.client.SinkBatch;
+import io.sealflow.client.SinkConsumer;
+import io.sealflow.engine.PipelineCompiler;
+import io.sealflow.model.RuleVersion;
+import io.sealflow.model.load.PipelineFiles;
+import io.sealflow.planner.Bundles;
+import io.sealflow.protocol.control.HealthRequests.Problem;
+import io.sealflow.protocol.topology.Bundle;
+import io.sealflow.simulator.SimulatedNode;
+import io.sealflow.simulator.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** A deployment that was planned by the rules of release c5113af, after a restart of all nodes. */
+class RuleUpgradeTest {
+  private static final long DAY = 86_400_000;
+  private static final String PIPELINE =
+      """
+      pipeline: upgraded
+      sources:
+        payments:
+          fields: {time: timestamp, amount: int64}
+          derived: {day: "window(time, '1d')"}
+          seal: [time]
+          session_timeout: never
+        fees:
+          fields: {day: timestamp, amount: int64}
+          derived: {time: day}
+          seal: [day]
+          session_timeout: never
+      components:
+        entries: {type: union, inputs: [payments, fees]}
+        result: %s
+      sinks: [result]
+      """;
+  private static final String TOTALS =
+      "{type: aggregate, input: entries, by: [day], compute: {total: sum(amount * 0.5)}}";
+
+  private final Simulation simulation = new Simulation(1);
+  private final SealflowClient client =
+      new AssembledCluster(simulation, ClusterLayout.DEFAULT.createNodes())
+          .connect(simulation.addClient());
+  private final AdminClient admin = client.getAdminClient();
+
+  @Test
+  void deploymentWithWrongResultsSwitchesWithItsState() {
+    Producer payments = deployPipeline(TOTALS);
+    waitFor(payments.send(List.of(0L, 2L)));
+    waitFor(payments.send(List.of(DAY - 2000, 4L)));
+
+    restartNodes();
+    sealFirstDay(payments);
+
+    assertThat(readTotals()).containsExactly(3.0);
+    assertThat(getProblems()).isEmpty();
+  }
+
+  @Test
+  void rowThatTheOldRulesLeftBehindDoesNotStopTheNewVersion() {
+    Producer payments = deployPipeline(TOTALS);
+    waitFor(payments.send(List.of(DAY - 2000, 4L)));
+    Producer fees = sealFirstDay(payments);
+
+    restartNodes();
+    restartNodes();
+    waitFor(payments.sealAll());
+    waitFor(fees.sealAll());
+
+    assertThat(waitFor(admin.getStatus()).pipelineVersion()).isEqualTo(2);
+    assertThat(readTotals()).containsExactly(2.0);
+  }
+
+  @Test
+  void deploymentWithRightResultsStays() {
+    deployPipeline(TOTALS.replace("entries", "payments"));
+
+    restartNodes();
+
+    assertThat(waitFor(admin.getStatus()).pipelineVersion()).isEqualTo(1);
+    assertThat(getProblems()).isEmpty();
+  }
+
+  @Test
+  void statusSaysWhyADeploymentCannotSwitch() {
+    deployPipeline(
+        "{type: join, kind: latest, inputs: {left: payments, right: renamed}, on: [amount]}\n  renamed: {type: map, input: fees, select: {since: day, amount: amount}}");
+
+    restartNodes();
+
+    assertThat(getProblems())
+        .singleElement()
+        .asString()
+        .contains("OUTDATED_RULES", "AMBIGUOUS_TIME");
+  }
+
+  private Producer deployPipeline(String component) {
+    Bundle bundle =
+        Bundles.create(
+            new PipelineFiles(
+                "pipeline.yaml", PIPELINE.formatted(component), Map.of(), RuleVersion.V1),
+            List.of(),
+            Map.of());
+    waitFor(admin.deploy(bundle, new PipelineCompiler().compile(bundle).getTopology()));
+    return waitFor(client.openProducer(ProducerOptions.of("payments", "0")));
+  }
+
+  /** The seal of {@code fees} closes the day, but not its last five seconds. */
+  private Producer sealFirstDay(Producer payments) {
+    Producer fees = waitFor(client.openProducer(ProducerOptions.of("fees", "0")));
+    waitFor(payments.seal(DAY));
+    waitFor(fees.seal(DAY - 5000));
+    simulation.runFor(Duration.ofSeconds(5));
+    return fees;
+  }
+
+  private void restartNodes() {
+    simulation.getNodes().forEach(SimulatedNode::restart);
+    simulation.runFor(Duration.ofSeconds(30));
+  }
+
+  private List<Problem> getProblems() {
+    return waitFor(admin.getProblems(Duration.ofSeconds(10)));
+  }
+
+  private List<Object> readTotals() {
+    SinkConsumer consumer = waitFor(client.openConsumer(ConsumerOptions.of("result")));
+    simulation.runFor(Duration.ofSeconds(10));
+    List<Object> totals = new ArrayList<>();
+    for (SinkBatch batch; (batch = HourlyTotalsJob.pollBatch(consumer)) != null; ) {
+      for (int row = 0; row < batch.getRowCount(); row++) {
+        totals.add(batch.getColumn("total").getObject(row));
+      }
+    }
+    return totals;
+  }
+
+  private <T> T waitFor(CompletableFuture<T> future) {
+    return simulation.runUntilDone(future, Duration.ofMinutes(2));
+  }
+}
