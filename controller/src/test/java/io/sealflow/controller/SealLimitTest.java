@@ -7,8 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
+import io.sealflow.protocol.control.MetadataMessages.SnapshotChunk;
 import io.sealflow.protocol.log.WrittenLog;
+import io.sealflow.protocol.metadata.MembershipChange;
 import io.sealflow.protocol.metadata.MetadataDelta;
+import io.sealflow.protocol.metadata.MetadataScope;
+import io.sealflow.protocol.metadata.MetadataSnapshot;
+import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.seal.KeyRange;
 import io.sealflow.protocol.seal.SealLimits;
 import io.sealflow.protocol.seal.SealMap;
@@ -16,6 +21,7 @@ import io.sealflow.protocol.topology.Source;
 import io.sealflow.protocol.wire.RecordCodec;
 import io.sealflow.simulator.SimulatedClient;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -155,6 +161,85 @@ class SealLimitTest {
     assertThat(cluster.getClosedRegion().isEmpty()).isTrue();
     assertThatThrownBy(() -> cluster.waitFor(producer.send(List.of(1L, 1L))))
         .hasMessageContaining("max_seal_lead");
+  }
+
+  @Test
+  void aTimeSealedAcrossManyClosedKeysStaysSmall() {
+    cluster.deploy(1, Source.NO_TIMEOUT);
+    Producer producer = cluster.openProducer("0");
+    cluster.waitFor(producer.seal(createKeys(0, 100_000), SealMap.CLOSED));
+    cluster.waitUntil(() -> cluster.getClosedRegion().getIntervalCount() == 200_001);
+    cluster.waitFor(cluster.admin.addProducer(SOURCE, "idle"));
+    cluster.waitFor(
+        producer.seal(List.of(KeyRange.of(Long.MIN_VALUE + 1, Long.MAX_VALUE - 1)), 100));
+
+    Producer successor = cluster.openProducer("0");
+
+    assertThat(successor.getSealedRegion()).isEqualTo(producer.getSealedRegion());
+    assertThat(
+            cluster
+                .getMetadata()
+                .getWrittenLogs()
+                .getFirst()
+                .baseState()
+                .marks()
+                .getIntervalCount())
+        .isEqualTo(3);
+  }
+
+  @Test
+  void membershipChangesStoreABoundedNumberOfCopiesOfTheClosedKeys() {
+    cluster.deploy(1, Source.NO_TIMEOUT);
+    cluster.waitFor(cluster.openProducer("0").seal(createKeys(0, 5000), SealMap.CLOSED));
+    cluster.waitUntil(() -> !cluster.getClosedRegion().isEmpty());
+
+    for (int index = 0; index < 60; index++) {
+      cluster.openProducer("job-" + index).abort();
+      cluster.waitFor(cluster.admin.removeProducer(SOURCE, "job-" + index));
+    }
+
+    assertThat(
+            RecordCodec.of(MetadataSnapshot.class)
+                .encode(cluster.getMetadata().createSnapshot(MetadataScope.NODE))
+                .length)
+        .isLessThan(3 << 20);
+    assertThat(
+            cluster
+                .getMetadata()
+                .getRecords(RecordKey.Kind.MEMBERSHIP_CHANGE, 0, MembershipChange.class))
+        .hasSize(120);
+    assertThatThrownBy(
+            () -> cluster.waitFor(cluster.openProducer("job-0").send(List.of(getKey(17), 1L))))
+        .hasMessageContaining("WINDOW_SEALED");
+  }
+
+  @Test
+  void aRestartedNodeGetsTheClosedKeysInPartsThatDecodeAlone() {
+    cluster.deploy(1, Source.NO_TIMEOUT);
+    Producer producer = cluster.openProducer("0");
+    for (int first = 0; first < 100_000; first += 10_000) {
+      cluster.waitFor(producer.seal(createKeys(first, 10_000), SealMap.CLOSED));
+      cluster.runForSeconds(1);
+    }
+    List<byte[]> chunks = new ArrayList<>();
+    cluster
+        .simulation
+        .getNetwork()
+        .setFilter(
+            (_, _, message) -> {
+              if (message instanceof SnapshotChunk chunk && chunk.bytes().length > 0) {
+                chunks.add(chunk.bytes());
+              }
+              return true;
+            });
+
+    cluster.simulation.getNode(9).restart();
+    cluster.runForSeconds(5);
+
+    assertThat(cluster.agents.get(9).getMetadata().getClosure(0).region())
+        .isEqualTo(producer.getSealedRegion());
+    assertThat(chunks.stream().map(RecordCodec.of(MetadataSnapshot.class)::decode).toList())
+        .hasSizeGreaterThan(3);
   }
 
   private static List<KeyRange> createKeys(long first, int count) {

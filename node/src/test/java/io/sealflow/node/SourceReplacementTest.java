@@ -10,6 +10,9 @@ import io.sealflow.client.SealflowClient;
 import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.node.pipeline.CheckedChange;
 import io.sealflow.planner.Bundles;
+import io.sealflow.protocol.seal.KeyRange;
+import io.sealflow.protocol.seal.SealKey;
+import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.protocol.wire.Principal;
 import io.sealflow.protocol.wire.Principal.Role;
@@ -18,6 +21,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -64,6 +69,40 @@ class SourceReplacementTest {
         .hasMessageContaining("max_seal_lead");
 
     assertThat(waitFor(producer.send(List.of(sealTime - 1)))).isZero();
+  }
+
+  @Test
+  void activationThatExceedsAMetadataChangeIsCancelled() {
+    deployPipeline(EVENTS, "events");
+    String sources =
+        IntStream.range(0, 12)
+            .mapToObj(index -> "added_" + index + ": {fields: {id: int64}, producers: 65536}")
+            .collect(Collectors.joining(", "));
+
+    assertThatThrownBy(() -> waitFor(startReplacement(EVENTS + ", " + sources, "events")))
+        .hasMessageContaining("the limit is 16777216");
+
+    assertThat(waitFor(replacements.getStatus()).replacement().phase().isFinished()).isTrue();
+  }
+
+  @Test
+  void closedKeysThatExceedAMetadataChangeAllowAReplacement() {
+    String source = "events: {fields: {key: string}, seal: [key], producers: 1}";
+    deployPipeline(source, "events");
+    Producer producer = waitFor(client.openProducer(ProducerOptions.of("events", "0")));
+    for (int index = 0; index < 90; index++) {
+      waitFor(
+          producer.seal(
+              List.of(KeyRange.of(SealKey.ofValues(List.of(index + "x".repeat(100_000))))),
+              SealMap.CLOSED));
+      simulation.runFor(Duration.ofMillis(200));
+    }
+
+    waitFor(
+        startReplacement(
+            source.replace("producers", "session_timeout: never, producers"), "events"));
+
+    assertThat(waitFor(replacements.getStatus()).versions().getLast().number()).isEqualTo(2);
   }
 
   private void deployPipeline(String sources, String sinks) {

@@ -15,10 +15,9 @@ import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.HistoryPosition;
 import io.sealflow.protocol.metadata.MetadataChange;
 import io.sealflow.protocol.metadata.MetadataScope;
-import io.sealflow.protocol.metadata.MetadataSnapshot;
 import io.sealflow.protocol.metadata.NodeRecord;
+import io.sealflow.protocol.metadata.SnapshotParts;
 import io.sealflow.protocol.wire.Principal;
-import io.sealflow.protocol.wire.RecordCodec;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -31,8 +30,6 @@ final class MetadataServer {
   private static final Duration PUSH_INTERVAL = Duration.ofMillis(20);
   private static final Duration SUBSCRIPTION_TIMEOUT = Duration.ofMillis(1500);
   private static final int CHUNK_BYTES = 256 << 10;
-
-  private record EncodedSnapshot(long version, byte[] bytes) {}
 
   private static final class Subscriber {
     final MetadataScope scope;
@@ -52,7 +49,7 @@ final class MetadataServer {
   private final ClusterMetadata metadata;
   private final DeltaHistory history = new DeltaHistory();
   private final Map<Peer, Subscriber> subscribers = new LinkedHashMap<>();
-  private final Map<MetadataScope, EncodedSnapshot> snapshots = new EnumMap<>(MetadataScope.class);
+  private final Map<MetadataScope, SnapshotParts> snapshots = new EnumMap<>(MetadataScope.class);
   private final Throttle pushThrottle;
 
   MetadataServer(EventLoop loop, Network network, MetadataFollower follower) {
@@ -183,27 +180,34 @@ final class MetadataServer {
 
   // An empty first chunk is cheap to repeat, and makes the subscriber fetch the rest.
   private void offerSnapshot(Peer peer, Subscriber subscriber) {
-    EncodedSnapshot snapshot = snapshots.get(subscriber.scope);
-    if (snapshot == null || !history.covers(snapshot.version())) {
-      byte[] bytes =
-          RecordCodec.of(MetadataSnapshot.class).encode(metadata.createSnapshot(subscriber.scope));
-      snapshot = new EncodedSnapshot(metadata.getVersion(), bytes);
+    SnapshotParts snapshot = snapshots.get(subscriber.scope);
+    if (snapshot == null || !history.covers(snapshot.getVersion())) {
+      snapshot = new SnapshotParts(metadata.createSnapshot(subscriber.scope));
       snapshots.put(subscriber.scope, snapshot);
     }
-    subscriber.offeredSnapshotVersion = snapshot.version();
-    peer.send(new SnapshotChunk(snapshot.version(), 0, snapshot.bytes().length, new byte[0]));
+    subscriber.offeredSnapshotVersion = snapshot.getVersion();
+    peer.send(
+        new SnapshotChunk(snapshot.getVersion(), 0, snapshot.getTotalBytes(), new byte[0], false));
   }
 
   private void handleFetch(Peer peer, FetchSnapshot fetch) {
-    EncodedSnapshot snapshot = snapshots.get(fetch.scope());
-    if (snapshot == null || snapshot.version() != fetch.version()) {
+    SnapshotParts snapshot = snapshots.get(fetch.scope());
+    if (snapshot == null || snapshot.getVersion() != fetch.version()) {
       return;
     }
-    int totalBytes = snapshot.bytes().length;
+    int totalBytes = snapshot.getTotalBytes();
     if (isPermitted(peer, fetch.scope()) && fetch.offset() >= 0 && fetch.offset() < totalBytes) {
-      int endOffset = fetch.offset() + Math.min(CHUNK_BYTES, totalBytes - fetch.offset());
-      byte[] bytes = Arrays.copyOfRange(snapshot.bytes(), fetch.offset(), endOffset);
-      peer.send(new SnapshotChunk(snapshot.version(), fetch.offset(), totalBytes, bytes));
+      int partOffset = snapshot.findPartOffset(fetch.offset());
+      byte[] part = snapshot.encodePart(partOffset);
+      int startIndex = fetch.offset() - partOffset;
+      int endIndex = Math.min(startIndex + CHUNK_BYTES, part.length);
+      peer.send(
+          new SnapshotChunk(
+              snapshot.getVersion(),
+              fetch.offset(),
+              totalBytes,
+              Arrays.copyOfRange(part, startIndex, endIndex),
+              endIndex == part.length));
     }
   }
 

@@ -5,6 +5,7 @@ import io.sealflow.protocol.bytes.WireFormatException;
 import io.sealflow.protocol.env.DurableFiles;
 import io.sealflow.protocol.wire.RecordFileFormat;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -26,6 +27,7 @@ public record History(
   static final History EMPTY = new History(Position.EMPTY, 0, 0, new byte[0], List.of());
 
   private static final int FORMAT_VERSION = 1;
+  private static final int MAX_FRAMING_BYTES = 256;
   private static final RecordFileFormat<History> FORMAT =
       new RecordFileFormat<>(History.class, FORMAT_VERSION);
 
@@ -36,7 +38,11 @@ public record History(
   /** Writes the file atomically. */
   void writeFile(Path file) throws IOException {
     // Ratis's AtomicFileOutputStream would publish the partial file after a failed write.
-    DurableFiles.replaceFile(file, FORMAT.encode(this));
+    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+    try (OutputStream output = Files.newOutputStream(temporaryFile)) {
+      FORMAT.write(this, state.length + MAX_FRAMING_BYTES, output);
+    }
+    DurableFiles.moveFile(temporaryFile, file);
   }
 
   /**

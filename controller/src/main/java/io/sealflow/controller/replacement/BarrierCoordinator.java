@@ -139,8 +139,19 @@ public final class BarrierCoordinator {
     }
     if (!transaction.isEmpty()) {
       isCommitting = true;
-      context.getStore().commit(transaction, _ -> isCommitting = false);
+      context
+          .getStore()
+          .commit(transaction, _ -> isCommitting = false, this::cancelOversizedReplacement);
     }
+  }
+
+  private void cancelOversizedReplacement(String reason) {
+    Replacement replacement = metadata.getReplacement();
+    Transaction transaction = context.getStore().beginTransaction();
+    if (replacement != null && !replacement.phase().isFinished()) {
+      cancelReplacement(replacement, reason, transaction);
+    }
+    context.getStore().commit(transaction, _ -> isCommitting = false);
   }
 
   // Each of the following methods returns what it awaits, or fills the transaction and returns

@@ -51,10 +51,9 @@ public final class VersionActivator {
     presentTimes.keySet().retainAll(replacement.futureDatedSources());
     eventTimes.putAll(presentTimes);
     PipelineVersion version = replacement.version().withStart(replacement.barrier(), eventTimes);
-    Map<String, SealMap> closedSources = new TreeMap<>();
+
     for (int source : version.sources()) {
-      closedSources.put(
-          topology.sources().get(source).name(), metadata.getClosure(source).region());
+
       if (source >= versions.topology().sources().size()) {
         Deployer.addProducerSet(source, topology.sources().get(source), transaction);
       }
@@ -70,7 +69,7 @@ public final class VersionActivator {
                 .getActive()
                 .withState(PipelineVersion.State.HANDOVER, replacement.outputEnds()))
         .put(version)
-        .put(new Handover(closedSources, replacement.components()));
+        .put(new Handover(Map.of(), replacement.components()));
     // A move would leave a barrier checkpoint on a node that is no longer asked for it.
     metadata.getActivePlacements().forEach(placement -> transaction.require(placement.getKey()));
     placer.placeVersion(topology, version, transaction);

@@ -15,12 +15,10 @@ import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.LogAccess;
-import io.sealflow.protocol.metadata.MembershipChange;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.metadata.ProducerRecord.State;
 import io.sealflow.protocol.metadata.ProducerSet;
 import io.sealflow.protocol.metadata.RecordKey;
-import io.sealflow.protocol.seal.SealLimits;
 import io.sealflow.protocol.seal.SealMap;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -42,9 +40,6 @@ import org.slf4j.LoggerFactory;
 public final class ProducerMembership implements ProducerAdmission {
   private static final Logger LOGGER = LoggerFactory.getLogger(ProducerMembership.class);
   private static final int MAX_MEMBER_COUNT = 65_536;
-  private static final int MAX_HISTORY_LENGTH = 4096;
-
-  private static final int MAX_INTERVALS_PER_BATCH = 2000;
 
   private record Name(int source, String producer) {}
 
@@ -256,8 +251,8 @@ public final class ProducerMembership implements ProducerAdmission {
         requests.isEmpty()
             ? SealMap.OPEN
             : ShortSessions.findFloorTime(source, context.getLoop().getWallClockMillis());
-    // Each change stores the closed region, so a fragmented one limits the size of the batch.
-    long maxVersion = version + Math.max(1, MAX_INTERVALS_PER_BATCH / closed.getIntervalCount());
+    MembershipHistory history = new MembershipHistory(context, source.getIndex(), transaction);
+    long maxVersion = version + history.getMaxBatchSize();
     for (Map.Entry<Name, Deque<Request>> pending : requests.entrySet()) {
       Name name = pending.getKey();
       if (name.source() != source.getIndex() || version == maxVersion) {
@@ -285,10 +280,11 @@ public final class ProducerMembership implements ProducerAdmission {
           source.getSource().name(),
           changed.state());
       transaction.put(changed);
-      addHistory(transaction, changed, previous.isMember(), ++version);
+      history.addChange(changed, previous.isMember(), ++version);
     }
     if (version != set.membershipVersion()) {
       allocation.evictOldestNames();
+      history.dropExcessKeys(version);
       transaction.put(new ProducerSet(source.getIndex(), version, allocation.getLogCount()));
     }
   }
@@ -304,24 +300,6 @@ public final class ProducerMembership implements ProducerAdmission {
         isJoin ? record.endOffset() : metadata.getWrittenLog(record.getLog()).baseOffset(),
         request.hasSessionTimeout(),
         isJoin && record.isEstablished());
-  }
-
-  private void addHistory(
-      Transaction transaction, ProducerRecord producer, boolean wasMember, long version) {
-    SealMap closed = metadata.getClosure(producer.source()).region();
-    if (!SealLimits.isLarge(closed)) {
-      transaction.put(
-          new MembershipChange(
-              producer.source(),
-              version,
-              producer.index(),
-              wasMember,
-              closed,
-              context.getLoop().getWallClockMillis()));
-    }
-    if (version > MAX_HISTORY_LENGTH) {
-      transaction.delete(MembershipChange.getKey(producer.source(), version - MAX_HISTORY_LENGTH));
-    }
   }
 
   /** Returns the coordinator of written logs that this object has started. */

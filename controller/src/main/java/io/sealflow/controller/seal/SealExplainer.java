@@ -77,6 +77,9 @@ public final class SealExplainer {
         return null;
       }
       if (getTime(change.closedBefore(), request) < request.before()) {
+        if (change.omitsKeys() && request.key() != null) {
+          return null;
+        }
         break;
       }
       members.set(change.producerIndex(), change.wasMember());

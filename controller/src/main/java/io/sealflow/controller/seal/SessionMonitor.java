@@ -4,7 +4,6 @@ import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.store.MetadataStore;
 import io.sealflow.controller.store.Transaction;
 import io.sealflow.protocol.env.EventLoop;
-import io.sealflow.protocol.seal.SealLimits;
 import io.sealflow.protocol.topology.Source;
 import java.time.Duration;
 import java.util.Comparator;
@@ -24,6 +23,7 @@ public final class SessionMonitor {
   private static final Duration MAX_UNREACHABLE_TIME = Duration.ofSeconds(2);
 
   private static final int MAX_FINISHED_MEMBER_COUNT = 1024;
+  private static final long MAX_FLOOR_BYTES_PER_BATCH = 64 << 10;
 
   private static final Duration REPORT_DELAY = Duration.ofSeconds(1);
 
@@ -116,7 +116,7 @@ public final class SessionMonitor {
     Transaction transaction = store.beginTransaction();
     long floorBytes = 0;
     for (ProducerEntry member : members) {
-      if (floorBytes < SealLimits.MAX_COPIED_BYTES
+      if (floorBytes < MAX_FLOOR_BYTES_PER_BATCH
           && !member.record.isEstablished()
           && member.joinNanos != ProducerEntry.NEVER
           && member.record.hasSessionTimeout()

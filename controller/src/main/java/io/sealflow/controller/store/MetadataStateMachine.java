@@ -6,8 +6,12 @@ import io.sealflow.protocol.bytes.WireWriter;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.MetadataScope;
 import io.sealflow.protocol.metadata.MetadataSnapshot;
+import io.sealflow.protocol.metadata.SnapshotParts;
 import io.sealflow.protocol.wire.RecordCodec;
 import io.sealflow.protocol.wire.SinceRevision;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Applies committed commands to a controller's copy of the metadata. */
 public final class MetadataStateMachine {
@@ -40,11 +44,22 @@ public final class MetadataStateMachine {
   }
 
   public byte[] createSnapshot() {
-    return encode(MetadataSnapshot.class, metadata.createSnapshot(MetadataScope.NODE));
+    SnapshotParts parts = new SnapshotParts(metadata.createSnapshot(MetadataScope.NODE));
+    ByteBuffer buffer = ByteBuffer.allocate(1 + parts.getTotalBytes()).put((byte) FORMAT_VERSION);
+    while (buffer.hasRemaining()) {
+      buffer.put(parts.encodePart(buffer.position() - 1));
+    }
+    return buffer.array();
   }
 
   public void restoreSnapshot(byte[] bytes) {
-    metadata.installSnapshot(decode(MetadataSnapshot.class, bytes));
+    WireReader reader = new WireReader(bytes);
+    int revision = readRevision(reader);
+    List<MetadataSnapshot> parts = new ArrayList<>();
+    do {
+      parts.add(RecordCodec.of(MetadataSnapshot.class).decode(reader, revision));
+    } while (reader.hasRemaining());
+    metadata.installSnapshot(SnapshotParts.joinParts(parts));
   }
 
   private static <T> byte[] encode(Class<T> type, T value) {
@@ -56,13 +71,16 @@ public final class MetadataStateMachine {
 
   private static <T> T decode(Class<T> type, byte[] bytes) {
     WireReader reader = new WireReader(bytes);
+    return RecordCodec.of(type).decode(reader, readRevision(reader));
+  }
+
+  private static int readRevision(WireReader reader) {
     int version = reader.readByte();
     if (version < FIRST_REVISION_VERSION || version > FORMAT_VERSION) {
       throw new WireFormatException(
           "the controller data has format version %d, but this release reads only versions %d to %d"
               .formatted(version, FIRST_REVISION_VERSION, FORMAT_VERSION));
     }
-    return RecordCodec.of(type)
-        .decode(reader, SinceRevision.FIRST + version - FIRST_REVISION_VERSION);
+    return SinceRevision.FIRST + version - FIRST_REVISION_VERSION;
   }
 }

@@ -11,14 +11,19 @@ import io.sealflow.protocol.metadata.HistoryPosition;
 import io.sealflow.protocol.metadata.MetadataDelta;
 import io.sealflow.protocol.metadata.MetadataScope;
 import io.sealflow.protocol.metadata.MetadataSnapshot;
+import io.sealflow.protocol.metadata.SnapshotParts;
 import io.sealflow.protocol.wire.RecordCodec;
 import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Applies updates and snapshots, which may be lost, duplicated or reordered, to a local copy. */
 final class MetadataReceiver {
   private final ClusterMetadata metadata = new ClusterMetadata();
   private final MetadataScope scope;
   private final ByteArrayOutputStream snapshotBytes = new ByteArrayOutputStream();
+  private final List<MetadataSnapshot> snapshotParts = new ArrayList<>();
+  private int snapshotOffset;
   private long snapshotVersion;
   private boolean isSnapshotAdvancing;
   // Above the metadata's version if the latest deltas were outside the scope.
@@ -43,13 +48,15 @@ final class MetadataReceiver {
             getVersion(),
             hasGap));
     if (snapshotVersion > getVersion() && !isSnapshotAdvancing) {
-      upstream.send(new FetchSnapshot(scope, snapshotVersion, snapshotBytes.size()));
+      upstream.send(new FetchSnapshot(scope, snapshotVersion, snapshotOffset));
     }
     isSnapshotAdvancing = false;
   }
 
   void discardSnapshot() {
     snapshotVersion = 0;
+    snapshotOffset = 0;
+    snapshotParts.clear();
     snapshotBytes.reset();
   }
 
@@ -75,20 +82,24 @@ final class MetadataReceiver {
       return;
     }
     if (chunk.offset() == 0 && chunk.version() > snapshotVersion) {
+      discardSnapshot();
       snapshotVersion = chunk.version();
-      snapshotBytes.reset();
     }
-    if (chunk.version() != snapshotVersion || chunk.offset() != snapshotBytes.size()) {
+    if (chunk.version() != snapshotVersion || chunk.offset() != snapshotOffset) {
       return;
     }
     snapshotBytes.writeBytes(chunk.bytes());
+    snapshotOffset += chunk.bytes().length;
+    if (chunk.endsPart()) {
+      snapshotParts.add(RecordCodec.of(MetadataSnapshot.class).decode(snapshotBytes.toByteArray()));
+      snapshotBytes.reset();
+    }
     isSnapshotAdvancing = true;
-    if (snapshotBytes.size() < chunk.totalBytes()) {
-      upstream.send(new FetchSnapshot(scope, snapshotVersion, snapshotBytes.size()));
+    if (snapshotOffset < chunk.totalBytes()) {
+      upstream.send(new FetchSnapshot(scope, snapshotVersion, snapshotOffset));
       return;
     }
-    MetadataSnapshot snapshot =
-        RecordCodec.of(MetadataSnapshot.class).decode(snapshotBytes.toByteArray());
+    MetadataSnapshot snapshot = SnapshotParts.joinParts(snapshotParts);
     discardSnapshot();
     metadata.installSnapshot(snapshot);
     sendFollow(upstream, true);

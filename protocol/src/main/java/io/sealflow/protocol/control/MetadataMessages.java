@@ -3,6 +3,7 @@ package io.sealflow.protocol.control;
 import io.sealflow.protocol.call.ControlRequest;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.metadata.MetadataScope;
+import io.sealflow.protocol.metadata.SnapshotParts;
 import io.sealflow.protocol.metadata.Timeline;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCatalog;
@@ -53,9 +54,10 @@ public final class MetadataMessages implements MessageCatalog {
   /** The {@link MetadataDelta} that creates {@code version}. */
   public record EncodedDelta(long version, byte[] bytes) {}
 
-  /** A part of the encoded {@link MetadataSnapshot} of {@code version}. */
+  /** Bytes of one of the {@link SnapshotParts} of {@code version}. */
   @MessageType(id = 224)
-  public record SnapshotChunk(long version, int offset, int totalBytes, byte[] bytes)
+  public record SnapshotChunk(
+      long version, int offset, int totalBytes, byte[] bytes, boolean endsPart)
       implements Message {}
 
   /** Asks for the next chunk of the snapshot of {@code version}. */

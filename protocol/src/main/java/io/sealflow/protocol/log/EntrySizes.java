@@ -17,7 +17,8 @@ public final class EntrySizes {
       return FIXED_BYTES + (long) rows.batch().length;
     }
     if (entry instanceof LogEntry.Mark mark) {
-      return FIXED_BYTES + 8L * mark.region().getIntervalCount();
+      return FIXED_BYTES
+          + Math.max(8L * mark.region().getIntervalCount(), mark.region().getEncodedBytes());
     }
     if (entry instanceof LogEntry.Digests digests) {
       return FIXED_BYTES + 16L * digests.points().size();

@@ -294,6 +294,11 @@ public final class ClusterMetadata {
         closures.put(advance.source(), getClosure(advance.source()).add(lastStep, advance));
       }
     }
+    for (MetadataRecord record : delta.puts()) {
+      if (record instanceof Handover handover && handover.closedSources().isEmpty()) {
+        putEntry(new Entry(newVersion, handover.withClosedSources(this)));
+      }
+    }
     steps.trimSteps(delta.trimmedStep());
     notifyListeners(new MetadataChange(delta.puts(), delta.deletes(), step != null, delta));
   }

@@ -4,6 +4,7 @@ import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.log.ProducerState;
 import io.sealflow.protocol.seal.SealLimits;
 import io.sealflow.protocol.seal.SealMap;
+import io.sealflow.protocol.seal.SealMapInterner;
 import io.sealflow.protocol.seal.SealStep;
 import java.util.Arrays;
 
@@ -30,6 +31,10 @@ public record SourceClosure(int source, SealMap region, long[] offsets, long las
         : state;
   }
 
+  SourceClosure withRegion(SealMap newRegion) {
+    return new SourceClosure(source, newRegion, offsets, lastStep);
+  }
+
   SourceClosure add(long step, SealStep.SourceAdvance advance) {
     int length = offsets.length;
     for (LogPosition position : advance.positions()) {
@@ -39,6 +44,7 @@ public record SourceClosure(int source, SealMap region, long[] offsets, long las
     for (LogPosition position : advance.positions()) {
       newOffsets[position.log().index()] = position.offset();
     }
-    return new SourceClosure(source, region.union(advance.region()), newOffsets, step);
+    return new SourceClosure(
+        source, SealMapInterner.internMap(region.union(advance.region())), newOffsets, step);
   }
 }

@@ -29,6 +29,9 @@ final class IntervalBlock {
   /** An estimate of the size in the encoding of {@link SealMapCodec}. */
   final long encodedBytes;
 
+  /** Set by {@link SealMapInterner} before it publishes the block. */
+  boolean isInterned;
+
   /** Takes the arrays, except for {@code allTimes}, which may be longer than {@code heads}. */
   IntervalBlock(long[] heads, byte[] tailBytes, int[] tailBounds, long[] allTimes) {
     this.heads = heads;
@@ -115,6 +118,28 @@ final class IntervalBlock {
       }
     }
     return low;
+  }
+
+  long hashStart(int index) {
+    long hash = heads[index];
+    for (int position = getTailStart(index); position < getTailEnd(index); position++) {
+      hash = hash * 31 + tailBytes[position];
+    }
+    return hash * 0x9e3779b97f4a7c15L;
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof IntervalBlock block
+        && Arrays.equals(heads, block.heads)
+        && Arrays.equals(times, block.times)
+        && Arrays.equals(tailBounds, block.tailBounds)
+        && Arrays.equals(tailBytes, block.tailBytes);
+  }
+
+  @Override
+  public int hashCode() {
+    return (Arrays.hashCode(heads) * 31 + Arrays.hashCode(times)) * 31 + Arrays.hashCode(tailBytes);
   }
 
   int estimateBytes(int index) {

@@ -4,7 +4,9 @@ package io.sealflow.protocol.seal;
  * Removes the closed region from the accumulated marks of a producer, each time they have doubled.
  */
 public final class MarkPruner {
-  private long maxBytes = SealLimits.MAX_COPIED_BYTES;
+  private static final long MIN_PRUNED_BYTES = 64 << 10;
+
+  private long maxBytes = MIN_PRUNED_BYTES;
 
   /** Returns {@code marks} itself unless it is time to prune them. */
   public SealMap pruneMarks(SealMap marks, SealMap closed) {
@@ -12,7 +14,7 @@ public final class MarkPruner {
       return marks;
     }
     SealMap pruned = marks.omitKnown(closed);
-    maxBytes = SealLimits.MAX_COPIED_BYTES + 2 * pruned.getEncodedBytes();
+    maxBytes = MIN_PRUNED_BYTES + 2 * pruned.getEncodedBytes();
     return pruned;
   }
 }

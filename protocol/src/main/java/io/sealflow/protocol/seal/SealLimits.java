@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 /** The sizes that bound seal maps. Bytes are those of {@link SealMap#getEncodedBytes}. */
 public final class SealLimits {
   /** A larger region is stored once, as the closed region, and left out of producers' states. */
-  public static final long MAX_COPIED_BYTES = 64 << 10;
+  public static final long MAX_COPIED_BYTES = 1 << 10;
 
   /** The size of one mark, one step of a source, and one page of a closed region. */
   public static final long PAGE_BYTES = 512 << 10;

@@ -176,7 +176,37 @@ public final class SealMap {
       return this;
     }
     SealMap reduced = combine(known, (time, knownTime) -> time > knownTime ? time : minTime);
+    if (reduced.encodedBytes > SealLimits.PAGE_BYTES) {
+      reduced = bridgeGaps(reduced);
+    }
     return reduced.intervalCount < intervalCount ? reduced : this;
+  }
+
+  /**
+   * Extends each time of {@code part} over the following omitted keys, as far as this region has
+   * sealed it.
+   */
+  private SealMap bridgeGaps(SealMap part) {
+    SealMapBuilder builder = new SealMapBuilder();
+    IntervalCursor sealed = new IntervalCursor(this);
+    IntervalCursor required = new IntervalCursor(part);
+    long time = minTime;
+    while (!sealed.isAtEnd() || !required.isAtEnd()) {
+      int order = sealed.compareStart(required);
+      IntervalCursor first = order <= 0 ? sealed : required;
+      IntervalBlock block = first.getBlock();
+      int index = first.getIndex();
+      first.advance();
+      if (order == 0) {
+        required.advance();
+      }
+      if (required.getPreviousTime() > minTime || time > sealed.getPreviousTime()) {
+        time = required.getPreviousTime();
+      }
+      builder.addInterval(block, index, time);
+    }
+
+    return builder.build();
   }
 
   /**

@@ -81,6 +81,15 @@ final class SealMapBuilder {
     return new SealMap(blocks.toArray(new IntervalBlock[0]));
   }
 
+  /**
+   * Returns the intervals, at most twice {@link #BLOCK_SIZE}, as one block, and empties this
+   * builder.
+   */
+  IntervalBlock removeOnlyBlock() {
+    finishBlock(count);
+    return blocks.remove(0);
+  }
+
   private boolean endsWith(long time) {
     if (count > 0 || blocks.isEmpty()) {
       return count > 0 && times[count - 1] == time;

@@ -78,7 +78,7 @@ public final class SealMapCodec {
       lastHead = head;
       lastTail = tail;
     }
-    return builder.build();
+    return SealMapInterner.internMap(builder.build());
   }
 
   /** Moves to the next interval, and returns the coded distance to its start. */

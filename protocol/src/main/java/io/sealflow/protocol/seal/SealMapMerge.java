@@ -44,6 +44,7 @@ final class SealMapMerge {
     return builder.build();
   }
 
+  @SuppressWarnings("ReferenceEquality") // Only shared blocks are cheap to recognize.
   private boolean skipBlock() {
     if (left.isBlockBefore(right)) {
       long rightTime = right.getPreviousTime();

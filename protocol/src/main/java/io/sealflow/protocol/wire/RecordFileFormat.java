@@ -3,6 +3,8 @@ package io.sealflow.protocol.wire;
 import io.sealflow.protocol.bytes.WireFormatException;
 import io.sealflow.protocol.bytes.WireReader;
 import io.sealflow.protocol.bytes.WireWriter;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -10,14 +12,27 @@ import org.jspecify.annotations.Nullable;
  * The contents of a file with one record: the format version, the record, and a checksum of both.
  */
 public record RecordFileFormat<T>(Class<T> type, int version) {
+  /** A file channel copies each write into native memory. */
+  private static final int WRITE_BYTES = 1 << 20;
+
   public byte[] encode(T value) {
-    WireWriter writer = new WireWriter();
+    return encodeInto(new WireWriter(), value).toByteArray();
+  }
+
+  /** Writes a large record with one buffer, if it has at most {@code expectedBytes}. */
+  public void write(T value, int expectedBytes, OutputStream output) throws IOException {
+    WireWriter writer = encodeInto(new WireWriter(expectedBytes), value);
+    for (int offset = 0; offset < writer.size(); offset += WRITE_BYTES) {
+      output.write(writer.getBuffer(), offset, Math.min(WRITE_BYTES, writer.size() - offset));
+    }
+  }
+
+  private WireWriter encodeInto(WireWriter writer, T value) {
     writer.writeByte(version);
     RecordCodec.of(type).encode(value, writer);
-    return ByteBuffer.allocate(writer.size() + Integer.BYTES)
-        .put(writer.getBuffer(), 0, writer.size())
-        .putInt(Checksums.computeCrc32c(writer.getBuffer(), 0, writer.size()))
-        .array();
+    int checksum = Checksums.computeCrc32c(writer.getBuffer(), 0, writer.size());
+    writer.writeRaw(ByteBuffer.allocate(Integer.BYTES).putInt(checksum).array(), 0, Integer.BYTES);
+    return writer;
   }
 
   /**

@@ -211,8 +211,9 @@ final class LogReplica {
       if (segment.hasEnd() && segment.indexOfNode(nodeId) >= 0) {
         long fromOffset = findMissingOffset(segment);
         long toOffset = fromOffset;
+        long journalEndOffset = journal.getEndOffset(log);
         while (toOffset < segment.endOffset() && !isStored(segment.epoch(), toOffset)) {
-          toOffset++;
+          toOffset = toOffset < journalEndOffset ? toOffset + 1 : segment.endOffset();
         }
         if (toOffset > fromOffset) {
           return new LogMessages.Gap(log, segment.number(), fromOffset, toOffset);
@@ -380,6 +381,9 @@ final class LogReplica {
     long verifiedOffset = verifiedOffsets.getOrDefault(segment.number(), segment.startOffset());
     long offset = Math.max(verifiedOffset, journal.getStartOffset(log));
     long endOffset = getRequiredEnd(segment);
+    if (segment.epoch() == WrittenLog.LOST_EPOCH) {
+      return Math.max(offset, endOffset);
+    }
     while (offset < endOffset && isStored(segment.epoch(), offset)) {
       offset++;
     }
