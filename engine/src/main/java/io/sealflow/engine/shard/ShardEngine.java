@@ -21,6 +21,7 @@ import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.SnapshotWriter;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.seal.SealMap;
+import io.sealflow.protocol.seal.SealMapInterner;
 import io.sealflow.protocol.seal.SealStep;
 import io.sealflow.protocol.topology.Stage;
 import java.io.DataInput;
@@ -247,7 +248,8 @@ public final class ShardEngine implements StageEngine {
     flush();
     for (SealStep.SourceAdvance advance : step.advances()) {
       sources.computeIfPresent(
-          getSourceName(advance.source()), (_, closed) -> closed.union(advance.region()));
+          getSourceName(advance.source()),
+          (_, closed) -> SealMapInterner.internMap(closed.union(advance.region())));
     }
     snapshots.onStep();
     nextPhase = 0;
