@@ -184,6 +184,21 @@ class PlacementTest {
   }
 
   @Test
+  void aFlappingNodeDoesNotBlockTheMovesOfItsZone() {
+    start(6, 4);
+    cluster.simulation.getNode(6).crash();
+
+    for (int round = 0; round < 6; round++) {
+      cluster.simulation.getNode(3).crash();
+      cluster.runForSeconds(4);
+      cluster.simulation.getNode(3).restart();
+      cluster.runForSeconds(3);
+    }
+
+    assertThat(getShardCount(6)).isZero();
+  }
+
+  @Test
   void aDrainedNodeHandsItsShardsToAnAddedOne() {
     start(3, 4);
     cluster.waitFor(cluster.admin.setDraining(cluster.specs.get(6).name(), true));

@@ -20,6 +20,9 @@ public final class NodeOutages {
   /** The nodes of a zone return within about this time of each other. */
   private static final Duration RETURN_PERIOD = Duration.ofSeconds(10);
 
+  /** A node that returns again within this time is flapping, which says nothing of its zone. */
+  private static final Duration FLAPPING_PERIOD = Duration.ofSeconds(30);
+
   /** The time in which a restarted node takes the backlog of its writers. */
   private static final Duration RESTART_PERIOD = Duration.ofSeconds(15);
 
@@ -42,6 +45,7 @@ public final class NodeOutages {
   /** By node id, when its record last changed, or this leader first saw it. */
   private final Map<Integer, Long> changeNanos = new HashMap<>();
 
+  private final Map<Integer, Long> nodeReturnNanos = new HashMap<>();
   private final Map<Integer, Long> incarnations = new HashMap<>();
   private final Map<Integer, Long> restartNanos = new HashMap<>();
   private final Set<Integer> returnedNodes = new HashSet<>();
@@ -65,7 +69,11 @@ public final class NodeOutages {
       if (!node.live()) {
         deadSinceNanos.putIfAbsent(node.spec().id(), loop.getMonotonicNanos());
       } else if (deadSinceNanos.remove(node.spec().id()) != null) {
-        returnNanos.put(node.spec().zone(), loop.getMonotonicNanos());
+        long nowNanos = loop.getMonotonicNanos();
+        Long previousNanos = nodeReturnNanos.put(node.spec().id(), nowNanos);
+        if (previousNanos == null || nowNanos - previousNanos > FLAPPING_PERIOD.toNanos()) {
+          returnNanos.put(node.spec().zone(), nowNanos);
+        }
         returnedNodes.add(node.spec().id());
       }
     }

@@ -11,8 +11,8 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Pings the other controllers, and scales the consensus timeouts to the slowest round trip and to
- * recent stalls.
+ * Pings the other controllers, and scales the consensus timeouts to the slowest round trip or disk,
+ * and to recent stalls.
  */
 final class ControllerLinks {
   private static final Duration PING_PERIOD = Duration.ofMillis(250);
@@ -42,6 +42,7 @@ final class ControllerLinks {
   private static final class Link {
     final long[] roundTripNanos = new long[SAMPLE_COUNT];
     int nextSampleIndex;
+    long syncNanos;
 
     /** The first answer includes the time to connect, which is no stall. */
     int unansweredCount = MAX_STALL_PING_COUNT;
@@ -49,6 +50,8 @@ final class ControllerLinks {
 
   private final NodeContext context;
   private final Map<Integer, Link> links = new TreeMap<>();
+  private final long[] syncSamples = new long[SAMPLE_COUNT];
+  private int nextSyncIndex;
   private double stallNanos;
   private volatile double scale = 1;
   private volatile List<Integer> endedNodeIds = List.of();
@@ -61,7 +64,11 @@ final class ControllerLinks {
   }
 
   void start() {
-    context.network().setHandler(Ping.class, (peer, ping) -> peer.send(new Pong(ping.sentNanos())));
+    context
+        .network()
+        .setHandler(
+            Ping.class,
+            (peer, ping) -> peer.send(new Pong(ping.sentNanos(), getMedian(syncSamples))));
     context.network().setHandler(Pong.class, this::handlePong);
     context.loop().scheduleRepeating(PING_PERIOD, this::sendPings);
     context.loop().scheduleRepeating(CONNECT_PERIOD, this::checkConnections);
@@ -101,6 +108,16 @@ final class ControllerLinks {
     }
   }
 
+  /** Records the time that this controller has needed for a call that syncs its disk. */
+  void recordSync(long durationNanos) {
+    syncSamples[nextSyncIndex] = durationNanos;
+    nextSyncIndex = (nextSyncIndex + 1) % SAMPLE_COUNT;
+  }
+
+  private static long getMedian(long[] samples) {
+    return Arrays.stream(samples).sorted().toArray()[SAMPLE_COUNT / 2];
+  }
+
   private void checkConnections() {
     links.keySet().forEach(nodeId -> context.network().getPeer(nodeId).connect());
     endedNodeIds =
@@ -110,14 +127,14 @@ final class ControllerLinks {
   }
 
   private void sendPings() {
-    long slowestNanos = 0;
+    long slowestNanos = getMedian(syncSamples);
     for (Map.Entry<Integer, Link> entry : links.entrySet()) {
       Link link = entry.getValue();
       link.unansweredCount = Math.min(link.unansweredCount, MAX_UNANSWERED_COUNT) + 1;
       context.network().getPeer(entry.getKey()).send(new Ping(context.loop().getMonotonicNanos()));
       if (!isGone(entry.getKey())) {
-        long[] sorted = Arrays.stream(link.roundTripNanos).sorted().toArray();
-        slowestNanos = Math.max(slowestNanos, sorted[SAMPLE_COUNT / 2]);
+        slowestNanos =
+            Math.max(slowestNanos, Math.max(getMedian(link.roundTripNanos), link.syncNanos));
       }
     }
     stallNanos *= STALL_DECAY_PER_PING;
@@ -137,6 +154,7 @@ final class ControllerLinks {
         stallNanos = Math.max(stallNanos, (double) roundTripNanos);
       }
       link.unansweredCount = 0;
+      link.syncNanos = pong.syncNanos();
       link.roundTripNanos[link.nextSampleIndex] = roundTripNanos;
       link.nextSampleIndex = (link.nextSampleIndex + 1) % SAMPLE_COUNT;
     }

@@ -44,6 +44,7 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.util.function.CheckedSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,7 @@ import org.jspecify.annotations.Nullable;
 public final class NetworkRaftRpc implements RaftServerRpc, ServerFactory {
   private static final String PARAMETER_NAME = NetworkRaftRpc.class.getName();
   private static final int MAX_QUEUED_REQUEST_COUNT = 16;
+  private static final int MAX_TIMEOUT_COUNT = 12;
 
   /** The transport type, which Ratis instantiates by its name. */
   public static final class Type implements RpcType {
@@ -70,6 +72,7 @@ public final class NetworkRaftRpc implements RaftServerRpc, ServerFactory {
   private final NodeContext context;
   private final ControllerLinks links;
   private final Map<SessionId, Long> lastReplyNanos = new ConcurrentHashMap<>();
+  private final Map<SessionId, Integer> timeoutCounts = new ConcurrentHashMap<>();
   private final Map<Long, CompletableFuture<RaftReply>> pendingCalls = new ConcurrentHashMap<>();
   private final ThreadPoolExecutor requestExecutor =
       new ThreadPoolExecutor(
@@ -115,6 +118,11 @@ public final class NetworkRaftRpc implements RaftServerRpc, ServerFactory {
     isSuspended = suspended;
   }
 
+  /** Returns whether many calls in a row have timed out, as with a peer whose disk has stalled. */
+  boolean isUnresponsive(SessionId peer) {
+    return timeoutCounts.getOrDefault(peer, 0) >= MAX_TIMEOUT_COUNT;
+  }
+
   boolean hasRepliedWithin(SessionId peer, Duration duration) {
     Long replyNanos = lastReplyNanos.get(peer);
     return replyNanos != null
@@ -142,7 +150,7 @@ public final class NetworkRaftRpc implements RaftServerRpc, ServerFactory {
       byte[] body = request.body();
       MessageLite reply =
           switch (request.method()) {
-            case REQUEST_VOTE -> target.requestVote(RequestVoteRequestProto.parseFrom(body));
+            case REQUEST_VOTE -> serveVote(target, RequestVoteRequestProto.parseFrom(body));
             case APPEND_ENTRIES ->
                 serveAppend(target, request.callId(), AppendEntriesRequestProto.parseFrom(body));
             case INSTALL_SNAPSHOT ->
@@ -166,7 +174,23 @@ public final class NetworkRaftRpc implements RaftServerRpc, ServerFactory {
     if (lastAppendCallIds.merge(senderId, callId, Math::max) > callId) {
       throw new IOException("append " + callId + " arrived after a later one");
     }
-    return target.appendEntries(append);
+    return measureSync(append.getEntriesCount() > 0, () -> target.appendEntries(append));
+  }
+
+  private RequestVoteReplyProto serveVote(RaftServer target, RequestVoteRequestProto request)
+      throws IOException {
+    return measureSync(!request.getPreVote(), () -> target.requestVote(request));
+  }
+
+  private <R> R measureSync(boolean needsDisk, CheckedSupplier<R, IOException> call)
+      throws IOException {
+    long startNanos = System.nanoTime();
+    R reply = call.get();
+    long durationNanos = System.nanoTime() - startNanos;
+    if (needsDisk) {
+      context.loop().execute(() -> links.recordSync(durationNanos));
+    }
+    return reply;
   }
 
   private byte[] sendRequest(Method method, RaftRpcRequestProto header, MessageLite body)
@@ -184,6 +208,7 @@ public final class NetworkRaftRpc implements RaftServerRpc, ServerFactory {
       RaftReply reply =
           call.get(
               links.scaleTimeout(RatisSettings.CALL_TIMEOUT).toMillis(), TimeUnit.MILLISECONDS);
+      timeoutCounts.remove(target);
       if (reply.error() != null) {
         throw new IOException(method + " failed on node " + target.nodeId() + ": " + reply.error());
       }
@@ -193,6 +218,7 @@ public final class NetworkRaftRpc implements RaftServerRpc, ServerFactory {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException(method + " was interrupted");
     } catch (ExecutionException | TimeoutException failure) {
+      timeoutCounts.merge(target, 1, Integer::sum);
       throw new IOException("node " + target.nodeId() + " did not answer " + method, failure);
     } finally {
       pendingCalls.remove(callId);

@@ -223,7 +223,7 @@ public final class RatisConsensus implements Consensus {
       restartSession("Ratis has stopped its server");
     }
     if (!isClosed && server != null) {
-      server.checkLog();
+      server.checkLog(CHECK_PERIOD);
     }
     leaderlessCheckCount = getLeaderId() == NO_LEADER ? leaderlessCheckCount + 1 : 0;
     leaderHeardNanos = leaderlessCheckCount == 0 ? null : leaderHeardNanos;

@@ -44,9 +44,12 @@ public final class RatisMessages implements MessageCatalog {
   @MessageType(id = 270)
   public record Ping(long sentNanos) implements Message {}
 
-  /** Answers {@link Ping}. */
+  /**
+   * Answers {@link Ping}; {@code syncNanos} is the usual time of a call that needs the sender's
+   * disk.
+   */
   @MessageType(id = 271)
-  public record Pong(long sentNanos) implements Message {}
+  public record Pong(long sentNanos, long syncNanos) implements Message {}
 
   /**
    * One Ratis group. A restart without a live majority founds the next.

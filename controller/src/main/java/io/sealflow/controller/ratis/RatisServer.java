@@ -45,12 +45,13 @@ final class RatisServer implements AutoCloseable {
   private static final Duration MAJORITY_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration PARTNER_TIMEOUT = Duration.ofMillis(500);
 
-  /** About 5 s. A stall is counted in checks, so a pause of this process does not add to it. */
-  private static final int MAX_STALLED_CHECK_COUNT = 20;
+  /** A stall is counted in checks, so a pause of this process does not add to it. */
+  private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(5);
 
   private final SessionId id;
   private final Generation generation;
   private final RatisStateMachine stateMachine;
+  private final ControllerLinks links;
   private final NetworkRaftRpc rpc;
   private final RaftServer server;
   private final RaftServer.Division division;
@@ -69,6 +70,7 @@ final class RatisServer implements AutoCloseable {
       Path directory,
       RatisStateMachine stateMachine)
       throws IOException {
+    this.links = links;
     this.id = id;
     this.generation = generation;
     this.stateMachine = stateMachine;
@@ -186,7 +188,9 @@ final class RatisServer implements AutoCloseable {
     RaftConfiguration configuration = division.getRaftConf();
     List<SessionId> voters = getSessions(configuration.getCurrentPeers());
     List<SessionId> survivors =
-        voters.stream().filter(voter -> !isGone.test(voter.nodeId())).toList();
+        voters.stream()
+            .filter(voter -> !isGone.test(voter.nodeId()) && !rpc.isUnresponsive(voter))
+            .toList();
     return voters.size() == 3
             && survivors.size() == 2
             && configuration.getPreviousPeers().isEmpty()
@@ -228,8 +232,10 @@ final class RatisServer implements AutoCloseable {
     rpc.checkAdmission();
   }
 
-  /** Called four times a second, to bound the size of the log and to detect a stalled disk. */
-  void checkLog() {
+  /**
+   * Called once in each {@code period}, to bound the size of the log and to detect a stalled disk.
+   */
+  void checkLog(Duration period) {
     if (stateMachine.pollSnapshotDue()) {
       SnapshotManagementRequest request =
           SnapshotManagementRequest.newCreate(
@@ -249,11 +255,12 @@ final class RatisServer implements AutoCloseable {
         isWaiting && (stalledCheckCount > 0 || division.getInfo().isLeader())
             ? stalledCheckCount + 1
             : 0;
-    if (stalledCheckCount == MAX_STALLED_CHECK_COUNT) {
+    long maxCheckCount = links.scaleTimeout(SYNC_TIMEOUT).dividedBy(period);
+    if (stalledCheckCount == maxCheckCount) {
       LOGGER.warn(
           "An fsync of the Raft log has stalled; this controller does not lead until it returns");
     }
-    rpc.setSuspended(stalledCheckCount >= MAX_STALLED_CHECK_COUNT);
+    rpc.setSuspended(stalledCheckCount >= maxCheckCount);
   }
 
   /** Returns the command in {@code entry}, or null if it has none. */

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
@@ -136,6 +137,49 @@ class RatisRecoveryTest extends RatisGroupFixture {
     }
 
     verifyAllNodes();
+  }
+
+  @Test
+  void aFollowerWithAStalledDiskIsRemovedSoThatAnotherMayRestart() {
+    int leaderId = findLeader();
+    CompletableFuture<Void> recovery = new CompletableFuture<>();
+    ThreadedController stalled = group.get((leaderId + 1) % 3);
+    stalled.stallDiskUntil(recovery);
+    try {
+      commitValues(1);
+      AtomicLong lastRequestNanos = new AtomicLong(System.nanoTime());
+      stalled.setMessageListener(
+          message -> {
+            if (message instanceof RatisMessages.RaftRequest) {
+              lastRequestNanos.set(System.nanoTime());
+            }
+          });
+      waitUntil(
+          () -> System.nanoTime() - lastRequestNanos.get() > Duration.ofSeconds(12).toNanos());
+
+      stopNode((leaderId + 2) % 3);
+      startNode((leaderId + 2) % 3);
+      commitValues(1);
+    } finally {
+      recovery.complete(null);
+    }
+
+    verifyAllNodes();
+  }
+
+  @Test
+  void aLeaderIsElectedAndKeptWhileEachSyncTakes900Millis() {
+    group.values().forEach(node -> node.setSyncDelay(Duration.ofMillis(900)));
+    stopNode(findLeader());
+
+    for (int round = 0; round < 5; round++) {
+      commitValues(1);
+    }
+
+    ThreadedController leader = group.get(findLeader());
+    for (int round = 0; round < 3; round++) {
+      assertThat(leader.proposeValue(nextValue++).join()).isTrue();
+    }
   }
 
   @Test

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -101,6 +102,14 @@ final class ThreadedController extends ValueState
 
   void stallDiskUntil(CompletableFuture<?> recovery) {
     consensus.setLogSyncListener(recovery::join);
+  }
+
+  void setSyncDelay(Duration delay) {
+    consensus.setLogSyncListener(
+        () ->
+            new CompletableFuture<Boolean>()
+                .completeOnTimeout(true, delay.toMillis(), TimeUnit.MILLISECONDS)
+                .join());
   }
 
   void setIsolated(boolean isolated) {
