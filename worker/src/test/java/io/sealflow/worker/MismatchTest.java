@@ -8,6 +8,8 @@ import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.Simulation;
 import io.sealflow.worker.computed.ComputedLogMessages;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -69,6 +71,37 @@ class MismatchTest {
     cluster.runLoad(SECOND);
 
     OutputChecker.drainAndCheck(cluster);
+  }
+
+  @Test
+  void writerAppendsOnlyAsManyEqualRowsAsAPeerHasProduced() {
+    int stage = FakePipeline.ARRIVAL_CYCLE;
+    simulation.runFor(SECOND);
+    cluster.setOutputFilter(
+        cluster.writtenLogs.getWriterNode(FakePipeline.getOutput(stage).getLog(0)),
+        (rowStage, row) -> Collections.nCopies(rowStage == stage && row.id() == 7 ? 5 : 1, row));
+    cluster.runLoad(Duration.ofSeconds(3));
+
+    OutputChecker.drainAndCheck(cluster, 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void copiedCheckpointDoesNotConfirmTheRowsOfItsSource(int replica) {
+    int stage = FakePipeline.ARRIVAL_CYCLE;
+    cluster.runLoad(Duration.ofSeconds(3));
+    simulation.runFor(Duration.ofSeconds(5));
+    List<Integer> peers = new ArrayList<>(cluster.getShardNodes(stage));
+    corruptOutput(peers.remove(replica), stage, 1);
+    peers.forEach(nodeId -> simulation.getNode(nodeId).crash());
+    cluster.addEvents(0, 10);
+    simulation.runFor(Duration.ofSeconds(10));
+
+    simulation.getNode(peers.getFirst()).getDisk().wipe();
+    simulation.getNode(peers.getFirst()).restart();
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.getRows(stage)).isNotEmpty().allMatch(row -> row.id() >= 0);
   }
 
   @Test

@@ -4,7 +4,6 @@ import io.sealflow.logclient.feed.Feeds;
 import io.sealflow.logclient.writer.LogWriter;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.env.EventLoop;
-import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.feed.FeedView;
 import io.sealflow.protocol.id.LogId;
@@ -45,6 +44,9 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   private static final int NO_NODE = -1;
   private static final Duration COMMIT_BARRIER_TIMEOUT = Duration.ofSeconds(2);
 
+  /** Ends waits for a live peer that has stopped its input until a truncation. */
+  private static final Duration STALLED_PEER_TIMEOUT = Duration.ofSeconds(30);
+
   /** Pending output may take this much memory for each row of its limit. */
   private static final long PENDING_BYTES_PER_ROW = 64;
 
@@ -67,6 +69,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   private final int maxPendingRows;
   private final OutputDifference difference;
   private final ConfirmedRows confirmedRows;
+  private final ConfirmationSender confirmations;
   private final RowAudit audit;
   private final WriterElection election;
   private final SpilledOutput spilled;
@@ -79,6 +82,8 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   private int writerNode = NO_NODE;
   private @Nullable Frontier requiredFrontier;
   private long producedStep;
+  private long lastBlockedNanos = Long.MIN_VALUE;
+  private long lastWithoutPeerNanos = Long.MIN_VALUE;
   private boolean isStopped;
   private long lastSettledCount;
   private int stalledTickCount;
@@ -106,7 +111,8 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
     backlogOrder = new BacklogOrder(context, log, driver);
     maxPendingRows = owner.getMaxPendingRows();
     difference = new OutputDifference(offset);
-    confirmedRows = new ConfirmedRows(maxPendingRows);
+    confirmedRows = new ConfirmedRows(maxPendingRows, offset);
+    confirmations = new ConfirmationSender(context, log, difference);
     audit = new RowAudit(context, log, difference, startedFrontier);
     election = owner.getElections().joinElection(log, this::getCandidates, this);
     subscription = subscribe();
@@ -130,8 +136,8 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
 
   private void addToDifference(PendingOutput output) {
     difference.addOutput(output);
-    if (difference.getHead() != null) {
-      sendConfirmation(output);
+    if (writerNode != NO_NODE && !output.isMarker()) {
+      confirmations.confirmRows(writerNode, output);
     }
     advanceLog();
     if (writer != null && !output.isMarker()) {
@@ -233,17 +239,27 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
 
   /**
    * A checkpoint holds the uncommitted rows, and waits for them only so that a row that no peer
-   * produces is not copied to one. The wait must end: under backpressure the log gets credit only
-   * after truncation, which needs the checkpoint.
+   * produces is not copied to one. Under backpressure the wait must end, because space is freed
+   * only after the checkpoint. A replica without a live peer frees no input, so it keeps waiting.
    */
   @Override
   public BooleanSupplier createCheckpointBarrier() {
     BooleanSupplier isCommitted = createCommitBarrier();
     EventLoop loop = context.node().loop();
     long deadlineNanos = loop.getMonotonicNanos() + COMMIT_BARRIER_TIMEOUT.toNanos();
-    return () ->
-        isCommitted.getAsBoolean()
-            || (loop.getMonotonicNanos() > deadlineNanos && !hasUnresolvedMismatch());
+    return () -> {
+      long nowNanos = loop.getMonotonicNanos();
+      boolean hasTimedOut =
+          owner.hasBackpressureSince(context, deadlineNanos)
+              || nowNanos - Math.max(deadlineNanos, lastWithoutPeerNanos)
+                  > STALLED_PEER_TIMEOUT.toNanos();
+      return isCommitted.getAsBoolean()
+          || (nowNanos > deadlineNanos && hasTimedOut && !hasUnresolvedMismatch());
+    };
+  }
+
+  boolean hasBackpressureSince(long sinceNanos) {
+    return lastBlockedNanos > sinceNanos || isCycleFull() || !spilled.hasDiskSpace();
   }
 
   @Override
@@ -315,6 +331,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   public void onDeposed() {
     writer = null;
     difference.restoreUncommitted();
+    confirmedRows.resetAt(difference.getOffset());
     if (subscription == null) {
       subscription = subscribe();
     }
@@ -340,9 +357,9 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
     }
   }
 
-  void onConfirmation(Confirmation confirmation) {
+  void onConfirmation(int nodeId, Confirmation confirmation) {
     if (writer != null) {
-      confirmedRows.addHashes(confirmation.hashes());
+      confirmedRows.addConfirmation(nodeId, confirmation);
       advanceLog();
     }
   }
@@ -353,7 +370,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
         backlogOrder.followWriter(null);
       }
       writerNode = nodeId;
-      difference.getUnwritten().forEach(this::sendConfirmation);
+      confirmations.startStream(nodeId);
     }
   }
 
@@ -385,6 +402,9 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   }
 
   private void updateBackpressure() {
+    if (context.getPeerNodes().stream().noneMatch(context.metadata()::isLive)) {
+      lastWithoutPeerNanos = context.node().loop().getMonotonicNanos();
+    }
     boolean isStalled = !hasCredit() && difference.getSettledCount() == lastSettledCount;
     lastSettledCount = difference.getSettledCount();
     stalledTickCount = isStalled ? Math.min(STALL_TICKS, stalledTickCount + 1) : 0;
@@ -409,6 +429,10 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
     }
   }
 
+  void onWriterBlocked() {
+    lastBlockedNanos = context.node().loop().getMonotonicNanos();
+  }
+
   void onRowMissing(int nodeId, RowMissing reply) {
     audit.onRowMissing(nodeId, reply);
   }
@@ -423,6 +447,10 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
     boolean isWriting = writer != null && subscription == null;
     if (isWriting && !canAppend(Objects.requireNonNull(writer))) {
       audit.reset();
+      onWriterBlocked();
+      context
+          .getPeerNodes()
+          .forEach(id -> context.sendMessage(id, new ArrivalMessages.WriterBlocked(log)));
     }
     audit.onTick(isWriting);
     List<Integer> disagreeingPeers = audit.getDisagreeingPeers();
@@ -445,7 +473,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   }
 
   private void onLogChunk(FeedChunk chunk) {
-    chunk.entries().forEach(difference::addLogEntry);
+    chunk.entries().forEach(entry -> difference.addLogEntry(entry, confirmedRows));
     advanceLog();
     context.listener().onReady();
   }
@@ -460,20 +488,11 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
       unsubscribe();
     }
     while (writer != null && canAppend(writer)) {
-      LogEntry entry = difference.takeEntry(confirmedRows::containsHash);
+      LogEntry entry = difference.takeEntry(confirmedRows);
       if (entry == null) {
         return;
       }
       writer.append(entry);
-    }
-  }
-
-  private void sendConfirmation(PendingOutput output) {
-    if (writerNode != NO_NODE && !output.isMarker()) {
-      Peer peer = context.node().network().getPeer(writerNode);
-      if (peer.isWritable()) {
-        peer.send(new Confirmation(log, output.encodeHashes()));
-      }
     }
   }
 

@@ -43,7 +43,11 @@ public final class ArrivalLogs {
     elections = new WriterElections(node, metadata, writers, WriterHeartbeat::new);
     network.setHandler(
         WriterHeartbeat.class, (peer, heartbeat) -> elections.onHeartbeat(peer, heartbeat.logs()));
-    setHandler(Confirmation.class, Confirmation::log, (log, _, rows) -> log.onConfirmation(rows));
+    setHandler(Confirmation.class, Confirmation::log, ArrivalLog::onConfirmation);
+    setHandler(
+        ArrivalMessages.WriterBlocked.class,
+        ArrivalMessages.WriterBlocked::log,
+        (log, _, _) -> log.onWriterBlocked());
     setHandler(
         ConfirmationRequest.class,
         ConfirmationRequest::log,
@@ -116,6 +120,13 @@ public final class ArrivalLogs {
     return shard.getOutputLogs().stream()
         .map(logs::get)
         .anyMatch(log -> log != null && log.isLeading());
+  }
+
+  /** One output without space stops the input of its shard, and so the confirmations of all. */
+  boolean hasBackpressureSince(ShardContext shard, long sinceNanos) {
+    return shard.getOutputLogs().stream()
+        .map(logs::get)
+        .anyMatch(log -> log != null && log.hasBackpressureSince(sinceNanos));
   }
 
   void recordMismatch() {

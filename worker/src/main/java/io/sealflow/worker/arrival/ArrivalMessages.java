@@ -17,10 +17,25 @@ public final class ArrivalMessages implements MessageCatalog {
   /**
    * Tells the writer of rows that the sender has produced.
    *
+   * @param sequence numbers the messages of a stream, which names each produced copy at most once
+   * @param start present in the first message of a stream
    * @param hashes eight bytes for each row
    */
   @MessageType(id = 411)
-  public record Confirmation(LogId log, byte[] hashes) implements Message {}
+  public record Confirmation(
+      LogId log, long streamId, long sequence, @Nullable StreamStart start, byte[] hashes)
+      implements Message {}
+
+  /**
+   * States that a stream omits the sender's rows that it has matched below {@code logOffset}.
+   *
+   * @param loggedHashes the other rows below {@code logOffset}, with their {@code counts}
+   */
+  public record StreamStart(long logOffset, long[] loggedHashes, long[] counts) {}
+
+  /** States that the sender writes {@code log}, and that the log accepts no entry. */
+  @MessageType(id = 419)
+  public record WriterBlocked(LogId log) implements Message {}
 
   /** Asks for confirmations of all pending and future rows; sent by a new writer. */
   @MessageType(id = 412)

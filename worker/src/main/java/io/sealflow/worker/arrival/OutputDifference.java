@@ -6,10 +6,8 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2LongCounterMap;
 import org.agrona.collections.LongArrayList;
@@ -71,10 +69,6 @@ public final class OutputDifference {
     return loggedCounts.size();
   }
 
-  Collection<PendingOutput> getUnwritten() {
-    return unwritten;
-  }
-
   /** Returns the oldest output that is neither in the log nor appended to it. */
   @Nullable PendingOutput getHead() {
     return unwritten.peek();
@@ -99,13 +93,14 @@ public final class OutputDifference {
   }
 
   /** Subtracts the entry at {@link #getOffset}, which another writer has appended. */
-  void addLogEntry(LogEntry entry) {
+  void addLogEntry(LogEntry entry, ConfirmedRows confirmedRows) {
     if (entry instanceof LogEntry.Mark) {
       // It stands for an entry whose loss an operator has accepted.
       offset++;
       return;
     }
     PendingOutput logged = PendingOutput.ofEntry(entry);
+    confirmedRows.addReadEntry(offset, logged);
     loggedStep = Math.max(loggedStep, logged.step());
     PendingOutput head = unwritten.peek();
     // Replicas often produce long runs in the same order; those need no hash table.
@@ -130,21 +125,22 @@ public final class OutputDifference {
    * Takes the next entry to append: the head's marker, or its leading rows that are confirmed and
    * not in the log. Returns null if there is none.
    */
-  @Nullable LogEntry takeEntry(LongPredicate isConfirmed) {
+  @Nullable LogEntry takeEntry(ConfirmedRows confirmedRows) {
     PendingOutput head = unwritten.peek();
     if (head == null) {
       return null;
     }
     int end = head.from();
     while (end < head.to()
-        && isConfirmed.test(head.hashes()[end])
-        && (loggedCounts.isEmpty() || !loggedCounts.containsKey(head.hashes()[end]))) {
+        && (loggedCounts.isEmpty() || !loggedCounts.containsKey(head.hashes()[end]))
+        && confirmedRows.takeRow(head.hashes()[end])) {
       end++;
     }
     if (end == head.from() && !head.isMarker()) {
       return null;
     }
     uncommitted.add(removeHeadRows(head, end));
+    confirmedRows.addAppendedEntry(offset + uncommitted.size() - 1, uncommitted.getLast());
     removeLoggedHead();
     return uncommitted.getLast().toEntry();
   }
@@ -167,8 +163,7 @@ public final class OutputDifference {
     removeLoggedHead();
   }
 
-  /** Encodes one pending entry at a time, so that no copy of all of them is in memory. */
-  void writeState(DataOutput output) throws IOException {
+  State createState() {
     LongArrayList hashes = new LongArrayList();
     LongArrayList counts = new LongArrayList();
     loggedCounts.forEach(
@@ -176,10 +171,17 @@ public final class OutputDifference {
           hashes.addLong(hash);
           counts.addLong(count);
         });
-    List<PendingOutput> pending = getPending();
-    State state = new State(pending.size(), hashes.toLongArray(), counts.toLongArray(), loggedStep);
-    writeRecord(State.class, state, output);
-    for (PendingOutput rows : pending) {
+    return new State(
+        uncommitted.size() + unwritten.size(),
+        hashes.toLongArray(),
+        counts.toLongArray(),
+        loggedStep);
+  }
+
+  /** Encodes one pending entry at a time, so that no copy of all of them is in memory. */
+  void writeState(DataOutput output) throws IOException {
+    writeRecord(State.class, createState(), output);
+    for (PendingOutput rows : getPending()) {
       writeRecord(LogEntry.class, rows.toEntry(), output);
     }
   }
@@ -218,7 +220,7 @@ public final class OutputDifference {
     pendingBytes -= output.getBytes();
   }
 
-  private List<PendingOutput> getPending() {
+  List<PendingOutput> getPending() {
     return Stream.concat(uncommitted.stream(), unwritten.stream()).toList();
   }
 
