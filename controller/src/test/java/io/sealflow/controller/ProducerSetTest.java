@@ -60,12 +60,12 @@ class ProducerSetTest {
       cluster.simulation.runFor(Duration.ofMillis(200));
       markOffsets.add(cluster.ingestRoles.get(3).getProducerProgress().getFirst().marksOffset());
     }
-    // An event and a mark for each time, and one entry of digests.
+    // An event and a mark for each time.
     assertThat(markOffsets)
         .isSorted()
         .doesNotHaveDuplicates()
         .startsWith(2L)
-        .endsWith(2L * markCount + 1);
+        .endsWith(2L * markCount);
     for (long time = 50; time <= 100 * markCount; time += 150) {
       long closedTime = time;
       producers.get(1).seal(time);

@@ -26,8 +26,9 @@ class BackpressureTest {
 
   @BeforeEach
   void fillJournals() {
+    // A producer would lose its credit before it has sent this many rows.
+    cluster.appendEventsWithoutDigests(createBatch(90_000));
     Producer producer = cluster.openProducer();
-    cluster.await(producer.sendBatch(createBatch(90_000)));
     cluster.runFor(1000);
     CompletableFuture<SendResult> blocked = producer.sendBatch(createBatch(1));
     cluster.runFor(2000);

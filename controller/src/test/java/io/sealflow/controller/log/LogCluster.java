@@ -15,6 +15,7 @@ import io.sealflow.controller.consensus.InMemoryConsensusGroup;
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.store.Transaction;
 import io.sealflow.logclient.control.ControllerClient;
+import io.sealflow.logclient.writer.LogWriter;
 import io.sealflow.logclient.writer.LogWriters;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchCodec;
@@ -23,6 +24,7 @@ import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogEntry;
+import io.sealflow.protocol.log.LogRequests;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.log.WrittenLog.Segment;
 import io.sealflow.protocol.metadata.ClusterMetadata;
@@ -342,5 +344,33 @@ final class LogCluster {
           "entry %d of log %s was served twice, differently".formatted(offset, log));
     }
     return entry != null;
+  }
+
+  /** Commits {@code rows} as the first entries of the first producer, without credit. */
+  void appendEventsWithoutDigests(Batch rows) {
+    CompletableFuture<Long> opened = new CompletableFuture<>();
+    LogWriter writer =
+        createWriters(simulation.addClient())
+            .openProducerWriter(
+                new LogRequests.JoinSource(SOURCE, "first", true),
+                new LogWriter.Listener() {
+                  @Override
+                  public void onOpened(long endOffset) {
+                    opened.complete(endOffset);
+                  }
+
+                  @Override
+                  public void onCommitted(long endOffset) {}
+
+                  @Override
+                  public void onFenced(String reason) {}
+                });
+    await(opened);
+    for (int start = 0; start < rows.rowCount(); start += 8192) {
+      int end = Math.min(rows.rowCount(), start + 8192);
+      byte[] batch = BatchCodec.encode(rows.slice(start, end));
+      writer.append(new LogEntry.Events(start, end - 1, new long[0], new long[0], batch));
+    }
+    runUntil(() -> writer.getCommittedOffset() == writer.getNextOffset());
   }
 }

@@ -6,12 +6,8 @@ import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerException.Code;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.SendResult;
-import io.sealflow.logclient.writer.LogWriter;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
-import io.sealflow.protocol.batch.BatchCodec;
-import io.sealflow.protocol.log.LogEntry;
-import io.sealflow.protocol.log.LogRequests;
 import io.sealflow.protocol.metadata.MembershipChange;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.RetiredProducer;
@@ -248,27 +244,7 @@ class RetryComparisonTest {
 
   @Test
   void acknowledgesEventsWithoutDigestsOnlyForImmutableInput() {
-    CompletableFuture<Long> opened = new CompletableFuture<>();
-    LogWriter writer =
-        LogCluster.createWriters(cluster.simulation.addClient())
-            .openProducerWriter(
-                new LogRequests.JoinSource(LogCluster.SOURCE, "first", true),
-                new LogWriter.Listener() {
-                  @Override
-                  public void onOpened(long endOffset) {
-                    opened.complete(endOffset);
-                  }
-
-                  @Override
-                  public void onCommitted(long endOffset) {}
-
-                  @Override
-                  public void onFenced(String reason) {}
-                });
-    cluster.await(opened);
-    byte[] batch = BatchCodec.encode(createBatch(0, 10, id -> false));
-    writer.append(new LogEntry.Events(0, 9, new long[0], new long[0], batch));
-    cluster.runUntil(() -> writer.getCommittedOffset() == 1);
+    cluster.appendEventsWithoutDigests(createBatch(0, 10, id -> false));
     Producer successor = cluster.openProducer();
 
     // The second round follows events that have digests.
