@@ -24,7 +24,10 @@ public interface State {
 
   <T> @Nullable T getObject(ObjectSlot<T> slot);
 
-  /** Stores {@code value}. Changes inside a stored object are not undone if the callback throws. */
+  /**
+   * Stores {@code value}. If the callback throws, changes inside a stored object are undone, unless
+   * the encoding of this slot's object has exceeded 16 KiB since the state was last cleared.
+   */
   <T> void setObject(ObjectSlot<T> slot, @Nullable T value);
 
   /**

@@ -21,6 +21,7 @@ import io.sealflow.model.RuleVersion;
 import io.sealflow.model.Signature;
 import io.sealflow.model.TimerRules;
 import io.sealflow.operators.keyed.Gate;
+import io.sealflow.operators.state.StateField;
 import io.sealflow.operators.state.StateLayout;
 import io.sealflow.operators.state.StringPool;
 import io.sealflow.protocol.bytes.WireReader;
@@ -50,6 +51,9 @@ final class ComponentBinding implements Configuration {
 
   /** By object index: where a string is stored as a code of the {@link StringPool}, if it is. */
   final Map<Integer, StateLayout.BitField> stringCodes = new HashMap<>();
+
+  /** By object index: set once a mutable object has been too large for an {@link ObjectBackup}. */
+  final Map<Integer, StateLayout.Flag> largeObjectFlags = new HashMap<>();
 
   /** The type of each declared slot, in the order of declaration. */
   final List<String> slotNames = new ArrayList<>();
@@ -198,8 +202,12 @@ final class ComponentBinding implements Configuration {
   private <T> ObjectSlot<T> addObject(@Nullable String name, Codec<T> codec) {
     if (!codec.equals(Codec.STRING)) {
       layout.declareUserCodec();
-      return new ObjectSlot<>(
-          addPlainObject(nameField("declareObject", name, "object"), codec), codec);
+      String field = nameField("declareObject", name, "object");
+      int index = addPlainObject(field, codec);
+      if (getRules().isAtLeast(RuleVersion.V3)) {
+        largeObjectFlags.put(index, layout.addFlag(StateField.INTERNAL_PREFIX + "large " + field));
+      }
+      return new ObjectSlot<>(index, codec);
     }
     StateLayout.PooledString string =
         layout.addPooledString(nameField("declareObject", name, "string"));

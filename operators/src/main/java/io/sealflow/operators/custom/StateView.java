@@ -39,6 +39,10 @@ final class StateView implements State {
 
   private final StateLayout.@Nullable BitField[] stringCodes;
 
+  private record MutableObject(int index, StateLayout.Flag isLarge, ObjectBackup backup) {}
+
+  private final MutableObject[] mutableObjects;
+
   private Slots slots;
   private int row;
   private long[] words;
@@ -71,6 +75,15 @@ final class StateView implements State {
     declaredObjects = binding.declaredObjects.stream().mapToInt(Integer::intValue).toArray();
     stringCodes = new StateLayout.BitField[layout.getObjectCount()];
     Arrays.setAll(stringCodes, binding.stringCodes::get);
+    List<MutableObject> objects = new ArrayList<>();
+    for (StateField field : layout.getFields()) {
+      StateLayout.Flag isLarge = binding.largeObjectFlags.get(field.index());
+      if (field.kind() == StateField.Kind.OBJECT && isLarge != null) {
+        objects.add(
+            new MutableObject(field.index(), isLarge, new ObjectBackup(layout.getCodec(field))));
+      }
+    }
+    mutableObjects = objects.toArray(MutableObject[]::new);
   }
 
   /** Selects the chunk to which {@link #bindRow} refers. */
@@ -121,6 +134,12 @@ final class StateView implements State {
         slots.setObject(row, index, previousObjects.removeLast());
       } else if (getStoredObject(kind) instanceof long[] array) {
         array[index] = undoLog[entry + 2];
+      }
+    }
+    for (MutableObject object : mutableObjects) {
+      if (object.backup.hasObject()) {
+        slots.setObject(
+            row, object.index, object.backup.restoreObject(getStoredObject(object.index)));
       }
     }
     resetUndoLog();
@@ -221,8 +240,23 @@ final class StateView implements State {
   public <T> @Nullable T getObject(ObjectSlot<T> slot) {
     StateLayout.BitField field = stringCodes[slot.index()];
     int code = field == null ? StringPool.NO_CODE : (int) field.getValue(getWord(field.word()));
-    return (T)
-        (code == StringPool.NO_CODE ? getStoredObject(slot.index()) : strings.getString(code));
+    return (T) (code == StringPool.NO_CODE ? exposeObject(slot.index()) : strings.getString(code));
+  }
+
+  /** Returns a stored object to the component, which may change it in place and then fail. */
+  private @Nullable Object exposeObject(int index) {
+    Object value = getStoredObject(index);
+    for (MutableObject object : mutableObjects) {
+      StateLayout.Flag isLarge = object.isLarge;
+      if (object.index == index
+          && value != null
+          && isWritable
+          && !isLarge.isSet(words, offset)
+          && !object.backup.saveObject(value)) {
+        setWord(isLarge.word(), getWord(isLarge.word()) | isLarge.mask());
+      }
+    }
+    return value;
   }
 
   @Override
@@ -312,6 +346,9 @@ final class StateView implements State {
   }
 
   private void resetUndoLog() {
+    for (MutableObject object : mutableObjects) {
+      object.backup.discardObject();
+    }
     undoLogSize = 0;
     isCleared = false;
     if (hasPreviousObjects) {
