@@ -397,6 +397,8 @@ class KafkaTest {
 
     broker.sendIds("reserved", 0, 0, 1);
     importUntilCommitted("reserved", "", 1);
+    pipeline.client.getAdminClient().removeProducer("reserved", "0").join();
+    assertThat(CommandResult.execute(command).output()).startsWith("1 saved");
   }
 
   private static String getGroup(String topic, String prefix) {

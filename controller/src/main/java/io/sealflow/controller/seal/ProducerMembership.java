@@ -15,6 +15,7 @@ import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.LogAccess;
+import io.sealflow.protocol.metadata.ProducerInputs;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.metadata.ProducerRecord.State;
 import io.sealflow.protocol.metadata.ProducerSet;
@@ -273,6 +274,7 @@ public final class ProducerMembership implements ProducerAdmission {
           continue;
         }
         transaction.require(RecordKey.ofWrittenLog(log.id()));
+        releaseName(name, transaction);
       }
       LOGGER.info(
           "Producer {} of {} becomes {}",
@@ -286,6 +288,14 @@ public final class ProducerMembership implements ProducerAdmission {
       allocation.evictOldestNames();
       history.dropExcessKeys(version);
       transaction.put(new ProducerSet(source.getIndex(), version, allocation.getLogCount()));
+    }
+  }
+
+  private void releaseName(Name name, Transaction transaction) {
+    ProducerInputs inputs = ProducerInputs.getRecord(metadata, name.source(), name.producer());
+    transaction.require(inputs.getKey());
+    if (inputs.owner() != null) {
+      transaction.put(inputs.withOwner(null));
     }
   }
 

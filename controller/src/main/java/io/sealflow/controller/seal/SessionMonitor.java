@@ -4,6 +4,7 @@ import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.store.MetadataStore;
 import io.sealflow.controller.store.Transaction;
 import io.sealflow.protocol.env.EventLoop;
+import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.topology.Source;
 import java.time.Duration;
 import java.util.Comparator;
@@ -29,6 +30,7 @@ public final class SessionMonitor {
 
   private final EventLoop loop;
   private final MetadataStore store;
+  private final ClusterMetadata metadata;
   private final long termStartNanos;
   private final ProducerMembership membership;
   private final Map<Integer, Long> lastPauseNanos = new HashMap<>();
@@ -38,6 +40,7 @@ public final class SessionMonitor {
     this.membership = membership;
     loop = context.getLoop();
     store = context.getStore();
+    metadata = context.getMetadata();
     termStartNanos = loop.getMonotonicNanos();
     loop.scheduleRepeating(CHECK_PERIOD, () -> progress.getSources().forEach(this::checkSource));
   }
@@ -63,9 +66,10 @@ public final class SessionMonitor {
       return;
     }
 
+    Predicate<ProducerEntry> isAwaited = findAwaitedMembers(progress, members);
     long resumeNanos = lastPauseNanos.getOrDefault(progress.getIndex(), ProducerEntry.NEVER);
     for (ProducerEntry member : members) {
-      if (member.isFinished() || !isSilent.test(member)) {
+      if (member.isFinished() || !isSilent.test(member) || isAwaited.test(member)) {
         membership.cancelExpiry(member.record);
         continue;
       }
@@ -78,6 +82,21 @@ public final class SessionMonitor {
         membership.expireProducer(member.record);
       }
     }
+  }
+
+  /**
+   * A member states only in its first session that it has no timeout. Until then, a declared member
+   * has none if another declared one has none, as when the imports of two topics start in turn.
+   */
+  private Predicate<ProducerEntry> findAwaitedMembers(
+      SourceProgress source, List<ProducerEntry> members) {
+    boolean hasMemberWithoutTimeout =
+        members.stream()
+            .anyMatch(member -> !member.record.hasSessionTimeout() && source.isDeclared(member));
+    return member ->
+        hasMemberWithoutTimeout
+            && source.isDeclared(member)
+            && metadata.getWrittenLog(member.record.getLog()).epoch() == 0;
   }
 
   /**

@@ -1,0 +1,49 @@
+package io.sealflow.controller;
+
+import static io.sealflow.controller.SimulatedControlPlane.SOURCE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealflow.client.ProducerOptions;
+import io.sealflow.protocol.metadata.ProducerRecord;
+import io.sealflow.protocol.metadata.ProducerRecord.State;
+import io.sealflow.simulator.SimulatedClient;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class UnopenedMemberTest {
+  private final SimulatedControlPlane cluster = new SimulatedControlPlane(1, 3, 3);
+
+  @Test
+  void staysWhileAnotherDeclaredMemberHasNoTimeout() {
+    cluster.deploy(4, 10_000);
+    openWithoutTimeout("0");
+    cluster.openProducer("1");
+    SimulatedClient process = cluster.simulation.addClient();
+    cluster.openProducer(process, "2");
+    process.crash();
+    cluster.runForSeconds(60);
+
+    assertThat(getStates())
+        .containsExactly(State.MEMBER, State.MEMBER, State.EXPIRED, State.MEMBER);
+  }
+
+  @Test
+  void expiresIfOnlyAnUndeclaredMemberHasNoTimeout() {
+    cluster.deploy(1, 10_000);
+    openWithoutTimeout("east-0");
+    cluster.runForSeconds(60);
+
+    assertThat(getStates()).containsExactly(State.EXPIRED, State.MEMBER);
+  }
+
+  private void openWithoutTimeout(String name) {
+    cluster.waitFor(
+        cluster
+            .connect(cluster.simulation.addClient())
+            .openProducer(ProducerOptions.of(SOURCE, name).withoutSessionTimeout()));
+  }
+
+  private List<State> getStates() {
+    return cluster.getMetadata().getProducers(0).stream().map(ProducerRecord::state).toList();
+  }
+}

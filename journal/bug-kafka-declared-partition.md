@@ -1,0 +1,15 @@
+# A declared partition expired before its import started
+
+**Case.** `kafka-declared-partition-expires`, from an independent, model-run test of suspected losses.
+
+**Symptom.** Two topics fed one source, and the second import started 20 s after the first. A window closed with half of its records, and the others became dead letters.
+
+**Cause.** A producer states only in its first session that it has no timeout. Until then, the declared member had the source's 10 s.
+
+**Fix.** A declared member that never had a session does not expire while another declared member has no timeout. Before the first import starts, all members are silent and no timeout runs.
+
+**Rejected.** Exempting every unopened member: one server that is dead at the first deployment would then hold all windows open.
+
+**Cost.** Beside an import, a declared name that never opens must be removed by an operator. If most declared members are ordinary producers and no import has ever started, the controllers cannot know that the silent ones are partitions; such a source needs `session_timeout: never`, or its import started first.
+
+**Test.** `UnopenedMemberTest`.
