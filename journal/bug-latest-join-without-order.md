@@ -8,6 +8,8 @@ Found by an independent, model-run test of placement. Case: `latest-join-takes-g
 
 **Fix.** Under rule version 3, the analysis refuses such a join with `AMBIGUOUS_TIME`, and names three remedies. It accepts a right input that is an aggregate, a threshold or a `deduplicate` with one record for each key.
 
+**What failed.** The first rule looked only at the direct producer, and refused an aggregate behind a `filter`. An independent, model-run test of the fix found that (`latest-join-refused-behind-filter`). The rule now follows the key through stateless components.
+
 **Rejected.** Placing the join `order`. The left records that arrive before the reference data would silently match nothing.
 
 **Cost.** A file whose reference source has one record for each key must say `kind: left`.

@@ -7,6 +7,8 @@ import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
 import io.sealflow.model.SortKey;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 
 /**
@@ -75,16 +77,41 @@ final class LatestJoinRule {
         || !analysis.orderBy().isEmpty()) {
       return false;
     }
-    Signature.Input right = analysis.component().getInputs().getLast();
-    DependencyGraph.Origin origin = graph.findOrigin(right.stream());
-    List<String> uniqueKey =
-        switch (origin == null ? null : origin.component()) {
-          case Component.Aggregate aggregate when !aggregate.running() -> aggregate.by();
-          case Component.Threshold threshold -> threshold.by();
-          case Component.Deduplicate deduplicate -> deduplicate.by();
-          case null, default -> right.schema().getNames();
-        };
-    return !analysis.gate().containsAll(uniqueKey);
+    return !determinesRecord(analysis.component().getInputs().getLast(), analysis.gate(), graph);
+  }
+
+  /**
+   * Returns true only if the records of the sealed {@code input} that agree in {@code fields} are
+   * equal.
+   */
+  private static boolean determinesRecord(
+      Signature.Input input, List<String> fields, DependencyGraph graph) {
+    Signature.Input current = input;
+    List<String> key = fields;
+    while (!key.containsAll(current.schema().getNames())) {
+      DependencyGraph.Origin origin = graph.findOrigin(current.stream());
+      Component producer = origin == null ? null : origin.component();
+      if (!(producer instanceof Component.Filter
+          || producer instanceof Component.Mapping
+          || producer instanceof Component.Lookup)) {
+        return producer != null
+            && emitsOncePerGroup(producer)
+            && key.containsAll(producer.signature().getEffectiveGate());
+      }
+      Map<String, String> originals = producer.signature().paths().getFirst().preserves();
+      key = key.stream().map(originals::get).filter(Objects::nonNull).toList();
+      current = producer.getInputs().getFirst();
+    }
+    return true;
+  }
+
+  private static boolean emitsOncePerGroup(Component component) {
+    return switch (component) {
+      case Component.Aggregate aggregate -> !aggregate.running() && aggregate.sliding() == null;
+      case Component.Top top -> top.limit() == 1;
+      case Component.Threshold _, Component.Deduplicate _ -> true;
+      default -> false;
+    };
   }
 
   private static boolean isFinest(SealTerm term, String name) {

@@ -8,7 +8,7 @@ import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
 import io.sealflow.model.SlidingWindow;
 import io.sealflow.model.SortKey;
-import io.sealflow.model.expression.TimeMapping;
+import io.sealflow.protocol.time.TimeMapping;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -10,7 +10,7 @@ import io.sealflow.model.Source;
 import io.sealflow.model.expression.Expressions;
 import io.sealflow.model.expression.Expressions.Lineage;
 import io.sealflow.model.expression.NamedExpression;
-import io.sealflow.model.expression.TimeMapping;
+import io.sealflow.protocol.time.TimeMapping;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

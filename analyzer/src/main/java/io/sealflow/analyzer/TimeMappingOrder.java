@@ -1,10 +1,10 @@
 package io.sealflow.analyzer;
 
-import io.sealflow.model.expression.TimeMapping;
-import io.sealflow.model.expression.TimeMapping.Rounding;
-import io.sealflow.model.expression.TimeMapping.Shift;
-import io.sealflow.model.expression.TimeMapping.Step;
-import io.sealflow.model.expression.TimeMapping.ZonedRounding;
+import io.sealflow.protocol.time.TimeMapping;
+import io.sealflow.protocol.time.TimeMapping.Rounding;
+import io.sealflow.protocol.time.TimeMapping.Shift;
+import io.sealflow.protocol.time.TimeMapping.Step;
+import io.sealflow.protocol.time.TimeMapping.ZonedRounding;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;

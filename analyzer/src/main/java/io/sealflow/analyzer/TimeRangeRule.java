@@ -8,7 +8,7 @@ import io.sealflow.model.RuleVersion;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.SealTerm.TimeField;
 import io.sealflow.model.SlidingWindow;
-import io.sealflow.model.expression.TimeMapping;
+import io.sealflow.protocol.time.TimeMapping;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;

@@ -8,7 +8,7 @@ import io.sealflow.model.RuleVersion;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
 import io.sealflow.model.TimerRules;
-import io.sealflow.model.expression.TimeMapping;
+import io.sealflow.protocol.time.TimeMapping;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

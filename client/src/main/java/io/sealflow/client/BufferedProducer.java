@@ -225,7 +225,7 @@ final class BufferedProducer implements Producer {
   }
 
   private static SealMap roundDown(SealMap region, SealSpec seal) {
-    return seal.isTimed() ? region.roundDown(seal.granularityMillis()) : region;
+    return seal.isTimed() ? seal.roundDown(region) : region;
   }
 
   private static long checkSequence(long sequence) {

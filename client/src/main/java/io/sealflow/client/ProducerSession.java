@@ -320,7 +320,7 @@ final class ProducerSession {
     regions.add(SealMap.ofAllKeys(Math.min(automaticTime, minTime)));
     SealMap region = unionRegions(regions);
     if (!region.isEmpty()) {
-      assembler.addMark(region.roundDown(seal.granularityMillis()));
+      assembler.addMark(seal.roundDown(region));
     }
   }
 

@@ -1,7 +1,7 @@
 package io.sealflow.model;
 
 import io.sealflow.api.Schema;
-import io.sealflow.model.expression.StoredZone;
+import io.sealflow.protocol.time.StoredZone;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package io.sealflow.model;
 
-import io.sealflow.model.expression.TimeMapping;
+import io.sealflow.protocol.time.TimeMapping;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;

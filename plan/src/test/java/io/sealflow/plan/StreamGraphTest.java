@@ -3,8 +3,8 @@ package io.sealflow.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.model.SealTerm;
-import io.sealflow.model.expression.TimeMapping;
 import io.sealflow.model.load.PipelineLoader;
+import io.sealflow.protocol.time.TimeMapping;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

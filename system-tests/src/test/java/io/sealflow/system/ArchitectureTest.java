@@ -1,7 +1,7 @@
 package io.sealflow.system;
 
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
-import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
@@ -31,14 +31,17 @@ class ArchitectureTest {
   @Test
   void analyzerKnowsNothingOfTheRuntime() {
     checkIndependence(new String[] {"api", "model", "analyzer"}, "operators", "planner", "engine");
-    // The package protocol.batch is the module columnar, in which the model stores lookup tables.
+    // These packages are the module columnar, with the lookup tables and time mappings of the
+    // model.
     noClasses()
         .that()
         .resideInAnyPackage(toPatterns("api", "model", "analyzer"))
         .should()
         .dependOnClassesThat(
             resideInAPackage("io.sealflow.protocol..")
-                .and(resideOutsideOfPackage("io.sealflow.protocol.batch")))
+                .and(
+                    resideOutsideOfPackages(
+                        "io.sealflow.protocol.batch", "io.sealflow.protocol.time")))
         .check(CLASSES);
   }
 

@@ -15,7 +15,7 @@ import io.sealflow.model.expression.AggregateFunction;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expressions;
 import io.sealflow.model.expression.NamedExpression;
-import io.sealflow.model.expression.TimeMapping;
+import io.sealflow.protocol.time.TimeMapping;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

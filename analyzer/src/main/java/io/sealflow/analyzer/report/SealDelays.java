@@ -3,7 +3,7 @@ package io.sealflow.analyzer.report;
 import io.sealflow.model.Pipeline;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.Source;
-import io.sealflow.model.expression.TimeMapping;
+import io.sealflow.protocol.time.TimeMapping;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.util.HashMap;

@@ -8,7 +8,7 @@ import io.sealflow.model.ComponentPath;
 import io.sealflow.model.PathLabel;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
-import io.sealflow.model.expression.TimeMapping;
+import io.sealflow.protocol.time.TimeMapping;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;

@@ -140,13 +140,19 @@ class AwaitedTermsTest {
   @CsvSource({
     "by_merchant, '', true",
     "by_merchant, 'order_by: [event_time]', false",
-    "totals, '', false"
+    "totals, '', false",
+    "renamed, '', false",
+    "regrouped, '', true"
   })
   void latestJoinNeedsAnOrderOfItsRightRecords(String right, String options, boolean isRefused) {
     Analysis analysis =
         analyzeComponents(
             """
             totals: {type: aggregate, input: by_merchant, by: [merchant], compute: {total: sum(amount)}}
+            large: {type: filter, input: totals, where: total > 0}
+            renamed: {type: map, input: large, select: {merchant: merchant, rate: total}}
+            cards: {type: aggregate, input: by_merchant, by: [merchant, card], compute: {total: sum(amount)}}
+            regrouped: {type: map, input: cards, select: {merchant: merchant, rate: total}}
             priced: {type: join, kind: latest, inputs: {left: events, right: %s}, on: [merchant], %s}
             """
                 .formatted(right, options));

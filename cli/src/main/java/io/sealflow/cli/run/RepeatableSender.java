@@ -142,7 +142,7 @@ public final class RepeatableSender implements RecordSender.BatchSender {
     SealMap marks = attempt.sealedRegion();
     if (attempt.maxLatenessMillis() != null) {
       long time = SealMap.subtractLateness(baseTime, attempt.maxLatenessMillis());
-      marks = marks.union(SealMap.ofAllKeys(time).roundDown(seal.granularityMillis()));
+      marks = marks.union(seal.roundDown(SealMap.ofAllKeys(time)));
     }
     int row = unknown.row();
     return EventRules.findSealedRow(seal, marks, batch::getColumn, row, row + 1) > row

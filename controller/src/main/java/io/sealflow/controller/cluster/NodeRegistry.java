@@ -147,7 +147,7 @@ public final class NodeRegistry {
             .max(
                 Comparator.comparing(NodeRecord::live)
                     .thenComparing(each -> each.draining() != request.draining())
-                    .thenComparing(each -> each.spec().id()))
+                    .thenComparingInt(each -> each.spec().id()))
             .orElseThrow(
                 () ->
                     new ControlException(

@@ -43,10 +43,7 @@ final class ShortSessions {
         .filter(member -> !member.isFinished() && determinesFloor(source, member))
         .mapToLong(member -> member.getSealedRegion().getMinTime())
         .map(
-            time ->
-                Math.min(
-                    time,
-                    wallClockMillis - Math.floorMod(wallClockMillis, seal.granularityMillis())))
+            time -> Math.min(time, seal.roundDown(SealMap.ofAllKeys(wallClockMillis)).getMinTime()))
         .min()
         .orElse(SealMap.OPEN);
   }

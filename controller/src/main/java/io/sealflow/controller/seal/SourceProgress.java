@@ -156,7 +156,7 @@ final class SourceProgress {
     if (hasExpiredProducer()) {
       // An expired producer may return with current events, however far the others have sealed.
       SealMap past = SealMap.ofAllKeys(wallClockMillis).roundDown(CLOCK_RESOLUTION_MILLIS);
-      region = region.intersect(past.roundDown(seal.granularityMillis()));
+      region = region.intersect(seal.roundDown(past));
     }
     return region;
   }

@@ -117,8 +117,7 @@ public final class SourceStalls {
       sealed =
           sealed.union(
               seal.isTimed()
-                  ? SealMap.ofAllKeys(context.getLoop().getWallClockMillis())
-                      .roundDown(seal.granularityMillis())
+                  ? seal.roundDown(SealMap.ofAllKeys(context.getLoop().getWallClockMillis()))
                   : SealMap.FULL);
     }
 

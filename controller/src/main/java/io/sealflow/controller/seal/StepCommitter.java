@@ -242,7 +242,7 @@ public final class StepCommitter {
       throw new ControlException(Code.INVALID_REQUEST, keyViolation);
     }
     if (seal.isTimed()) {
-      return region.roundDown(seal.granularityMillis());
+      return seal.roundDown(region);
     }
     if (!region.mapTimes(time -> time == SealMap.CLOSED ? time : SealMap.OPEN).equals(region)) {
       throw new ControlException(

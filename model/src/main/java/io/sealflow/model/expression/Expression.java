@@ -6,6 +6,7 @@ import io.sealflow.model.text.StrictValueText;
 import io.sealflow.model.text.ValueText;
 import io.sealflow.model.text.ZoneRulesSource;
 import io.sealflow.protocol.batch.TimestampFormat;
+import io.sealflow.protocol.time.StoredZone;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -8,6 +8,8 @@ import io.sealflow.model.expression.Expression.FieldReference;
 import io.sealflow.model.expression.Expression.IsNull;
 import io.sealflow.model.expression.Expression.Literal;
 import io.sealflow.model.expression.Expression.Window;
+import io.sealflow.protocol.time.StoredZone;
+import io.sealflow.protocol.time.TimeMapping;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;

@@ -1,7 +1,7 @@
 package io.sealflow.model.load;
 
 import io.sealflow.model.RuleVersion;
-import io.sealflow.model.expression.StoredZone;
+import io.sealflow.protocol.time.StoredZone;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;

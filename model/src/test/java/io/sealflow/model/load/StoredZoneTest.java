@@ -8,7 +8,7 @@ import io.sealflow.api.FieldType;
 import io.sealflow.model.Component;
 import io.sealflow.model.Pipeline;
 import io.sealflow.model.expression.Expression;
-import io.sealflow.model.expression.StoredZone;
+import io.sealflow.protocol.time.StoredZone;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.sealflow.operators.expression;
 
 import io.sealflow.api.FieldType;
-import io.sealflow.model.expression.ZonedWindows;
 import io.sealflow.operators.row.ErrorCode;
 import io.sealflow.protocol.batch.ValueRange;
+import io.sealflow.protocol.time.ZonedWindows;
 import java.util.Arrays;
 
 /**

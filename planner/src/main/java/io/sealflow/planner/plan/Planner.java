@@ -159,7 +159,11 @@ public final class Planner {
         keyFields,
         timeField,
         time.getGranularityMillis(),
-        ReleasePeriods.findPeriodMillis(tasks, source.name()));
+        ReleasePeriods.findPeriodMillis(tasks, source.name()),
+        pipeline.rules().isAtLeast(RuleVersion.V3)
+                && time.getGranularityMillis() != time.mapping().getGranularityMillis()
+            ? time.mapping()
+            : null);
   }
 
   private void addStage(StageGrouper.Group group) {

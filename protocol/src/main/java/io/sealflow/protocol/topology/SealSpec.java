@@ -3,8 +3,11 @@ package io.sealflow.protocol.topology;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.seal.SealMap;
+import io.sealflow.protocol.time.TimeMapping;
+import io.sealflow.protocol.wire.SinceRevision;
 import java.util.List;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The fields on which a source is sealed, as indexes into the schema that producers send.
@@ -13,10 +16,28 @@ import java.util.function.IntPredicate;
  * @param granularityMillis the time of a mark is rounded down to a multiple of this
  * @param releasePeriodMillis only a seal that passes a multiple of this releases output, so the
  *     step of any other may be delayed
+ * @param window computes the seal's time field if its windows are shifted or local, so that not
+ *     every multiple of {@code granularityMillis} starts one. Otherwise null
  */
 public record SealSpec(
-    List<Integer> keyFields, int timeField, long granularityMillis, long releasePeriodMillis) {
+    List<Integer> keyFields,
+    int timeField,
+    long granularityMillis,
+    long releasePeriodMillis,
+    @SinceRevision(3) @Nullable TimeMapping window) {
   public static final int UNTIMED = -1;
+
+  public SealSpec(
+      List<Integer> keyFields, int timeField, long granularityMillis, long releasePeriodMillis) {
+    this(keyFields, timeField, granularityMillis, releasePeriodMillis, null);
+  }
+
+  /** Returns {@code region} with each time rounded down to the start of a window of the seal. */
+  public SealMap roundDown(SealMap region) {
+    return window == null
+        ? region.roundDown(granularityMillis)
+        : region.mapTimes(window.append(window.invert())::apply);
+  }
 
   /** Returns whether the advance from {@code previous} to {@code sealed} can release output. */
   public boolean mayReleaseOutput(SealMap previous, SealMap sealed) {

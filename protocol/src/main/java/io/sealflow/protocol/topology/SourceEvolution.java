@@ -89,7 +89,8 @@ public final class SourceEvolution {
             previous.keyFields(),
             previous.timeField(),
             previous.granularityMillis(),
-            seal.releasePeriodMillis());
+            seal.releasePeriodMillis(),
+            seal.window());
   }
 
   private static String describeSeal(Source source) {

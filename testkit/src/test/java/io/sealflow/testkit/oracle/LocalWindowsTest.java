@@ -3,8 +3,8 @@ package io.sealflow.testkit.oracle;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.model.Durations;
-import io.sealflow.model.expression.StoredZone;
-import io.sealflow.model.expression.ZonedWindows;
+import io.sealflow.protocol.time.StoredZone;
+import io.sealflow.protocol.time.ZonedWindows;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.zone.ZoneOffsetTransition;
