@@ -144,9 +144,7 @@ class WorkerBackpressureTest {
   @Test
   void oneWindowThatExceedsBothHeapAndJournalRaisesAnAlarm() {
     startCounts();
-    for (int from = 0; from < 200_000; from += BATCH_ROW_COUNT) {
-      var _ = events.sendBatch(createBatch(from, from + BATCH_ROW_COUNT, row -> row, _ -> 0));
-    }
+    queueRows(events, 200_000);
     simulation.runFor(Duration.ofSeconds(90));
     assertThat(await(client.getAdminClient().getStatus()).alarms())
         .isNotEmpty()
@@ -177,17 +175,17 @@ class WorkerBackpressureTest {
     startCluster(
         8 * JOURNAL_BYTES,
         """
-        entering: {type: map, input: queries, select: {depth: 0, key: key, value: value, half: value / 2}}
+        entering: {type: map, input: queries, select: {depth: 0, key: key, value: value, half: value / 2, third: value / 3, fifth: value / 5}}
         merged: {type: union, inputs: [entering, returning]}
-        passed: {type: map, input: merged, select: {depth: depth + 1, key: key, value: value, half: half}}
-        returning: {type: filter, input: passed, where: depth < 6}
-        results: {type: filter, input: passed, where: depth = 6 AND key % 100 = 0}
+        passed: {type: map, input: merged, select: {depth: depth + 1, key: key, value: value, half: half, third: third, fifth: fifth}}
+        returning: {type: filter, input: passed, where: depth < 4}
+        results: {type: filter, input: passed, where: depth = 4 AND key % 100 = 0}
         """);
     getWorkers().forEach(SimulatedNode::crash);
-    sendRows(queries, 80_000, row -> row, _ -> 0);
+    queueRows(queries, 250_000);
+    simulation.runFor(Duration.ofSeconds(5));
     getWorkers().forEach(SimulatedNode::restart);
-    sendRows(queries, 70_000, row -> row, _ -> 0);
-    assertDeliveredSum(6 * 1500);
+    assertDeliveredSum(4 * 2500);
   }
 
   @ParameterizedTest
@@ -275,6 +273,13 @@ class WorkerBackpressureTest {
       simulation.runFor(Duration.ofMillis(20));
       consumeUntil(result::isDone);
       await(result);
+    }
+  }
+
+  /** Sends rows with distinct keys, without waiting for acknowledgements. */
+  private void queueRows(Producer producer, int rowCount) {
+    for (int from = 0; from < rowCount; from += BATCH_ROW_COUNT) {
+      var _ = producer.sendBatch(createBatch(from, from + BATCH_ROW_COUNT, row -> row, _ -> 0));
     }
   }
 
