@@ -58,7 +58,8 @@ public final class SealExplainer {
             : TimeUnit.NANOSECONDS.toMillis(nowNanos - producer.lastMarkNanos),
         producer.lastContactNanos == ProducerEntry.NEVER
             ? ProducerStatus.NEVER
-            : TimeUnit.NANOSECONDS.toMillis(nowNanos - producer.lastContactNanos));
+            : TimeUnit.NANOSECONDS.toMillis(nowNanos - producer.lastContactNanos),
+        producer.isOverdue);
   }
 
   /** Undoes the membership changes that came after the partition had closed. */

@@ -38,10 +38,6 @@ public record SealExplanation(
       long millisSinceContact,
       boolean isOverdue) {
     public static final long NEVER = -1;
-
-    public ProducerStatus(String a, ProducerRecord.State b, long c, long d, long e) {
-      this(a, b, c, d, e, false);
-    }
   }
 
   /** The producer set under which a partition closed; empty if an operator sealed it. */
