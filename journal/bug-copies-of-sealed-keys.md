@@ -15,7 +15,8 @@ one piece, through several growing buffers. Each shard held its own region. Leav
 ## Fix
 
 - Floors and log records copy a region only up to 1 KiB. The history always records a change, because the reuse of logs depends on it, and keeps the keys of the latest 2 MiB.
-- A snapshot is a sequence of parts of about 240 KiB, which are encoded on demand and decoded on arrival.
+- A snapshot is a sequence of parts of about 240 KiB, which are encoded on demand and decoded on arrival. A first version encoded all parts
+  in advance to learn their offsets, and leaders changed while it did.
 - `SealMapInterner` cuts large maps into blocks at boundaries that depend on the keys, and a process holds equal blocks once. Sharing whole maps
   would not have helped shards that restart from different steps. Sharing alone would not have fixed the history either, whose copies are each encoded in a snapshot.
 - `omitKnown` extends a time across the closed keys inside its range.
@@ -23,7 +24,9 @@ one piece, through several growing buffers. Each shard held its own region. Leav
 ## Cost
 
 A producer that opens above 1 KiB of closed keys makes one more call. `explain` cannot name the agreed set of a key that closed before the retained 2 MiB.
-A snapshot is encoded three times, each step hashes the blocks that it changes, and the table of blocks takes about 5 bytes for each key. The wire and metadata formats changed.
+Each step hashes the blocks that it changes, and the table of blocks takes about 5 bytes for each key. The wire and metadata formats changed.
+
+A Raft snapshot is still encoded in one task of the event loop, and so is the handover record of a running replacement.
 
 ## Test
 

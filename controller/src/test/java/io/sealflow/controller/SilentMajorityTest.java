@@ -20,12 +20,13 @@ class SilentMajorityTest {
     Producer backfill = cluster.openProducer("0");
     cluster.waitFor(backfill.sealAll());
     backfill.abort();
-    Producer live = cluster.openProducer("1");
+    SimulatedClient process = cluster.simulation.addClient();
+    Producer live = cluster.openProducer(process, "1");
     cluster.waitFor(live.send(List.of(1L, 1L)));
 
-    getIngestNodes().forEach(SimulatedNode::pause);
+    cluster.simulation.getNetwork().isolate(process.getAddress());
     cluster.runForSeconds(20);
-    getIngestNodes().forEach(SimulatedNode::resume);
+    cluster.simulation.getNetwork().heal();
     cluster.runForSeconds(5);
 
     assertThat(cluster.waitFor(live.send(List.of(1L, 1L)))).isEqualTo(1);

@@ -186,8 +186,7 @@ final class MetadataServer {
       snapshots.put(subscriber.scope, snapshot);
     }
     subscriber.offeredSnapshotVersion = snapshot.getVersion();
-    peer.send(
-        new SnapshotChunk(snapshot.getVersion(), 0, snapshot.getTotalBytes(), new byte[0], false));
+    peer.send(new SnapshotChunk(snapshot.getVersion(), 0, new byte[0], false, false));
   }
 
   private void handleFetch(Peer peer, FetchSnapshot fetch) {
@@ -195,19 +194,21 @@ final class MetadataServer {
     if (snapshot == null || snapshot.getVersion() != fetch.version()) {
       return;
     }
-    int totalBytes = snapshot.getTotalBytes();
-    if (isPermitted(peer, fetch.scope()) && fetch.offset() >= 0 && fetch.offset() < totalBytes) {
-      int partOffset = snapshot.findPartOffset(fetch.offset());
-      byte[] part = snapshot.encodePart(partOffset);
-      int startIndex = fetch.offset() - partOffset;
-      int endIndex = Math.min(startIndex + CHUNK_BYTES, part.length);
+    if (!isPermitted(peer, fetch.scope()) || fetch.offset() < 0) {
+      return;
+    }
+
+    SnapshotParts.Part part = snapshot.encodePart(fetch.offset());
+    if (fetch.offset() < part.getEndOffset()) {
+      int startIndex = fetch.offset() - part.offset();
+      int endIndex = Math.min(startIndex + CHUNK_BYTES, part.bytes().length);
       peer.send(
           new SnapshotChunk(
               snapshot.getVersion(),
               fetch.offset(),
-              totalBytes,
-              Arrays.copyOfRange(part, startIndex, endIndex),
-              endIndex == part.length));
+              Arrays.copyOfRange(part.bytes(), startIndex, endIndex),
+              endIndex == part.bytes().length,
+              part.isLast()));
     }
   }
 

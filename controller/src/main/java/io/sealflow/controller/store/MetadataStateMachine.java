@@ -45,10 +45,14 @@ public final class MetadataStateMachine {
 
   public byte[] createSnapshot() {
     SnapshotParts parts = new SnapshotParts(metadata.createSnapshot(MetadataScope.NODE));
-    ByteBuffer buffer = ByteBuffer.allocate(1 + parts.getTotalBytes()).put((byte) FORMAT_VERSION);
-    while (buffer.hasRemaining()) {
-      buffer.put(parts.encodePart(buffer.position() - 1));
+    List<SnapshotParts.Part> encoded = new ArrayList<>(List.of(parts.encodePart(0)));
+    while (!encoded.getLast().isLast()) {
+      encoded.add(parts.encodePart(encoded.getLast().getEndOffset()));
     }
+
+    ByteBuffer buffer =
+        ByteBuffer.allocate(1 + encoded.getLast().getEndOffset()).put((byte) FORMAT_VERSION);
+    encoded.forEach(part -> buffer.put(part.bytes()));
     return buffer.array();
   }
 

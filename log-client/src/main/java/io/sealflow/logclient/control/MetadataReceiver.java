@@ -95,7 +95,7 @@ final class MetadataReceiver {
       snapshotBytes.reset();
     }
     isSnapshotAdvancing = true;
-    if (snapshotOffset < chunk.totalBytes()) {
+    if (!chunk.endsPart() || !chunk.isLastPart()) {
       upstream.send(new FetchSnapshot(scope, snapshotVersion, snapshotOffset));
       return;
     }

@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A snapshot as a sequence of small ones, which are encoded on demand. The encoding of a whole
@@ -20,28 +20,25 @@ public final class SnapshotParts {
   private static final RecordCodec<MetadataSnapshot> CODEC = RecordCodec.of(MetadataSnapshot.class);
   private static final int PART_BYTES = 240 << 10;
 
+  /** The encoding of one part, which starts at {@code offset} in that of all parts. */
+  public record Part(int offset, byte[] bytes, boolean isLast) {
+    public int getEndOffset() {
+      return Math.addExact(offset, bytes.length);
+    }
+  }
+
+  /** The first entry, step, closure and key of that closure that earlier parts lack. */
+  private record Position(int entryIndex, int stepIndex, int closureIndex, @Nullable SealKey key) {}
+
   private final MetadataSnapshot snapshot;
+  private final NavigableMap<Integer, Position> positionsByOffset = new TreeMap<>();
 
-  /** By offset in the encoding, the items of each part. */
-  private final NavigableMap<Integer, List<Supplier<MetadataSnapshot>>> parts = new TreeMap<>();
-
-  private List<Supplier<MetadataSnapshot>> pendingItems = new ArrayList<>();
-  private long pendingBytes;
-  private int totalBytes;
+  /** A part with a large record is fetched in many chunks. */
+  private @Nullable Part latestPart;
 
   public SnapshotParts(MetadataSnapshot snapshot) {
     this.snapshot = snapshot;
-    snapshot
-        .entries()
-        .forEach(entry -> addItem(() -> createItem(List.of(entry), List.of(), List.of())));
-    snapshot
-        .steps()
-        .forEach(step -> addItem(() -> createItem(List.of(), List.of(step), List.of())));
-    snapshot.closures().forEach(this::addClosure);
-    if (pendingItems.isEmpty()) {
-      addItem(() -> snapshot);
-    }
-    finishPart();
+    positionsByOffset.put(0, new Position(0, 0, 0, null));
   }
 
   /** Returns the snapshot that consists of {@code parts}, in their order. */
@@ -70,50 +67,70 @@ public final class SnapshotParts {
     return snapshot.version();
   }
 
-  public int getTotalBytes() {
-    return totalBytes;
-  }
-
-  /** Returns the start of the part that holds the byte at {@code offset}. */
-  public int findPartOffset(int offset) {
-    return Objects.requireNonNull(parts.floorKey(offset));
-  }
-
-  public byte[] encodePart(int partOffset) {
-    return CODEC.encode(
-        joinParts(
-            Objects.requireNonNull(parts.get(partOffset)).stream().map(Supplier::get).toList()));
-  }
-
-  private void addClosure(SourceClosure closure) {
-    SealKey next = null;
-    do {
-      SealKey first = next;
-      Supplier<SealMap.Page> page = () -> closure.region().getPage(first, PART_BYTES);
-      addItem(
-          () -> createItem(List.of(), List.of(), List.of(closure.withRegion(page.get().region()))));
-      next = page.get().next();
-    } while (next != null);
-  }
-
-  private MetadataSnapshot createItem(
-      List<MetadataSnapshot.Entry> entries, List<byte[]> steps, List<SourceClosure> closures) {
-    return new MetadataSnapshot(snapshot.version(), entries, snapshot.lastStep(), steps, closures);
-  }
-
-  private void addItem(Supplier<MetadataSnapshot> item) {
-    int itemBytes = CODEC.encode(item.get()).length;
-    if (!pendingItems.isEmpty() && pendingBytes + itemBytes > PART_BYTES) {
-      finishPart();
+  /** Returns the part that holds the byte at {@code offset}, or the last part if none does. */
+  public Part encodePart(int offset) {
+    while (true) {
+      Map.Entry<Integer, Position> start =
+          Objects.requireNonNull(positionsByOffset.floorEntry(offset));
+      Part part =
+          latestPart != null && latestPart.offset() == start.getKey()
+              ? latestPart
+              : encodeFrom(start.getKey(), start.getValue());
+      latestPart = part;
+      if (part.isLast() || offset < part.getEndOffset()) {
+        return part;
+      }
     }
-    pendingItems.add(item);
-    pendingBytes += itemBytes;
   }
 
-  private void finishPart() {
-    parts.put(totalBytes, pendingItems);
-    totalBytes = Math.addExact(totalBytes, encodePart(totalBytes).length);
-    pendingItems = new ArrayList<>();
-    pendingBytes = 0;
+  private Part encodeFrom(int offset, Position start) {
+    long byteCount = 0;
+    int entryIndex = start.entryIndex();
+    while (byteCount < PART_BYTES && entryIndex < snapshot.entries().size()) {
+      byteCount +=
+          RecordCodec.of(MetadataSnapshot.Entry.class)
+              .encode(snapshot.entries().get(entryIndex++))
+              .length;
+    }
+    int stepIndex = start.stepIndex();
+    while (stepIndex < snapshot.steps().size()
+        && (byteCount == 0 || byteCount + snapshot.steps().get(stepIndex).length <= PART_BYTES)) {
+      byteCount += snapshot.steps().get(stepIndex++).length;
+    }
+    int closureIndex = start.closureIndex();
+    SealKey key = start.key();
+    List<SourceClosure> closures = new ArrayList<>();
+    while (byteCount < PART_BYTES && closureIndex < snapshot.closures().size()) {
+      SourceClosure closure = snapshot.closures().get(closureIndex);
+      SealMap.Page page = closure.region().getPage(key, PART_BYTES - byteCount);
+      closures.add(closure.withRegion(page.region()));
+      byteCount += page.region().getEncodedBytes();
+      key = page.next();
+      if (key != null) {
+        break;
+      }
+      closureIndex++;
+    }
+
+    byte[] bytes =
+        CODEC.encode(
+            new MetadataSnapshot(
+                snapshot.version(),
+                snapshot.entries().subList(start.entryIndex(), entryIndex),
+                snapshot.lastStep(),
+                snapshot.steps().subList(start.stepIndex(), stepIndex),
+                closures));
+    Part part =
+        new Part(
+            offset,
+            bytes,
+            entryIndex == snapshot.entries().size()
+                && stepIndex == snapshot.steps().size()
+                && closureIndex == snapshot.closures().size());
+    if (!part.isLast()) {
+      positionsByOffset.put(
+          part.getEndOffset(), new Position(entryIndex, stepIndex, closureIndex, key));
+    }
+    return part;
   }
 }
