@@ -16,6 +16,10 @@ time misjudges later records with earlier times. A table of the earlier rows cou
 get a new `select`, a running aggregate's new results, and the new jar or `parameters` of a sorting custom component.
 The last needs two classes on one state, and was not attempted.
 
+**Open.** A row that waits upstream, as in a `deduplicate`, is numbered only when it reaches the threshold
+(`new-condition-applies-behind-deduplicate`). The number would have to pass through every component and log between
+them, and has no single value in an aggregate or a join. That was not attempted.
+
 **Cost.** Until it is reset, such a threshold evaluates one more condition for each change, stores one more column,
 shares no sort, and does not speculate if a condition can fail. Its rows in `errors` show the field `NAME.$when`. The
 speed was not measured.

@@ -12,7 +12,9 @@ read it.
 (`CodecCheck`). A failure cancels the switch and names the remedy, a jar that reads both encodings. All shards keep
 running.
 
-**Rejected.** Refusing whenever some shards run would also refuse a jar that reads both. No jar can be made to read a
+**Rejected.** The first fix tested only components whose jars differ from the active version's
+(`codec-check-skips-unchanged-jar`); a corrected shard now settles and tests all of its components.
+Refusing whenever some shards run would also refuse a jar that reads both. No jar can be made to read a
 later encoding.
 
 **Cost.** After a correction, the pause includes one pass over the stage's state. A new field in `BarrierStatus`.

@@ -354,6 +354,9 @@ class PoisonRecordTest {
 
     assertThatThrownBy(() -> replacePipeline(Placement.KEYED_FOLD, 1))
         .hasMessageContainingAll("cancelled", "cannot read an id", "deploy a jar whose codecs");
+    options = Map.of("shards", "2");
+    assertThatThrownBy(() -> replacePipeline(Placement.KEYED_FOLD, REENCODING_RELEASE))
+        .hasMessageContainingAll("cancelled", "cannot read an id");
     simulation.runFor(Duration.ofSeconds(10));
     assertThat(getAlarms()).isEmpty();
 
@@ -415,7 +418,10 @@ class PoisonRecordTest {
                 .return_();
     ByteArrayOutputStream jar = new ByteArrayOutputStream();
     try (ZipOutputStream zip = new ZipOutputStream(jar)) {
-      zip.putNextEntry(new ZipEntry("example/Subject.class"));
+      ZipEntry entry = new ZipEntry("example/Subject.class");
+      // Equal releases must give equal bytes.
+      entry.setTime(0);
+      zip.putNextEntry(entry);
       zip.write(
           ClassFile.of()
               .build(

@@ -299,7 +299,7 @@ public final class ShardEngine implements StageEngine {
 
   private SlicedIo reportDuring(SlicedIo restore) {
     return new SlicedIo() {
-      /** The window state at which the restore must return to the engine's thread, to spill. */
+      // The window state at which the restore must return to the engine's thread, to spill.
       private long maxStateBytes;
 
       @Override

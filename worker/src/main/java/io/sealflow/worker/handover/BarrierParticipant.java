@@ -4,7 +4,6 @@ import io.sealflow.protocol.control.BarrierStatus;
 import io.sealflow.protocol.control.ShardStatus.GroupOffsets;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
-import io.sealflow.protocol.metadata.ComponentStart;
 import io.sealflow.protocol.metadata.LogEnd;
 import io.sealflow.protocol.metadata.Replacement;
 import io.sealflow.worker.checkpoint.Checkpointer;
@@ -166,7 +165,7 @@ public final class BarrierParticipant {
   }
 
   private List<String> findSettledComponents(Replacement replacement) {
-    return ComponentStart.findSettled(context.getStage().components(), replacement.components());
+    return context.findSettledComponents(replacement.components());
   }
 
   /** A shard that reads only sources need not wait until the other shards have drained. */

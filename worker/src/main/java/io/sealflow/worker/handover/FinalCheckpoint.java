@@ -2,7 +2,6 @@ package io.sealflow.worker.handover;
 
 import io.sealflow.protocol.engine.InheritedState;
 import io.sealflow.protocol.engine.SlicedIo;
-import io.sealflow.protocol.metadata.ComponentStart;
 import io.sealflow.protocol.metadata.Handover;
 import io.sealflow.protocol.metadata.PipelineVersion;
 import io.sealflow.worker.arrival.OutputDifference;
@@ -138,11 +137,11 @@ public final class FinalCheckpoint implements CheckpointEndpoint, CheckpointDown
   private boolean isPrepared(Manifest manifest) {
     Handover handover = context.metadata().getHandover();
     return handover != null
-        && (manifest.hasNamedSections() || !handover.requiresNamedSections())
-        && manifest
-            .settledComponents()
-            .containsAll(
-                ComponentStart.findSettled(context.getStage().components(), handover.components()));
+        && (!handover.requiresNamedSections()
+            || (manifest.hasNamedSections()
+                && manifest
+                    .settledComponents()
+                    .containsAll(context.findSettledComponents(handover.components()))));
   }
 
   @Override

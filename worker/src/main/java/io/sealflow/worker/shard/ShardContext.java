@@ -8,6 +8,7 @@ import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.metadata.Barrier;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.ComponentStart;
 import io.sealflow.protocol.metadata.PipelineVersion;
 import io.sealflow.protocol.metadata.PoisonDecisions;
 import io.sealflow.protocol.metadata.PoisonDecisions.InputPoint;
@@ -16,6 +17,7 @@ import io.sealflow.protocol.topology.Topology;
 import io.sealflow.protocol.wire.Message;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** The environment of one shard replica. */
 public record ShardContext(
@@ -62,6 +64,19 @@ public record ShardContext(
   /** Returns whether an operator has given the shard a corrected jar. */
   public boolean hasCorrection() {
     return getPoisonDecisions().stream().anyMatch(decision -> decision.correction() != null);
+  }
+
+  /**
+   * Returns the components to settle. After a correction, even the active version's jars are other
+   * logic.
+   */
+  public List<String> findSettledComponents(Map<String, ComponentStart> starts) {
+    List<String> components = getStage().components();
+    return hasCorrection()
+        ? components.stream()
+            .filter(name -> starts.getOrDefault(name, ComponentStart.EMPTY).isRestored())
+            .toList()
+        : ComponentStart.findSettled(components, starts);
   }
 
   /** Identifies the computation to which the shard's checkpoints belong. */
