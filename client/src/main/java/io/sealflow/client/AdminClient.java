@@ -318,7 +318,7 @@ public final class AdminClient {
         timeout,
         description,
         () ->
-            getStatus()
+            sendCall(new AdminRequests.GetConfirmedStatus())
                 .thenCompose(
                     cluster ->
                         nodeQueries

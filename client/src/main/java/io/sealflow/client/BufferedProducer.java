@@ -158,7 +158,14 @@ final class BufferedProducer implements Producer {
                   return true;
                 });
     if (!buffer.isLoopThread()) {
-      ended.completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS).join();
+      long savedSequence;
+      do {
+        savedSequence = getLastSavedSequence();
+      } while (!ended
+              .copy()
+              .completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS)
+              .join()
+          && getLastSavedSequence() > savedSequence);
     }
   }
 

@@ -101,6 +101,11 @@ final class AssembledCluster {
     };
   }
 
+  /** Cuts one controller off from the consensus group. */
+  void disconnectController(int nodeId) {
+    consensus.setConnectivity(memberId -> memberId != nodeId);
+  }
+
   SealflowClient connect(SimulatedClient process) {
     return new SealflowClient(process.getLoop(), process.getNetwork(), nodes);
   }

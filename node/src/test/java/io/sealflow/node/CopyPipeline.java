@@ -41,7 +41,7 @@ final class CopyPipeline {
       """;
 
   private final Simulation simulation;
-  private final AssembledCluster cluster;
+  final AssembledCluster cluster;
   final SealflowClient client;
   private long nextId;
 

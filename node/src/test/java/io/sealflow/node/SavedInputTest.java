@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealflow.client.Producer;
+import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.client.SinkConsumer;
+import io.sealflow.protocol.feed.FeedMessages;
 import io.sealflow.simulator.SimulatedClient;
 import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.Simulation;
@@ -67,6 +69,27 @@ class SavedInputTest {
                     .setDelay(nodeId, process.getAddress(), Duration.ofMillis(delayMillis)));
 
     assertThat(readProcessedIds(client)).containsExactly(0L, 1L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void deposedLeaderDoesNotHideANewProducer(int startSeconds) {
+    simulation.runFor(Duration.ofSeconds(startSeconds));
+    pipeline.produceRecords(producer, 1);
+    SimulatedNode leader = simulation.getNode(pipeline.client.getControllerClient().getLeaderId());
+    simulation
+        .getNodes()
+        .forEach(node -> simulation.getNetwork().cut(node.getAddress(), leader.getAddress()));
+    pipeline.cluster.disconnectController(leader.getAddress());
+    leader.pause();
+    Producer joined = pipeline.waitFor(client.openProducer(ProducerOptions.of("events", "joined")));
+    simulation.getNetwork().setFilter((_, _, message) -> !(message instanceof FeedMessages.Data));
+    pipeline.waitFor(pipeline.sendEvents(joined, 1));
+    simulation.schedule(Duration.ofMillis(10), leader::resume);
+    simulation.schedule(
+        Duration.ofSeconds(3), () -> simulation.getNetwork().setFilter((_, _, _) -> true));
+
+    assertThat(readProcessedIds(pipeline.client)).containsExactly(0L, 1L);
   }
 
   private List<Long> readProcessedIds(SealflowClient reader) {

@@ -19,6 +19,9 @@ public final class InputSender {
   /** The unacknowledged events of a producer that has the process to itself. */
   public static final int MAX_BUFFERED_EVENTS = 1 << 20;
 
+  private static final int MAX_BUFFERED_BYTES =
+      (int) Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 16);
+
   private static final long PROGRESS_PERIOD_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final RejectionFile rejections;
@@ -73,7 +76,7 @@ public final class InputSender {
       String name, Producer producer, RecordSender.BatchSender batchSender, long firstSequence) {
     return new RecordSender(
         producer,
-        batchSender,
+        new ByteLimitedSender(batchSender, MAX_BUFFERED_BYTES),
         firstSequence,
         (rejection, _) -> rejections.addRejection(name, rejection));
   }

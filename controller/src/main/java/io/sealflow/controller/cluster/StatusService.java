@@ -2,11 +2,13 @@ package io.sealflow.controller.cluster;
 
 import static io.sealflow.protocol.id.Replication.QUORUM;
 
+import io.sealflow.controller.leader.CallTransactions;
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.leader.ProblemRegistry;
 import io.sealflow.controller.seal.SealProgress;
 import io.sealflow.controller.shard.ShardReports;
 import io.sealflow.protocol.control.AdminRequests.GetClusterStatus;
+import io.sealflow.protocol.control.AdminRequests.GetConfirmedStatus;
 import io.sealflow.protocol.control.ClusterStatus;
 import io.sealflow.protocol.control.HealthRequests.Problem;
 import io.sealflow.protocol.control.ReplacementMessages.ReplacementStatus;
@@ -44,6 +46,10 @@ public final class StatusService {
     this.shardReports = shardReports;
     metadata = context.getMetadata();
     context.setCallHandler(GetClusterStatus.class, (_, call) -> call.reply(createStatus()));
+    context.setCallHandler(
+        GetConfirmedStatus.class,
+        (_, call) ->
+            CallTransactions.commitAndReply(context.getStore(), call, _ -> createStatus()));
     ProblemRegistry problems = context.getProblems();
     problems.addFinder(Problem.Kind.NODE_DOWN, this::describeAbsentNodes);
     problems.addFinder(

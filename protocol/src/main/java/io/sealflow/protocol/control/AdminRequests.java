@@ -45,6 +45,15 @@ public final class AdminRequests implements MessageCatalog {
     }
   }
 
+  /** Returns the state of the cluster after a commit, which a deposed leader cannot make. */
+  @MessageType(id = 219, senders = Role.CONSUMER)
+  public record GetConfirmedStatus() implements ControlRequest<ClusterStatus> {
+    @Override
+    public Class<ClusterStatus> getReplyType() {
+      return ClusterStatus.class;
+    }
+  }
+
   /** Returns the state of the cluster. */
   @MessageType(id = 233, senders = Role.CONSUMER)
   public record GetClusterStatus() implements ControlRequest<ClusterStatus> {

@@ -247,8 +247,7 @@ final class AppendHandler {
       return false;
     }
     SegmentTail tail = session.replica.getTail();
-    if ((tail == null || tail.segmentNumber != append.segmentNumber())
-        && append.segmentNumber() > session.replica.getRecord().version()) {
+    if (isSegmentUnknown(session.replica, append.segmentNumber())) {
       return false;
     }
     // Between two segments, a producer's log may have passed to another name.
@@ -321,6 +320,12 @@ final class AppendHandler {
       offset = tail.getOffset();
     }
     replica.commitEntries(offset);
+  }
+
+  private static boolean isSegmentUnknown(LogReplica replica, long segmentNumber) {
+    SegmentTail tail = replica.getTail();
+    return (tail == null || tail.segmentNumber != segmentNumber)
+        && segmentNumber > replica.getRecord().version();
   }
 
   /** A pushed record can be newer than the metadata, which says whose log it is. */
