@@ -191,6 +191,19 @@ class ProducerSetTest {
   }
 
   @Test
+  void nothingClosesWhenAFinishedMemberAndTheLastActiveOneCrashTogether() {
+    start(2, SESSION_TIMEOUT_MILLIS);
+    cluster.waitFor(producers.get(0).sealAll());
+    processes.forEach(SimulatedClient::crash);
+    cluster.runForSeconds(30);
+    assertThat(cluster.getMetadata().getProducers(0)).allMatch(ProducerRecord::isMember);
+    assertThat(cluster.getClosedRegion().isEmpty()).isTrue();
+
+    cluster.waitFor(cluster.admin.removeProducer(SOURCE, "1"));
+    cluster.waitUntil(() -> cluster.getClosedRegion().equals(SealMap.FULL));
+  }
+
+  @Test
   void noTimeoutRunsWhileMostMembersAreUnreachable() {
     start(3, SESSION_TIMEOUT_MILLIS);
     processes.get(1).pause();
