@@ -24,6 +24,7 @@ every shard that was not placed on it. Placement and status also counted nodes t
   spill file, which would get a checksum of its corrupt contents, so it restarts instead.
 - `VersionPlacer` prefers live workers and never takes a drained one. The status reports shards that cannot be placed, and counts only nodes with the role.
 - A deployment no longer counts removed nodes. It had accepted an ordered stage after the last sequencer was drained.
+  A first version also left out a draining worker that was down but still held replicas; `ReplacementSimulationTest` caught that.
 - Registration refuses to drop `worker` or `ingest` while the node holds replicas.
 - Sibling: reports to the leader omit `hasPendingWork`, so every replica of a retired version counted as healthy, even without
   its output. The leader now reads `rebuildProgress`, which a replica with missing output reports too.

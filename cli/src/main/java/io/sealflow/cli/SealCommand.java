@@ -29,7 +29,8 @@ final class SealCommand implements Callable<Integer> {
     @Option(
         names = "--before",
         paramLabel = "TIME",
-        description = "Close earlier times: ISO 8601 with an offset, or epoch milliseconds.")
+        description =
+            "Close earlier times: ISO 8601 with an offset, or a number in the unit of the time field.")
     private @Nullable String before;
 
     @Option(names = "--end", description = "Close all times, for ever.")

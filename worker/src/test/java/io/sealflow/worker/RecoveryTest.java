@@ -180,6 +180,29 @@ class RecoveryTest {
   }
 
   @Test
+  void replicaThatFindsACorruptEntryReportsARepairUntilItHasFetchedIt() {
+    cluster.runLoad(LOAD_DURATION);
+    simulation.runFor(LOAD_DURATION);
+    simulation
+        .getNetwork()
+        .setFilter((_, _, message) -> !(message instanceof ComputedLogMessages.RepairReply));
+    Map<String, Long> sizes = node.getDisk().getFileSizes();
+    for (String path : getPaths("journal/")) {
+      for (long position = 0; position < sizes.get(path); position += 32) {
+        node.getDisk().corrupt(path, position);
+      }
+    }
+
+    assertThat(cluster.getWorker(nodeId).readCommitted(sinkLog, 0)).isNull();
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(getRebuildProgress()).isPositive();
+
+    simulation.getNetwork().setFilter((_, _, _) -> true);
+    cluster.waitUntil(() -> getRebuildProgress() == 0);
+    assertThat(cluster.getWorker(nodeId).readCommitted(sinkLog, 0)).isNotNull();
+  }
+
+  @Test
   void stateFileThatIsDamagedAfterItsDownloadIsDownloadedAgain() {
     cluster.runLoad(LOAD_DURATION, false);
     simulation.runFor(LOAD_DURATION);

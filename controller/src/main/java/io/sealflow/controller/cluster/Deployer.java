@@ -118,11 +118,16 @@ public final class Deployer {
     }
   }
 
-  /**
-   * A removed node stays in the metadata. A sequencer has no replicas, so it is drained at once.
-   */
-  private static boolean isRemoved(@Nullable NodeRecord node, NodeRole role) {
-    return node != null && node.draining() && (!node.live() || role == NodeRole.SEQUENCER);
+  /** A removed node stays in the metadata. One that still holds replicas is expected back. */
+  private boolean isRemoved(@Nullable NodeRecord node, NodeRole role) {
+    if (node == null || !node.draining()) {
+      return false;
+    }
+    return role == NodeRole.SEQUENCER
+        || (role == NodeRole.WORKER
+            && !node.live()
+            && metadata.getActivePlacements().stream()
+                .noneMatch(placement -> placement.nodes().contains(node.spec().id())));
   }
 
   private void requireNodeCount(NodeRole role, int minCount) {

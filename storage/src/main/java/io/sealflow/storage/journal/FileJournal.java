@@ -294,6 +294,7 @@ public final class FileJournal implements Journal {
     scrubber.scrubNextRecords();
     committer.setSyncExpected(wasSyncRequested);
     wasSyncRequested = false;
+    files.deleteExcessFile();
     space.refreshUsage();
     compactor.reclaimOldestFile();
   }

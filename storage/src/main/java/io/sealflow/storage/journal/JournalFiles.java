@@ -39,6 +39,7 @@ final class JournalFiles {
   private @Nullable JournalFile recentFile;
 
   private boolean directoryDirty;
+  private boolean isSyncingExistingFiles;
   private long lastGeneration;
   private long nextNameNumber;
   private final long lastInheritedGeneration;
@@ -102,7 +103,13 @@ final class JournalFiles {
     if (!usedFiles.isEmpty()) {
       files.add(usedFiles.getLast());
     }
-    syncFiles(files.iterator(), onDurable);
+    isSyncingExistingFiles = true;
+    syncFiles(
+        files.iterator(),
+        () -> {
+          isSyncingExistingFiles = false;
+          onDurable.run();
+        });
   }
 
   /** Returns the files that hold records, oldest first. */
@@ -169,13 +176,10 @@ final class JournalFiles {
     file.reset(JournalFile.FREE, 0);
     file.file.sync(
         () -> {
-          // Spill files and checkpoints share the disk, so a nearly full one gets the space back.
-          if (freeFiles.size()
-              < (directory.getFreeBytes() > 2 * reserveBytes ? MAX_FREE_FILES : 1)) {
+          if (freeFiles.size() < getMaxFreeFileCount()) {
             freeFiles.add(file);
           } else {
-            file.file.close();
-            directory.delete(file.name);
+            deleteFile(file);
           }
           onRecycled.run();
         });
@@ -193,6 +197,25 @@ final class JournalFiles {
       file.allocatedBytes = endPosition + zeros.remaining();
       file.file.write(endPosition, zeros);
     }
+  }
+
+  /** Deletes one free file if the disk has filled since it was recycled. */
+  void deleteExcessFile() {
+    if (freeFiles.size() > 1
+        && freeFiles.size() > getMaxFreeFileCount()
+        && !isSyncingExistingFiles) {
+      deleteFile(freeFiles.removeLast());
+    }
+  }
+
+  /** Spill files and checkpoints share the disk, so a nearly full one gets the space back. */
+  private int getMaxFreeFileCount() {
+    return directory.getFreeBytes() > 2 * reserveBytes ? MAX_FREE_FILES : 1;
+  }
+
+  private void deleteFile(JournalFile file) {
+    file.file.close();
+    directory.delete(file.name);
   }
 
   private void addUsedFile(JournalFile file) {

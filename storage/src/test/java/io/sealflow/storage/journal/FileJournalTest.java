@@ -136,6 +136,23 @@ class FileJournalTest {
   }
 
   @Test
+  void deletesItsFreeFilesWhenOtherDataFillsTheDisk() {
+    for (long offset = 0; offset < 1500; offset++) {
+      journal.append(LOG, offset, offset, createEntry(offset, 1000));
+      syncJournal();
+    }
+    journal.dropPrefix(LOG, 1500);
+    simulation.runFor(Duration.ofSeconds(30));
+    assertThat(node.getDisk().getUsedBytes()).isGreaterThan(40L * FILE_BYTES);
+
+    node.getDisk().setCapacityBytes(node.getDisk().getUsedBytes());
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(node.getContext().disk().getFreeBytes())
+        .isGreaterThan(2 * JournalSettings.SMALL.reserveBytes());
+  }
+
+  @Test
   void omitsOnlyTheCorruptEntryOfSyncedData() {
     for (long offset = 0; offset < 3; offset++) {
       journal.append(LOG, offset, offset, createEntry(offset, 100));

@@ -108,7 +108,7 @@ final class ComputedLog implements OutputLog {
 
   @Override
   public boolean isComplete() {
-    return isComplete;
+    return isComplete && !repair.hasCorruptEntry(committedOffset);
   }
 
   @Override

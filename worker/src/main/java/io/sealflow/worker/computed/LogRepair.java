@@ -25,6 +25,7 @@ final class LogRepair {
   private final Journal journal;
   private final LogId log;
   private long verifiedOffset;
+  private long corruptEndOffset;
   private long entryCount;
   private int peerIndex;
   private boolean hasReceivedReply;
@@ -65,7 +66,14 @@ final class LogRepair {
     return entryCount;
   }
 
+  /** Returns whether a committed entry that was found corrupt has yet to be fetched. */
+  boolean hasCorruptEntry(long committedOffset) {
+    long endOffset = Math.min(corruptEndOffset, committedOffset);
+    return verifiedOffset < endOffset && findMissingOffset(endOffset) < endOffset;
+  }
+
   void onCorruption(long offset) {
+    corruptEndOffset = Math.max(corruptEndOffset, offset + 1);
     verifiedOffset = Math.min(verifiedOffset, offset);
   }
 
