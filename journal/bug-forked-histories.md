@@ -26,11 +26,14 @@ identities. The cluster id was compared only after the group had formed.
 - The commit of a subscription names the position of its cursor, and the leader checks it in the same way.
 - The manual has the steps of a backup and a restore, and no message advises a partial one.
 
-## Failed attempt
+## Failed attempts
 
 The first version compared the histories at once, and only sent the refusal after a commit. The simulator passed, but on real processes two
 healthy controllers stopped during an upload: a Ratis follower can apply a command before the leader's event loop does. `HistoryChecks` now compares
 again after the commit (`DeploymentTest.aDiskThatHasSeenACommitBeforeTheLeaderIsAccepted`).
+
+An independent, model-run test then found that a third controller ended with a `NullPointerException` when it watched the election of the last two
+voters (`restarted-controller-crashes-in-founder-election`). Only participants are judged now (`FounderElectionTest`).
 
 ## Rejected
 

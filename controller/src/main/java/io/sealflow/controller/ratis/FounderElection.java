@@ -50,6 +50,10 @@ final class FounderElection {
 
   /** Returns why {@code node} must stop without changing its log, or null. */
   @Nullable String findRefusal(NodeSpec node) {
+    if (!states.containsKey(node.id())) {
+      // The last two voters found the group alone. Its leader checks this disk at the registration.
+      return null;
+    }
     List<DiskSummary> disks = states.keySet().stream().map(this::getDisk).toList();
     if (disks.stream().anyMatch(DiskSummary::damaged)
         && disks.stream().allMatch(disk -> disk.position().equals(RatisMessages.Position.EMPTY))) {
