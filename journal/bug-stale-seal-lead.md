@@ -18,8 +18,8 @@ lower of the two limits. A check on the ingest nodes was rejected: their clocks 
 ## Cost
 
 Such a seal, and the events behind it, wait for a call and up to 100 ms unless one has just been made. Without a leader they wait 3 s once, and the
-last known limit applies. After the limit is raised, a session refuses one more seal by the old one.
+last known limit applies. A raised limit applies within 500 ms.
 
 ## Test
 
-`SourceReplacementTest.loweredSealLeadAppliesToAnOpenSession`
+`SourceReplacementTest.changedSealLeadAppliesToAnOpenSession`

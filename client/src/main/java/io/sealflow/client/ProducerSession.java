@@ -258,7 +258,8 @@ final class ProducerSession {
     ArrayDeque<SealMap> regions = new ArrayDeque<>();
     long byteCount = 0;
     while (waitingRequests.peek() instanceof SealRequest seal
-        && byteCount < SealLimits.PAGE_BYTES) {
+        && byteCount < SealLimits.PAGE_BYTES
+        && !admission.awaitsLeadLimit(seal.region)) {
       SealMap.Page page = seal.region.getPage(seal.nextKey, SealLimits.PAGE_BYTES);
       String violation =
           admission.findViolation(

@@ -28,6 +28,14 @@ final class SealAdmission {
     leadCheck = new SealLeadCheck(loop, writer, maxWaitNanos);
   }
 
+  /**
+   * Returns whether {@code region} can be neither admitted nor refused before the leader has
+   * answered.
+   */
+  boolean awaitsLeadLimit(SealMap region) {
+    return leadCheck.mustWait(region);
+  }
+
   boolean mustWait(SealMap region) {
     return needsCapacity(region) || leadCheck.mustWait(region);
   }

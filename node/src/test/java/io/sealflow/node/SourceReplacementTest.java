@@ -54,7 +54,7 @@ class SourceReplacementTest {
   }
 
   @Test
-  void loweredSealLeadAppliesToAnOpenSession() {
+  void changedSealLeadAppliesToAnOpenSession() {
     deployPipeline(EVENTS, "events");
     Producer producer =
         waitFor(
@@ -69,6 +69,10 @@ class SourceReplacementTest {
         .hasMessageContaining("max_seal_lead");
 
     assertThat(waitFor(producer.send(List.of(sealTime - 1)))).isZero();
+
+    waitFor(startReplacement(EVENTS, "events"));
+    simulation.runFor(Duration.ofSeconds(1));
+    waitFor(producer.seal(sealTime));
   }
 
   @Test
