@@ -11,6 +11,7 @@ import io.sealflow.node.ClusterLayout;
 import io.sealflow.node.LocalCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -43,11 +44,12 @@ class KafkaExportTest {
         orphaned: {fields: {text: string}}
         upgraded: {fields: {text: string}}
         texts: {fields: {text: string}}
+        batched: {fields: {text: string}}
         keys: {fields: {text: string}}
       components:
         numbered: {type: sequence, input: keys, by: [text]}
         restricted: {type: sequence, input: texts}
-      sinks: [shared, orphaned, upgraded, restricted, numbered]
+      sinks: [shared, orphaned, upgraded, restricted, numbered, batched]
       """;
 
   @TempDir static Path directory;
@@ -170,6 +172,21 @@ class KafkaExportTest {
     waitUntil(
         "both records are diverted",
         () -> broker.readCommitted("restricted.sealflow-oversized").size() == 2);
+  }
+
+  @Test
+  void fillsATopicWithASmallLimitAndStopsWithoutItsSubscription() throws Exception {
+    broker.createTopic("batched", 1, Map.of("max.message.bytes", "5000"));
+    openSubscription("batched", "test").close();
+    sendTexts("batched", Collections.nCopies(1000, "x".repeat(100)));
+    String name = "kafka-batched-" + broker.admin.describeCluster().clusterId().get();
+
+    try (ChildProcess exporter = broker.startConnector(directory, "export", "batched", "batched")) {
+      waitUntil("the records are exported", () -> broker.readCommitted("batched").size() == 1000);
+      pipeline.client.getAdminClient().deleteSubscription("batched", name).join();
+
+      assertThat(exporter.waitForExit().error()).contains(name);
+    }
   }
 
   private static AclBinding createAcl(AclOperation operation, AclPermissionType permission) {
