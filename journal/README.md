@@ -1,6 +1,6 @@
 # Journal
 
-Each entry records one design decision: the problem, the options that were tried, their numbers, and what failed. Entries describe
+Each entry records one design decision or one [bug](#bugs): the problem, the options that were tried, their numbers, and what failed. Entries describe
 the code of their time; the [manual](../README.md) describes the present.
 
 ## Analysis and planning
@@ -91,3 +91,134 @@ the code of their time; the [manual](../README.md) describes the present.
 - [The power of the worker's fault tests](worker-fault-tests.md)
 - [The independent audit](audit.md)
 - [What the code assumes about its libraries and the file system](library-assumptions.md)
+
+## Bugs
+
+The [known issues](../README.md#known-issues) are those that are open.
+
+- [An added `avg` used a kept sum](bug-added-average.md)
+- [A node on an added host served a certificate for other hosts](bug-added-host-certificate.md)
+- [With `order_by`, an `anti` or `left` join missed later matches](bug-anti-join-by-prefix.md)
+- [`--baseline` accepted an order key that had lost its fields](bug-baseline-lost-key.md)
+- [Calls of a closed or revoked client did not end](bug-calls-of-ended-client.md)
+- [The manual did not say that `CAST` truncates](bug-cast-truncation.md)
+- [`hasCaughtUp` was true too early, or never](bug-caught-up.md)
+- [A threshold placed `none` depended on order after a new `when`](bug-changed-count-threshold.md)
+- [A failed callback kept its change of a stored object](bug-changed-object.md)
+- [Clients got too much metadata, and no addresses](bug-client-metadata.md)
+- [An exception of a custom codec ended the workers](bug-codec-exception.md)
+- [`consume --with-cursors --subscription` deleted unread records](bug-consume-commits-unread-records.md)
+- [A consumer on a slow link left each server before its data arrived](bug-consumer-failover-livelock.md)
+- [Controllers ran out of memory at every start](bug-controller-restart-memory.md)
+- [Copies of the sealed keys exhausted heaps](bug-copies-of-sealed-keys.md)
+- [A corrected jar could not take over a fold](bug-corrected-jar-fold.md)
+- [One bad byte in `lock` broke `cluster start` and `stop`](bug-corrupt-lock-file.md)
+- [A replica with corrupt output still counted as healthy](bug-corrupt-output-counts-as-held.md)
+- [A revocation by name missed its credential](bug-credential-names.md)
+- [A quoted line break in a CSV header gave null amounts or an extra record](bug-csv-header-line-break.md)
+- [A CSV row with an unquoted comma was saved with a wrong amount](bug-csv-surplus-cell.md)
+- [A cycle deadlocked when its own log filled the journal](bug-cycle-at-full-journal.md)
+- [The default order took a window instead of the event time](bug-default-order.md)
+- [A delayed copy of a call took effect again](bug-delayed-calls.md)
+- [A deposed leader could hide saved events from `consume`](bug-deposed-leader-status.md)
+- [Partial results were not passed downstream](bug-distant-partial-results.md)
+- [A new `when` was applied to records from before the switch](bug-earlier-condition.md)
+- [Going back to the earlier jar stopped the other shards](bug-earlier-jar.md)
+- [Rows with one timestamp were released as one slice](bug-equal-timestamps.md)
+- [A reader without a cursor got `CURSOR_EXPIRED`](bug-expired-without-cursor.md)
+- [The analysis took exponential time on windows that do not nest](bug-exponential-analysis.md)
+- [A failed `select` suppressed the hold of its group](bug-failed-select.md)
+- [A producer's false offset stopped all ingest nodes](bug-false-offsets.md)
+- [The status blamed producers that were sealing](bug-false-stall-alarms.md)
+- [A gateway ran a fenced request again](bug-fenced-request-runs-again.md)
+- [A fenced session answered requests that append nothing](bug-fenced-session-answers.md)
+- [The first complete window missed some earlier input](bug-first-complete-window.md)
+- [One flapping node blocked all moves in its zone](bug-flapping-node.md)
+- [Disks of another cluster or of an abandoned history were used](bug-forked-histories.md)
+- [A founder that restarted blocked its only partner](bug-founder-restarts.md)
+- [Free journal files kept a full disk full](bug-free-journal-files.md)
+- [A function of a large sum stopped all replicas of a shard](bug-function-of-large-sum.md)
+- [A source whose clock was ahead never sealed](bug-future-event-times.md)
+- [Valid requests exhausted the gateway's heap](bug-gateway-heap.md)
+- [The gateway let live producers expire](bug-gateway-session-timeout.md)
+- [The errors of an open window could not spill](bug-held-errors.md)
+- [Two losses of redundancy stayed hidden](bug-hidden-missing-copies.md)
+- [An identical replacement switched to another version](bug-identical-replacement.md)
+- [The comparison of streams omitted facts](bug-incomplete-definitions.md)
+- [A declared partition expired before its import started](bug-kafka-declared-partition.md)
+- [An export without its cursor repeated records](bug-kafka-export-lost-cursor.md)
+- [A restarted export moved shards to other partitions](bug-kafka-export-partitions.md)
+- [Exports to two Kafka clusters shared a subscription](bug-kafka-export-subscription.md)
+- [An oversized record stopped an export without `DescribeConfigs`](bug-kafka-export-unknown-limit.md)
+- [An import deadlocked on a skewed backlog](bug-kafka-import-deadlock.md)
+- [A restarted import skipped records](bug-kafka-import-start.md)
+- [One `produce` command stopped an import for good](bug-kafka-producer-names.md)
+- [The stall alarm missed a lagging member](bug-lagging-member-alarm.md)
+- [A checkpoint copied a large partition four times](bug-large-partition-checkpoint.md)
+- [One large record failed its whole batch](bug-large-record-fails-batch.md)
+- [The last automatic seal was lost](bug-last-automatic-seal.md)
+- [A late append could make a follower forget the third voter](bug-late-raft-append.md)
+- [A latest join with reference data matched the greatest value](bug-latest-join-without-order.md)
+- [A seal in the middle of a local day refused events of that day](bug-local-window-seal.md)
+- [A longer wait repeated output, or was refused](bug-longer-wait.md)
+- [A seal term mixed the windows of two streams](bug-mixed-windows.md)
+- [Monotone thresholds got a sequencer](bug-monotone-forms.md)
+- [Open: an upgrade from 0.1.0 splits the key -0.0](bug-negative-zero-key.md)
+- [An idle shard handed over a checkpoint of release 0.1.0](bug-old-checkpoint-at-barrier.md)
+- [An upgraded deployment kept the wrong results of its release](bug-outdated-rules.md)
+- [An oversized activation paused all outputs for good](bug-oversized-activation.md)
+- [Long names and keys stopped controllers and seal steps](bug-oversized-input.md)
+- [Outputs placed `none` stayed paused without a controller leader](bug-pause-without-leader.md)
+- [`produce` buffered a million records of any size](bug-produce-buffers-large-records.md)
+- [A refused `produce --first-sequence` erased another input](bug-produce-erased-history.md)
+- [`produce` saved the unchanged files of a directory again](bug-produce-overlapping-files.md)
+- [`produce` lost and spliced rejections](bug-produce-rejections.md)
+- [The report omitted the wait for the seal of a reader](bug-reader-wait.md)
+- [Changes that promise to keep the state were refused](bug-refused-compatible-changes.md)
+- [A refused row advanced the automatic seal](bug-refused-row-advances-seal.md)
+- [A cursor of 0.1.0 can skip records after a restore](bug-released-cursor-after-restore.md)
+- [A removed source acknowledged events](bug-removed-source.md)
+- [Reordered fields changed the results of a kept component](bug-reordered-tie-fields.md)
+- [The report had an empty source name, a wrong warning and an incomplete search](bug-report-details.md)
+- [Each restart used up one file of the disk budget](bug-restarts-fill-journal.md)
+- [A restore undid later revocations](bug-restore-undoes-revocations.md)
+- [A restored copy took over the original's nodes](bug-restored-copy.md)
+- [Restored state was several times larger than the original](bug-restored-strings.md)
+- [The status demanded a sequencer for a replaced order](bug-retired-stage-sequencer.md)
+- [An added field turned unchanged retries into conflicts](bug-retry-after-added-field.md)
+- [`drain` selected a departed node of the same name](bug-reused-node-name.md)
+- [An upload took effect after its credential was revoked](bug-revoked-upload.md)
+- [After a rotation, HTTP clients still trusted the retired authority](bug-rotated-trust-file.md)
+- [`consume` asked the wrong replicas for the end of its input](bug-saved-input-quorum.md)
+- [A worker read the checkpoint of a shard that it had deleted](bug-served-deleted-checkpoint.md)
+- [Moving a shard deleted its last copies](bug-shard-moves.md)
+- [Producers expired while most members were silent](bug-silent-majority.md)
+- [A delivered record could be skipped](bug-skip-of-delivered-record.md)
+- [A sliding aggregate lost its open windows when its aggregates changed](bug-sliding-state-layout.md)
+- [Slow or stalled disks left the controllers without a leader](bug-slow-controller-disks.md)
+- [Slow commits starved membership changes](bug-slow-membership-changes.md)
+- [A producer on a slow link counted as silent, and timed out while it progressed](bug-slow-producer-link.md)
+- [An SQL comment was evaluated as two minus signs](bug-sql-comment.md)
+- [A stack overflow in a callback made replicas diverge](bug-stack-overflow.md)
+- [The status used the cluster file of the leader's start](bug-stale-cluster-file.md)
+- [A gateway parsed a body with an outdated source](bug-stale-gateway-schema.md)
+- [Open sessions kept a replaced `max_seal_lead`](bug-stale-seal-lead.md)
+- [The status page showed old values as current](bug-stale-status-page.md)
+- [Stalled HTTP clients held permits and locks for good](bug-stalled-http-clients.md)
+- [A leader with a stalled disk stopped all seal steps](bug-stalled-leader-disk.md)
+- [The planner crashed on a stream without fields](bug-stream-without-fields.md)
+- [Records within one millisecond are ordered by value](bug-sub-millisecond-order.md)
+- [A commit did not name the state that it replaced](bug-subscription-commits.md)
+- [The timer queue grew with the input](bug-timer-queue-memory.md)
+- [One step or chunk of an ARRIVAL stage had unbounded output](bug-unbounded-arrival-output.md)
+- [All windows before a step had to fit the heap at once](bug-unbounded-input-before-step.md)
+- [Seal keys and batch rows of the wrong type were accepted](bug-unchecked-value-types.md)
+- [A retry that was not compared counted as saved](bug-uncompared-retries.md)
+- [Unordered outputs delivered rows that one replica had computed](bug-unconfirmed-arrival-rows.md)
+- [A restore changed a string that was cut within an emoji](bug-unpaired-surrogate-in-state.md)
+- [One unreadable block ended its node at every start](bug-unreadable-block.md)
+- [A corrected jar that did not reproduce delivered output was not replaceable](bug-unreproduced-output.md)
+- [Changed logic saw work that replicas had postponed differently](bug-unsettled-state.md)
+- [`verify` missed clock reads through `Calendar` and method references](bug-verify-clock-reads.md)
+- [A shard waited for a seal that could not come](bug-window-limit-deadlock.md)
+- [Window state was counted by objects, not by bytes](bug-window-state-estimate.md)
