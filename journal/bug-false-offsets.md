@@ -22,6 +22,7 @@ The review also noted that no node checks `max_seal_lead`. That grants nothing: 
 
 Not fixed: while too few replicas answer to determine the end, the writer's offset is still accepted, because otherwise its log would wait for an
 absent node. A client that sends different entries to different replicas is not detected either; replicas would have to compare entries before serving them.
+Both repeat on real processes: the first blocks the log and its source's windows, and the second stops all three replicas of the reading shard.
 
 ## Cost
 
