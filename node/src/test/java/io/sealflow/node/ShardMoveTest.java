@@ -130,6 +130,20 @@ class ShardMoveTest {
         .hasMessageContaining("role sequencer, but the cluster has 0");
   }
 
+  /** A peer whose inherited files are corrupt can start only from such a checkpoint. */
+  @Test
+  void aReplicaCheckpointsItsInheritedStateWithoutAVote() {
+    replacePipeline(HourlyTotalsJob.PIPELINE, 2);
+    simulation
+        .getNetwork()
+        .setFilter((_, _, message) -> !(message instanceof ComputedLogMessages.Votes));
+    job.sealSentHours();
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(simulation.getNode(getFirstShardNodes().getFirst()).getDisk().getFileSizes())
+        .containsKey("shards/stage-1-shard-0/manifest");
+  }
+
   private void crashAndWaitForMoves(List<Integer> nodeIds) {
     nodeIds.forEach(nodeId -> simulation.getNode(nodeId).crash());
     simulation.runFor(Duration.ofSeconds(80));

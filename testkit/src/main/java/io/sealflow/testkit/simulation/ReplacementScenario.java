@@ -62,7 +62,9 @@ final class ReplacementScenario {
 
   private void observePhase(Replacement replacement) {
     RandomGenerator random = simulation.getRandom();
-    if (seenPhases.add(List.of(replacement.id(), replacement.phase())) && random.nextInt(4) == 0) {
+    // Cancellations are too rare to sample.
+    if (seenPhases.add(List.of(replacement.id(), replacement.phase()))
+        && (random.nextInt(4) == 0 || replacement.phase() == Replacement.Phase.CANCELLED)) {
       simulation.schedule(
           Duration.ofMillis(random.nextInt(20)),
           () -> {

@@ -92,6 +92,13 @@ public final class Checkpointer {
   private int idleTickCount;
   private int ticksSinceCleanup;
   private boolean isDue;
+
+  /**
+   * Inherited state is checkpointed before any output. A later checkpoint needs a peer's vote, and
+   * a peer whose inherited files are corrupt needs a checkpoint before it can vote.
+   */
+  private boolean isInheritedStateDue;
+
   private boolean isRequested;
   private boolean hasInstalledCheckpoint;
   private boolean hasReportedFullDisk;
@@ -109,6 +116,7 @@ public final class Checkpointer {
     this.target = target;
     this.fingerprint = fingerprint;
     schedule = new CheckpointSchedule(context.node().loop(), interval);
+    isInheritedStateDue = store.getManifest() == null && context.getVersion().number() > 1;
     checkpointedFrontier = target.getFrontier();
     checkpointedOutputs = target.getOutputPositions();
   }
@@ -170,6 +178,8 @@ public final class Checkpointer {
    * replica pauses, and must then be called again before the replica processes input.
    */
   public boolean onBoundary() {
+    isDue |= isInheritedStateDue;
+    isInheritedStateDue = false;
 
     if (snapshot == null && (isDue || ticksSinceCleanup >= CLEANUP_TICKS)) {
       ticksSinceCleanup = 0;
