@@ -16,7 +16,6 @@ import io.sealflow.protocol.control.ProducerRequests.InputHistory;
 import io.sealflow.protocol.metadata.ProducerInputs.Attempt;
 import io.sealflow.protocol.metadata.ProducerInputs.Input;
 import io.sealflow.protocol.topology.SealSpec;
-import java.io.FileInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -245,11 +244,7 @@ final class ProduceCommand implements Callable<Integer> {
     if (selection.paths().isEmpty()) {
       sender.sendInput("standard input", System.in, producer, target, sequence);
     }
-    for (Path file : selection.getSentPaths()) {
-      sequence =
-          sender.sendInput(
-              file.toString(), new FileInputStream(file.toFile()), producer, target, sequence);
-    }
+    sender.sendFiles(selection.getSentPaths(), producer, target, sequence);
     (input.fingerprint() == null ? producer.flushAutoSeal() : repeatable.sealSentLines()).join();
     return sender;
   }

@@ -18,7 +18,9 @@ import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.system.GatewayClient.Reply;
 import io.sealflow.transport.Credential;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.file.Files;
@@ -144,16 +146,46 @@ class GatewayLimitsTest {
 
   @Test
   void servesOthersWhileUploadsStallAndClosesThose() throws Exception {
+    String invalid = ("{\"id\": \"" + "x".repeat(100) + "\"}\n").repeat(100_000);
+    Socket slowReader = startUpload(adminFile, invalid.length());
+    slowReader.getOutputStream().write(invalid.getBytes(UTF_8));
+    assertThat(readStatusLine(slowReader)).isEqualTo("HTTP/1.1 422");
+    // The uploads below then expire after any deadline of this answer.
+    Thread.sleep(5000);
     for (int index = 0; index < 70; index++) {
       startUpload(adminFile, 100).getOutputStream().write('{');
     }
 
     assertThat(admin.post(EVENTS + 0, createRecord("first", 1)).status()).isEqualTo(200);
-    for (Socket socket : sockets) {
+    for (Socket socket : sockets.subList(1, sockets.size())) {
       assertThat(
               catchThrowable(() -> socket.getInputStream().readAllBytes())
                   instanceof SocketTimeoutException)
           .isFalse();
+    }
+    var reader = new BufferedReader(new InputStreamReader(slowReader.getInputStream(), UTF_8));
+    String answer = reader.lines().filter(line -> line.startsWith("{")).findFirst().orElseThrow();
+    assertThat(answer.substring(answer.length() - 3)).isEqualTo("}]}");
+  }
+
+  @Test
+  void readsWithoutControllersWhileSubscriptionsWaitForThem() throws Exception {
+    admin.post(EVENTS + 0, createRecord("first", 1));
+    waitUntil(
+        "the record is in the sink", () -> admin.get("/v1/sinks/events").body().contains("first"));
+    pipeline.cluster.pause(pipeline.getNodeIds(NodeRole.CONTROLLER).getFirst());
+
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Future<Reply>> waiting =
+          IntStream.range(0, 8)
+              .mapToObj(
+                  index ->
+                      executor.submit(() -> admin.get("/v1/sinks/events?subscription=s" + index)))
+              .toList();
+      Thread.sleep(1000);
+      assertThat(admin.get("/v1/sinks/events").status()).isEqualTo(200);
+      assertThat(waiting).noneMatch(Future::isDone);
+      pipeline.cluster.resume(pipeline.getNodeIds(NodeRole.CONTROLLER).getFirst());
     }
   }
 
@@ -227,7 +259,7 @@ class GatewayLimitsTest {
     Reply reply = admin.post(EVENTS + 9000, createRecord("first", 2));
 
     assertThat(reply.status()).isEqualTo(503);
-    assertThat(reply.body()).contains("{\"code\":\"OUTCOME_UNKNOWN\"", "\"next_sequence\":50000");
+    assertThat(reply.body()).contains("{\"code\":\"OUTCOME_UNKNOWN\"", "\"next_sequence\":9001");
   }
 
   @Test

@@ -70,6 +70,33 @@ class RepeatedInputTest {
   }
 
   @Test
+  void comparesRetriesAcrossFiles() throws Exception {
+    Path input = Files.createDirectory(directory.resolve("parts"));
+    String lines = "{\"id\":-800,\"time\":\"2026-01-01T00:00:01Z\"}\n".repeat(100);
+    for (int index = 0; index < 100; index++) {
+      Files.writeString(input.resolve(index + ".jsonl"), lines);
+    }
+    Path whole = Files.writeString(directory.resolve("whole.jsonl"), lines.repeat(100));
+
+    for (Path path : List.of(whole, input)) {
+      CommandResult result =
+          CommandResult.execute(
+              "produce",
+              "events",
+              path,
+              "--producer=parts",
+              "--first-sequence=0",
+              "--rejected",
+              directory.resolve("parts.jsonl"),
+              "--cluster",
+              directory.resolve("cluster"));
+      assertThat(result.output())
+          .as(result.error())
+          .contains(path.equals(whole) ? "10000 saved" : "10000 already saved");
+    }
+  }
+
+  @Test
   void refusedLineAdvancesNoSeal() throws Exception {
     Path file =
         Files.writeString(

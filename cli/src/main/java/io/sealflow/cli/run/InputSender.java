@@ -11,8 +11,12 @@ import java.io.InputStream;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 
 /** Sends CSV or JSON Lines inputs, records their rejections and prints progress. Thread-safe. */
 public final class InputSender {
@@ -45,17 +49,54 @@ public final class InputSender {
       RecordSender.BatchSender batchSender,
       long firstSequence)
       throws IOException {
-    RecordSender sender = createSender(name, producer, batchSender, firstSequence);
+    RecordSender sender = createSender(name, producer, limitBytes(batchSender), firstSequence);
     sendRecords(
         name,
         new IdlePollingStream(input, sender::collectOutcomes),
         producer.getSource(),
         CompletableFuture.completedFuture(sender),
         0);
-    if (sender.hasConflict()) {
-      hasConflict = true;
-    }
+    finishSender(sender);
     return sender.getNextSequence();
+  }
+
+  /**
+   * As {@link #sendInput}, for consecutive files. It does not wait between files whose lines are
+   * retries, because lines that share a checksum are compared only together.
+   */
+  public void sendFiles(
+      List<Path> files, Producer producer, RecordSender.BatchSender batchSender, long firstSequence)
+      throws IOException {
+    RecordSender.BatchSender limited = limitBytes(batchSender);
+    long lastUsedSequence = producer.getLastSavedSequence();
+    Queue<RecordSender> unfinished = new ArrayDeque<>();
+    long sequence = firstSequence;
+    try {
+      for (int index = 0; index < files.size(); index++) {
+        String name = files.get(index).toString();
+        RecordSender sender = createSender(name, producer, limited, sequence);
+        boolean isLast = index == files.size() - 1;
+        BooleanSupplier precedesRetry =
+            () -> !isLast && sender.getNextSequence() <= lastUsedSequence;
+        sendRecords(
+            name,
+            new IdlePollingStream(
+                new FileInputStream(name),
+                () -> sender.collectOutcomes() || precedesRetry.getAsBoolean()),
+            producer.getSource(),
+            CompletableFuture.completedFuture(sender),
+            0);
+        sequence = sender.getNextSequence();
+        unfinished.add(sender);
+        while (!unfinished.isEmpty()
+            && (!precedesRetry.getAsBoolean() || unfinished.element().collectOutcomes())) {
+          finishSender(unfinished.remove());
+        }
+      }
+    } catch (IOException | InputFormatException failure) {
+      unfinished.forEach(this::finishSender);
+      throw failure;
+    }
   }
 
   /**
@@ -64,19 +105,22 @@ public final class InputSender {
   void sendFile(Path file, Source source, CompletableFuture<Producer> producer, int readAheadCount)
       throws IOException {
     String name = file.toString();
-    sendRecords(
-        name,
-        new FileInputStream(file.toFile()),
-        source,
-        producer.thenApply(opened -> createSender(name, opened, opened::sendParsedBatch, 0)),
-        readAheadCount);
+    CompletableFuture<RecordSender> sender =
+        producer.thenApply(
+            opened -> createSender(name, opened, limitBytes(opened::sendParsedBatch), 0));
+    sendRecords(name, new FileInputStream(file.toFile()), source, sender, readAheadCount);
+    finishSender(sender.join());
+  }
+
+  private static RecordSender.BatchSender limitBytes(RecordSender.BatchSender batchSender) {
+    return new ByteLimitedSender(batchSender, MAX_BUFFERED_BYTES);
   }
 
   private RecordSender createSender(
       String name, Producer producer, RecordSender.BatchSender batchSender, long firstSequence) {
     return new RecordSender(
         producer,
-        new ByteLimitedSender(batchSender, MAX_BUFFERED_BYTES),
+        batchSender,
         firstSequence,
         (rejection, _) -> rejections.addRejection(name, rejection));
   }
@@ -100,12 +144,19 @@ public final class InputSender {
       failure = new InputFormatException(name + ": " + exception.getMessage(), exception);
     }
     buffer.flush();
-    sender.join().awaitOutcomes();
     if (failure != null) {
+      sender.join().awaitOutcomes();
       throw failure;
     }
-    savedCount.addAndGet(sender.join().getSavedCount());
-    duplicateCount.addAndGet(sender.join().getDuplicateCount());
+  }
+
+  private void finishSender(RecordSender sender) {
+    sender.awaitOutcomes();
+    savedCount.addAndGet(sender.getSavedCount());
+    duplicateCount.addAndGet(sender.getDuplicateCount());
+    if (sender.hasConflict()) {
+      hasConflict = true;
+    }
   }
 
   /** As {@link RecordSender#hasConflict}, for all calls of {@link #sendInput}. */

@@ -1,5 +1,8 @@
 package io.sealflow.gateway.http;
 
+import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 
 /** A share of the heap, for which large requests wait in the order of their arrival. */
@@ -9,6 +12,7 @@ final class MemoryPool {
   private final int unitCount;
   private final long exemptBytes;
   private final Semaphore units;
+  private final Queue<Long> waitStartNanos = new ConcurrentLinkedQueue<>();
 
   /** Requests of up to {@code exemptBytes} never wait, so that large ones cannot block seals. */
   MemoryPool(long capacityBytes, long exemptBytes) {
@@ -29,7 +33,10 @@ final class MemoryPool {
   Reservation reserveBytes(long byteCount) {
     int count = countUnits(byteCount);
     if (count > 0) {
+      Long startNanos = System.nanoTime();
+      waitStartNanos.add(startNanos);
       units.acquireUninterruptibly(count);
+      waitStartNanos.remove(startNanos);
     }
     return new Reservation(count);
   }
@@ -44,6 +51,14 @@ final class MemoryPool {
 
     private Reservation(int count) {
       this.count = count;
+    }
+
+    /** Returns whether this holds memory for which a request has waited for {@code timeout}. */
+    boolean delaysOthers(Duration timeout) {
+      Long oldestNanos = waitStartNanos.peek();
+      return count > 0
+          && oldestNanos != null
+          && System.nanoTime() - oldestNanos > timeout.toNanos();
     }
 
     /** Releases what exceeds {@code byteCount}. */

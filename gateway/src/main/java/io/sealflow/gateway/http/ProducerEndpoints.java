@@ -179,7 +179,10 @@ final class ProducerEndpoints {
                       name -> rejections.stream().anyMatch(each -> name.equals(each.get("code"))))
                   .findFirst()
                   .orElse(ProducerException.Code.INVALID_EVENT.name());
-      if (sender.hasConflict() || code.equals(OUTCOME_UNKNOWN)) {
+      // A client that replays its input must keep its numbers, or it saves the rest twice.
+      if (sender.hasConflict()
+          && sender.getDuplicateCount() == 0
+          && rejections.stream().noneMatch(each -> OUTCOME_UNKNOWN.equals(each.get("code")))) {
         nextSequence = Math.max(nextSequence, producer.getLastSavedSequence() + 1);
       }
       status = HttpFailure.getStatus(code);

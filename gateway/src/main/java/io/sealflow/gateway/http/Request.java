@@ -179,13 +179,17 @@ final class Request {
   void writeResponse() throws IOException {
     requestBody = new byte[0];
     reservations.forEach(reservation -> reservation.shrinkTo(responseBody.length));
-    try (var deadline = new TransferDeadline(IDLE_TIMEOUT);
-        exchange) {
+    try (var deadline = new TransferDeadline(IDLE_TIMEOUT)) {
       // Closing a connection with unread input resets it, and the client would lose the response.
       byte[] unread = new byte[INITIAL_BODY_BYTES];
       while (exchange.getRequestBody().read(unread) >= 0) {
         recordProgress(deadline);
       }
+    }
+    // The socket's buffer hides a slow reader's progress for minutes, so time alone proves no
+    // stall.
+    try (var deadline = new TransferDeadline(IDLE_TIMEOUT, this::mayAbortResponse);
+        exchange) {
       int length = responseBody.length;
       exchange.sendResponseHeaders(responseStatus, length == 0 ? -1 : length);
       for (int offset = 0; offset < length; offset += CHUNK_BYTES) {
@@ -195,6 +199,11 @@ final class Request {
         recordProgress(deadline);
       }
     }
+  }
+
+  private boolean mayAbortResponse() {
+    return refusalFinder.get() != null
+        || reservations.stream().anyMatch(reservation -> reservation.delaysOthers(IDLE_TIMEOUT));
   }
 
   /** Reads up to {@code capacity} bytes in all, and returns whether the body has ended. */

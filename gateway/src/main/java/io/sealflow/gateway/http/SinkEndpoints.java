@@ -25,6 +25,15 @@ final class SinkEndpoints {
   /** A consumer's read-ahead, its formatted batches, and the growing body with its copy. */
   private static final long READ_BYTES = 6L * Request.MAX_BODY_BYTES;
 
+  private static final Duration FIRST_TIME_SLICE = Duration.ofMillis(500);
+
+  private enum Outcome {
+    COMPLETE,
+    WAITING,
+    UNANSWERED,
+    TIMED_OUT
+  }
+
   private final SealflowClient client;
   private final MemoryPool memory;
 
@@ -38,18 +47,22 @@ final class SinkEndpoints {
     Duration wait = Duration.ofMillis(request.getNumber("wait_ms", 0, MAX_WAIT_MILLIS));
     ByteArrayOutputStream body = new ByteArrayOutputStream();
     request.requireConsumerRole();
-    ConsumerOptions options = createOptions(request, sink, request.getParameter("subscription"));
+    ConsumerOptions options =
+        resolveStart(createOptions(request, sink, request.getParameter("subscription")));
     long waitEndNanos = System.nanoTime() + wait.toNanos();
-    boolean isComplete = false;
-    while (!isComplete) {
+    Duration timeSlice = FIRST_TIME_SLICE;
+    for (Outcome outcome = Outcome.WAITING; outcome != Outcome.COMPLETE; ) {
       request.reserveMemory(memory, READ_BYTES);
       try (SinkConsumer consumer = client.openConsumer(options).join()) {
         SinkCopier copier = new SinkCopier(consumer, body, limit, false);
-        isComplete = copyRecords(sink, consumer, copier, body, waitEndNanos);
-        options = ConsumerOptions.of(sink).withCursor(copier.getCursor());
+        outcome = copyRecords(consumer, copier, body, waitEndNanos, timeSlice);
         request.setHeader("Sealflow-Cursor", copier.getCursor().toString());
       }
-      if (!isComplete) {
+      if (outcome == Outcome.TIMED_OUT) {
+        throw new HttpFailure(
+            503, "UNAVAILABLE", "the replicas of the sink '" + sink + "' do not answer");
+      } else if (outcome != Outcome.COMPLETE) {
+        timeSlice = outcome == Outcome.UNANSWERED ? timeSlice.multipliedBy(2) : timeSlice;
         request.releaseMemory();
         Thread.sleep(YIELD_PERIOD);
       }
@@ -57,34 +70,52 @@ final class SinkEndpoints {
     request.sendBytes(200, "application/jsonl", body.toByteArray());
   }
 
-  /** Returns false if it has no record yet, and other reads wait for its memory. */
-  private boolean copyRecords(
-      String sink,
+  /** Does the part of an opening that may wait for the controllers, which needs no memory. */
+  private ConsumerOptions resolveStart(ConsumerOptions options) {
+    Cursor start =
+        client
+            .openConsumer(options)
+            .thenApply(
+                consumer -> {
+                  consumer.close();
+                  return consumer.getCursor();
+                })
+            .join();
+    return options.subscription() == null && options.cursor() == null
+        ? options
+        : ConsumerOptions.of(options.sink()).withCursor(start);
+  }
+
+  /**
+   * Without a record, ends early if other reads wait: once caught up, or after {@code timeSlice}.
+   */
+  private Outcome copyRecords(
       SinkConsumer consumer,
       SinkCopier copier,
       ByteArrayOutputStream body,
-      long waitEndNanos)
+      long waitEndNanos,
+      Duration timeSlice)
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     Duration wait = Duration.ofNanos(Math.max(0, waitEndNanos - startNanos));
     while (!copier.isAtLimit() && body.size() < Request.MAX_BODY_BYTES) {
       copier.copyBatches();
       long elapsedNanos = System.nanoTime() - startNanos;
-      boolean isOverdue = elapsedNanos > wait.plus(READ_TIMEOUT).toNanos();
-      if (isOverdue && copier.getRecordCount() == 0 && !consumer.hasCaughtUp()) {
-        throw new HttpFailure(
-            503, "UNAVAILABLE", "the replicas of the sink '" + sink + "' do not answer");
-      }
+      boolean hasRecords = copier.getRecordCount() > 0;
       boolean hasCaughtUp = consumer.hasCaughtUp();
-      if (isOverdue
-          || (hasCaughtUp && (copier.getRecordCount() > 0 || elapsedNanos > wait.toNanos()))) {
-        return true;
+      if (hasCaughtUp && (hasRecords || elapsedNanos > wait.toNanos())) {
+        return Outcome.COMPLETE;
       }
-      if (hasCaughtUp && memory.hasWaitingRequests()) {
-        return false;
+      if (elapsedNanos > wait.plus(READ_TIMEOUT).toNanos()) {
+        return hasRecords ? Outcome.COMPLETE : Outcome.TIMED_OUT;
+      }
+      if (!hasRecords
+          && (hasCaughtUp || elapsedNanos > timeSlice.toNanos())
+          && memory.hasWaitingRequests()) {
+        return hasCaughtUp ? Outcome.WAITING : Outcome.UNANSWERED;
       }
     }
-    return true;
+    return Outcome.COMPLETE;
   }
 
   void commitSubscription(Request request, String sink, String name) throws IOException {

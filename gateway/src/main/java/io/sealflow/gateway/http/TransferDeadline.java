@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * Interrupts the thread that created it once a transfer has made no progress for a timeout. That
@@ -20,11 +21,18 @@ final class TransferDeadline implements AutoCloseable {
 
   private final Thread thread = Thread.currentThread();
   private final long timeoutNanos;
+  private final BooleanSupplier mayExpire;
   private final Future<?> checks;
   private volatile long lastProgressNanos = System.nanoTime();
   private boolean isClosed;
 
   TransferDeadline(Duration timeout) {
+    this(timeout, () -> true);
+  }
+
+  /** Creates a deadline that expires only while {@code mayExpire} holds. */
+  TransferDeadline(Duration timeout, BooleanSupplier mayExpire) {
+    this.mayExpire = mayExpire;
     timeoutNanos = timeout.toNanos();
     long period = timeoutNanos / CHECKS_PER_TIMEOUT;
     checks =
@@ -44,7 +52,9 @@ final class TransferDeadline implements AutoCloseable {
   }
 
   private synchronized void checkProgress() {
-    if (!isClosed && System.nanoTime() - lastProgressNanos > timeoutNanos) {
+    if (!isClosed
+        && System.nanoTime() - lastProgressNanos > timeoutNanos
+        && mayExpire.getAsBoolean()) {
       thread.interrupt();
     }
   }
