@@ -70,24 +70,28 @@ class ClusterCommandsTest {
       assertThat(execute("consume", "totals", "--subscription", "payouts").output()).isEmpty();
       assertThat(execute("consume", "holds", "--cursor", cursor).error())
           .contains("INVALID_CURSOR");
-      String producerCredential =
-          execute("credentials", "--role", "producer", "--name", "events/0").output().strip();
-      String consumerCredential =
-          execute("credentials", "--role", "consumer", "--name", "reader").output().strip();
-      for (List<Object> forbidden :
-          List.<List<Object>>of(
-              List.of("consume", "totals", "--follow", "--credential", producerCredential),
-              List.of("consume", "totals", "--credential", producerCredential),
-              List.of("producers", "add", "events", "1", "--credential", producerCredential),
-              List.of("producers", "remove", "events", "0", "--credential", consumerCredential),
-              List.of("produce", "events", events, "--credential", consumerCredential))) {
-        assertThat(execute(forbidden.toArray()).error())
-            .as("%s", forbidden)
-            .contains("the role", "may not");
-      }
+      checkForbiddenCommands(events);
       assertThat(execute("consume", "total").error()).contains("UNKNOWN_SINK", "totals");
     }
     assertThat(execute("consume", "totals").status()).isEqualTo(3);
+  }
+
+  private void checkForbiddenCommands(Path events) {
+    String producerCredential =
+        execute("credentials", "--role", "producer", "--name", "events/0").output().strip();
+    String consumerCredential =
+        execute("credentials", "--role", "consumer", "--name", "reader").output().strip();
+    for (List<Object> forbidden :
+        List.<List<Object>>of(
+            List.of("consume", "totals", "--follow", "--credential", producerCredential),
+            List.of("consume", "totals", "--credential", producerCredential),
+            List.of("producers", "add", "events", "1", "--credential", producerCredential),
+            List.of("producers", "remove", "events", "0", "--credential", consumerCredential),
+            List.of("produce", "events", events, "--credential", consumerCredential))) {
+      assertThat(execute(forbidden.toArray()).error())
+          .as("%s", forbidden)
+          .contains("the role", "may not");
+    }
   }
 
   @Test
