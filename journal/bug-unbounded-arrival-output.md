@@ -18,7 +18,7 @@ A stage with a join gets a chunk in slices whose size follows their output, and 
 
 A checkpoint within a step would need a stored position for each phase of the engine. Adding the hashes of truncated rows to the last checkpoint takes memory for each row. Queued output needs neither, and covers every phase.
 
-Not fixed: replicas that take the two sides of such a burst in opposite orders produce its pairs in transposed orders. The multiset difference between them is in memory, so a standby can still run out of it. That needs the writer's input order in its log, or a difference on disk.
+Not fixed: replicas that take the two sides of such a burst in opposite orders produce its pairs in transposed orders. The multiset difference between them is in memory, so a standby could still run out of it. Four runs with a backlog on both sides did not show that. A fix needs the writer's input order in its log, or a difference on disk.
 
 ## Cost
 

@@ -315,7 +315,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
         context,
         resources,
         program.pipeline(),
-        store.getDirectory(),
+        store.openSpillDirectory(),
         frontier,
         positions,
         poisonRecords.createPolicy(program, () -> Objects.requireNonNull(state.replica())));

@@ -52,6 +52,7 @@ public final class CheckpointStore {
   private final EventLoop loop;
   private final String description;
   private final Disk directory;
+  private SpillDirectory spillDirectory;
   private final long reserveBytes;
   private @Nullable Manifest manifest;
   private List<StoredFile> stagedFiles = List.of();
@@ -66,6 +67,7 @@ public final class CheckpointStore {
     this.loop = loop;
     this.description = description;
     this.directory = directory;
+    spillDirectory = new SpillDirectory(directory);
     this.reserveBytes = reserveBytes;
   }
 
@@ -113,7 +115,7 @@ public final class CheckpointStore {
     if (suspected == null || !suspected.getStateFile().equals(stateFile)) {
       return;
     }
-    describeFiles(
+    scanFiles(
         suspected.getFileNames(),
         files -> {
           List<StoredFile> corruptFiles = new ArrayList<>(suspected.files());
@@ -158,6 +160,12 @@ public final class CheckpointStore {
         .forEach(directory::delete);
   }
 
+  /** Returns the directory for the spill files of a new run of the replica. */
+  public Disk openSpillDirectory() {
+    spillDirectory = new SpillDirectory(directory);
+    return spillDirectory;
+  }
+
   /** Deletes all files but those of the current checkpoint, a download and {@code usedNames}. */
   public void deleteUnusedFiles(Collection<String> usedNames) {
     Set<String> names = new TreeSet<>(directory.listNames());
@@ -170,7 +178,7 @@ public final class CheckpointStore {
     if (manifest != null) {
       manifest.getFileNames().forEach(names::remove);
     }
-    names.forEach(directory::delete);
+    names.forEach(spillDirectory::delete);
   }
 
   /** Returns the slices that verify {@code stateFile} and then start and run {@code decoder}. */
@@ -216,6 +224,12 @@ public final class CheckpointStore {
 
   /** Computes sizes and checksums, a few megabytes for each task of the event loop. */
   void describeFiles(List<String> names, Consumer<List<StoredFile>> onDescribed) {
+    scanFiles(
+        names,
+        files -> onDescribed.accept(files.stream().map(spillDirectory::describeFile).toList()));
+  }
+
+  private void scanFiles(List<String> names, Consumer<List<StoredFile>> onDescribed) {
     continueScan(new FileScan(directory, names), onDescribed);
   }
 
@@ -266,7 +280,7 @@ public final class CheckpointStore {
   void verifyStagedFiles(Consumer<Boolean> onVerified) {
     List<StoredFile> expectedFiles = stagedFiles;
     List<String> names = getStagedNames();
-    describeFiles(
+    scanFiles(
         names,
         files -> {
           boolean isIntact = true;
@@ -306,7 +320,7 @@ public final class CheckpointStore {
   }
 
   private void verifyManifest(Manifest stored, Runnable onVerified) {
-    describeFiles(
+    scanFiles(
         stored.getFileNames(),
         files -> {
           if (files.equals(stored.files())) {
