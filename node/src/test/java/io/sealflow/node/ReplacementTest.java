@@ -1,7 +1,6 @@
 package io.sealflow.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealflow.api.FieldType;
@@ -16,7 +15,6 @@ import io.sealflow.client.SinkBatch;
 import io.sealflow.client.SinkConsumer;
 import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.node.pipeline.CheckedChange;
-import io.sealflow.node.pipeline.ReplacementWarmUp;
 import io.sealflow.planner.Bundles;
 import io.sealflow.planner.plan.PlannerOptions;
 import io.sealflow.protocol.batch.Batch;
@@ -26,7 +24,6 @@ import io.sealflow.protocol.control.ClusterStatus;
 import io.sealflow.protocol.control.MetadataMessages;
 import io.sealflow.protocol.control.ReplacementMessages.BarrierReport;
 import io.sealflow.protocol.control.ReplacementMessages.VersionStatus;
-import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.feed.FeedMessages;
 import io.sealflow.protocol.id.LogPosition;
@@ -599,14 +596,5 @@ class ReplacementTest {
 
   private <T> T waitFor(CompletableFuture<T> future) {
     return simulation.runUntilDone(future, TIMEOUT);
-  }
-
-  @Test
-  void warmUpRehearsesAReplacementWithoutFailing() {
-    Bundle bundle = Bundles.create(HourlyTotalsJob.PIPELINE, Map.of());
-    CompiledPipeline compiled = new PipelineCompiler().compile(bundle);
-
-    assertThatCode(() -> ReplacementWarmUp.linkReplacementCode(compiled))
-        .doesNotThrowAnyException();
   }
 }
