@@ -237,6 +237,9 @@ final class ProduceCommand implements Callable<Integer> {
       InputSelection selection, Producer producer, Input input, RejectionFile rejections)
       throws IOException {
     InputSender sender = new InputSender(rejections, spec.commandLine().getErr());
+    if (input.files() != null && input.files().isFromEarlierRelease()) {
+      sender.allowEmptySurplusCells();
+    }
     RepeatableSender repeatable = new RepeatableSender(producer, input, getMaxLatenessMillis());
     RecordSender.BatchSender target =
         input.fingerprint() == null ? producer::sendParsedBatch : repeatable;

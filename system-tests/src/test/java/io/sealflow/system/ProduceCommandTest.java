@@ -3,11 +3,15 @@ package io.sealflow.system;
 import static io.sealflow.system.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealflow.cli.run.InputSelection;
 import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.node.ClusterLayout;
 import io.sealflow.node.LocalCluster;
+import io.sealflow.protocol.control.ProducerRequests;
+import io.sealflow.protocol.metadata.ProducerInputs;
+import io.sealflow.protocol.seal.SealMap;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -28,11 +32,12 @@ class ProduceCommandTest {
         growing: {fields: {id: int64}}
         rejecting: {fields: {id: int64}}
         conflicting: {fields: {id: int64}}
+        upgraded: {fields: {id: int64}}
         timed:
           fields: {time: timestamp}
           seal: [time]
           session_timeout: never
-      sinks: [growing, rejecting, conflicting, timed]
+      sinks: [growing, rejecting, conflicting, upgraded, timed]
       """;
   private static final long START_MILLIS = 1_600_000_000_000L;
 
@@ -47,7 +52,7 @@ class ProduceCommandTest {
             LocalCluster.start(clusterDirectory, new ClusterLayout(1, 3, 3).withSharedNodes()),
             PIPELINE,
             1);
-    for (String sink : List.of("growing", "rejecting", "conflicting")) {
+    for (String sink : List.of("growing", "rejecting", "conflicting", "upgraded")) {
       pipeline
           .client
           .openConsumer(ConsumerOptions.of(sink).withSubscription("test"))
@@ -73,6 +78,38 @@ class ProduceCommandTest {
 
     assertThat(readIds("growing")).containsExactly(1L, 2L, 3L);
     assertThat(runProduce("growing", directory, "--new-input").output()).startsWith("1 saved");
+  }
+
+  @Test
+  void filesOfAnEarlierReleaseKeepTheirOutcomesAndAreThenKnownSingly() throws Exception {
+    List<Path> files = List.of(writeFile("a.csv", "id\n1,\n"), writeFile("b.csv", "id\n2\n"));
+    try (Producer producer =
+        pipeline.client.openProducer(ProducerOptions.of("upgraded", "0")).join()) {
+      var attempt = new ProducerInputs.Attempt(0, SealMap.EMPTY, null);
+      var input =
+          new ProducerInputs.Input(
+              InputSelection.selectAll(files).getFingerprint(), 0, true, 0, List.of(attempt), null);
+      pipeline
+          .client
+          .getAdminClient()
+          .storeInputs(
+              "upgraded",
+              "0",
+              producer.getSessionId(),
+              new ProducerRequests.InputHistory(1, List.of(input), true))
+          .join();
+      producer.send(1, List.of(1L)).join();
+      producer.send(3, List.of(2L)).join();
+    }
+
+    for (int repetition = 0; repetition < 2; repetition++) {
+      assertThat(runProduce("upgraded", directory).output())
+          .startsWith("0 saved, 2 already saved, 0 rejected");
+    }
+    writeFile("c.csv", "id\n3\n4,\n");
+    assertThat(runProduce("upgraded", directory).output())
+        .startsWith("1 saved, 0 already saved, 1 rejected");
+    assertThat(readIds("upgraded")).containsExactly(1L, 2L, 3L);
   }
 
   @Test

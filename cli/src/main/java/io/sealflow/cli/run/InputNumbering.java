@@ -105,6 +105,9 @@ public final class InputNumbering {
       inputs.set(index, input);
     } else {
       input = addAttempt(inputs.get(index), attempt);
+      if (input.files() == null && files != null) {
+        input = changeFiles(input, new FileSet(files.sent(), files.skipped(), true));
+      }
       inputs.set(index, input);
       if (!input.isComplete()) {
         previousHistory = new InputHistory(revision, List.copyOf(inputs.subList(0, index)), false);
@@ -157,13 +160,7 @@ public final class InputNumbering {
         List<Long> skipped = files.skipped().stream().filter(laterSkips::add).toList();
         inputs.set(
             index,
-            new Input(
-                input.fingerprint(),
-                input.firstSequence(),
-                input.isComplete(),
-                input.startMillis(),
-                input.attempts(),
-                new FileSet(files.sent(), skipped)));
+            changeFiles(input, new FileSet(files.sent(), skipped, files.isFromEarlierRelease())));
       }
     }
   }
@@ -206,6 +203,16 @@ public final class InputNumbering {
         input.startMillis(),
         attempts,
         input.files());
+  }
+
+  private static Input changeFiles(Input input, FileSet files) {
+    return new Input(
+        input.fingerprint(),
+        input.firstSequence(),
+        input.isComplete(),
+        input.startMillis(),
+        input.attempts(),
+        files);
   }
 
   private boolean canResume(Input input) {

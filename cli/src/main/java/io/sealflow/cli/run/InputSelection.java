@@ -42,7 +42,8 @@ public record InputSelection(
   public @Nullable FileSet getFileSet() {
     return fingerprints == null || paths.size() > MAX_FILE_COUNT
         ? null
-        : new FileSet(filterFiles(file -> !skipped.contains(file)), filterFiles(skipped::contains));
+        : new FileSet(
+            filterFiles(file -> !skipped.contains(file)), filterFiles(skipped::contains), false);
   }
 
   /**
@@ -107,7 +108,9 @@ public record InputSelection(
     return input.files() != null
         ? input.files()
         : new FileSet(
-            input.fingerprint() == null ? List.of() : List.of(input.fingerprint()), List.of());
+            input.fingerprint() == null ? List.of() : List.of(input.fingerprint()),
+            List.of(),
+            true);
   }
 
   private InputSelection skipFiles(Predicate<Long> isSkipped) {

@@ -4,6 +4,7 @@ import io.sealflow.client.Producer;
 import io.sealflow.gateway.RecordSender;
 import io.sealflow.gateway.format.InputFormatException;
 import io.sealflow.gateway.format.RecordInput;
+import io.sealflow.model.text.InputSchema;
 import io.sealflow.protocol.topology.Source;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -35,10 +36,18 @@ public final class InputSender {
   private final AtomicLong duplicateCount = new AtomicLong();
   private final AtomicLong lastProgressNanos = new AtomicLong();
   private volatile boolean hasConflict;
+  private volatile boolean allowsEmptySurplusCells;
 
   public InputSender(RejectionFile rejections, PrintWriter progress) {
     this.rejections = rejections;
     this.progress = progress;
+  }
+
+  /**
+   * Reads CSV rows as earlier releases did, so that the files that they sent keep their outcomes.
+   */
+  public void allowEmptySurplusCells() {
+    allowsEmptySurplusCells = true;
   }
 
   /** Sends all records, waits for their outcomes, and returns the next sequence number. */
@@ -139,7 +148,10 @@ public final class InputSender {
             readAheadCount);
     InputFormatException failure = null;
     try {
-      RecordInput.readRecords(input, RecordInput.getInputSchema(source), buffer);
+      RecordInput.readRecords(
+          input,
+          new InputSchema(source.schema(), source.timestampFormats(), allowsEmptySurplusCells),
+          buffer);
     } catch (InputFormatException exception) {
       failure = new InputFormatException(name + ": " + exception.getMessage(), exception);
     }

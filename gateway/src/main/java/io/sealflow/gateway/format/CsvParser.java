@@ -91,7 +91,10 @@ final class CsvParser extends CsvCallbackHandler<@Nullable Void> {
       assembler.discardRecord();
       return null;
     }
-    String violation = header.findCellCountViolation(cellCount);
+    String violation =
+        header.findCellCountViolation(
+            cellCount,
+            assembler.allowsEmptySurplusCells && lastFilledCell < header.fields().length);
     if (violation != null) {
       assembler.failRecord(violation);
     }

@@ -47,7 +47,10 @@ final class RowAssembler {
   private final @Nullable String[] fieldFailures;
   private @Nullable String failure;
 
+  final boolean allowsEmptySurplusCells;
+
   RowAssembler(InputSchema input, Consumer<ParsedRows> consumer) {
+    allowsEmptySurplusCells = input.allowsEmptySurplusCells();
     schema = input.schema();
     this.consumer = consumer;
     fields = schema.fields().toArray(Field[]::new);

@@ -156,9 +156,7 @@ final class TableReader {
     boolean ignoresSurplus =
         !rules.isAtLeast(RuleVersion.V3)
             && cells.stream().skip(columnCount).allMatch(String::isBlank);
-    String violation =
-        header.findCellCountViolation(
-            ignoresSurplus ? Math.min(cells.size(), columnCount) : cells.size());
+    String violation = header.findCellCountViolation(cells.size(), ignoresSurplus);
     if (violation != null) {
       throw new IllegalArgumentException("line " + line + ": " + violation);
     }

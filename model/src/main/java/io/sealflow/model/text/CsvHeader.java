@@ -105,8 +105,8 @@ public record CsvHeader(
    * Returns why a row cannot have {@code cellCount} cells, or null. A surplus cell is an error even
    * if it is empty: an unquoted separator in a value shifts an empty last cell there.
    */
-  public @Nullable String findCellCountViolation(int cellCount) {
-    if (cellCount >= namedCount && cellCount <= fields.length) {
+  public @Nullable String findCellCountViolation(int cellCount, boolean ignoresSurplus) {
+    if (cellCount >= namedCount && (ignoresSurplus || cellCount <= fields.length)) {
       return null;
     }
     return "the row has %d cells, but the header has %s"

@@ -9,8 +9,14 @@ import java.util.Map;
  * The fields of a text input.
  *
  * @param timestampFormats by field name, for the fields that declare a unit or a time zone
+ * @param allowsEmptySurplusCells for files that an earlier release has read, which saved such rows
  */
-public record InputSchema(Schema schema, Map<String, TimestampFormat> timestampFormats) {
+public record InputSchema(
+    Schema schema, Map<String, TimestampFormat> timestampFormats, boolean allowsEmptySurplusCells) {
+  public InputSchema(Schema schema, Map<String, TimestampFormat> timestampFormats) {
+    this(schema, timestampFormats, false);
+  }
+
   public static InputSchema of(Schema schema) {
     return new InputSchema(schema, Map.of());
   }

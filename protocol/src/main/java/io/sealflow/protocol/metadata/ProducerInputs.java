@@ -58,8 +58,9 @@ public record ProducerInputs(
    *
    * @param skipped those that an earlier input had sent completely; omits those that a later input
    *     has skipped too
+   * @param isFromEarlierRelease whether a release that stored no files began the input
    */
-  public record FileSet(List<Long> sent, List<Long> skipped) {}
+  public record FileSet(List<Long> sent, List<Long> skipped, boolean isFromEarlierRelease) {}
 
   /**
    * One session that has sent new lines of an input. With the lines, it determines which were late.
