@@ -48,8 +48,6 @@ import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -286,6 +284,13 @@ class PoisonRecordTest {
   void correctedJarFoldsFromTheCheckpointAfterSeveralPoisonRecords(int sealDelaySeconds) {
     assertThat(foldAndCorrect(LongStream.of(0, POISON_ID, 250, 251), sealDelaySeconds))
         .containsExactly(4L * CORRECTED_RELEASE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30})
+  void correctedJarFoldsABatchThatFailedOnArrival(int sealDelaySeconds) {
+    assertThat(foldAndCorrect(LongStream.range(0, 300), sealDelaySeconds))
+        .containsExactly(300L * CORRECTED_RELEASE);
   }
 
   private List<Object> foldAndCorrect(LongStream ids, int sealDelaySeconds) {
@@ -525,14 +530,8 @@ class PoisonRecordTest {
     simulation.runFor(Duration.ofSeconds(10));
   }
 
-  /** Replicas that read in different orders may stop at different records; two must agree. */
   private void skipRecord() {
-    List<String> ids =
-        getAlarms().stream()
-            .map(alarm -> alarm.replaceAll(".*skip-record (\\w+).*", "$1"))
-            .toList();
-    String id =
-        Collections.max(ids, Comparator.comparingInt(each -> Collections.frequency(ids, each)));
+    String id = getAlarms().getFirst().replaceAll(".*skip-record (\\w+).*", "$1");
     await(admin.skipRecord(id));
     await(admin.skipRecord(id));
     simulation.runFor(Duration.ofSeconds(5));

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Date;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -35,8 +36,7 @@ import org.jspecify.annotations.Nullable;
 /** A copy of a cluster that {@code released-data/record} has recorded with an earlier release. */
 record ReleasedCluster(Path clusterFile, Fixture fixture) {
   private static final Map<String, String> SETTINGS =
-      Map.of(
-          "memory", "512MiB", "rule_upgrade", "manual", "java_options", "-XX:TieredStopAtLevel=1");
+      Map.of("memory", "512MiB", "java_options", "-XX:TieredStopAtLevel=1");
 
   /**
    * What the recorded clients had done, and what they have yet to do and get.
@@ -67,9 +67,14 @@ record ReleasedCluster(Path clusterFile, Fixture fixture) {
         Files.copy(path, directory.resolve(path.toString()));
       }
     }
+    Map<String, String> settings = new HashMap<>(SETTINGS);
+    if (archive.toString().contains("c5113af")) {
+      // The present rules correct the recorded results of its latest join.
+      settings.put("rule_upgrade", "manual");
+    }
     ClusterFile recorded = ClusterFile.read(directory);
     ClusterFile cluster =
-        new ClusterFile(recorded.path(), assignFreePorts(recorded.nodes()), SETTINGS);
+        new ClusterFile(recorded.path(), assignFreePorts(recorded.nodes()), settings);
     cluster.write();
     Properties identity = new Properties();
     try (Reader reader = Files.newBufferedReader(directory.resolve("data/node-1/identity"))) {

@@ -404,6 +404,12 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     } catch (UncheckedIOException e) {
       throw e;
     } catch (CorruptFileException e) {
+      if (state instanceof Restoring restoring && restoring.restoration().isInheriting()) {
+        LOGGER.warn("{} inherits its state again: {}", context.getDescription(), e.getMessage());
+        new Predecessors(context, pipeline, finalCheckpoints).discardCorruptCheckpoints();
+        start();
+        return false;
+      }
       // The checkpoint may refer to the same file, with a checksum of its corrupt contents.
       startDownload(String.valueOf(e.getMessage()));
       transfer.deleteOwnCheckpoint();

@@ -117,7 +117,8 @@ final class ShardSnapshots {
                       snapshot.spillDirectory(),
                       false,
                       inherited.restoredComponents()::contains);
-              return SnapshotFormat.readContents(snapshot.input(), version, createRestorer(origin));
+              return SnapshotFormat.readContents(snapshot.input(), version, createRestorer(origin))
+                  .onCorruption(snapshot.onCorruption());
             })
         .andThen(this::finishRestore);
   }

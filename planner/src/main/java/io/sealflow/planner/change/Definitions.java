@@ -108,6 +108,20 @@ final class Definitions {
     return counts;
   }
 
+  /** Returns whether {@code expression} has a division, cast or call that can fail. */
+  private static boolean hasRestrictedDomain(Expression expression) {
+    boolean isRestricted =
+        switch (expression) {
+          case Expression.Arithmetic arithmetic ->
+              arithmetic.operator() == Expression.ArithmeticOperator.DIVIDE
+                  || arithmetic.operator() == Expression.ArithmeticOperator.MODULO;
+          case Expression.Cast _, Expression.Call _ -> true;
+          default -> false;
+        };
+    return (isRestricted && ExpressionProperties.canNodeFail(expression))
+        || expression.getOperands().stream().anyMatch(Definitions::hasRestrictedDomain);
+  }
+
   /** An operation that is evaluated only under a condition counts together with that condition. */
   private void addFailures(Expression expression, String input, Set<Object> failures) {
     boolean isConditional =
@@ -127,11 +141,12 @@ final class Definitions {
     if (isConditional
         ? !nested.isEmpty()
         : ExpressionProperties.canNodeFail(expression) && !isTimeArithmetic) {
+      // Another constant in a guard may admit the operands that it has excluded.
+      Constants constants =
+          isConditional && hasRestrictedDomain(expression) ? Constants.COMPARED : Constants.IGNORED;
       failures.add(
           describeValue(
-              expression,
-              Constants.IGNORED,
-              field -> describeField(input, field, Constants.IGNORED)));
+              expression, constants, field -> describeField(input, field, Constants.IGNORED)));
     }
   }
 

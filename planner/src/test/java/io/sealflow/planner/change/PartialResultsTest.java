@@ -202,6 +202,15 @@ class PartialResultsTest {
   }
 
   @Test
+  void otherConstantInTheGuardOfADivisionIsRefused() {
+    String text =
+        PIPELINE.replace("add: {", "add: {safe: CASE WHEN key > 0 THEN value / key ELSE 0 END, ");
+
+    assertThat(analyzeVersions(text, text.replace("key > 0", "key > -1")).getRefusals())
+        .anyMatch(refusal -> refusal.startsWith("hours: "));
+  }
+
+  @Test
   void resetIsRefusedBeyondAnAcceptedReader() {
     assertThat(
             ChangeAnalyzer.analyze(RUNNING, BUNDLE, Set.of("buckets"), Set.of("hours"))

@@ -21,6 +21,12 @@ public record InheritedState(
   /**
    * The result of {@link StageEngine#writeSnapshot} of an old shard, and the directory with its
    * spill files.
+   *
+   * @param onCorruption runs, on any thread, if one of these files is corrupt
    */
-  public record Snapshot(DataInput input, Disk spillDirectory) {}
+  public record Snapshot(DataInput input, Disk spillDirectory, Runnable onCorruption) {
+    public Snapshot(DataInput input, Disk spillDirectory) {
+      this(input, spillDirectory, () -> {});
+    }
+  }
 }

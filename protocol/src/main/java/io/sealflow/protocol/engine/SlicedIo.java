@@ -53,6 +53,29 @@ public interface SlicedIo {
     };
   }
 
+  /**
+   * Returns these slices, which run {@code listener} before they throw a {@link
+   * CorruptFileException}.
+   */
+  default SlicedIo onCorruption(Runnable listener) {
+    return new SlicedIo() {
+      @Override
+      public boolean proceed() throws IOException {
+        try {
+          return SlicedIo.this.proceed();
+        } catch (CorruptFileException e) {
+          listener.run();
+          throw e;
+        }
+      }
+
+      @Override
+      public boolean isDetachable() {
+        return SlicedIo.this.isDetachable();
+      }
+    };
+  }
+
   /** Runs all remaining slices. */
   default void complete() throws IOException {
     boolean isComplete = false;

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,11 @@ public final class FinalCheckpoint implements CheckpointEndpoint, CheckpointDown
   private @Nullable CheckpointDownload download;
   private boolean isLoaded;
   private boolean isRequested;
+
+  /** The number of copies that have been discarded, which identifies the present one. */
+  private int copyNumber;
+
+  private final AtomicInteger lastCorruptCopy = new AtomicInteger(-1);
 
   /** Creates the copy; {@code store} may hold any checkpoint of the shard, or none. */
   public FinalCheckpoint(
@@ -58,13 +64,29 @@ public final class FinalCheckpoint implements CheckpointEndpoint, CheckpointDown
 
   /** Returns the slices that verify the state file and then pass on the engine's snapshot. */
   SlicedIo openSnapshot(Consumer<InheritedState.Snapshot> consumer) {
+    int openedCopy = copyNumber;
+    Runnable onCorruption = () -> lastCorruptCopy.accumulateAndGet(openedCopy, Math::max);
     return readSnapshot(
-        context,
-        store,
-        input -> {
-          consumer.accept(new InheritedState.Snapshot(input, store.getDirectory()));
-          return SlicedIo.DONE;
-        });
+            context,
+            store,
+            input -> {
+              consumer.accept(
+                  new InheritedState.Snapshot(input, store.getDirectory(), onCorruption));
+              return SlicedIo.DONE;
+            })
+        .onCorruption(onCorruption);
+  }
+
+  /**
+   * Deletes this copy if a reader has found it corrupt. Its manifest may have the checksum of a
+   * corrupt spill file, so other nodes would copy it. The next download starts at another node.
+   */
+  void discardCorruptCopy() {
+    if (lastCorruptCopy.get() == copyNumber) {
+      copyNumber++;
+      server.releaseFiles();
+      store.deleteCheckpoint();
+    }
   }
 
   /**
@@ -115,7 +137,7 @@ public final class FinalCheckpoint implements CheckpointEndpoint, CheckpointDown
   @Override
   public List<Integer> getSourceNodes() {
     List<Integer> nodes = new ArrayList<>(context.getPeerNodes());
-    Collections.rotate(nodes, context.node().node().id());
+    Collections.rotate(nodes, context.node().node().id() + copyNumber);
     nodes.sort(
         (first, second) ->
             Boolean.compare(context.metadata().isLive(second), context.metadata().isLive(first)));

@@ -63,6 +63,10 @@ public final class Predecessors {
     return areAvailable;
   }
 
+  public void discardCorruptCheckpoints() {
+    checkpoints.forEach(FinalCheckpoint::discardCorruptCopy);
+  }
+
   /** Returns the slices that open all checkpoints, and then start and run {@code restorer}. */
   public SlicedIo readCheckpoints(SlicedIo.ItemPart<InheritedState> restorer) {
     List<InheritedState.Snapshot> snapshots = new ArrayList<>();
