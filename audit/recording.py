@@ -66,6 +66,7 @@ class Recording:
         )
         self._has_replacements = False
         self._is_replaced = False
+        self._is_upgraded = False
         self._is_switching = threading.Event()
         self._switch_seconds = 1.0
         self.history = HistoryWriter(directory / "history.jsonl")
@@ -115,6 +116,7 @@ class Recording:
     def upgrade_clients(self, product: Product) -> None:
         """Kills every client process. The successors use the libraries of product, and the stored cursors."""
         self._product = product
+        self._is_upgraded = True
         class_directory = self._options.output_directory / "upgraded-classes"
         self._adapter_command = [*product.compile_adapter(class_directory), str(self._options.cluster_file)]
         for adapter in self._adapters:
@@ -163,10 +165,12 @@ class Recording:
         shard_count = self._options.shard_count
         while not self._stop.wait(generator.uniform(0.5, MAX_REPLACEMENT_GAP_SECONDS)):
             shard_count = generator.choice([count for count in SHARD_COUNTS if count != shard_count])
-            options = ("--replace", "--no-verify", "--accept", ADDED_SINK, "--shards", str(shard_count))
+            options = ("--replace", "--no-verify", "--shards", str(shard_count))
             command = [self._product.launcher, "deploy", pipeline_file, *self._deploy_options, *options]
             with self.replacement_lock:
                 result = self._run_replacement(command)
+                if self._is_upgraded and result.returncode != 0 and "recorded no event times" in result.stdout:
+                    result = self._run_replacement([*command, "--accept", ADDED_SINK])
             self._is_replaced |= result.returncode == 0
             print(f"{time.strftime('%T')} replacement with {shard_count} shards: exit {result.returncode}", flush=True)
             self.history.append_record(
