@@ -191,20 +191,26 @@ class WorkerBackpressureTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void stepWhoseOutputExceedsTheJournalEnds(boolean restartsWorkers) {
-    startCluster(
-        JOURNAL_BYTES,
-        """
-        joined: {type: join, kind: left, inputs: {left: queries, right: events}, on: [key, second]}
-        results: {type: map, input: joined, select: {key: key, value: value}}
-        """);
-    sendRows(queries, 150_000, row -> row, _ -> 0);
-    await(events.seal(1000));
-    long expectedSum = LongStream.range(0, 150_000).sum();
+    long expectedSum = startLargeStep(150_000);
     if (restartsWorkers) {
       consumeUntil(() -> deliveredSum > expectedSum / 4);
       getWorkers().forEach(SimulatedNode::losePower);
       getWorkers().forEach(SimulatedNode::restart);
     }
+    assertDeliveredSum(expectedSum);
+  }
+
+  @Test
+  void checkpointUnderBackpressureHoldsAllSpilledOutput() {
+    long expectedSum = startLargeStep(147_500);
+    simulation.runFor(Duration.ofSeconds(30));
+    assertThat(getWorkers())
+        .allMatch(
+            node ->
+                node.getDisk().getFileSizes().keySet().stream()
+                    .anyMatch(path -> path.contains("/output-")));
+    getWorkers().forEach(SimulatedNode::losePower);
+    getWorkers().forEach(SimulatedNode::restart);
     assertDeliveredSum(expectedSum);
   }
 
@@ -221,6 +227,19 @@ class WorkerBackpressureTest {
     simulation.runUntil(() -> worker.getMetric("sealflow_shard_output_rows_total") > 0, TIMEOUT);
     assertThat(worker.getMetric("sealflow_shard_output_rows_total")).isLessThan(100_000);
     assertDeliveredSum(600 * 600);
+  }
+
+  /** Seals a left join of {@code rowCount} unmatched rows, and returns the sum of their keys. */
+  private long startLargeStep(int rowCount) {
+    startCluster(
+        JOURNAL_BYTES,
+        """
+        joined: {type: join, kind: left, inputs: {left: queries, right: events}, on: [key, second]}
+        results: {type: map, input: joined, select: {key: key, value: value}}
+        """);
+    sendRows(queries, rowCount, row -> row, _ -> 0);
+    await(events.seal(1000));
+    return LongStream.range(0, rowCount).sum();
   }
 
   private void startAlerts(long journalBytes) {

@@ -279,6 +279,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
 
   @Override
   public void writeState(DataOutput output) throws IOException {
+    spilled.writeTail();
     difference.writeState(output);
   }
 
