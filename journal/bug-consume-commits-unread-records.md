@@ -25,3 +25,5 @@ The sink keeps the records until the reader passes a later cursor, at a restart 
 ## Test
 
 `ClusterCommandsTest.deploysProducesAndConsumesEachRecordOnce`.
+
+**What failed.** The first fix refused a `--cursor` behind the subscription, where the earlier release had left such readers. An independent, model-run test of the fix found that (`upgrade-refuses-stored-consume-cursor`). Such a cursor is now read from, and not committed.

@@ -103,7 +103,10 @@ final class ConsumeCommand implements Callable<Integer> {
     SinkCopier copier =
         new SinkCopier(consumer, Utf8Writer.getStream(output), maxRecordCount, includesCursors);
     Cursor committed = copier.getCursor();
-    if (subscription != null && includesCursors && cursor != null) {
+    if (subscription != null
+        && includesCursors
+        && cursor != null
+        && !consumer.isBehindSubscription()) {
       consumer.commit(committed).join();
     }
     long commitNanos = System.nanoTime();

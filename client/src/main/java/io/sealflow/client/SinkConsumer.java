@@ -94,6 +94,13 @@ public final class SinkConsumer implements AutoCloseable {
     return ends.stream().allMatch(end -> sinkLogs.hasReached(cursor, end));
   }
 
+  /**
+   * Returns whether the subscription's commit at the opening lies beyond this consumer's cursor.
+   */
+  public boolean isBehindSubscription() {
+    return committer != null && committer.wasOpenedBeyond(cursor);
+  }
+
   /** Stores {@code committed} in the subscription; the sink may then delete earlier records. */
   public CompletableFuture<Void> commit(Cursor committed) {
     SubscriptionCommitter target = committer;

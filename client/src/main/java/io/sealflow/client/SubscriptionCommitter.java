@@ -54,6 +54,11 @@ final class SubscriptionCommitter {
     return opened.positions();
   }
 
+  boolean wasOpenedBeyond(Cursor cursor) {
+    Cursor stored = findCursor(opened);
+    return stored != null && cursor.isBehind(stored);
+  }
+
   void commit(Cursor cursor, List<LogPosition> positions, CompletableFuture<Void> result) {
     if (latestCursor != null && cursor.isBehind(latestCursor)) {
       result.completeExceptionally(

@@ -65,6 +65,15 @@ class ClusterCommandsTest {
           .hasLineCount(2);
       execute("consume", "totals", "--subscription", "audit", "--with-cursors", "--cursor", cursor);
       assertThat(execute("consume", "totals", "--subscription", "audit").output()).isEqualTo(rest);
+      assertThat(
+              execute(
+                      "consume",
+                      "totals",
+                      "--subscription=audit",
+                      "--with-cursors",
+                      "--cursor=" + cursor)
+                  .output())
+          .hasLineCount(2);
       assertThat(execute("consume", "totals", "--subscription", "payouts").output())
           .isEqualTo(rest);
       assertThat(execute("consume", "totals", "--subscription", "payouts").output()).isEmpty();
