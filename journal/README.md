@@ -112,12 +112,16 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [Controllers ran out of memory at every start](bug-controller-restart-memory.md)
 - [Copies of the sealed keys exhausted heaps](bug-copies-of-sealed-keys.md)
 - [A corrected jar could not take over a fold](bug-corrected-jar-fold.md)
+- [A corrupt spill file spread through a handover](bug-corrupt-final-checkpoint.md)
+- [One corrupt spill file stopped a replaced shard for good](bug-corrupt-inherited-spill-file.md)
 - [One bad byte in `lock` broke `cluster start` and `stop`](bug-corrupt-lock-file.md)
 - [A replica with corrupt output still counted as healthy](bug-corrupt-output-counts-as-held.md)
+- [A checkpoint vouched for a corrupt spill file](bug-corrupt-spill-file-copied.md)
 - [A revocation by name missed its credential](bug-credential-names.md)
 - [A quoted line break in a CSV header gave null amounts or an extra record](bug-csv-header-line-break.md)
 - [A CSV row with an unquoted comma was saved with a wrong amount](bug-csv-surplus-cell.md)
 - [A cycle deadlocked when its own log filled the journal](bug-cycle-at-full-journal.md)
+- [A damaged `identity` file stops its node](bug-damaged-identity.md)
 - [The default order took a window instead of the event time](bug-default-order.md)
 - [A delayed copy of a call took effect again](bug-delayed-calls.md)
 - [A deposed leader could hide saved events from `consume`](bug-deposed-leader-status.md)
@@ -176,6 +180,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [The report omitted the wait for the seal of a reader](bug-reader-wait.md)
 - [Changes that promise to keep the state were refused](bug-refused-compatible-changes.md)
 - [A refused row advanced the automatic seal](bug-refused-row-advances-seal.md)
+- [Four regressions of the stricter comparison and of the gateway's limits](bug-regressions-of-retries-and-gateway.md)
 - [A cursor of 0.1.0 can skip records after a restore](bug-released-cursor-after-restore.md)
 - [A removed source acknowledged events](bug-removed-source.md)
 - [Reordered fields changed the results of a kept component](bug-reordered-tie-fields.md)
@@ -187,6 +192,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [The status demanded a sequencer for a replaced order](bug-retired-stage-sequencer.md)
 - [An added field turned unchanged retries into conflicts](bug-retry-after-added-field.md)
 - [`drain` selected a departed node of the same name](bug-reused-node-name.md)
+- [Clients accept a revoked `node.pem`](bug-revoked-node-credential.md)
 - [An upload took effect after its credential was revoked](bug-revoked-upload.md)
 - [After a rotation, HTTP clients still trusted the retired authority](bug-rotated-trust-file.md)
 - [`consume` asked the wrong replicas for the end of its input](bug-saved-input-quorum.md)
@@ -194,10 +200,12 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [Moving a shard deleted its last copies](bug-shard-moves.md)
 - [Producers expired while most members were silent](bug-silent-majority.md)
 - [A delivered record could be skipped](bug-skip-of-delivered-record.md)
+- [A key-range seal releases no sliding window or interval join](bug-sliding-key-seal.md)
 - [A sliding aggregate lost its open windows when its aggregates changed](bug-sliding-state-layout.md)
 - [Slow or stalled disks left the controllers without a leader](bug-slow-controller-disks.md)
 - [Slow commits starved membership changes](bug-slow-membership-changes.md)
 - [A producer on a slow link counted as silent, and timed out while it progressed](bug-slow-producer-link.md)
+- [A checkpoint omitted the newest spilled output](bug-spilled-output-tail.md)
 - [An SQL comment was evaluated as two minus signs](bug-sql-comment.md)
 - [A stack overflow in a callback made replicas diverge](bug-stack-overflow.md)
 - [The status used the cluster file of the leader's start](bug-stale-cluster-file.md)
@@ -218,6 +226,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [A restore changed a string that was cut within an emoji](bug-unpaired-surrogate-in-state.md)
 - [One unreadable block ended its node at every start](bug-unreadable-block.md)
 - [A corrected jar that did not reproduce delivered output was not replaceable](bug-unreproduced-output.md)
+- [The status is healthy while the only producer never seals](bug-unsealed-source-status.md)
 - [Changed logic saw work that replicas had postponed differently](bug-unsettled-state.md)
 - [`verify` missed clock reads through `Calendar` and method references](bug-verify-clock-reads.md)
 - [A shard waited for a seal that could not come](bug-window-limit-deadlock.md)

@@ -15,3 +15,5 @@
 **Cost.** A callback that reads an object with its own codec also encodes up to 16 KiB. Numbers, arrays and strings cost nothing more. A deployment of an earlier release keeps its behavior until it is replaced.
 
 **Test.** `ObjectRollbackTest`.
+
+**Still open,** with an expected failure in `system-tests/known-bugs`: `large-object-keeps-change`.

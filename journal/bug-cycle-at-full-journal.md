@@ -25,3 +25,5 @@ A new message in wire version 7. A cycle can take half the reserve, 256 MiB, bey
 ## Test
 
 `WorkerBackpressureTest.cycleDrainsABurstThatExceedsTheJournal`.
+
+**Still open,** with an expected failure in `system-tests/known-bugs`: `ordered-cycle-deadlocks`.

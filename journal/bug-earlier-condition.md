@@ -26,3 +26,5 @@ speed was not measured.
 
 **Test.** `ChangedLogicTest`: `waitingRecordsKeepTheConditionOfTheirVersion`,
 `earlierConditionKeepsAFieldAndAnAggregateThatTheNewOneLacks`.
+
+**Still open,** with an expected failure in `system-tests/known-bugs`: `new-condition-applies-behind-deduplicate`, `new-select-applies-to-waiting-records`.

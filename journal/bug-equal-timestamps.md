@@ -25,3 +25,5 @@ A batch that does not go through lanes is sorted by all keys on arrival. Not mea
 ## Test
 
 `RowBufferTest.releasesRowsOfOneTimestampInSmallSlices`.
+
+**Still open,** with an expected failure in `system-tests/known-bugs`: `shared-sort-ties-exhaust-heaps`.

@@ -31,3 +31,5 @@ A roll under a producer's credential pauses its acknowledgements for three commi
 ## Test
 
 `FalseOffsetTest`
+
+**Still open,** with an expected failure in `system-tests/known-bugs`: `false-roll-with-absent-replicas`, `replicas-accept-differing-entries`.

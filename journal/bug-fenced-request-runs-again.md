@@ -12,3 +12,5 @@ This narrows the race and does not end it. A request that is delayed before it s
 one, since the HTTP API has no session token. A client that repeats an unanswered request unchanged is safe in every case.
 
 The test is `GatewayLimitsTest.doesNotRepeatARequestThatWasFencedWhileItWaited`.
+
+**Still open,** with an expected failure in `system-tests/known-bugs`: `delayed-http-request-takes-effect`.

@@ -13,3 +13,5 @@
 **Cost.** None in formats. The pending times belong to the session: a command that ends before they are due does not seal them, and `produce` on files still ignores the times after its start.
 
 **Test.** `EventTimeSealTest`.
+
+**Still open,** with an expected failure in `system-tests/known-bugs`: `future-times-lost-at-exit`.

@@ -13,3 +13,5 @@
 **Cost.** Beside an import, a declared name that never opens must be removed by an operator. If most declared members are ordinary producers and no import has ever started, the controllers cannot know that the silent ones are partitions; such a source needs `session_timeout: never`, or its import started first.
 
 **Test.** `UnopenedMemberTest`.
+
+**Still open,** with an expected failure in `system-tests/known-bugs`: `partition-expires-beside-producers`.

@@ -13,3 +13,5 @@
 **Cost.** A new call, and a new component of `JoinSource` and `ProducerInputs`. An import of an earlier release is protected from its first start on this one.
 
 **Test.** `KafkaTest.nameOfAPartitionIsReservedUntilItsProducerIsRemoved`.
+
+**Still open,** with an expected failure in `system-tests/known-bugs`: `old-prefix-holds-windows`.

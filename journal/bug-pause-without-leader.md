@@ -18,3 +18,5 @@ barrier.
 **Cost.** None.
 
 **Test.** `ReplacementTest.confluentOutputResumesAtTheTimeoutWithoutControllers`.
+
+**Still open,** with an expected failure in `system-tests/known-bugs`: `checkpointing-pause-outlasts-timeout`.

@@ -31,3 +31,5 @@ A spill or a load of a window is one call on the event loop. An ordered stage ke
 ## Test
 
 `WindowStateLimitTest.windowsThatOneStepClosesSpillWithoutChangingTheOutput`; in `WorkerBackpressureTest`, `windowsThatExceedBothHeapAndJournalSpillAndSurviveARestart` and `lateSealDoesNotTakeWhatWasReadAhead`.
+
+**Still open,** with an expected failure in `system-tests/known-bugs`: `unordered-backfill-exhausts-heaps`.

@@ -33,3 +33,5 @@ lost, because the input is truncated. If peers must verify the rows first, repli
 ## Tests
 
 In `MismatchTest`: `writerAppendsOnlyAsManyEqualRowsAsAPeerHasProduced` and `copiedCheckpointDoesNotConfirmTheRowsOfItsSource`.
+
+**Still open,** with an expected failure in `system-tests/known-bugs`: `arrival-checkpoint-confirms-own-row-after-30s`.
