@@ -1,4 +1,4 @@
-# Four regressions of the stricter comparison and of the gateway's limits
+# Regressions of the stricter comparison and of the gateway's limits
 
 An independent, model-run test of those fixes found them.
 
@@ -11,3 +11,10 @@ An independent, model-run test of those fixes found them.
 
 A read now opens its consumer twice. An HTTP replay from before the last 256 requests still gets `OUTCOME_UNKNOWN` where a request covers
 only part of a range.
+
+## Still open: long-replay-exceeds-producer-buffer
+
+A whole replay of 24 million events gets `OUTCOME_UNKNOWN` for a third of them. A range's outcomes wait for its last event, and ranges
+beyond `maxBufferedEvents` block the sender before that. No fix was built. A state of K checksums over N events has a range of at least
+N / K events, and none of them may count as saved before all have arrived, so either the state or the producer's memory must grow with N.
+Not counting pending retries in the buffer would pass this case, and exhaust the heap on a longer history.

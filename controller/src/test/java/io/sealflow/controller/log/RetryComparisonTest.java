@@ -38,7 +38,7 @@ class RetryComparisonTest {
 
     Producer successor = cluster.openProducer();
 
-    assertThat(findConflicts(successor, 0, 100, id -> false)).isEmpty();
+    assertThat(sendRange(successor, 0, 100, id -> false)).isEmpty();
     assertThat(findConflicts(successor, 90, 110, id -> id % 5 == 0)).containsExactly(90L, 95L);
     assertThat(successor.getLastSavedSequence()).isEqualTo(109);
   }
@@ -57,7 +57,13 @@ class RetryComparisonTest {
     for (int round = 0; round < 20; round++) {
       int start = random.nextInt(count);
       int end = Math.min(count, start + 1 + random.nextInt(9_000));
-      assertThat(findConflicts(successor, start, end, id -> false)).isEmpty();
+      // Only the partly repeated ranges at both ends may be unknown.
+      assertThat(sendRange(successor, start, end, id -> false))
+          .allMatch(refusal -> refusal.code() == Code.OUTCOME_UNKNOWN && !refusal.isConflict())
+          .allMatch(
+              refusal ->
+                  Math.min(refusal.sequence() - start, end - refusal.sequence()) <= count / 32);
+      assertThat(sendRange(successor, 0, count, id -> false)).isEmpty();
       assertThat(sendRange(successor, 0, count, id -> id == start))
           .allMatch(
               refusal -> refusal.sequence() == start || refusal.code() == Code.OUTCOME_UNKNOWN)
@@ -210,7 +216,7 @@ class RetryComparisonTest {
     process.crash();
     Producer successor = cluster.openProducer();
 
-    assertThat(findConflicts(successor, 0, 500, id -> false)).isEmpty();
+    assertThat(sendRange(successor, 0, 500, id -> false)).isEmpty();
     assertThat(findConflicts(successor, 0, 500, id -> true)).hasSize(500);
   }
 
