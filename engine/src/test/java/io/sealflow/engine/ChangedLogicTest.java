@@ -93,6 +93,30 @@ class ChangedLogicTest {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {"by: [key, hour]", "by: [key], sliding: {time: time, size: 2h, every: 1h}"})
+  void heldErrorsOutliveTheAggregateThatCausedThem(String grouping) throws IOException {
+    String failingAggregate = ", ratio: max(key / value)";
+    String text =
+        """
+        components: {totals: {type: aggregate, input: events, %s, compute: {row_count: count(*)%s}}}
+        sinks: [totals]
+        """
+            .formatted(grouping, failingAggregate);
+    PipelineFixture test = new PipelineFixture(text);
+    test.append("events", 0, 1, 0, 0, 2, 0, 0, 3, 1);
+    assertThat(test.drainAndRead("errors")).isEmpty();
+
+    String correctedText = text.replace(failingAggregate, "");
+    test.applyChange(correctedText);
+    test.applyChange(correctedText);
+    test.pipeline.finish();
+
+    assertThat(test.pipeline.findDivergentOutputs()).isEmpty();
+    assertThat(test.drainAndRead("errors")).hasSize(2);
+  }
+
+  @ParameterizedTest
   @ValueSource(longs = {1, Long.MAX_VALUE})
   void addedAggregateStartsEmpty(long memoryLimitBytes) throws IOException {
     String text = defineTotals("total: sum(value)");

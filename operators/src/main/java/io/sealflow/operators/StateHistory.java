@@ -13,14 +13,17 @@ import java.util.Map;
  * @param earlierConditions by sorting threshold, each earlier {@code when}, oldest first
  * @param mixedInputs the sorting thresholds whose waiting rows may come from other upstream
  *     definitions
+ * @param foldsWithHeldErrors the folds that cannot fail, but may hold errors of an earlier
+ *     definition
  */
 public record StateHistory(
     Map<String, List<String>> addedAggregates,
     List<String> changedThresholds,
     Map<String, List<Expression>> earlierConditions,
-    List<String> mixedInputs) {
+    List<String> mixedInputs,
+    List<String> foldsWithHeldErrors) {
   public static final StateHistory NONE =
-      new StateHistory(Map.of(), List.of(), Map.of(), List.of());
+      new StateHistory(Map.of(), List.of(), Map.of(), List.of(), List.of());
 
   public List<Expression> getEarlierConditions(String component) {
     return earlierConditions.getOrDefault(component, List.of());

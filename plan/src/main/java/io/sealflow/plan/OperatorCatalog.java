@@ -110,6 +110,7 @@ public final class OperatorCatalog {
 
   public boolean canFail(Component component) {
     return component instanceof Component.Custom
+        || history.foldsWithHeldErrors().contains(component.getName())
         || createFactory(EarlierConditions.extendComponent(component, history)).canFail();
   }
 

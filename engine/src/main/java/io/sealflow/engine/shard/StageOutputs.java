@@ -139,6 +139,10 @@ final class StageOutputs {
     writeOutput(errorOutput, errors);
   }
 
+  boolean hasErrorOutput(String component) {
+    return errorOutputs.containsKey(component);
+  }
+
   /** Writes rows that no inline component reads. */
   void writeOutput(int output, Batch rows) {
     directOutputs

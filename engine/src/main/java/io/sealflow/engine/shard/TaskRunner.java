@@ -168,7 +168,7 @@ final class TaskRunner {
     List<Task.Input> held = task.inputs().stream().filter(Task.Input::isOutputHeld).toList();
     List<SealTerm> terms = finisher == null ? task.freeTerms() : task.finishTerms();
     boolean isSliding = component.sliding() != null;
-    if (!factory.canFail()
+    if (!(factory.canFail() || outputs.hasErrorOutput(task.getName()))
         || held.isEmpty()
         || (terms.isEmpty() && !isSliding)
         || held.stream().anyMatch(input -> input.handling() != Task.Handling.FOLD)) {

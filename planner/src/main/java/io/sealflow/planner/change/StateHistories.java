@@ -61,7 +61,23 @@ final class StateHistories {
         earlierConditions,
         restoredNames.stream()
             .filter(name -> keepsSorting(before, after, name) && hasMixedInput(before, after, name))
+            .toList(),
+        restoredNames.stream()
+            .filter(name -> canHoldErrors(before, name) && !canDefinitionFail(after, name))
             .toList());
+  }
+
+  private static boolean canHoldErrors(PlannedVersion version, String name) {
+    return version.getTask(name).inputs().stream().anyMatch(Task.Input::isOutputHeld)
+        && version.plan().catalog().canFail(version.getComponent(name));
+  }
+
+  private static boolean canDefinitionFail(PlannedVersion version, String name) {
+    return version
+        .plan()
+        .catalog()
+        .withHistory(StateHistory.NONE)
+        .canFail(version.getComponent(name));
   }
 
   /**
