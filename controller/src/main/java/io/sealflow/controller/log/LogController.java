@@ -16,6 +16,7 @@ import io.sealflow.protocol.log.LogRequests.RollLog;
 import io.sealflow.protocol.log.LogRequests.Session;
 import io.sealflow.protocol.log.ProducerState;
 import io.sealflow.protocol.log.WrittenLog;
+import io.sealflow.protocol.log.WrittenLog.Replica;
 import io.sealflow.protocol.log.WrittenLog.Segment;
 import io.sealflow.protocol.log.WrittenLog.Status;
 import io.sealflow.protocol.metadata.ClusterMetadata;
@@ -56,6 +57,12 @@ final class LogController {
 
   /** The latest epoch whose writer is to be fenced. */
   private long epochToClose;
+
+  /** The nodes selected for the next segment by a roll that was turned into a recovery. */
+  private List<Integer> plannedNodes = List.of();
+
+  /** The epoch of that recovery, to which alone {@link #plannedNodes} applies, or -1. */
+  private long plannedEpoch = -1;
 
   LogController(
       LeaderContext context, ReplicaSelector selector, ProducerAdmission admission, LogId id) {
@@ -256,9 +263,10 @@ final class LogController {
         // On the same nodes, the writer and the readers keep their connections and streams.
         List<Integer> previousNodes =
             log.segments().isEmpty() ? List.of() : log.segments().getLast().getNodeIds();
+        List<Integer> preferredNodes = log.epoch() == plannedEpoch ? plannedNodes : previousNodes;
         commitRecord(
             LogTransitions.openLog(
-                log, writerId, selector.selectReplicas(previousNodes, List.of()), floor));
+                log, writerId, selector.selectReplicas(preferredNodes, List.of()), floor));
         return;
       }
     }
@@ -269,19 +277,19 @@ final class LogController {
         || (first != null && first.session().writerId() != log.writerId())) {
       commitRecord(LogTransitions.startRecovery(log));
     } else if (first != null && selector.canOpenSegment()) {
+      RollLog roll = requireNonNull(first.roll());
+      Segment open = requireNonNull(log.getOpenSegment());
+      List<Replica> nextReplicas = monitor.selectNextReplicas(open, roll.suspectedNodes());
       if (!first.isTrusted()) {
-        commitRecord(LogTransitions.startRecovery(log));
+        WrittenLog recovering = LogTransitions.startRecovery(log);
+        plannedNodes = nextReplicas.stream().map(Replica::nodeId).toList();
+        plannedEpoch = recovering.epoch();
+        commitRecord(recovering);
         return;
       }
 
-      RollLog roll = requireNonNull(first.roll());
-      Segment open = requireNonNull(log.getOpenSegment());
       commitRecord(
-          LogTransitions.rollLog(
-              log,
-              roll.endOffset(),
-              getEndState(log, roll),
-              monitor.selectNextReplicas(open, roll.suspectedNodes())));
+          LogTransitions.rollLog(log, roll.endOffset(), getEndState(log, roll), nextReplicas));
     }
   }
 
