@@ -14,7 +14,9 @@ import io.sealflow.protocol.wire.SinceRevision;
  * @param endOffset the end of its log when it was last removed, or 0
  * @param hasSessionTimeout false if only an operator may remove it, because its input waits for a
  *     successor
- * @param isEstablished whether a leader has heard the member for longer than its session timeout
+ * @param mayBeShortSession true until a leader has heard the member for longer than its session
+ *     timeout. Records before revision 3 decode to false, so that an upgrade expires no silent
+ *     majority.
  */
 public record ProducerRecord(
     int source,
@@ -24,7 +26,7 @@ public record ProducerRecord(
     SealMap floor,
     long endOffset,
     boolean hasSessionTimeout,
-    @SinceRevision(3) boolean isEstablished)
+    @SinceRevision(3) boolean mayBeShortSession)
     implements MetadataRecord {
   /** The membership of a producer. */
   public enum State {
@@ -43,12 +45,16 @@ public record ProducerRecord(
       SealMap floor,
       long endOffset,
       boolean hasSessionTimeout) {
-    this(source, index, name, state, floor, endOffset, hasSessionTimeout, false);
+    this(source, index, name, state, floor, endOffset, hasSessionTimeout, true);
   }
 
   public ProducerRecord toEstablished() {
     return new ProducerRecord(
-        source, index, name, state, floor, endOffset, hasSessionTimeout, true);
+        source, index, name, state, floor, endOffset, hasSessionTimeout, false);
+  }
+
+  public boolean isEstablished() {
+    return isMember() && !mayBeShortSession;
   }
 
   @Override
