@@ -51,11 +51,15 @@ public final class BlockRestorer {
 
   /** Restores a block of a {@link TableSnapshot}. */
   public void restoreBlock(byte[] bytes) throws IOException {
+    restoreBlock(bytes, ARENA.get());
+  }
+
+  /** Resets {@code arena}, and decodes {@code bytes} into it. */
+  void restoreBlock(byte[] bytes, ArrayArena arena) throws IOException {
     if (ObjectFragments.isFragment(bytes)) {
       fragments.add(ObjectFragments.openFragment(bytes));
       return;
     }
-    ArrayArena arena = ARENA.get();
     arena.reset();
     ByteBuffer block = ByteBuffer.wrap(bytes);
     int storedWindowSize = block.getInt();

@@ -1,5 +1,6 @@
 package io.sealflow.operators.state;
 
+import io.sealflow.protocol.batch.ArrayArena;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +17,10 @@ record SpilledPartitions(
     List<ScratchFile.Block> blocks,
     int partitionCount,
     long heapBytes) {
+  /** The restore of a snapshot's block can cause a load while its own arena is in use. */
+  private static final ThreadLocal<ArrayArena> LOAD_ARENA =
+      ThreadLocal.withInitial(ArrayArena::new);
+
   /** Writes the partitions of {@code window} that are in memory. */
   static SpilledPartitions writeWindow(
       List<NamedTable> sharers, WindowTable window, ScratchFile file) {
@@ -40,7 +45,7 @@ record SpilledPartitions(
     BlockRestorer restorer = new BlockRestorer(copiers, NamedTable.KeyFilter.ALL, 1);
     try {
       for (ScratchFile.Block block : blocks) {
-        restorer.restoreBlock(file.readBlock(block));
+        restorer.restoreBlock(file.readBlock(block), LOAD_ARENA.get());
       }
     } catch (IOException exception) {
       throw new IllegalStateException("the state cannot be decoded: " + exception, exception);

@@ -1,0 +1,72 @@
+package io.sealflow.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealflow.api.Field;
+import io.sealflow.api.FieldType;
+import io.sealflow.operators.state.BlockRestorer;
+import io.sealflow.operators.state.NamedTable;
+import io.sealflow.operators.state.PartitionTable;
+import io.sealflow.operators.state.Slots;
+import io.sealflow.operators.state.StateLayout;
+import io.sealflow.operators.state.TableSnapshot;
+import io.sealflow.operators.state.WindowSpiller;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.engine.MemoryBudget;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SpilledWindowRestoreTest {
+  private static final int KEY_COUNT = 200_000;
+  private static final int BUCKET_COUNT = 10;
+
+  private final StateLayout layout = new StateLayout();
+  private final int valueWord = layout.addWord("value");
+
+  /** Earlier releases stored the buckets of an interval join in a table without windows. */
+  @Test
+  void blockOfSeveralWindowsIsRestoredIntoSpilledWindows() throws IOException {
+    NamedTable stored = createTable();
+    for (long key = 0; key < KEY_COUNT; key++) {
+      Slots slots = stored.table().findOrInsert(createKey(key));
+      slots.getWords(0)[slots.getOffset(0) + valueWord] = key + 1;
+    }
+    NamedTable restored = createTable(1);
+    BlockRestorer restorer = restored.createRestorer(stored.describe());
+    MemoryBudget budget = new MemoryBudget(1);
+    budget.addWindowState(MemoryBudget.MAX_SPILL_BYTES);
+    Batch absentKeys = createKey(-1).gather(new int[KEY_COUNT], 0, KEY_COUNT);
+
+    try (WindowSpiller spiller =
+            new WindowSpiller(List.of(restored), TestDisks.createDisk(), budget);
+        TableSnapshot snapshot = stored.startSnapshot(restorer::restoreBlock)) {
+      while (!snapshot.writeNextBlock()) {
+        // Probes of an absent window make all others idle.
+        restored.table().find(absentKeys);
+        spiller.spillExcess();
+        assertThat(restored.table().getSpilledBytes()).isPositive();
+      }
+
+      assertThat(restored.table().getPartitionCount()).isEqualTo(KEY_COUNT);
+      for (long key = 0; key < KEY_COUNT; key++) {
+        Slots slots = restored.table().find(createKey(key));
+        assertThat(slots.getWords(0)[slots.getOffset(0) + valueWord]).isEqualTo(key + 1);
+      }
+    }
+  }
+
+  private NamedTable createTable(int... windowColumns) {
+    List<Field> fields =
+        List.of(Field.of("key", FieldType.INT64), Field.of("bucket", FieldType.INT64));
+    return new NamedTable("state", new PartitionTable(fields, windowColumns, layout), layout);
+  }
+
+  private static Batch createKey(long key) {
+    return Batch.of(
+        1,
+        Column.of(FieldType.INT64, new long[] {key}),
+        Column.of(FieldType.INT64, new long[] {key % BUCKET_COUNT}));
+  }
+}
