@@ -6,6 +6,7 @@ import io.sealflow.transport.ClusterFile;
 import io.sealflow.transport.Credential;
 import io.sealflow.transport.CredentialPolicy;
 import java.nio.file.Path;
+import java.security.cert.CertificateParsingException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -44,7 +45,7 @@ final class CredentialsRevokeCommand implements Callable<Integer> {
   private @Nullable String name;
 
   @Override
-  public Integer call() throws InterruptedException {
+  public Integer call() throws InterruptedException, CertificateParsingException {
     Principal principal;
     Revocations revocations;
     if (file != null && role == null && name == null) {
@@ -52,7 +53,7 @@ final class CredentialsRevokeCommand implements Callable<Integer> {
       principal = credential.getPrincipal();
       revocations =
           new Revocations(
-              Set.of(CredentialPolicy.formatSerialNumber(credential.getChain().getFirst())),
+              CredentialPolicy.getSerialNumberHistory(credential.getChain().getFirst()),
               Set.of(),
               Set.of());
     } else if (file == null && role != null && name != null) {

@@ -3,10 +3,14 @@ package io.sealflow.transport;
 import io.sealflow.protocol.metadata.Revocations;
 import io.sealflow.protocol.wire.Principal;
 import java.security.GeneralSecurityException;
+import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Base64;
+import java.util.Collection;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * @param authorities those that the local credential trusts
  */
 public record CredentialPolicy(List<X509Certificate> authorities, Revocations revocations) {
+  /** Prefixes a serial number in an alternative name of the certificate that overwrote its file. */
+  public static final String PREDECESSOR_URI_PREFIX = "urn:sealflow:predecessor:";
+
   public static CredentialPolicy of(Credential local, Revocations revocations) {
     return new CredentialPolicy(local.getAuthorities(), revocations);
   }
@@ -22,6 +29,21 @@ public record CredentialPolicy(List<X509Certificate> authorities, Revocations re
   /** Returns {@code certificate}'s serial number as {@link Revocations} holds it. */
   public static String formatSerialNumber(X509Certificate certificate) {
     return certificate.getSerialNumber().toString(16);
+  }
+
+  /** Returns the serial numbers of {@code certificate} and of those that its file held before. */
+  public static Set<String> getSerialNumberHistory(X509Certificate certificate)
+      throws CertificateParsingException {
+    Set<String> serialNumbers = new TreeSet<>(Set.of(formatSerialNumber(certificate)));
+    Collection<List<?>> names = certificate.getSubjectAlternativeNames();
+    if (names != null) {
+      for (List<?> name : names) {
+        if (name.get(1) instanceof String uri && uri.startsWith(PREDECESSOR_URI_PREFIX)) {
+          serialNumbers.add(uri.substring(PREDECESSOR_URI_PREFIX.length()));
+        }
+      }
+    }
+    return serialNumbers;
   }
 
   /** Returns {@code authority}'s key as {@link Revocations} holds it. */

@@ -6,6 +6,7 @@ import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.wire.Principal;
 import io.sealflow.transport.ClusterFile;
 import io.sealflow.transport.Credential;
+import io.sealflow.transport.CredentialPolicy;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.bouncycastle.asn1.DERUTF8String;
@@ -93,10 +95,11 @@ public final class CertificateAuthority {
               writeAuthority(
                   cluster, createAuthority(new X500Name(AUTHORITY_NAME), createSerialNumber())));
     }
-    issueClusterCredentials(cluster);
+    issueClusterCredentials(cluster, Set.of());
   }
 
-  private static void addMissingHosts(ClusterFile cluster) throws IOException {
+  private static void addMissingHosts(ClusterFile cluster)
+      throws IOException, GeneralSecurityException {
     Path file = cluster.getCredentialFile("node");
     X509CertificateHolder certificate;
     try (PEMParser parser = new PEMParser(Files.newBufferedReader(file))) {
@@ -108,12 +111,23 @@ public final class CertificateAuthority {
                     certificate.getExtensions(), Extension.subjectAlternativeName)
                 .getNames());
     if (!cluster.nodes().stream().allMatch(node -> hosts.contains(createHostName(node.host())))) {
-      issueCredential(
+      writeCredential(
           cluster,
           new Principal(Principal.Role.NODE, "node"),
           Duration.between(Instant.now(), certificate.getNotAfter().toInstant()),
+          true,
+          readNodeSerialNumbers(cluster),
           file);
     }
+  }
+
+  /** Returns the serial numbers that copies of the {@code node} credential may have. */
+  private static Set<String> readNodeSerialNumbers(ClusterFile cluster)
+      throws GeneralSecurityException {
+    Path file = cluster.getCredentialFile("node");
+    return Files.exists(file)
+        ? CredentialPolicy.getSerialNumberHistory(Credential.read(file).getChain().getFirst())
+        : Set.of();
   }
 
   /** Writes a credential for {@code principal}. That of a node names all hosts of the cluster. */
@@ -124,7 +138,12 @@ public final class CertificateAuthority {
   public static void issueCredential(
       ClusterFile cluster, Principal principal, Duration validity, Path outputFile) {
     writeCredential(
-        cluster, principal, validity, principal.role() == Principal.Role.NODE, outputFile);
+        cluster,
+        principal,
+        validity,
+        principal.role() == Principal.Role.NODE,
+        Set.of(),
+        outputFile);
   }
 
   /**
@@ -158,7 +177,7 @@ public final class CertificateAuthority {
                 new Authority(next.certificate, next.key, List.of(link, previous.certificate)));
           }
         });
-    issueClusterCredentials(cluster);
+    issueClusterCredentials(cluster, Set.of());
   }
 
   /** Removes the previous authority from all files, once the cluster has retired it. */
@@ -167,15 +186,20 @@ public final class CertificateAuthority {
         () -> {
           Authority authority = readAuthority(cluster);
           writeAuthority(cluster, new Authority(authority.certificate, authority.key, List.of()));
+          issueClusterCredentials(cluster, readNodeSerialNumbers(cluster));
         });
-    issueClusterCredentials(cluster);
   }
 
-  private static void issueClusterCredentials(ClusterFile cluster) {
+  private static void issueClusterCredentials(ClusterFile cluster, Set<String> nodePredecessors) {
     for (Principal.Role role : List.of(Principal.Role.ADMIN, Principal.Role.NODE)) {
       String name = role.name().toLowerCase(Locale.ROOT);
       writeCredential(
-          cluster, new Principal(role, name), VALIDITY, true, cluster.getCredentialFile(name));
+          cluster,
+          new Principal(role, name),
+          VALIDITY,
+          true,
+          nodePredecessors,
+          cluster.getCredentialFile(name));
     }
   }
 
@@ -184,6 +208,7 @@ public final class CertificateAuthority {
       Principal principal,
       Duration validity,
       boolean trustsPrevious,
+      Set<String> nodePredecessors,
       Path outputFile) {
     runOperation(
         () -> {
@@ -208,7 +233,8 @@ public final class CertificateAuthority {
               false,
               new JcaX509ExtensionUtils()
                   .createAuthorityKeyIdentifier(authority.certificate.getSubjectPublicKeyInfo()));
-          addPurposes(builder, principal.role() == Principal.Role.NODE, cluster.nodes());
+          addPurposes(
+              builder, principal.role() == Principal.Role.NODE, cluster.nodes(), nodePredecessors);
           writePem(
               outputFile,
               List.of(
@@ -270,20 +296,28 @@ public final class CertificateAuthority {
   }
 
   private static void addPurposes(
-      X509v3CertificateBuilder builder, boolean isNode, List<NodeSpec> nodes) throws IOException {
+      X509v3CertificateBuilder builder,
+      boolean isNode,
+      List<NodeSpec> nodes,
+      Set<String> nodePredecessors)
+      throws IOException {
     KeyPurposeId[] purposes =
         isNode
             ? new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth, KeyPurposeId.id_kp_serverAuth}
             : new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth};
     builder.addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes));
     if (isNode) {
-      GeneralName[] hosts =
+      Stream<GeneralName> hosts =
           Stream.concat(
                   Stream.of("localhost", "127.0.0.1", "::1"), nodes.stream().map(NodeSpec::host))
               .distinct()
-              .map(CertificateAuthority::createHostName)
-              .toArray(GeneralName[]::new);
-      builder.addExtension(Extension.subjectAlternativeName, false, new GeneralNames(hosts));
+              .map(CertificateAuthority::createHostName);
+      Stream<GeneralName> predecessors =
+          nodePredecessors.stream()
+              .map(serialNumber -> CredentialPolicy.PREDECESSOR_URI_PREFIX + serialNumber)
+              .map(uri -> new GeneralName(GeneralName.uniformResourceIdentifier, uri));
+      GeneralName[] names = Stream.concat(hosts, predecessors).toArray(GeneralName[]::new);
+      builder.addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
     }
   }
 

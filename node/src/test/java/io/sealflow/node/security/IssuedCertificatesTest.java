@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
+import io.sealflow.protocol.metadata.Revocations;
 import io.sealflow.transport.ClusterFile;
+import io.sealflow.transport.Credential;
+import io.sealflow.transport.CredentialPolicy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
@@ -31,6 +34,45 @@ class IssuedCertificatesTest {
     CertificateAuthority.createClusterCredentials(createCluster("127.0.0.3"));
     assertThat(readCertificates("node").getFirst().getSubjectAlternativeNames().toString())
         .contains("127.0.0.3");
+  }
+
+  @Test
+  void revocationCoversTheCredentialsThatAddedHostsOverwrote() throws Exception {
+    List<Credential> credentials = new ArrayList<>();
+    for (String host : List.of("127.0.0.2", "127.0.0.3", "127.0.0.4")) {
+      ClusterFile cluster = createCluster(host);
+      CertificateAuthority.createClusterCredentials(cluster);
+      credentials.add(Credential.read(cluster.getCredentialFile("node")));
+    }
+    Path replacementFile = directory.resolve("replacement.pem");
+    CertificateAuthority.issueCredential(
+        createCluster("127.0.0.4"), credentials.getLast().getPrincipal(), replacementFile);
+
+    CredentialPolicy policy = createPolicyThatRevokes(credentials.getLast());
+
+    assertThat(credentials)
+        .allSatisfy(old -> assertThat(policy.findRefusal(old.getChain())).contains("revoked"));
+    assertThat(policy.findRefusal(Credential.read(replacementFile).getChain())).isNull();
+  }
+
+  @Test
+  void revocationCoversTheCredentialThatAFinishedRotationOverwrote() throws Exception {
+    ClusterFile cluster = createCluster("127.0.0.1");
+    CertificateAuthority.createClusterCredentials(cluster);
+    CertificateAuthority.beginRotation(cluster);
+    Credential distributed = Credential.read(cluster.getCredentialFile("node"));
+    CertificateAuthority.finishRotation(cluster);
+
+    CredentialPolicy policy =
+        createPolicyThatRevokes(Credential.read(cluster.getCredentialFile("node")));
+
+    assertThat(policy.findRefusal(distributed.getChain())).contains("revoked");
+  }
+
+  private static CredentialPolicy createPolicyThatRevokes(Credential credential) throws Exception {
+    Set<String> serialNumbers =
+        CredentialPolicy.getSerialNumberHistory(credential.getChain().getFirst());
+    return CredentialPolicy.of(credential, new Revocations(serialNumbers, Set.of(), Set.of()));
   }
 
   @Test
