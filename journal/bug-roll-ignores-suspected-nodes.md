@@ -1,6 +1,6 @@
 # A roll under a producer's credential kept unreachable replicas
 
-Case: `producer-credential-never-leaves-replicas`. Found by an independent, model-run test of the fix of [false offsets](bug-false-offsets.md).
+Cases: `producer-credential-never-leaves-replicas`, `producer-credential-ignores-added-node`. Found by an independent, model-run test of the fix of [false offsets](bug-false-offsets.md).
 
 ## How it showed
 

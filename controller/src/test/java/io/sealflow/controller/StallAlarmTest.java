@@ -140,6 +140,37 @@ class StallAlarmTest {
         .contains("1 of its 3 producers have not sealed what the others have: '1'");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newLeaderNamesAProducerOnlyAfterAMissedMark(boolean isOtherFinished) {
+    cluster.deploy(2, 10_000);
+    Producer foremost = cluster.openProducer("0");
+    Producer other = cluster.openProducer("1");
+    cluster.waitFor(foremost.seal(1000));
+    cluster.runForSeconds(50);
+    cluster.waitFor(isOtherFinished ? other.sealAll() : other.seal(51_000));
+    cluster.runForSeconds(50);
+    cluster.waitFor(foremost.seal(101_000));
+
+    for (int second = 101; second < 450; second++) {
+      cluster.runForSeconds(1);
+      if (second == 210) {
+        cluster.consensus.deposeLeader();
+      } else if (second % 100 == 0) {
+        foremost.seal(1000L * (second + 1));
+      } else if (second % 100 == 50 && !isOtherFinished) {
+        other.seal(1000L * (second + 1));
+      }
+      assertThat(getStalls())
+          .as("at %d s", second)
+          .noneMatch(stall -> stall.subject().equals(SOURCE));
+    }
+
+    cluster.consensus.deposeLeader();
+    cluster.runForSeconds(145);
+    assertThat(getStalls().toString()).contains("have not sealed what the others have");
+  }
+
   private List<Stall> getStalls() {
     return cluster.waitFor(cluster.admin.getStalls());
   }

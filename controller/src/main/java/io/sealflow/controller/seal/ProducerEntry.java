@@ -5,6 +5,7 @@ import io.sealflow.protocol.log.MarkPosition;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.seal.MarkPruner;
 import io.sealflow.protocol.seal.SealMap;
+import java.util.concurrent.TimeUnit;
 
 /** What the leader knows of one producer. Times are monotonic nanoseconds. */
 final class ProducerEntry {
@@ -30,6 +31,8 @@ final class ProducerEntry {
   /** The time between its last two such advances, or {@link #NEVER}. */
   long markPeriodNanos = NEVER;
 
+  private long timeMarkCount;
+
   /** Whether an alarm names it for not sealing. */
   boolean isOverdue;
 
@@ -50,6 +53,9 @@ final class ProducerEntry {
     this.record = record;
     lastMarkNanos = nowNanos;
     sessionStartNanos = nowNanos;
+    if (record.markPeriodMillis() > 0) {
+      markPeriodNanos = TimeUnit.MILLISECONDS.toNanos(record.markPeriodMillis());
+    }
   }
 
   /** Adds {@code newMarks}, which with the known ones make up all marks below {@code offset}. */
@@ -57,7 +63,11 @@ final class ProducerEntry {
     long previousTime = marks.getMinTime();
     marks = pruner.pruneMarks(marks.union(newMarks), closed);
     if (marks.getMinTime() > previousTime) {
-      markPeriodNanos = lastTimeMarkNanos == NEVER ? NEVER : nowNanos - lastTimeMarkNanos;
+      long intervalNanos = lastTimeMarkNanos == NEVER ? NEVER : nowNanos - lastTimeMarkNanos;
+      // A term's first advance may be an earlier mark, so the interval after it is a lower bound.
+      timeMarkCount++;
+      markPeriodNanos =
+          timeMarkCount <= 2 ? Math.max(markPeriodNanos, intervalNanos) : intervalNanos;
       lastTimeMarkNanos = nowNanos;
     }
     marksOffset = offset;

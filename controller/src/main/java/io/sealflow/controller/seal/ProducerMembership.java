@@ -309,7 +309,8 @@ public final class ProducerMembership implements ProducerAdmission {
         isJoin ? floor : SealMap.EMPTY,
         isJoin ? record.endOffset() : metadata.getWrittenLog(record.getLog()).baseOffset(),
         request.hasSessionTimeout(),
-        !isJoin || !record.isEstablished());
+        !isJoin || !record.isEstablished(),
+        record.markPeriodMillis());
   }
 
   /** Returns the coordinator of written logs that this object has started. */

@@ -3,8 +3,10 @@ package io.sealflow.controller.seal;
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.store.MetadataStore;
 import io.sealflow.controller.store.Transaction;
+import io.sealflow.protocol.control.StallRequests;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.topology.Source;
 import java.time.Duration;
 import java.util.Comparator;
@@ -25,6 +27,9 @@ public final class SessionMonitor {
 
   private static final int MAX_FINISHED_MEMBER_COUNT = 1024;
   private static final long MAX_FLOOR_BYTES_PER_BATCH = 64 << 10;
+
+  /** An error of this size in a stored period raises no stall alarm. */
+  private static final long MARK_PERIOD_TOLERANCE_MILLIS = StallRequests.STALL_TIME.toMillis() / 2;
 
   private static final Duration REPORT_DELAY = Duration.ofSeconds(1);
 
@@ -47,6 +52,8 @@ public final class SessionMonitor {
 
   private void checkSource(SourceProgress progress) {
     Source source = progress.getSource();
+    List<ProducerEntry> members = progress.getMembers();
+    updateMemberRecords(progress, members);
     if (!progress.hasSessionTimeout()) {
       return;
     }
@@ -55,8 +62,6 @@ public final class SessionMonitor {
     long unreachableNanos =
         Math.clamp(
             timeoutNanos / 2, MIN_UNREACHABLE_TIME.toNanos(), MAX_UNREACHABLE_TIME.toNanos());
-    List<ProducerEntry> members = progress.getMembers();
-    storeEstablishedMembers(progress, members);
     removeFinishedMembers(members, nowNanos - timeoutNanos);
     Predicate<ProducerEntry> isSilent =
         member -> member.lastContactNanos < nowNanos - unreachableNanos;
@@ -128,19 +133,28 @@ public final class SessionMonitor {
   }
 
   /**
-   * A later leader cannot tell for how long a silent member had been heard. The next check repeats
-   * a failed commit.
+   * A later leader cannot tell for how long a silent member had been heard, or how rarely a member
+   * seals. The next check repeats a failed commit.
    */
-  private void storeEstablishedMembers(SourceProgress source, List<ProducerEntry> members) {
+  private void updateMemberRecords(SourceProgress source, List<ProducerEntry> members) {
     Transaction transaction = store.beginTransaction();
     long floorBytes = 0;
     for (ProducerEntry member : members) {
-      if (floorBytes < MAX_FLOOR_BYTES_PER_BATCH
+      ProducerRecord record = member.record;
+      if (source.hasSessionTimeout()
           && !member.record.isEstablished()
           && member.joinNanos != ProducerEntry.NEVER
           && member.record.hasSessionTimeout()
           && ShortSessions.isEstablished(source, member)) {
-        transaction.put(member.record.toEstablished());
+        record = record.toEstablished();
+      }
+      long periodMillis = TimeUnit.NANOSECONDS.toMillis(Math.max(0, member.markPeriodNanos));
+      if (Math.abs(periodMillis - record.markPeriodMillis()) > MARK_PERIOD_TOLERANCE_MILLIS
+          && !member.isFinished()) {
+        record = record.withMarkPeriodMillis(periodMillis);
+      }
+      if (floorBytes < MAX_FLOOR_BYTES_PER_BATCH && !record.equals(member.record)) {
+        transaction.put(record);
         floorBytes += member.record.floor().getEncodedBytes();
       }
     }

@@ -120,7 +120,8 @@ final class SourceProgress {
     expiredCount += record.state() == ProducerRecord.State.EXPIRED ? 1 : 0;
     ProducerEntry producer = producers.get(record.index());
     producersByName.put(record.name(), producer);
-    if (producer.record.isEstablished() || !record.isEstablished()) {
+    if ((producer.record.isEstablished() || !record.isEstablished())
+        && producer.record.markPeriodMillis() == record.markPeriodMillis()) {
       producer.sessionStartNanos = nowNanos;
     }
     producer.record = record;

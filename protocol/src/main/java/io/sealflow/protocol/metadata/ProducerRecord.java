@@ -17,6 +17,7 @@ import io.sealflow.protocol.wire.SinceRevision;
  * @param mayBeShortSession true until a leader has heard the member for longer than its session
  *     timeout. Records before revision 3 decode to false, so that an upgrade expires no silent
  *     majority.
+ * @param markPeriodMillis the approximate interval between its seals, or 0 if short or unknown
  */
 public record ProducerRecord(
     int source,
@@ -26,7 +27,8 @@ public record ProducerRecord(
     SealMap floor,
     long endOffset,
     boolean hasSessionTimeout,
-    @SinceRevision(3) boolean mayBeShortSession)
+    @SinceRevision(3) boolean mayBeShortSession,
+    @SinceRevision(3) long markPeriodMillis)
     implements MetadataRecord {
   /** The membership of a producer. */
   public enum State {
@@ -45,12 +47,25 @@ public record ProducerRecord(
       SealMap floor,
       long endOffset,
       boolean hasSessionTimeout) {
-    this(source, index, name, state, floor, endOffset, hasSessionTimeout, true);
+    this(source, index, name, state, floor, endOffset, hasSessionTimeout, true, 0);
   }
 
   public ProducerRecord toEstablished() {
     return new ProducerRecord(
-        source, index, name, state, floor, endOffset, hasSessionTimeout, false);
+        source, index, name, state, floor, endOffset, hasSessionTimeout, false, markPeriodMillis);
+  }
+
+  public ProducerRecord withMarkPeriodMillis(long periodMillis) {
+    return new ProducerRecord(
+        source,
+        index,
+        name,
+        state,
+        floor,
+        endOffset,
+        hasSessionTimeout,
+        mayBeShortSession,
+        periodMillis);
   }
 
   public boolean isEstablished() {
