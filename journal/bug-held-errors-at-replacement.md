@@ -1,10 +1,10 @@
 # A replacement dropped the errors of open windows
 
-Found by a model-run reading of the change in [bug-held-errors.md](bug-held-errors.md), in search of state that a handover omits.
+Case: `removed-aggregate-drops-held-errors`. Found by an independent, model-run test, and at the same time by a model-run reading of the change in [bug-held-errors.md](bug-held-errors.md), in search of state that a handover omits.
 
 ## How it showed
 
-Records failed in an aggregate, and the operator removed that aggregate while their window was open. The records never reached `errors`. It was reproduced in the in-process engine, not on a cluster.
+Records failed in an aggregate, and the operator removed that aggregate while their window was open. The records never reached `errors`.
 
 ## Cause
 
