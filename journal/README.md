@@ -138,6 +138,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [A fenced session answered requests that append nothing](bug-fenced-session-answers.md)
 - [The first complete window missed some earlier input](bug-first-complete-window.md)
 - [One flapping node blocked all moves in its zone](bug-flapping-node.md)
+- [The size limit of the object rollback made a fold's replicas diverge](bug-fold-object-rollback.md)
 - [Disks of another cluster or of an abandoned history were used](bug-forked-histories.md)
 - [A founder that restarted blocked its only partner](bug-founder-restarts.md)
 - [Free journal files kept a full disk full](bug-free-journal-files.md)
@@ -145,6 +146,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [A source whose clock was ahead never sealed](bug-future-event-times.md)
 - [Valid requests exhausted the gateway's heap](bug-gateway-heap.md)
 - [The gateway let live producers expire](bug-gateway-session-timeout.md)
+- [A replacement dropped the errors of open windows](bug-held-errors-at-replacement.md)
 - [The errors of an open window could not spill](bug-held-errors.md)
 - [Two losses of redundancy stayed hidden](bug-hidden-missing-copies.md)
 - [An identical replacement switched to another version](bug-identical-replacement.md)
@@ -168,10 +170,12 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [A seal term mixed the windows of two streams](bug-mixed-windows.md)
 - [Monotone thresholds got a sequencer](bug-monotone-forms.md)
 - [Open: an upgrade from 0.1.0 splits the key -0.0](bug-negative-zero-key.md)
+- [A new leader reported punctual producers as stalled](bug-new-leader-stall-alarms.md)
 - [An idle shard handed over a checkpoint of release 0.1.0](bug-old-checkpoint-at-barrier.md)
 - [An upgraded deployment kept the wrong results of its release](bug-outdated-rules.md)
 - [An oversized activation paused all outputs for good](bug-oversized-activation.md)
 - [Long names and keys stopped controllers and seal steps](bug-oversized-input.md)
+- [Revoking `node.pem` left its distributed copies valid](bug-overwritten-node-credential.md)
 - [Outputs placed `none` stayed paused without a controller leader](bug-pause-without-leader.md)
 - [`produce` buffered a million records of any size](bug-produce-buffers-large-records.md)
 - [A refused `produce --first-sequence` erased another input](bug-produce-erased-history.md)
@@ -180,12 +184,13 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [The report omitted the wait for the seal of a reader](bug-reader-wait.md)
 - [Changes that promise to keep the state were refused](bug-refused-compatible-changes.md)
 - [A refused row advanced the automatic seal](bug-refused-row-advances-seal.md)
-- [Four regressions of the stricter comparison and of the gateway's limits](bug-regressions-of-retries-and-gateway.md)
+- [Regressions of the stricter comparison and of the gateway's limits](bug-regressions-of-retries-and-gateway.md)
 - [A cursor of 0.1.0 can skip records after a restore](bug-released-cursor-after-restore.md)
 - [A removed source acknowledged events](bug-removed-source.md)
 - [Reordered fields changed the results of a kept component](bug-reordered-tie-fields.md)
 - [The report had an empty source name, a wrong warning and an incomplete search](bug-report-details.md)
 - [Each restart used up one file of the disk budget](bug-restarts-fill-journal.md)
+- [An upgrade corrupted the rows of a large interval join](bug-restore-into-spilled-window.md)
 - [A restore undid later revocations](bug-restore-undoes-revocations.md)
 - [A restored copy took over the original's nodes](bug-restored-copy.md)
 - [Restored state was several times larger than the original](bug-restored-strings.md)
@@ -194,6 +199,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [`drain` selected a departed node of the same name](bug-reused-node-name.md)
 - [Clients accept a revoked `node.pem`](bug-revoked-node-credential.md)
 - [An upload took effect after its credential was revoked](bug-revoked-upload.md)
+- [A roll under a producer's credential kept unreachable replicas](bug-roll-ignores-suspected-nodes.md)
 - [After a rotation, HTTP clients still trusted the retired authority](bug-rotated-trust-file.md)
 - [`consume` asked the wrong replicas for the end of its input](bug-saved-input-quorum.md)
 - [A worker read the checkpoint of a shard that it had deleted](bug-served-deleted-checkpoint.md)
@@ -228,6 +234,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [A corrected jar that did not reproduce delivered output was not replaceable](bug-unreproduced-output.md)
 - [The status is healthy while the only producer never seals](bug-unsealed-source-status.md)
 - [Changed logic saw work that replicas had postponed differently](bug-unsettled-state.md)
+- [After an upgrade, the first producer that returned made the others expire](bug-upgraded-silent-majority.md)
 - [`verify` missed clock reads through `Calendar` and method references](bug-verify-clock-reads.md)
 - [A shard waited for a seal that could not come](bug-window-limit-deadlock.md)
 - [Window state was counted by objects, not by bytes](bug-window-state-estimate.md)

@@ -25,3 +25,5 @@ An endless recursion now stops its shard until the record is skipped or the jar 
 ## Test
 
 `CallbackLimitsTest`, the cases `stack` and `wrapped`.
+
+**Changed test.** `FaultyComponentTest` expected an error row for an endless recursion. It now expects the stop, and an error row for another `Error`.

@@ -35,7 +35,7 @@ class FaultyComponentTest {
       """
           .formatted(Scorer.class.getName());
 
-  /** Has a different fault for each of the keys 1 to 4. */
+  /** Has a different fault for each of the keys 1 to 5. */
   public static final class Scorer implements Component {
     private InputField key;
     private Output scores;
@@ -52,8 +52,9 @@ class FaultyComponentTest {
       switch ((int) row.getLong(key)) {
         case 1 -> throw new IllegalStateException("process " + ProcessHandle.current().pid());
         case 2 -> scores.setLong(scores.getField("key"), 99);
-        case 3 -> onRecord(row, state);
+        case 3 -> throw new AssertionError("process " + ProcessHandle.current().pid());
         case 4 -> scores.setLong(scores.getField("score"), ProcessHandle.current().pid());
+        case 5 -> onRecord(row, state);
         default -> {}
       }
       scores.emit();
@@ -61,6 +62,18 @@ class FaultyComponentTest {
   }
 
   @TempDir Path directory;
+
+  @Test
+  void stackOverflowStopsTheShard() throws InterruptedException {
+    try (var pipeline = new DeployedPipeline(directory, PIPELINE)) {
+      Producer producer = pipeline.openProducers("events", 1).getFirst();
+      producer.send(List.of(5, 0));
+      producer.seal(1).join();
+
+      assertThatThrownBy(pipeline::waitUntilDrained)
+          .hasMessageContaining("component 'scorer' overflowed the stack");
+    }
+  }
 
   @Test
   void turnsFailuresIntoErrorRecordsAndNondeterminismIntoAnAlarm() throws InterruptedException {
