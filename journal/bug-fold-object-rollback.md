@@ -10,19 +10,13 @@ A commutative component appended to a stored list and then threw. The list passe
 
 A fold applies records in each replica's arrival order. The failed change was undone where the record came before the limit, and kept where it came after.
 
+## What failed
+
+The first fix ran each record on a cleared state before it reached a large object, assuming that a commutative component fails there exactly if it fails at all. An independent, model-run test refuted it. Rejecting a duplicate is commutative and depends on the state (`duplicate-check-diverges-fold`). And a sketch of 4 MiB was allocated for every record, which stalled the workers (`dry-run-stalls-large-sketch`).
+
 ## Fix
 
-A fold saves all objects of the partition before a callback. If one is too large, the record first runs on the cleared state, and that run is rolled back. Any record can arrive first, so a commutative component fails there exactly if it fails at all. A record that fails never reaches the large object.
-
-## Rejected and left open
-
-Encoding without a limit takes quadratic time. Undoing nothing in folds keeps failed records in results, and still depends on the order, because the assignment of a partition's first object is undone.
-
-A custom component that is placed `none` also sees arrival order, and has no dry run. That was not tested. Nor does the dry run find a failure that depends on the state, which is not commutative.
-
-## Cost
-
-A fold encodes a small object also for a callback that does not read it. With a large object, each record takes two callbacks, and the first creates a new object. That is slow if even a new object is large, as a sketch of megabytes is. Not measured.
+That attempt is undone. A component with a `CW` or `commutative` path gets no object rollback, as in the earlier releases, so [the original bug](bug-changed-object.md) stays open for it. Encoding without a limit takes quadratic time.
 
 ## Test
 

@@ -21,3 +21,5 @@ looked-up key stay accepted, as the manual promises.
 **Cost.** Adding arithmetic that can overflow upstream of state now needs `--accept`, which keeps the state.
 
 **Test.** `PartialResultsTest.indirectChangeIsRefused`.
+
+**Still open,** with an expected failure in `system-tests/known-bugs`: `guarded-constant-change-refused`. An independent, model-run test of the fix found that all constants of a conditional count as its guard, so a harmless edit is refused. No fix was attempted.

@@ -26,7 +26,8 @@ public interface State {
 
   /**
    * Stores {@code value}. If the callback throws, changes inside a stored object are undone, unless
-   * the encoding of this slot's object has exceeded 16 KiB since the state was last cleared.
+   * the encoding of this slot's object has exceeded 16 KiB since the state was last cleared, or the
+   * component has a CW or commutative path.
    */
   <T> void setObject(ObjectSlot<T> slot, @Nullable T value);
 

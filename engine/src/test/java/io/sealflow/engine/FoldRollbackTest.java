@@ -1,6 +1,5 @@
 package io.sealflow.engine;
 
-import static io.sealflow.engine.PipelineFixture.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.api.Codec;
@@ -14,11 +13,15 @@ import io.sealflow.api.State;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 class FoldRollbackTest {
-  /** Appends {@code |value|} characters to a stored text, and then fails for a negative value. */
+  /**
+   * Appends {@code |value|} characters to a stored text, and then fails for a repeated negative
+   * value.
+   */
   public static final class TextLength implements Component, Codec<StringBuilder> {
     private InputField value;
     private ObjectSlot<StringBuilder> text;
@@ -34,9 +37,10 @@ class FoldRollbackTest {
     @Override
     public void onRecord(Row row, State state) {
       int count = (int) row.getLong(value);
-      state.setObject(text, getText(state).repeat('x', Math.abs(count)));
-      if (count < 0) {
-        throw new IllegalArgumentException("value " + count + " is negative");
+      boolean isRepeated = count < 0 && getText(state).indexOf("-") >= 0;
+      state.setObject(text, getText(state).repeat(count < 0 ? '-' : 'x', Math.abs(count)));
+      if (isRepeated) {
+        throw new IllegalArgumentException("value " + count + " is repeated");
       }
     }
 
@@ -59,12 +63,12 @@ class FoldRollbackTest {
     public StringBuilder read(DataInput input) throws IOException {
       byte[] bytes = new byte[input.readInt()];
       input.readFully(bytes);
-      return new StringBuilder().repeat('x', bytes.length);
+      return new StringBuilder(new String(bytes, StandardCharsets.US_ASCII));
     }
   }
 
   @Test
-  void failedRecordsChangeNoObjectOfAnySize() {
+  void replicasOfAFoldAgreeWhileAnObjectPassesTheSizeLimit() {
     PipelineFixture test =
         new PipelineFixture(
             """
@@ -79,12 +83,13 @@ class FoldRollbackTest {
             """
                 .formatted(TextLength.class.getName()));
     for (int index = 0; index < 100; index++) {
-      test.append("events", 0, 1, 1000, 0, 1, -1);
+      test.append("events", 0, 1, 1000);
+      test.append("events", 0, 1, -1);
     }
     test.pipeline.finish();
 
     assertThat(test.pipeline.findDivergentOutputs()).isEmpty();
-    assertThat(test.drainAndRead("errors")).hasSize(100);
-    assertThat(test.drainAndRead("lengths.out")).containsExactly(createRow(100_000));
+    assertThat(test.drainAndRead("errors")).hasSize(99);
+    assertThat(test.drainAndRead("lengths.out")).hasSize(1);
   }
 }

@@ -204,7 +204,11 @@ final class ComponentBinding implements Configuration {
       layout.declareUserCodec();
       String field = nameField("declareObject", name, "object");
       int index = addPlainObject(field, codec);
-      if (getRules().isAtLeast(RuleVersion.V3)) {
+      // In an arrival order, replicas would pass the size limit at different records.
+      boolean hasAgreedOrder =
+          definition.signature().paths().stream()
+              .noneMatch(path -> path.commutative() || path.label() == PathLabel.CW);
+      if (getRules().isAtLeast(RuleVersion.V3) && hasAgreedOrder) {
         largeObjectFlags.put(index, layout.addFlag(StateField.INTERNAL_PREFIX + "large " + field));
       }
       return new ObjectSlot<>(index, codec);

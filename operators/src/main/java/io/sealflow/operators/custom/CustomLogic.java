@@ -98,14 +98,12 @@ final class CustomLogic implements OperatorLogic {
     } else {
       Failures failures = new Failures(rows.getRowCount());
       boolean isWritable = isWriter[input];
-      boolean isFold = isWritable && context.getOptions().heldInputs().contains(input);
       invocation.callback = Invocation.Callback.RECORD;
       for (int row = 0; row < slots.getCount(); row++) {
         invocation.row = row;
 
         state.bindRow(row, isWritable);
-        ErrorCode code = isFold && !state.backUpObjects() ? invokeDryRun() : null;
-        failures.add(row, code == null ? invokeCallback() : code);
+        failures.add(row, invokeCallback());
       }
       context.reportFailures(input, rows, failures);
     }
@@ -310,21 +308,8 @@ final class CustomLogic implements OperatorLogic {
     flushOutputs(true);
   }
 
-  /**
-   * Returns the callback's error on an empty partition, and discards its effects. Any record of a
-   * fold can arrive first, so a commutative component fails there exactly if it fails in any state.
-   */
-  private @Nullable ErrorCode invokeDryRun() {
-    state.clear();
-    return invokeCallback(true);
-  }
-
-  private @Nullable ErrorCode invokeCallback() {
-    return invokeCallback(false);
-  }
-
   /** Returns the error of the callback, or null if it succeeded. */
-  private @Nullable ErrorCode invokeCallback(boolean isDryRun) {
+  private @Nullable ErrorCode invokeCallback() {
     if (!guard.beginCallback()) {
       state.rollBackChanges();
       return ErrorCode.POISON_RECORD;
@@ -337,6 +322,7 @@ final class CustomLogic implements OperatorLogic {
       } else {
         component.onClose(state);
       }
+      state.commitChanges();
     } catch (Throwable failure) {
       // This throws for a failure that depends on the node, whose error row would differ.
       guard.endCallback(failure);
@@ -348,12 +334,7 @@ final class CustomLogic implements OperatorLogic {
           : ErrorCode.COMPONENT_EXCEPTION;
     }
     guard.endCallback(null);
-    if (isDryRun) {
-      state.rollBackChanges();
-    } else {
-      state.commitChanges();
-    }
-    endCallback(!isDryRun);
+    endCallback(true);
     return null;
   }
 

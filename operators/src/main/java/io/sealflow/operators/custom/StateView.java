@@ -243,19 +243,6 @@ final class StateView implements State {
     return (T) (code == StringPool.NO_CODE ? exposeObject(slot.index()) : strings.getString(code));
   }
 
-  /** Saves all objects before a writing callback; returns false if one is too large for that. */
-  boolean backUpObjects() {
-    for (MutableObject object : mutableObjects) {
-      Object value = getStoredObject(object.index);
-      if (value != null
-          && (object.isLarge.isSet(words, offset) || !object.backup.saveObject(value))) {
-        object.isLarge.setIfClear(words, offset);
-        return false;
-      }
-    }
-    return true;
-  }
-
   /** Returns a stored object to the component, which may change it in place and then fail. */
   private @Nullable Object exposeObject(int index) {
     Object value = getStoredObject(index);
