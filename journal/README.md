@@ -165,6 +165,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [The last automatic seal was lost](bug-last-automatic-seal.md)
 - [A late append could make a follower forget the third voter](bug-late-raft-append.md)
 - [A latest join with reference data matched the greatest value](bug-latest-join-without-order.md)
+- [A latest join matched the greatest value of a day](bug-latest-join-within-window.md)
 - [A seal in the middle of a local day refused events of that day](bug-local-window-seal.md)
 - [A longer wait repeated output, or was refused](bug-longer-wait.md)
 - [A seal term mixed the windows of two streams](bug-mixed-windows.md)

@@ -54,7 +54,7 @@ final class CanonicalOrderRule {
   }
 
   /** Returns whether each term that has {@code name} has a gate field that is at least as fine. */
-  private static boolean isWindowOfGate(String name, List<SealTerm> terms, List<String> gate) {
+  static boolean isWindowOfGate(String name, List<SealTerm> terms, List<String> gate) {
     return terms.stream()
         .filter(term -> term.findTimeField(name) != null)
         .map(List::of)

@@ -82,12 +82,18 @@ record DiagnosticRules(
 
   /** Arrival order would silently replace the event time by which a latest join is ordered. */
   private Optional<Diagnostic> checkDefaultOrder() {
-    if (LatestJoinRule.lacksOrder(component, graph, rules)) {
+    if (LatestJoinRule.lacksOrder(component, graph, this::getTerms, rules)) {
       return createError(
           "AMBIGUOUS_TIME",
           "cannot tell which record of `"
               + getSignature().inputs().getLast().stream()
-              + "` is the newest, because that stream is sealed without a time; name a field of both inputs in `order_by`, use `kind: left` if each key has one record, or set `force_order: true` to accept arrival order");
+              + "` is the newest, because that stream is sealed "
+              + (component.orderBy().isEmpty()
+                  ? "without a time"
+                  : "only by `"
+                      + component.orderBy().getFirst()
+                      + "`, which several records of a key may share")
+              + "; name a field of both inputs in `order_by`, use `kind: left` if each key has one record, or set `force_order: true` to accept arrival order");
     }
     if (component.coordination() != Coordination.ORDER
         || !LatestJoinRule.needsDefaultOrder(component.component(), this::getTerms, rules)) {

@@ -1,15 +1,14 @@
 package io.sealflow.analyzer;
 
+import io.sealflow.api.FieldType;
 import io.sealflow.model.Component;
-import io.sealflow.model.Release;
 import io.sealflow.model.RuleVersion;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
 import io.sealflow.model.SortKey;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Orders a {@code latest} join of time-sealed inputs by event time, as an ASOF join is.
@@ -67,51 +66,55 @@ final class LatestJoinRule {
   }
 
   /**
-   * Returns whether {@code analysis} is a latest join that would sort several right records of a
-   * key by their values, because they are sealed without a time.
+   * Returns whether {@code analysis} is a latest join whose default order would sort several right
+   * records of a key by their values, because they are sealed without a time or only by a window.
    */
-  static boolean lacksOrder(ComponentAnalysis analysis, DependencyGraph graph, RuleVersion rules) {
+  static boolean lacksOrder(
+      ComponentAnalysis analysis,
+      DependencyGraph graph,
+      Function<String, List<SealTerm>> streamTerms,
+      RuleVersion rules) {
     if (!rules.isAtLeast(RuleVersion.V3)
         || !isLatestJoin(analysis.component())
-        || analysis.release() != Release.PARTITION
-        || !analysis.orderBy().isEmpty()) {
+        || analysis.coordination() != Coordination.SEAL
+        || !analysis.component().signature().orderBy().isEmpty()
+        || !analysis.orderBy().stream()
+            .allMatch(key -> isWindow(key.field(), analysis, streamTerms))) {
       return false;
     }
-    return !determinesRecord(analysis.component().getInputs().getLast(), analysis.gate(), graph);
+    List<String> fields =
+        Stream.concat(analysis.gate().stream(), analysis.orderBy().stream().map(SortKey::field))
+            .toList();
+    return !new UniqueKeys(graph, streamTerms)
+        .determinesRecord(analysis.component().getInputs().getLast(), fields);
   }
 
   /**
-   * Returns true only if the records of the sealed {@code input} that agree in {@code fields} are
-   * equal.
+   * Returns whether right records that agree in {@code time} cannot be taken as simultaneous. A
+   * source that sends a day declares no size for it, so the left input may have to show that it is
+   * a window.
    */
-  private static boolean determinesRecord(
-      Signature.Input input, List<String> fields, DependencyGraph graph) {
-    Signature.Input current = input;
-    List<String> key = fields;
-    while (!key.containsAll(current.schema().getNames())) {
-      DependencyGraph.Origin origin = graph.findOrigin(current.stream());
-      Component producer = origin == null ? null : origin.component();
-      if (!(producer instanceof Component.Filter
-          || producer instanceof Component.Mapping
-          || producer instanceof Component.Lookup)) {
-        return producer != null
-            && emitsOncePerGroup(producer)
-            && key.containsAll(producer.signature().getEffectiveGate());
-      }
-      Map<String, String> originals = producer.signature().paths().getFirst().preserves();
-      key = key.stream().map(originals::get).filter(Objects::nonNull).toList();
-      current = producer.getInputs().getFirst();
-    }
-    return true;
+  private static boolean isWindow(
+      String time, ComponentAnalysis analysis, Function<String, List<SealTerm>> streamTerms) {
+    Signature.Input right = analysis.component().getInputs().getLast();
+    List<SealTerm> rightTerms = streamTerms.apply(right.stream());
+    boolean hasUnsealedTime =
+        right.schema().fields().stream()
+            .filter(field -> field.type() == FieldType.TIMESTAMP)
+            .anyMatch(
+                field ->
+                    rightTerms.stream().allMatch(term -> term.findTimeField(field.name()) == null));
+    return analysis.gate().contains(time)
+        || hasRounding(time, rightTerms)
+        || (hasUnsealedTime
+            && hasRounding(
+                time, streamTerms.apply(analysis.component().getInputs().getFirst().stream())));
   }
 
-  private static boolean emitsOncePerGroup(Component component) {
-    return switch (component) {
-      case Component.Aggregate aggregate -> !aggregate.running() && aggregate.sliding() == null;
-      case Component.Top top -> top.limit() == 1;
-      case Component.Threshold _, Component.Deduplicate _ -> true;
-      default -> false;
-    };
+  private static boolean hasRounding(String time, List<SealTerm> terms) {
+    return terms.stream()
+        .map(term -> term.findTimeField(time))
+        .anyMatch(field -> field != null && field.window().getGranularityMillis() > 1);
   }
 
   private static boolean isFinest(SealTerm term, String name) {

@@ -4,7 +4,9 @@ import static io.sealflow.analyzer.TestPipelines.analyzeComponents;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.analyzer.Analysis;
+import io.sealflow.analyzer.Analyzer;
 import io.sealflow.model.SealTerm;
+import io.sealflow.model.load.PipelineLoader;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -133,6 +135,51 @@ class AwaitedTermsTest {
                 .formatted(kind, options));
 
     assertThat(analysis.diagnostics().stream().anyMatch(each -> each.code().equals("NEVER_FINAL")))
+        .isEqualTo(isRefused);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "daily   | on: [key, day]              | true",
+        "updated | on: [key]                   | true",
+        "rounded | on: [key]                   | true",
+        "rounded | on: [key, day]              | true",
+        "daily   | on: [key]                   | false",
+        "updated | on: [key], order_by: [day]  | false",
+        "totals  | on: [key]                   | false",
+        "totals  | on: [key, day]              | false",
+        "earlier | on: [key]                   | false",
+        "trend   | on: [key]                   | false",
+        "recent  | on: [key]                   | false"
+      })
+  void latestJoinNeedsAnOrderWithinAWindow(String right, String keys, boolean isRefused) {
+    String text =
+        """
+        pipeline: rates
+        sources:
+          payments:
+            fields: {key: int64, amount: int64, time: timestamp}
+            derived: {day: "window(time, '1d')", week: "window(time, '7d')"}
+            seal: [time]
+          daily: {fields: {key: int64, day: timestamp, rate: int64}, seal: [day]}
+          updated: {fields: {key: int64, day: timestamp, rate: int64, updated_at: timestamp}, seal: [day]}
+        components:
+          rounded: {type: map, input: payments, select: {key: key, day: day, rate: amount}}
+          totals: {type: aggregate, input: payments, by: [key, day, week], compute: {total: sum(amount)}}
+          earlier: {type: map, input: totals, select: {key: key, day: day + 86400000, previous: total}}
+          trend: {type: join, kind: left, inputs: {left: totals, right: earlier}, on: [key, day]}
+          sliding: {type: aggregate, input: payments, by: [key], sliding: {time: time, size: 7d, every: 1d}, compute: {total: sum(amount)}}
+          recent: {type: map, input: sliding, select: {key: key, day: window_end, total: total}}
+          priced: {type: join, kind: latest, inputs: {left: payments, right: %s}, %s}
+        sinks: [priced]
+        """
+            .formatted(right, keys);
+
+    assertThat(
+            Analyzer.analyze(PipelineLoader.loadText(text)).diagnostics().stream()
+                .anyMatch(each -> each.code().equals("AMBIGUOUS_TIME")))
         .isEqualTo(isRefused);
   }
 
