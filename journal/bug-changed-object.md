@@ -1,19 +1,19 @@
 # A failed callback kept its change of a stored object
 
-**Case.** `failed-callback-keeps-object-change`, from an independent, model-run test of the documented limits. It is fixed for objects of up to 16 KiB, and open for larger ones.
+**Case.** `failed-callback-keeps-object-change`, from an independent, model-run test of the documented limits, and `large-object-keeps-change`, which the first fix left open.
 
 **Symptom.** A callback added -1,000 to a stored array and threw. The record was in `errors`, and also in the total.
 
 **Cause.** The undo log held only assignments to slots.
 
-**Fix.** Under the rules `V3`, the first `getObject` of a writing callback encodes the object with its codec. After a failure the object is encoded again, and replaced by the decoded backup only if the bytes differ. A component that changes nothing before it fails thus keeps its instance.
+**Fix.** Under the rules `V3`, `ObjectBackup` encodes a partition's objects before each writing callback, and decodes them after a failure that has read one. If an encoding exceeds 2 KiB, the partition retains it, with its other slots, and logs the arguments of the callbacks that succeed. A failure decodes that snapshot and repeats them without output.
 
-**What failed.** Without a size limit, a growing object takes quadratic time. 50,000 records that each append a number to one list took 8.0 to 8.5 s in `ComponentHarness`, against 0.4 to 1.0 s with the limit (two runs each, on a busy machine). A million would take about an hour, which stops components that follow the manual. A slot whose encoding has exceeded the limit is therefore marked by a flag in the state, which is equal on all replicas if the input is sorted ([folds](bug-fold-object-rollback.md) need more). Only aborting the encoder would not do, because a codec may sort or copy before its first write.
+The result is that of a run without the failed callback, wherever the snapshot was taken. So size and time may decide when to take the next one: once the log has an eighth of its size, or the callbacks have taken four times as long as the encoding, plus 10 ms. Snapshots are in a scratch file, because a copy in the heap would end workers whose state fits today. Checkpoints omit them.
 
-**Not tried.** Two designs would cover large objects. One keeps an occasional encoding and replays the callbacks since; it must retain their records and mute their output. The other restores the replica from its checkpoint at such a failure, with copying on. Both cost the object's size, or more, for each failure.
+**What failed.** Encoding for every callback takes quadratic time: 8 s for 50,000 records that each append a number to one list. The first fix therefore gave up on objects above 16 KiB. That left the bug, and [made folds diverge](bug-fold-object-rollback.md), because the limit decided the result.
 
-**Cost.** A callback that reads an object with its own codec also encodes up to 16 KiB. Numbers, arrays and strings cost nothing more. A deployment of an earlier release keeps its behavior until it is replaced.
+**Rejected.** Restoring the whole replica from its checkpoint at such a failure stalls all three replicas at once, and still needs this mechanism afterwards.
 
-**Test.** `ObjectRollbackTest`.
+**Cost.** A million appends to one list in `ComponentHarness` took 3.4, 4.4 and 1.3 s, against 2.6, 1.8 and 1.2 s in `b34eadf1`, on a busy machine. A failure after reading that list took 30 to 60 ms instead of about 1 ms, and would also if it had changed nothing. The scratch file takes 16 MiB plus about three times the snapshots in use; without disk space they stay in the heap. A deployment of an earlier release keeps its behavior until it is replaced.
 
-**Still open,** with an expected failure in `system-tests/known-bugs`: `large-object-keeps-change`.
+**Tests.** `ObjectRollbackTest`, `CallbackReplayTest`, `FoldRollbackTest`.

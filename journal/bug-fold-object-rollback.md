@@ -16,8 +16,8 @@ The first fix ran each record on a cleared state before it reached a large objec
 
 ## Fix
 
-That attempt is undone. A component with a `CW` or `commutative` path gets no object rollback, as in the earlier releases, so [the original bug](bug-changed-object.md) stays open for it. Encoding without a limit takes quadratic time.
+That attempt is undone. [The rollback](bug-changed-object.md) no longer has a size limit, so its result does not depend on the order.
 
 ## Test
 
-`FoldRollbackTest`.
+`FoldRollbackTest`. It first required only that the replicas agree, and so accepted a total that included the failed records. It now checks the total.

@@ -25,9 +25,8 @@ public interface State {
   <T> @Nullable T getObject(ObjectSlot<T> slot);
 
   /**
-   * Stores {@code value}. If the callback throws, changes inside a stored object are undone, unless
-   * the encoding of this slot's object has exceeded 16 KiB since the state was last cleared, or the
-   * component has a CW or commutative path.
+   * Stores {@code value}. If the callback throws, changes inside a stored object are undone too:
+   * the object is decoded again, and earlier callbacks may be repeated with their output discarded.
    */
   <T> void setObject(ObjectSlot<T> slot, @Nullable T value);
 

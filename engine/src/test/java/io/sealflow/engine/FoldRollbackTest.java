@@ -68,7 +68,7 @@ class FoldRollbackTest {
   }
 
   @Test
-  void replicasOfAFoldAgreeWhileAnObjectPassesTheSizeLimit() {
+  void replicasOfAFoldUndoFailedChangesOfAGrowingObject() {
     PipelineFixture test =
         new PipelineFixture(
             """
@@ -90,6 +90,7 @@ class FoldRollbackTest {
 
     assertThat(test.pipeline.findDivergentOutputs()).isEmpty();
     assertThat(test.drainAndRead("errors")).hasSize(99);
-    assertThat(test.drainAndRead("lengths.out")).hasSize(1);
+    assertThat(test.drainAndRead("lengths.out"))
+        .containsExactly(PipelineFixture.createRow(100_001));
   }
 }

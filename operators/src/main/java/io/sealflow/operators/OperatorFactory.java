@@ -1,5 +1,6 @@
 package io.sealflow.operators;
 
+import io.sealflow.operators.state.ScratchStore;
 import io.sealflow.protocol.engine.CallbackPolicy;
 import java.util.BitSet;
 import java.util.List;
@@ -38,4 +39,9 @@ public interface OperatorFactory {
   }
 
   StatefulOperator createOperator(OperatorOptions options, OperatorOutput output);
+
+  /** Returns a factory whose operators keep the backups of large objects in {@code store}. */
+  default OperatorFactory withScratchStore(ScratchStore store) {
+    return this;
+  }
 }

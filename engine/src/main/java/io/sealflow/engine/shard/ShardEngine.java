@@ -6,6 +6,7 @@ import io.sealflow.model.Component;
 import io.sealflow.model.Component.JoinKind;
 import io.sealflow.operators.OperatorFactory;
 import io.sealflow.operators.SharedTable;
+import io.sealflow.operators.state.ScratchStore;
 import io.sealflow.operators.state.WindowSpiller;
 import io.sealflow.plan.Plan;
 import io.sealflow.plan.Shuffle;
@@ -60,6 +61,7 @@ public final class ShardEngine implements StageEngine {
 
   private final MemoryBudget budget;
   private final WindowSpiller spiller;
+  private final ScratchStore scratchStore;
   private long reportedStateBytes;
   private long reportedSpilledBytes;
   private int orderedShuffle;
@@ -75,6 +77,7 @@ public final class ShardEngine implements StageEngine {
     StagePlan stagePlan = plan.stages().get(stageIndex);
     stage.stepSources().forEach(source -> sources.put(getSourceName(source), SealMap.EMPTY));
     outputs = new StageOutputs(plan.graph(), stagePlan, context.emitter());
+    scratchStore = new ScratchStore(context.spillDirectory(), budget);
     runners = createRunners(stagePlan, context);
     spiller =
         new WindowSpiller(
@@ -106,6 +109,7 @@ public final class ShardEngine implements StageEngine {
                     plan.catalog()
                         .createFactory(plan.graph().excludePartialWindows(task.component())))
             .map(factory -> factory.withCallbackPolicy(context.callbackPolicy()))
+            .map(factory -> factory.withScratchStore(scratchStore))
             .toList();
     Speculations speculations = stagePlan.speculations();
     Map<Integer, TaskRunner> created = new TreeMap<>();
@@ -356,6 +360,7 @@ public final class ShardEngine implements StageEngine {
   public void close() {
     reportWindowState(0, 0);
     spiller.close();
+    scratchStore.close();
     inputs.closeUnspillableRows();
     getBuffers().forEach(RowBuffer::close);
   }

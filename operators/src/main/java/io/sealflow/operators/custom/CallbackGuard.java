@@ -74,6 +74,30 @@ final class CallbackGuard implements GuardedCode {
     monitor.endCallback(failure);
   }
 
+  /**
+   * Repeats a callback that has succeeded, in order to undo {@code failedCallback}. An exceeded
+   * limit is attributed to the latter, because the output of the former may be committed.
+   */
+  void replayCallback(PoisonRecord failedCallback, Runnable callback) {
+    record Replay(CallbackPolicy getPolicy, PoisonRecord describeCallback) implements GuardedCode {
+      @Override
+      public boolean reportsResourceErrors() {
+        return false;
+      }
+    }
+    monitor.beginCallback(new Replay(policy, failedCallback));
+    try {
+      callback.run();
+    } catch (Throwable failure) {
+      monitor.endCallback(failure);
+      throw new IllegalStateException(
+          "component '%s' is not deterministic, or its codec loses state: a callback that had succeeded threw %s when it was repeated"
+              .formatted(signature.name(), failure),
+          failure);
+    }
+    monitor.endCallback(null);
+  }
+
   @Override
   public CallbackPolicy getPolicy() {
     return policy;

@@ -21,7 +21,6 @@ import io.sealflow.model.RuleVersion;
 import io.sealflow.model.Signature;
 import io.sealflow.model.TimerRules;
 import io.sealflow.operators.keyed.Gate;
-import io.sealflow.operators.state.StateField;
 import io.sealflow.operators.state.StateLayout;
 import io.sealflow.operators.state.StringPool;
 import io.sealflow.protocol.bytes.WireReader;
@@ -52,8 +51,8 @@ final class ComponentBinding implements Configuration {
   /** By object index: where a string is stored as a code of the {@link StringPool}, if it is. */
   final Map<Integer, StateLayout.BitField> stringCodes = new HashMap<>();
 
-  /** By object index: set once a mutable object has been too large for an {@link ObjectBackup}. */
-  final Map<Integer, StateLayout.Flag> largeObjectFlags = new HashMap<>();
+  /** The indexes of the objects that need an {@link ObjectBackup}. */
+  final BitSet mutableObjects = new BitSet();
 
   /** The type of each declared slot, in the order of declaration. */
   final List<String> slotNames = new ArrayList<>();
@@ -204,13 +203,7 @@ final class ComponentBinding implements Configuration {
       layout.declareUserCodec();
       String field = nameField("declareObject", name, "object");
       int index = addPlainObject(field, codec);
-      // In an arrival order, replicas would pass the size limit at different records.
-      boolean hasAgreedOrder =
-          definition.signature().paths().stream()
-              .noneMatch(path -> path.commutative() || path.label() == PathLabel.CW);
-      if (getRules().isAtLeast(RuleVersion.V3) && hasAgreedOrder) {
-        largeObjectFlags.put(index, layout.addFlag(StateField.INTERNAL_PREFIX + "large " + field));
-      }
+      mutableObjects.set(index, getRules().isAtLeast(RuleVersion.V3));
       return new ObjectSlot<>(index, codec);
     }
     StateLayout.PooledString string =

@@ -10,6 +10,7 @@ import io.sealflow.operators.OperatorOutput;
 import io.sealflow.operators.SharedTable;
 import io.sealflow.operators.guard.CallbackMonitor;
 import io.sealflow.operators.keyed.OperatorContext;
+import io.sealflow.operators.state.ScratchStore;
 import io.sealflow.operators.state.StateLayout;
 import io.sealflow.protocol.engine.CallbackPolicy;
 import io.sealflow.protocol.engine.PoisonRecordException;
@@ -34,15 +35,18 @@ public final class CustomFactory implements OperatorFactory {
   private final Class<? extends Component> componentClass;
   private final List<BitSet> readColumns;
   private final CallbackPolicy policy;
+  private final ScratchStore scratchStore;
 
   private CustomFactory(Custom definition, Class<? extends Component> componentClass) {
     this.definition = definition;
     this.componentClass = componentClass;
     readColumns = configureInstance(OperatorOptions.DEFAULT).getReadColumns();
     policy = CallbackPolicy.UNLIMITED;
+    scratchStore = new ScratchStore();
   }
 
-  private CustomFactory(CustomFactory original, CallbackPolicy policy) {
+  private CustomFactory(CustomFactory original, CallbackPolicy policy, ScratchStore scratchStore) {
+    this.scratchStore = scratchStore;
     definition = original.definition;
     componentClass = original.componentClass;
     readColumns = original.readColumns;
@@ -98,7 +102,12 @@ public final class CustomFactory implements OperatorFactory {
 
   @Override
   public CustomFactory withCallbackPolicy(CallbackPolicy newPolicy) {
-    return new CustomFactory(this, newPolicy);
+    return new CustomFactory(this, newPolicy, scratchStore);
+  }
+
+  @Override
+  public CustomFactory withScratchStore(ScratchStore store) {
+    return new CustomFactory(this, policy, store);
   }
 
   public boolean isMergeable() {
@@ -115,7 +124,7 @@ public final class CustomFactory implements OperatorFactory {
       OperatorOptions options, OperatorOutput output, Consumer<Throwable> failureListener) {
     OperatorContext context = new OperatorContext(definition.signature(), options, output);
     CustomLogic logic =
-        new CustomLogic(configureInstance(options), context, policy, failureListener);
+        new CustomLogic(configureInstance(options), context, policy, scratchStore, failureListener);
     return new CustomOperator(context, readColumns, logic);
   }
 

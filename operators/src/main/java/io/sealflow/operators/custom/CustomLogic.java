@@ -14,6 +14,7 @@ import io.sealflow.operators.row.Rows;
 import io.sealflow.operators.state.NamedTable;
 import io.sealflow.operators.state.PartitionCloser;
 import io.sealflow.operators.state.PartitionTable;
+import io.sealflow.operators.state.ScratchStore;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;
 import io.sealflow.operators.state.TableSweep;
@@ -21,6 +22,7 @@ import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.engine.CallbackPolicy;
 import io.sealflow.protocol.engine.SlicedIo;
+import io.sealflow.protocol.id.PoisonRecord;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -42,6 +44,7 @@ final class CustomLogic implements OperatorLogic {
   private final boolean[] isWriter;
   private final StateLayout.Flag hasState;
   private final TimeState time;
+  private final @Nullable ObjectBackup objectBackup;
   private final StateView state;
   private final PartitionTable table;
   private final boolean isBorrower;
@@ -56,6 +59,7 @@ final class CustomLogic implements OperatorLogic {
       ComponentBinding binding,
       OperatorContext context,
       CallbackPolicy policy,
+      ScratchStore scratchStore,
       Consumer<Throwable> failureListener) {
     this.context = context;
     this.binding = binding;
@@ -70,6 +74,8 @@ final class CustomLogic implements OperatorLogic {
     signature.getWriters().forEach(input -> isWriter[signature.inputs().indexOf(input)] = true);
     hasState = binding.layout.addFlag("written");
     time = new TimeState(binding, context.getOptions().timerRules().maxChainLength());
+    objectBackup =
+        binding.mutableObjects.isEmpty() ? null : new ObjectBackup(binding, scratchStore);
     state = new StateView(binding, hasState, time);
     boolean hasFinalPath = signature.paths().stream().anyMatch(ComponentPath::isFinal);
     binding.layout.setPresenceFlag(hasState);
@@ -220,6 +226,9 @@ final class CustomLogic implements OperatorLogic {
             state.bindRow(row, true);
             source.state.bindRow(row, false);
             ((MergeableComponent) component).merge(state, source.state);
+            if (objectBackup != null) {
+              objectBackup.discardSnapshot(state);
+            }
             state.commitChanges();
           }
         });
@@ -310,24 +319,20 @@ final class CustomLogic implements OperatorLogic {
 
   /** Returns the error of the callback, or null if it succeeded. */
   private @Nullable ErrorCode invokeCallback() {
+    ObjectBackup backup = state.isWritable() ? objectBackup : null;
+    if (backup != null) {
+      backup.beginCallback(state);
+    }
     if (!guard.beginCallback()) {
       state.rollBackChanges();
       return ErrorCode.POISON_RECORD;
     }
     try {
-      if (invocation.callback == Invocation.Callback.RECORD) {
-        component.onRecord(invocation.record, state);
-      } else if (invocation.callback == Invocation.Callback.TIMER) {
-        component.onTimer(invocation.timeMillis, state);
-      } else {
-        component.onClose(state);
-      }
-      state.commitChanges();
+      callComponent();
     } catch (Throwable failure) {
       // This throws for a failure that depends on the node, whose error row would differ.
       guard.endCallback(failure);
-      state.rollBackChanges();
-      endCallback(false);
+      undoCallback(state.hasExposedObject() ? backup : null);
       failureListener.accept(failure);
       return failure instanceof ViolationException violation
           ? violation.getCode()
@@ -335,7 +340,35 @@ final class CustomLogic implements OperatorLogic {
     }
     guard.endCallback(null);
     endCallback(true);
+    if (backup != null) {
+      backup.commitCallback();
+    }
     return null;
+  }
+
+  private void callComponent() {
+    if (invocation.callback == Invocation.Callback.RECORD) {
+      component.onRecord(invocation.record, state);
+    } else if (invocation.callback == Invocation.Callback.TIMER) {
+      component.onTimer(invocation.timeMillis, state);
+    } else {
+      component.onClose(state);
+    }
+    state.commitChanges();
+  }
+
+  private void undoCallback(@Nullable ObjectBackup backup) {
+    state.rollBackChanges();
+    endCallback(false);
+    if (backup != null) {
+      PoisonRecord failedCallback = guard.describeCallback();
+      backup.restoreObjects(
+          state,
+          () -> {
+            guard.replayCallback(failedCallback, this::callComponent);
+            endCallback(false);
+          });
+    }
   }
 
   private void endCallback(boolean isSuccessful) {

@@ -13,6 +13,7 @@ import io.sealflow.operators.state.StateLayout;
 import io.sealflow.operators.state.StringPool;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -39,10 +40,8 @@ final class StateView implements State {
 
   private final StateLayout.@Nullable BitField[] stringCodes;
 
-  private record MutableObject(int index, StateLayout.Flag isLarge, ObjectBackup backup) {}
-
-  private final MutableObject[] mutableObjects;
-
+  private final BitSet mutableObjects;
+  private boolean hasExposedObject;
   private Slots slots;
   private int row;
   private long[] words;
@@ -75,15 +74,7 @@ final class StateView implements State {
     declaredObjects = binding.declaredObjects.stream().mapToInt(Integer::intValue).toArray();
     stringCodes = new StateLayout.BitField[layout.getObjectCount()];
     Arrays.setAll(stringCodes, binding.stringCodes::get);
-    List<MutableObject> objects = new ArrayList<>();
-    for (StateField field : layout.getFields()) {
-      StateLayout.Flag isLarge = binding.largeObjectFlags.get(field.index());
-      if (field.kind() == StateField.Kind.OBJECT && isLarge != null) {
-        objects.add(
-            new MutableObject(field.index(), isLarge, new ObjectBackup(layout.getCodec(field))));
-      }
-    }
-    mutableObjects = objects.toArray(MutableObject[]::new);
+    mutableObjects = binding.mutableObjects;
   }
 
   /** Selects the chunk to which {@link #bindRow} refers. */
@@ -136,12 +127,6 @@ final class StateView implements State {
         array[index] = undoLog[entry + 2];
       }
     }
-    for (MutableObject object : mutableObjects) {
-      if (object.backup.hasObject()) {
-        slots.setObject(
-            row, object.index, object.backup.restoreObject(getStoredObject(object.index)));
-      }
-    }
     resetUndoLog();
     mayHaveEmptyPartitions = true;
   }
@@ -149,6 +134,24 @@ final class StateView implements State {
   /** Returns false if no state has been cleared or rolled back since {@link #bindSlots}. */
   boolean mayHaveEmptyPartitions() {
     return mayHaveEmptyPartitions;
+  }
+
+  boolean isWritable() {
+    return isWritable;
+  }
+
+  /** Returns whether the running callback may have changed a stored object in place. */
+  boolean hasExposedObject() {
+    return hasExposedObject;
+  }
+
+  long[] copyWords() {
+    return Arrays.copyOfRange(words, offset, offset + layout.getWordCount());
+  }
+
+  /** Sets all words of the slot to a result of {@link #copyWords}, outside any callback. */
+  void putWords(long[] values) {
+    System.arraycopy(values, 0, words, offset, values.length);
   }
 
   long getWord(int word) {
@@ -161,7 +164,7 @@ final class StateView implements State {
   }
 
   /** Sets an object of the runtime's own, outside any callback. */
-  void putObject(int index, Object value) {
+  void putObject(int index, @Nullable Object value) {
     slots.setObject(row, index, value);
   }
 
@@ -246,16 +249,7 @@ final class StateView implements State {
   /** Returns a stored object to the component, which may change it in place and then fail. */
   private @Nullable Object exposeObject(int index) {
     Object value = getStoredObject(index);
-    for (MutableObject object : mutableObjects) {
-      StateLayout.Flag isLarge = object.isLarge;
-      if (object.index == index
-          && value != null
-          && isWritable
-          && !isLarge.isSet(words, offset)
-          && !object.backup.saveObject(value)) {
-        setWord(isLarge.word(), getWord(isLarge.word()) | isLarge.mask());
-      }
-    }
+    hasExposedObject |= value != null && mutableObjects.get(index);
     return value;
   }
 
@@ -346,9 +340,7 @@ final class StateView implements State {
   }
 
   private void resetUndoLog() {
-    for (MutableObject object : mutableObjects) {
-      object.backup.discardObject();
-    }
+    hasExposedObject = false;
     undoLogSize = 0;
     isCleared = false;
     if (hasPreviousObjects) {

@@ -57,5 +57,6 @@ final class ScratchFile {
 
   void delete() {
     directory.delete(name);
+    sizeBytes = 0;
   }
 }

@@ -89,16 +89,18 @@ public class ObjectRollbackTest {
   }
 
   @Test
-  void largeObjectIsNotEncodedForEachRecordUntilTheStateIsCleared() {
+  void largeObjectIsRestoredWithoutBeingEncodedForEachRecord() {
     List.of("x".repeat(LARGE_LENGTH), "a").forEach(this::sendName);
     harness.restartComponent();
     LARGE_WRITE_COUNT.set(0);
     for (int count = 0; count < 1000; count++) {
       sendName("a");
     }
-    // The estimate of the heap may take one sample.
-    assertThat(LARGE_WRITE_COUNT).hasValueLessThanOrEqualTo(1);
+    // The log of these records fills about five snapshots.
+    assertThat(LARGE_WRITE_COUNT).hasValueLessThan(50);
 
+    List.of("fail", "b").forEach(this::sendName);
+    assertThat(harness.getOutput("out").getLast()).containsEntry("value", LARGE_LENGTH + 1002L);
     List.of("clear", "a", "fail", "b").forEach(this::sendName);
     assertThat(harness.getOutput("out").getLast()).containsEntry("value", 2L);
   }

@@ -174,12 +174,16 @@ public final class MemoryBudget {
    * #awaitsWindowSpill}.
    */
   public boolean requestSpillSpace(Disk spillDirectory, long byteCount) {
-    if (byteCount > spillSpaceBytes.getAsLong()) {
+    if (!hasSpillSpace(byteCount)) {
       spillRequests.put(spillDirectory, byteCount);
       return false;
     }
     cancelSpillRequest(spillDirectory);
     return true;
+  }
+
+  public boolean hasSpillSpace(long byteCount) {
+    return byteCount <= spillSpaceBytes.getAsLong();
   }
 
   public void cancelSpillRequest(Disk spillDirectory) {
