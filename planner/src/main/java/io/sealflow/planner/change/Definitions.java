@@ -1,7 +1,6 @@
 package io.sealflow.planner.change;
 
 import io.sealflow.analyzer.Analysis;
-import io.sealflow.api.FieldType;
 import io.sealflow.model.Component;
 import io.sealflow.model.ComponentPath;
 import io.sealflow.model.Signature;
@@ -9,7 +8,6 @@ import io.sealflow.model.Source;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expressions;
 import io.sealflow.model.expression.NamedExpression;
-import io.sealflow.operators.expression.ExpressionProperties;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -108,46 +106,13 @@ final class Definitions {
     return counts;
   }
 
-  /** Returns whether {@code expression} has a division, cast or call that can fail. */
-  private static boolean hasRestrictedDomain(Expression expression) {
-    boolean isRestricted =
-        switch (expression) {
-          case Expression.Arithmetic arithmetic ->
-              arithmetic.operator() == Expression.ArithmeticOperator.DIVIDE
-                  || arithmetic.operator() == Expression.ArithmeticOperator.MODULO;
-          case Expression.Cast _, Expression.Call _ -> true;
-          default -> false;
-        };
-    return (isRestricted && ExpressionProperties.canNodeFail(expression))
-        || expression.getOperands().stream().anyMatch(Definitions::hasRestrictedDomain);
-  }
-
-  /** An operation that is evaluated only under a condition counts together with that condition. */
   private void addFailures(Expression expression, String input, Set<Object> failures) {
-    boolean isConditional =
-        switch (expression) {
-          case Expression.Case _,
-              Expression.Coalesce _,
-              Expression.And _,
-              Expression.Or _,
-              Expression.In _ ->
-              true;
-          default -> false;
-        };
-    Set<Object> nested = isConditional ? new HashSet<>() : failures;
-    expression.getOperands().forEach(operand -> addFailures(operand, input, nested));
-    boolean isTimeArithmetic =
-        expression.type() == FieldType.TIMESTAMP && !(expression instanceof Expression.Cast);
-    if (isConditional
-        ? !nested.isEmpty()
-        : ExpressionProperties.canNodeFail(expression) && !isTimeArithmetic) {
-      // Another constant in a guard may admit the operands that it has excluded.
-      Constants constants =
-          isConditional && hasRestrictedDomain(expression) ? Constants.COMPARED : Constants.IGNORED;
-      failures.add(
-          describeValue(
-              expression, constants, field -> describeField(input, field, Constants.IGNORED)));
-    }
+    failures.addAll(
+        new FailingOperations(
+                (value, constants) ->
+                    describeValue(
+                        value, constants, field -> describeField(input, field, constants)))
+            .describeFailures(expression, List.of()));
   }
 
   /** Returns the definition of the set of rows that {@code stream} has. */
@@ -210,6 +175,11 @@ final class Definitions {
   /** Returns the form of a part of a component, in which each field is its name. */
   static Object describeSyntax(@Nullable Object value) {
     return describeValue(value, Constants.COMPARED, name -> name);
+  }
+
+  /** Returns the form of {@code expression} without the values of its constants. */
+  static Object describeShape(Expression expression) {
+    return describeValue(expression, Constants.IGNORED, name -> name);
   }
 
   /** Returns the form of {@code value} without the record components {@code ignoredNames}. */
