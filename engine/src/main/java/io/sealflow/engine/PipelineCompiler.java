@@ -4,7 +4,6 @@ import io.sealflow.engine.feed.OriginEvaluator;
 import io.sealflow.engine.shard.ShardEngine;
 import io.sealflow.engine.snapshot.OlderSnapshots;
 import io.sealflow.model.Component;
-import io.sealflow.plan.EarlierConditions;
 import io.sealflow.plan.Plan;
 import io.sealflow.plan.StoredPlans;
 import io.sealflow.protocol.engine.CompiledPipeline;
@@ -66,8 +65,7 @@ public final class PipelineCompiler implements CompiledPipeline.Compiler {
 
     @Override
     public StageEngine createEngine(int stage, int shard, StageEngine.Context context) {
-      return new ShardEngine(
-          EarlierConditions.extendPlan(plan), stage, shard, context, olderSnapshots);
+      return new ShardEngine(plan, stage, shard, context, olderSnapshots);
     }
   }
 

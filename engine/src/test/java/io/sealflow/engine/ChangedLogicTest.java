@@ -495,7 +495,7 @@ class ChangedLogicTest {
         .forEach(hour -> test.append("events", hour * HOUR, 0, 1, hour * HOUR, 0, 1));
   }
 
-  private static List<List<Object>> finishAndRead(PipelineFixture test, String sink) {
+  static List<List<Object>> finishAndRead(PipelineFixture test, String sink) {
     test.pipeline.finish();
     assertThat(test.pipeline.findDivergentOutputs()).isEmpty();
     assertThat(test.drainAndRead("errors")).isEmpty();

@@ -1,6 +1,5 @@
 package io.sealflow.operators;
 
-import io.sealflow.model.expression.Expression;
 import java.util.List;
 import java.util.Map;
 
@@ -10,7 +9,6 @@ import java.util.Map;
  * @param addedAggregates by component, the names of the aggregates that lack earlier records
  * @param changedThresholds the confluent thresholds whose state was built under another {@code
  *     when}
- * @param earlierConditions by sorting threshold, each earlier {@code when}, oldest first
  * @param mixedInputs the sorting thresholds whose waiting rows may come from other upstream
  *     definitions
  * @param foldsWithHeldErrors the folds that cannot fail, but may hold errors of an earlier
@@ -19,15 +17,11 @@ import java.util.Map;
 public record StateHistory(
     Map<String, List<String>> addedAggregates,
     List<String> changedThresholds,
-    Map<String, List<Expression>> earlierConditions,
+    RecordVersions recordVersions,
     List<String> mixedInputs,
     List<String> foldsWithHeldErrors) {
   public static final StateHistory NONE =
-      new StateHistory(Map.of(), List.of(), Map.of(), List.of(), List.of());
-
-  public List<Expression> getEarlierConditions(String component) {
-    return earlierConditions.getOrDefault(component, List.of());
-  }
+      new StateHistory(Map.of(), List.of(), RecordVersions.NONE, List.of(), List.of());
 
   public List<String> getAddedAggregates(String component) {
     return addedAggregates.getOrDefault(component, List.of());

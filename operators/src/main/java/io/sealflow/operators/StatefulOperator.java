@@ -19,6 +19,9 @@ public interface StatefulOperator {
   /** Applies {@code rows} in order. They need the columns of {@link OperatorFactory}. */
   void process(int input, Rows rows);
 
+  /** Sets the {@link RecordVersions version} of the rows that {@link #process} gets next. */
+  default void selectVersion(long version) {}
+
   /** Applies rows of {@link Combiner#getPartialSchema}, if the factory has a combiner. */
   default void mergePartials(Rows partials) {
     throw new UnsupportedOperationException(getClass().getSimpleName() + " has no combiner");

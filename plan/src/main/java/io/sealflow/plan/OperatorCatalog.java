@@ -74,7 +74,7 @@ public final class OperatorCatalog {
   /** Returns the factory of a component that runs in a stage. Loads a custom class. */
   public OperatorFactory createFactory(Component component) {
     return Operators.isStateless(component)
-        ? new StatelessOperatorFactory(component)
+        ? new StatelessOperatorFactory(history.recordVersions().getDefinitions(component))
         : Operators.createFactory(component, classLoader, history);
   }
 
@@ -99,8 +99,7 @@ public final class OperatorCatalog {
   /** Returns at least the fields that the operator reads. */
   public List<String> getShippedFields(Component component, int input) {
     if (!(component instanceof Component.Custom)) {
-      Component extended = EarlierConditions.extendComponent(component, history);
-      return getReadFields(extended, createFactory(extended), input);
+      return getReadFields(component, createFactory(component), input);
     }
     String reads = options.get(getReadsOption(component, input));
     return reads == null
@@ -111,12 +110,11 @@ public final class OperatorCatalog {
   public boolean canFail(Component component) {
     return component instanceof Component.Custom
         || history.foldsWithHeldErrors().contains(component.getName())
-        || createFactory(EarlierConditions.extendComponent(component, history)).canFail();
+        || createFactory(component).canFail();
   }
 
   public boolean canSpeculate(Component component) {
-    return !(component instanceof Component.Custom)
-        && createFactory(EarlierConditions.extendComponent(component, history)).canSpeculate();
+    return !(component instanceof Component.Custom) && createFactory(component).canSpeculate();
   }
 
   public boolean canCombine(Component component) {

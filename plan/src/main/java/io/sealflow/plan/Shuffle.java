@@ -1,7 +1,6 @@
 package io.sealflow.plan;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Rows that a stage receives, through one feed for each origin. The comments give the columns.
@@ -27,26 +26,14 @@ public sealed interface Shuffle {
    * subset i.
    *
    * @param shardFields the fields whose hash selects the shard
-   * @param constants the values of the last {@code fields}, which the shard adds; null if there are
-   *     none, and in a stored plan
    */
   record Records(
       String stream,
       List<String> fields,
       List<String> subsets,
       List<String> shardFields,
-      List<Port> ports,
-      @Nullable List<Long> constants)
-      implements Shuffle {
-    public Records(
-        String stream,
-        List<String> fields,
-        List<String> subsets,
-        List<String> shardFields,
-        List<Port> ports) {
-      this(stream, fields, subsets, shardFields, ports, null);
-    }
-  }
+      List<Port> ports)
+      implements Shuffle {}
 
   /**
    * The input of a commutative aggregate. A batch has either the columns of {@code records}, or a

@@ -6,6 +6,7 @@ import io.sealflow.operators.OperatorOptions;
 import io.sealflow.operators.OperatorOutput;
 import io.sealflow.operators.StatefulOperator;
 import io.sealflow.operators.StatelessOperator;
+import io.sealflow.operators.Versioned;
 import io.sealflow.operators.factory.Operators;
 import io.sealflow.operators.row.PartitionSelector;
 import io.sealflow.operators.row.Rows;
@@ -14,7 +15,7 @@ import java.util.BitSet;
 import java.util.List;
 
 /** Runs a stateless built-in as a task: under {@code force_order}, or to close a cycle. */
-record StatelessOperatorFactory(Component component) implements OperatorFactory {
+record StatelessOperatorFactory(Versioned<Component> definitions) implements OperatorFactory {
   @Override
   public List<String> getGateFields() {
     return List.of();
@@ -23,22 +24,36 @@ record StatelessOperatorFactory(Component component) implements OperatorFactory 
   @Override
   public BitSet getReadColumns(int input) {
     BitSet columns = new BitSet();
-    columns.set(0, component.getInputs().get(input).schema().size());
+    columns.set(0, definitions.getCurrent().getInputs().get(input).schema().size());
     return columns;
   }
 
   @Override
   public boolean canFail() {
-    return Operators.createStateless(component).canFail();
+    return Operators.createStateless(definitions.getCurrent()).canFail();
   }
 
   @Override
   public StatefulOperator createOperator(OperatorOptions options, OperatorOutput output) {
-    return new Adapter(Operators.createStateless(component), output);
+    return new Adapter(definitions.mapValues(Operators::createStateless), output);
   }
 
-  private record Adapter(StatelessOperator operator, OperatorOutput output)
-      implements StatefulOperator {
+  private static final class Adapter implements StatefulOperator {
+    private final Versioned<StatelessOperator> operators;
+    private final OperatorOutput output;
+    private StatelessOperator operator;
+
+    Adapter(Versioned<StatelessOperator> operators, OperatorOutput output) {
+      this.operators = operators;
+      this.output = output;
+      operator = operators.getCurrent();
+    }
+
+    @Override
+    public void selectVersion(long version) {
+      operator = operators.getValue(version);
+    }
+
     @Override
     public void process(int input, Rows rows) {
       Rows result = operator.apply(input, rows, output).rows();

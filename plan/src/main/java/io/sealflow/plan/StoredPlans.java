@@ -73,10 +73,10 @@ public final class StoredPlans {
           PipelineLoader.load(getFiles(bundle, rules), new AnnotationResolver(classLoader));
       Document document =
           MAPPER.reader().withAttribute(Pipeline.class, pipeline).treeToValue(json, Document.class);
+      StateHistory history = Objects.requireNonNullElse(document.history(), StateHistory.NONE);
       return new Plan(
-          new StreamGraph(pipeline, document.graph()),
-          new OperatorCatalog(classLoader, bundle.options())
-              .withHistory(Objects.requireNonNullElse(document.history(), StateHistory.NONE)),
+          new StreamGraph(pipeline, document.graph(), history.recordVersions()),
+          new OperatorCatalog(classLoader, bundle.options()).withHistory(history),
           document.topology(),
           document.stages(),
           document.feeds(),

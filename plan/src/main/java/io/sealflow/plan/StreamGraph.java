@@ -8,6 +8,7 @@ import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
 import io.sealflow.model.SlidingWindow;
 import io.sealflow.model.expression.Expression;
+import io.sealflow.operators.RecordVersions;
 import io.sealflow.operators.aggregate.RelevantRows;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -42,13 +43,15 @@ public final class StreamGraph {
 
   private final Pipeline pipeline;
   private final Definition definition;
+  private final RecordVersions recordVersions;
   private final Map<String, Schema> schemas;
   private final List<String> streams;
   private final Map<String, Component> producers = new HashMap<>();
   private final Map<String, Component> inlineComponents = new HashMap<>();
   private final Map<String, List<String>> origins = new HashMap<>();
 
-  public StreamGraph(Pipeline pipeline, Definition definition) {
+  public StreamGraph(Pipeline pipeline, Definition definition, RecordVersions recordVersions) {
+    this.recordVersions = recordVersions;
     this.pipeline = pipeline;
     this.definition = definition;
     schemas = new HashMap<>(pipeline.getStreamSchemas());
@@ -78,7 +81,12 @@ public final class StreamGraph {
     Expression condition =
         switch (filter) {
           case AddedFilter.Relevance _ ->
-              Objects.requireNonNull(RelevantRows.findCondition((Component.Threshold) reader));
+              Objects.requireNonNull(
+                  RelevantRows.findCondition(
+                      recordVersions
+                          .getDefinitions(reader)
+                          .mapValues(Component.Threshold.class::cast)
+                          .values()));
           case AddedFilter.CompleteWindows _ -> {
             WindowStart start = Objects.requireNonNull(findWindowStart(reader.getName()));
             yield createCondition(start, start.field(), schema);
@@ -170,14 +178,16 @@ public final class StreamGraph {
     return new StreamGraph(
         pipeline,
         new Definition(
-            definition.streams(),
-            definition.inlineComponents(),
-            definition.addedFilters(),
-            starts));
+            definition.streams(), definition.inlineComponents(), definition.addedFilters(), starts),
+        recordVersions);
   }
 
   public Pipeline getPipeline() {
     return pipeline;
+  }
+
+  public RecordVersions getRecordVersions() {
+    return recordVersions;
   }
 
   public Definition getDefinition() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.load.PipelineLoader;
+import io.sealflow.operators.RecordVersions;
 import io.sealflow.protocol.time.TimeMapping;
 import java.time.Duration;
 import java.util.List;
@@ -95,6 +96,7 @@ class StreamGraphTest {
             List.of("sales", "positive", "large", "hours", "minutes", "shares"),
             List.of("positive", "large"),
             List.of(),
-            List.of(starts)));
+            List.of(starts)),
+        RecordVersions.NONE);
   }
 }

@@ -1,19 +1,26 @@
 package io.sealflow.engine.feed;
 
 import io.sealflow.api.Schema;
+import io.sealflow.engine.batch.Batches;
 import io.sealflow.model.Component;
+import io.sealflow.operators.RecordVersions;
 import io.sealflow.operators.StatelessOperator;
+import io.sealflow.operators.Versioned;
+import io.sealflow.operators.factory.Operators;
 import io.sealflow.operators.row.Rows;
 import io.sealflow.plan.OperatorCatalog;
 import io.sealflow.plan.StreamGraph;
 import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.Column;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The inline components that read one origin, directly or through each other. */
@@ -22,19 +29,37 @@ public final class InlineProgram {
   private static final String STORED = "";
 
   /** Computes a stream from {@code inputs}: by position, the streams with rows of the origin. */
-  private record Node(StatelessOperator operator, Map<Integer, String> inputs) {}
+  private record Node(Versioned<StatelessOperator> operators, Map<Integer, String> inputs) {}
 
   private final StreamGraph graph;
   private final String storedStream;
+  private final Schema originSchema;
+
+  /** The column of the origin that has the record version, or -1. */
+  private final int versionColumn;
+
   private final Map<String, Node> nodes = new LinkedHashMap<>();
   private final List<String> failingStreams = new ArrayList<>();
 
   public InlineProgram(StreamGraph graph, String origin) {
     this.graph = graph;
+    RecordVersions versions = graph.getRecordVersions();
+    originSchema =
+        versions.isStreamVersioned(origin)
+            ? RecordVersions.appendField(graph.getSchema(origin))
+            : graph.getSchema(origin);
+    versionColumn = originSchema.indexOf(RecordVersions.FIELD.name());
     for (String stream : graph.getDerivedStreams(origin)) {
       StatelessOperator operator = OperatorCatalog.createInline(graph, stream);
       if (operator != null) {
-        nodes.put(stream, new Node(operator, findInputs(graph.findInline(stream), origin)));
+        Component component = graph.findInline(stream);
+        Versioned<StatelessOperator> operators =
+            component == null
+                    || versionColumn < 0
+                    || versions.getEarlierDefinitions(stream).isEmpty()
+                ? Versioned.of(operator)
+                : versions.getDefinitions(component).mapValues(Operators::createStateless);
+        nodes.put(stream, new Node(operators, findInputs(component, origin)));
         if (operator.canFail()) {
           failingStreams.add(stream);
         }
@@ -57,6 +82,11 @@ public final class InlineProgram {
     return inputs;
   }
 
+  /** Returns the fields of the origin, and then its record version if it has one. */
+  public Schema getOriginSchema() {
+    return originSchema;
+  }
+
   /** Returns the stored columns that are needed for the failures and for {@code demands}. */
   public BitSet getRequiredColumns(List<Map.Entry<String, List<String>>> demands) {
     Map<String, BitSet> required = new HashMap<>();
@@ -67,7 +97,11 @@ public final class InlineProgram {
       demand.getValue().forEach(field -> columns.set(schema.requireIndex(field)));
     }
     addInputColumns(required);
-    return required.getOrDefault(storedStream, new BitSet());
+    BitSet columns = required.getOrDefault(storedStream, new BitSet());
+    if (versionColumn >= 0) {
+      columns.set(versionColumn);
+    }
+    return columns;
   }
 
   /** Propagates the required columns from each stream to its inputs, readers first. */
@@ -81,7 +115,7 @@ public final class InlineProgram {
                 (input, upstream) ->
                     required
                         .computeIfAbsent(upstream, _ -> new BitSet())
-                        .or(node.operator().getRequiredColumns(input, columns)));
+                        .or(node.operators().getCurrent().getRequiredColumns(input, columns)));
       }
     }
   }
@@ -115,18 +149,36 @@ public final class InlineProgram {
 
   /** The streams for one batch of the origin, each computed when it is first requested. */
   public final class Evaluation {
+    private final Rows stored;
     private final StreamRows root;
     private final Map<String, StreamRows> streams = new HashMap<>();
     private final Map<String, int[]> storedIndexes = new HashMap<>();
     private final Map<String, List<Batch>> errors = new HashMap<>();
 
     private Evaluation(Rows stored) {
-      root = new StreamRows(stored, null, null);
+      this.stored = stored;
+      root =
+          new StreamRows(
+              versionColumn < 0 ? stored : stored.project(Batches.getRange(0, versionColumn)),
+              null,
+              null);
       streams.put(storedStream, root);
     }
 
     public Rows getRows(String stream) {
       return getStream(stream).rows();
+    }
+
+    /** Returns the rows of {@code stream} with their record version as a further column. */
+    Rows getVersionedRows(String stream) {
+      return getRows(stream).appendColumn(() -> getVersions(getStream(stream)));
+    }
+
+    private Column getVersions(StreamRows stream) {
+      int rowCount = stream.rows().getRowCount();
+      return versionColumn < 0
+          ? RecordVersions.createColumn(graph.getRecordVersions().current(), rowCount)
+          : stored.select(stream.getIndexesIn(root), rowCount).getColumn(versionColumn);
     }
 
     /** Returns the failures of all components, in an order that depends only on the batch. */
@@ -161,12 +213,38 @@ public final class InlineProgram {
     }
 
     private StreamRows apply(String stream, Node node, int input, StreamRows parent) {
+      Versioned<StatelessOperator> operators = node.operators();
+      int rowCount = parent.rows().getRowCount();
+      if (operators.endVersions().isEmpty() || rowCount == 0) {
+        return apply(stream, operators.getCurrent(), input, parent);
+      }
+      int[] operatorIndexes =
+          Arrays.stream(getVersions(parent).values(), 0, rowCount)
+              .mapToInt(operators::findIndex)
+              .toArray();
+      BitSet usedIndexes = new BitSet();
+      Arrays.stream(operatorIndexes).forEach(usedIndexes::set);
+      List<StreamRows> branches = new ArrayList<>();
+      for (int index : usedIndexes.stream().toArray()) {
+        int[] rows =
+            IntStream.range(0, rowCount).filter(row -> operatorIndexes[row] == index).toArray();
+        branches.add(
+            apply(
+                stream,
+                operators.values().get(index),
+                input,
+                new StreamRows(parent.rows().filter(rows), parent, rows)));
+      }
+      return branches.size() == 1 ? branches.getFirst() : StreamRows.merge(branches, parent);
+    }
+
+    private StreamRows apply(
+        String stream, StatelessOperator operator, int input, StreamRows parent) {
       StatelessOperator.Result result =
-          node.operator()
-              .apply(
-                  input,
-                  parent.rows(),
-                  batch -> errors.computeIfAbsent(stream, _ -> new ArrayList<>()).add(batch));
+          operator.apply(
+              input,
+              parent.rows(),
+              batch -> errors.computeIfAbsent(stream, _ -> new ArrayList<>()).add(batch));
       return new StreamRows(result.rows(), parent, result.inputRows());
     }
   }

@@ -5,6 +5,7 @@ import io.sealflow.api.Schema;
 import io.sealflow.engine.batch.Batches;
 import io.sealflow.model.Component;
 import io.sealflow.operators.Combiner;
+import io.sealflow.operators.RecordVersions;
 import io.sealflow.operators.row.ErrorSink;
 import io.sealflow.operators.row.Rows;
 import io.sealflow.plan.Plan;
@@ -58,8 +59,8 @@ public final class OriginEvaluator implements FeedEvaluator {
         isSource ? topology.sources().get(index).name() : topology.outputs().get(index).name();
     Schema stored =
         isSource ? topology.sources().get(index).schema() : topology.outputs().get(index).schema();
-    Schema schema = isSource ? stored : plan.graph().getSchema(name);
     program = new InlineProgram(plan.graph(), name);
+    Schema schema = isSource ? stored : program.getOriginSchema();
     columnCount = schema.size();
     for (int feed = 0; feed < topology.feeds().size(); feed++) {
       if (topology.feeds().get(feed).origin().equals(origin)) {
@@ -92,16 +93,21 @@ public final class OriginEvaluator implements FeedEvaluator {
   }
 
   private FeedProgram compileRecords(Shuffle.Records records, Stage stage) {
-    demands.add(Map.entry(records.stream(), records.fields()));
+    demands.add(
+        Map.entry(
+            records.stream(),
+            records.fields().stream()
+                .filter(field -> !field.equals(RecordVersions.FIELD.name()))
+                .toList()));
     records.subsets().forEach(subset -> demands.add(Map.entry(subset, List.of())));
-    Schema schema = plan.graph().getSchema(records.stream());
+    Schema schema = RecordVersions.appendField(plan.graph().getSchema(records.stream()));
     int[] columns = records.fields().stream().mapToInt(schema::requireIndex).toArray();
     int[] shardColumns =
         records.shardFields().stream().mapToInt(records.fields()::indexOf).toArray();
     // An inheriting shard reads only the log of its upstream shard, and takes all of its rows.
     boolean isInherited = stage.mode() == Stage.Mode.INHERITED_ORDER;
     return streams -> {
-      Rows rows = streams.getRows(records.stream()).project(columns);
+      Rows rows = streams.getVersionedRows(records.stream()).project(columns);
       return FeedRows.divide(
           records.subsets().isEmpty()
               ? rows

@@ -36,7 +36,8 @@ final class RowSizeFilter {
         failures.add(row, ErrorCode.RECORD_TOO_LARGE);
       }
     }
-    reporter.reportFailures(schema, Rows.of(rows), failures, errors);
+    reporter.reportFailures(
+        schema, Rows.of(rows).project(Batches.getRange(0, schema.size())), failures, errors);
     return failures.isEmpty() ? rows : Batches.select(rows, failures.getSuccessfulRows());
   }
 }

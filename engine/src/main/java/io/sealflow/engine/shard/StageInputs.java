@@ -1,15 +1,12 @@
 package io.sealflow.engine.shard;
 
 import io.sealflow.api.Field;
-import io.sealflow.api.FieldType;
 import io.sealflow.plan.Shuffle;
 import io.sealflow.plan.Task;
 import io.sealflow.protocol.batch.Batch;
-import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.seal.SealMap;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -88,25 +85,7 @@ final class StageInputs {
       // A buffer copies the batch before an operator's state evicts it from the CPU cache.
       targets.addFirst(bufferedInputs.getLast()::accept);
     }
-    return shuffled -> {
-      Batch rows = addConstants(records, shuffled);
-      targets.forEach(target -> target.accept(rows));
-    };
-  }
-
-  private static Batch addConstants(Shuffle.Records records, Batch rows) {
-    List<Long> constants = records.constants();
-    if (constants == null) {
-      return rows;
-    }
-    List<Column> columns = new ArrayList<>(rows.columns());
-    int index = records.fields().size() - constants.size();
-    for (long constant : constants) {
-      long[] values = new long[rows.rowCount()];
-      Arrays.fill(values, constant);
-      columns.add(index++, Column.of(FieldType.INT64, values));
-    }
-    return new Batch(rows.rowCount(), columns);
+    return rows -> targets.forEach(target -> target.accept(rows));
   }
 
   void accept(int shuffle, Batch rows) {

@@ -1,6 +1,8 @@
 package io.sealflow.engine.shard;
 
+import io.sealflow.api.Schema;
 import io.sealflow.engine.feed.InlineProgram;
+import io.sealflow.operators.RecordVersions;
 import io.sealflow.operators.row.Rows;
 import io.sealflow.plan.Shuffle;
 import io.sealflow.plan.StagePlan;
@@ -23,6 +25,7 @@ final class StageOutputs {
   private record StreamWriter(int[] columns, Rebatcher rebatcher) {}
 
   private final StageEngine.Emitter emitter;
+  private final RecordVersions recordVersions;
   private final Map<String, Integer> errorOutputs;
   private final Map<String, StreamWriter> streams = new LinkedHashMap<>();
   private final Map<Integer, Rebatcher> directOutputs = new LinkedHashMap<>();
@@ -32,6 +35,7 @@ final class StageOutputs {
 
   StageOutputs(StreamGraph graph, StagePlan plan, StageEngine.Emitter emitter) {
     this.emitter = emitter;
+    recordVersions = graph.getRecordVersions();
     errorOutputs = plan.errorOutputs();
     plan.streams()
         .forEach((name, stream) -> streams.put(name, createStreamWriter(graph, name, stream)));
@@ -79,14 +83,14 @@ final class StageOutputs {
   private StreamWriter createStreamWriter(
       StreamGraph graph, String name, StagePlan.EmittedStream stream) {
     InlineProgram program = new InlineProgram(graph, name);
-    int columnCount = graph.getSchema(name).size();
+    Schema schema = program.getOriginSchema();
+    int columnCount = schema.size();
     BitSet columns =
         program.getRequiredColumns(
             stream.sinkOutputs().keySet().stream()
                 .map(sink -> Map.entry(sink, graph.getSchema(sink).getNames()))
                 .toList());
-    int[] stored =
-        stream.storedFields().stream().mapToInt(graph.getSchema(name)::requireIndex).toArray();
+    int[] stored = stream.storedFields().stream().mapToInt(schema::requireIndex).toArray();
     Arrays.stream(stored).forEach(columns::set);
     if (program.canFail() || columns.isEmpty()) {
       columns.set(0, columnCount);
@@ -137,6 +141,10 @@ final class StageOutputs {
       throw new IllegalStateException("a component that cannot fail failed: " + errors.getRow(0));
     }
     writeOutput(errorOutput, errors);
+  }
+
+  RecordVersions getRecordVersions() {
+    return recordVersions;
   }
 
   boolean hasErrorOutput(String component) {

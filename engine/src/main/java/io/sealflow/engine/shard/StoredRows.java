@@ -2,6 +2,7 @@ package io.sealflow.engine.shard;
 
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
+import io.sealflow.operators.RecordVersions;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ final class StoredRows {
     for (Field field : fields) {
       if (readFields.contains(field.name())
           && !field.optional()
+          && !field.equals(RecordVersions.FIELD)
           && !storedFields.contains(field.name())) {
         throw new IllegalArgumentException(
             "the stored rows " + storedFields + " lack the required field '" + field.name() + "'");
@@ -43,8 +45,8 @@ final class StoredRows {
   }
 
   /**
-   * Returns nulls, or arbitrary values for a required field that only other readers of a shared
-   * buffer need.
+   * Returns nulls, or zeros for the record version and for a required field that only other readers
+   * of a shared buffer need.
    */
   private static Column createMissingColumn(Field field, int rowCount) {
     boolean[] nulls = new boolean[rowCount];

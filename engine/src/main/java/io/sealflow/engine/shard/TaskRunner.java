@@ -12,6 +12,7 @@ import io.sealflow.model.SlidingWindow;
 import io.sealflow.operators.OperatorFactory;
 import io.sealflow.operators.OperatorOptions;
 import io.sealflow.operators.OperatorOutput;
+import io.sealflow.operators.RecordVersions;
 import io.sealflow.operators.SharedTable;
 import io.sealflow.operators.Speculation;
 import io.sealflow.operators.StatefulOperator;
@@ -49,6 +50,7 @@ final class TaskRunner {
   private final Component component;
   private final OperatorFactory factory;
   private final StageOutputs outputs;
+  private final VersionColumn versionColumn;
   private final @Nullable Integer orderOutput;
   private final Map<String, SealMap> sources;
   private final Map<String, HeldOutputBuffer> heldOutputs = new LinkedHashMap<>();
@@ -88,6 +90,7 @@ final class TaskRunner {
     this.orderOutput = orderOutput;
     this.sources = sources;
     component = task.component();
+    versionColumn = new VersionColumn(outputs.getRecordVersions(), component);
     List<String> gate = factory.getGateFields();
     windowFields = gate.stream().filter(field -> isWindow(task, field)).toList();
     List<Schema> schemas = component.getInputs().stream().map(Signature.Input::schema).toList();
@@ -188,12 +191,17 @@ final class TaskRunner {
     for (Signature.Output output : task.outputs()) {
       List<String> heldLayout = task.heldOutputs().get(output.stream());
       if (heldLayout != null) {
-        ClosingCondition condition = ClosingCondition.of(task.holdTerms(), heldLayout, schemas);
+        Signature.Output extended = versionColumn.extendOutput(output);
+        ClosingCondition condition =
+            ClosingCondition.of(
+                task.holdTerms(),
+                extended.equals(output) ? heldLayout : RecordVersions.appendFieldName(heldLayout),
+                schemas);
         heldOutputs.put(
             output.stream(),
             new HeldOutputBuffer(
                 Section.Owner.of(task),
-                output,
+                extended,
                 condition,
                 sources,
                 context,
@@ -243,7 +251,7 @@ final class TaskRunner {
   }
 
   Schema getSchema(Task.Input input) {
-    return component.getInputs().get(input.index()).schema();
+    return versionColumn.getSchema(input);
   }
 
   List<String> getGateFields() {
@@ -252,7 +260,8 @@ final class TaskRunner {
 
   /** Returns the fields that break ties in the canonical order. */
   List<String> getReadFields(Task.Input input) {
-    return OperatorCatalog.getReadFields(component, factory, input.index());
+    List<String> fields = OperatorCatalog.getReadFields(component, factory, input.index());
+    return versionColumn.isInputVersioned(input) ? RecordVersions.appendFieldName(fields) : fields;
   }
 
   /** Returns the fields that {@link #process} needs, in schema order. */
@@ -288,6 +297,10 @@ final class TaskRunner {
 
   /** As {@link #process}, without a check or a delay. */
   void applyRows(Task.Input input, Rows rows) {
+    versionColumn.visitRuns(input, rows, operator, run -> applyRun(input, run));
+  }
+
+  private void applyRun(Task.Input input, Rows rows) {
     if (orderOutput != null) {
       outputs.writeOutput(
           orderOutput, RecordedOrder.createRows(component, input.index(), rows.toBatch()));
@@ -300,7 +313,7 @@ final class TaskRunner {
 
   void emitRows(String stream, Batch rows) {
     if (rows.rowCount() > 0) {
-      outputs.writeStream(stream, rows);
+      outputs.writeStream(stream, versionColumn.appendVersion(stream, rows));
     }
   }
 
@@ -450,8 +463,9 @@ final class TaskRunner {
 
   private final class Router implements OperatorOutput {
     @Override
-    public void emit(int outputIndex, Batch rows) {
+    public void emit(int outputIndex, Batch emitted) {
       Signature.Output output = component.getOutputs().get(outputIndex);
+      Batch rows = versionColumn.appendVersion(output.stream(), emitted);
       HeldOutputBuffer held = isApplyingWrites ? heldOutputs.get(output.stream()) : null;
       if (held != null) {
         held.add(rows);

@@ -9,6 +9,8 @@ import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expressions;
 import io.sealflow.model.expression.NamedExpression;
 import io.sealflow.operators.OperatorFactory;
+import io.sealflow.operators.StateHistory;
+import io.sealflow.operators.Versioned;
 import io.sealflow.operators.expression.ExpressionProperties;
 import io.sealflow.operators.keyed.BuiltInFactory;
 import io.sealflow.operators.keyed.Gate;
@@ -39,17 +41,22 @@ public final class AggregateFactories {
 
   /** Creates a factory whose aggregates {@code addedNames} were added to existing state. */
   public static OperatorFactory createAggregate(
-      Component.Aggregate component, List<String> addedNames) {
+      Versioned<Component.Aggregate> definitions, List<String> addedNames) {
+    Component.Aggregate component = definitions.getCurrent();
     Gate gate = Gate.of(component.signature());
-    List<Expression> compute = getExpressions(component.compute());
+    List<Expression> compute =
+        getExpressions(
+            definitions.values().stream().flatMap(each -> each.compute().stream()).toList());
     AggregateList list = AggregateList.of(compute, addedNames);
     SlidingWindow sliding = component.sliding();
     if (sliding != null) {
       return new SlidingFactory(component, sliding, list, getReadColumns(gate, compute));
     }
-    Expression having = component.having();
     boolean canFail =
-        canEmissionFail(compute) || (having != null && ExpressionProperties.canFail(having));
+        canEmissionFail(compute)
+            || definitions.values().stream()
+                .flatMap(each -> Stream.ofNullable(each.having()))
+                .anyMatch(ExpressionProperties::canFail);
     return new BuiltInFactory(
         component.signature(),
         List.of(getReadColumns(gate, compute)),
@@ -58,27 +65,26 @@ public final class AggregateFactories {
         !component.running() && list.isCombinable()
             ? () -> new GroupCombiner(gate, list, rows -> rows)
             : null,
-        context -> new AggregateLogic(component, list, context));
+        context -> new AggregateLogic(definitions, list, context));
   }
 
-  /**
-   * Creates a factory; with {@code hasChangedCondition}, an uncrossed group may satisfy {@code
-   * when}.
-   */
   public static OperatorFactory createThreshold(
-      Component.Threshold component, boolean hasChangedCondition) {
+      Versioned<Component.Threshold> definitions, StateHistory history) {
+    Component.Threshold component = definitions.getCurrent();
     Gate gate = Gate.of(component.signature());
-    List<Expression> select = getExpressions(component.select());
-    List<Expression> all = Stream.concat(Stream.of(component.when()), select.stream()).toList();
+    Expression when = uniteConditions(definitions);
+    List<Expression> select =
+        getExpressions(
+            definitions.values().stream().flatMap(each -> each.select().stream()).toList());
+    List<Expression> all = Stream.concat(Stream.of(when), select.stream()).toList();
     AggregateList list = AggregateList.of(all);
-    boolean canFail = canEmissionFail(select) || ExpressionProperties.canFail(component.when());
-    boolean isSelectConstant =
-        AggregateList.of(select).declared().isEmpty() && readsOnlyGate(gate, select);
+    boolean canFail = canEmissionFail(select) || ExpressionProperties.canFail(when);
     boolean isCombinable =
         !canFail
+            && definitions.endVersions().isEmpty()
             && toleratesSkippedValues(component.when())
             && list.isCombinable()
-            && isSelectConstant
+            && isSelectConstant(component)
             && readsOnlyGate(gate, all);
     // An earlier deployment that can fail has committed such overflows to its errors.
     boolean hasWideFunctions = !canFail || component.rules().isAtLeast(RuleVersion.V3);
@@ -86,22 +92,33 @@ public final class AggregateFactories {
         component.signature(),
         List.of(getReadColumns(gate, all)),
         canFail,
-        list.isCombinable() && RelaxedCondition.of(component.when()).isPresent(),
+        list.isCombinable() && RelaxedCondition.of(when).isPresent(),
         isCombinable
-            ? () -> new GroupCombiner(gate, list, new ThresholdPrefilter(component))
+            ? () -> new GroupCombiner(gate, list, new ThresholdPrefilter(definitions.values()))
             : null,
-        context ->
-            new ThresholdLogic(
-                component, list, isSelectConstant, hasWideFunctions, hasChangedCondition, context));
+        context -> new ThresholdLogic(definitions, list, hasWideFunctions, history, context));
+  }
+
+  /** Returns a condition that holds if the {@code when} of any of {@code definitions} does. */
+  static Expression uniteConditions(Versioned<Component.Threshold> definitions) {
+    List<Expression> conditions = definitions.mapValues(Component.Threshold::when).values();
+    return conditions.size() == 1 ? conditions.getFirst() : new Expression.Or(conditions);
+  }
+
+  static boolean isSelectConstant(Component.Threshold component) {
+    List<Expression> select = getExpressions(component.select());
+    return AggregateList.of(select).declared().isEmpty()
+        && readsOnlyGate(Gate.of(component.signature()), select);
   }
 
   /** A distinct is a threshold that every record satisfies. */
   public static OperatorFactory createDistinct(Component.Distinct component) {
     Expression always = new Expression.Literal(FieldType.BOOL, true);
     return createThreshold(
-        new Component.Threshold(
-            component.signature(), component.by(), always, List.of(), RuleVersion.CURRENT),
-        false);
+        Versioned.of(
+            new Component.Threshold(
+                component.signature(), component.by(), always, List.of(), RuleVersion.CURRENT)),
+        StateHistory.NONE);
   }
 
   /**

@@ -2,6 +2,7 @@ package io.sealflow.operators.aggregate;
 
 import io.sealflow.model.Component;
 import io.sealflow.operators.SharedTable;
+import io.sealflow.operators.Versioned;
 import io.sealflow.operators.expression.Bitmaps;
 import io.sealflow.operators.expression.ExpressionCompiler;
 import io.sealflow.operators.expression.Failures;
@@ -15,22 +16,30 @@ import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;
 import io.sealflow.protocol.batch.Batch;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The built-in {@code aggregate}. A record whose arguments fail changes no aggregate. */
 final class AggregateLogic implements OperatorLogic {
+  private record Definition(GroupProjection projection, HavingFilter having) {}
+
   private final OperatorContext context;
   private final boolean isRunning;
   private final AggregateState aggregates;
   private final PartitionTable table;
-  private final GroupProjection projection;
+  private final Versioned<Definition> definitions;
+
+  /** An earlier definition may compute further fields, which only its {@code having} reads. */
+  private final int[] outputColumns;
 
   /** In a shared table, a restore may have created slots for the other component alone. */
   private final StateLayout.@Nullable Flag isPresent;
 
-  private final HavingFilter having;
+  private Definition definition;
 
-  AggregateLogic(Component.Aggregate component, AggregateList list, OperatorContext context) {
+  AggregateLogic(
+      Versioned<Component.Aggregate> components, AggregateList list, OperatorContext context) {
+    Component.Aggregate component = components.getCurrent();
     this.context = context;
     isRunning = component.running();
     SharedTable sharedTable = context.getOptions().sharedTable();
@@ -38,13 +47,18 @@ final class AggregateLogic implements OperatorLogic {
         sharedTable == null ? new StateLayout() : sharedTable.getLayout().createSharingLayout();
     isPresent = sharedTable == null ? null : layout.addPresenceFlag();
     aggregates = new AggregateState(list, layout, "", context);
-    projection =
-        new GroupProjection(
-            context.getInputSchema(0),
-            component.by(),
-            component.compute(),
-            new ExpressionCompiler(list.declared()));
-    having = new HavingFilter(component.having());
+    definitions =
+        components.mapValues(
+            each ->
+                new Definition(
+                    new GroupProjection(
+                        context.getInputSchema(0),
+                        each.by(),
+                        each.compute(),
+                        new ExpressionCompiler(list.declared())),
+                    new HavingFilter(each.having())));
+    definition = definitions.getCurrent();
+    outputColumns = IntStream.range(0, component.getOutputs().getFirst().schema().size()).toArray();
     table = context.createTable(layout, isRunning ? null : this::finishPartitions);
     if (sharedTable != null) {
       sharedTable.attachOwner(table, this::addRows);
@@ -58,6 +72,11 @@ final class AggregateLogic implements OperatorLogic {
   }
 
   @Override
+  public void selectVersion(long version) {
+    definition = definitions.getValue(version);
+  }
+
+  @Override
   public void processChunk(int input, Rows rows) {
     Failures failures = new Failures(rows.getRowCount());
     AggregateState.Arguments arguments = aggregates.evaluateArguments(rows, failures);
@@ -67,9 +86,13 @@ final class AggregateLogic implements OperatorLogic {
           aggregates.addRows(table.findOrInsert(keys), arguments, isRunning);
       if (isRunning) {
         Failures outputFailures = new Failures(keys.rowCount());
-        Rows output = projection.computeRows(new Scope(arguments.rows(), running), outputFailures);
-        int[] selected = having.selectRows(output, outputFailures);
-        context.emitRows(0, output.filter(selected).toBatch(), Rows.of(keys).filter(selected));
+        Rows output =
+            definition.projection.computeRows(new Scope(arguments.rows(), running), outputFailures);
+        int[] selected = definition.having.selectRows(output, outputFailures);
+        context.emitRows(
+            0,
+            output.project(outputColumns).filter(selected).toBatch(),
+            Rows.of(keys).filter(selected));
         failures.addSelected(outputFailures, arguments.inputRows());
       }
     }
@@ -104,8 +127,11 @@ final class AggregateLogic implements OperatorLogic {
   private void emitFinalRows(Slots slots, Batch keys) {
     Rows groups = context.getGate().expandKeys(keys, context.getInputSchema(0).size());
     Failures failures = new Failures(keys.rowCount());
-    Rows output = projection.computeRows(new Scope(groups, aggregates.readValues(slots)), failures);
-    context.emitFinalRows(0, output.filter(having.selectRows(output, failures)).toBatch());
+    Rows output =
+        definition.projection.computeRows(
+            new Scope(groups, aggregates.readValues(slots)), failures);
+    context.emitFinalRows(
+        0, output.filter(definition.having.selectRows(output, failures)).toBatch());
     context.reportPartitionFailures(keys, failures);
   }
 }

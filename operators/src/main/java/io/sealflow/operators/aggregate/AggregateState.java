@@ -83,6 +83,20 @@ final class AggregateState {
       StateLayout layout,
       String namePrefix,
       @Nullable OperatorContext context) {
+    this(
+        aggregate ->
+            DistinctFilter.createFilters(Objects.requireNonNull(context), aggregate, List.of(""))
+                .getFirst(),
+        list,
+        layout,
+        namePrefix);
+  }
+
+  private AggregateState(
+      Function<Aggregate, DistinctFilter> getDistinctFilter,
+      AggregateList list,
+      StateLayout layout,
+      String namePrefix) {
     aggregates = list.accumulated();
     declaredValues = list.compileDeclared();
     ExpressionCompiler compiler = ExpressionCompiler.SCALAR;
@@ -91,9 +105,7 @@ final class AggregateState {
     for (Aggregate aggregate : aggregates) {
       String text = ExpressionText.format(aggregate);
       if (aggregate.function() == AggregateFunction.COUNT_DISTINCT) {
-        FieldType type = Objects.requireNonNull(aggregate.argument()).type();
-        distinctFilters.put(
-            accumulators.size(), new DistinctFilter(Objects.requireNonNull(context), text, type));
+        distinctFilters.put(accumulators.size(), getDistinctFilter.apply(aggregate));
       }
       accumulators.add(
           createAccumulator(
@@ -102,6 +114,22 @@ final class AggregateState {
               namePrefix + text + " (" + aggregate.type().name().toLowerCase(Locale.ROOT) + ")"));
     }
     loops = new AccumulatorLoops(accumulators, layout.getPresenceFlag());
+  }
+
+  /** Allocates the accumulators once for each of {@code namePrefixes}. */
+  static List<AggregateState> createCopies(
+      AggregateList list, StateLayout layout, List<String> namePrefixes, OperatorContext context) {
+    Map<Aggregate, Iterator<DistinctFilter>> filters = new HashMap<>();
+    Function<Aggregate, DistinctFilter> getNextFilter =
+        aggregate ->
+            filters
+                .computeIfAbsent(
+                    aggregate,
+                    _ -> DistinctFilter.createFilters(context, aggregate, namePrefixes).iterator())
+                .next();
+    return namePrefixes.stream()
+        .map(prefix -> new AggregateState(getNextFilter, list, layout, prefix))
+        .toList();
   }
 
   boolean hasDistinctCounts() {

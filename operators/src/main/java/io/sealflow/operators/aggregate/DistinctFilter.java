@@ -2,6 +2,7 @@ package io.sealflow.operators.aggregate;
 
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
+import io.sealflow.model.expression.Expression;
 import io.sealflow.operators.expression.Bitmaps;
 import io.sealflow.operators.keyed.Gate;
 import io.sealflow.operators.keyed.OperatorContext;
@@ -10,6 +11,8 @@ import io.sealflow.operators.state.PartitionTable;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;
 import io.sealflow.protocol.batch.Column;
+import java.util.List;
+import java.util.Objects;
 
 /** The values that each group has seen, as keys of a table that closes with the groups. */
 final class DistinctFilter {
@@ -17,11 +20,22 @@ final class DistinctFilter {
   private final Gate gate;
   private final PartitionTable table;
 
-  DistinctFilter(OperatorContext context, String name, FieldType type) {
-    gate = context.getGate();
+  private DistinctFilter(StateLayout.Flag isSeen, Gate gate, PartitionTable table) {
+    this.isSeen = isSeen;
+    this.gate = gate;
+    this.table = table;
+  }
+
+  /** Returns a filter for each of {@code namePrefixes}. They share one table. */
+  static List<DistinctFilter> createFilters(
+      OperatorContext context, Expression.Aggregate aggregate, List<String> namePrefixes) {
+    String name = ExpressionText.format(aggregate);
+    FieldType type = Objects.requireNonNull(aggregate.argument()).type();
     StateLayout layout = new StateLayout();
-    isSeen = layout.addFlag("values of " + name);
-    table = context.createTable(name, layout, null, Field.of("$value", type));
+    List<StateLayout.Flag> flags =
+        namePrefixes.stream().map(prefix -> layout.addFlag(prefix + "values of " + name)).toList();
+    PartitionTable table = context.createTable(name, layout, null, Field.of("$value", type));
+    return flags.stream().map(flag -> new DistinctFilter(flag, context.getGate(), table)).toList();
   }
 
   /** Returns the rows of the bitmap {@code mask} whose value is new in their group. */

@@ -30,6 +30,19 @@ import org.jspecify.annotations.Nullable;
 public final class RelevantRows {
   private RelevantRows() {}
 
+  /** Returns the condition of the rows that are relevant to any of {@code definitions}, or null. */
+  public static @Nullable Expression findCondition(List<Component.Threshold> definitions) {
+    List<Expression> filters = new ArrayList<>();
+    for (Component.Threshold definition : definitions) {
+      Expression condition = findCondition(definition);
+      if (condition == null) {
+        return null;
+      }
+      filters.addAll(condition.getOperands());
+    }
+    return new Expression.Or(filters.stream().distinct().toList());
+  }
+
   /** Returns a condition that cannot fail, or null if every row may be relevant. */
   public static @Nullable Expression findCondition(Component.Threshold threshold) {
     Expression when = threshold.when();

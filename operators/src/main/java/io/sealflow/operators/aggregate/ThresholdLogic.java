@@ -4,6 +4,8 @@ import io.sealflow.model.Component;
 import io.sealflow.model.RuleVersion;
 import io.sealflow.operators.SharedTable;
 import io.sealflow.operators.Speculation;
+import io.sealflow.operators.StateHistory;
+import io.sealflow.operators.Versioned;
 import io.sealflow.operators.expression.Bitmaps;
 import io.sealflow.operators.expression.ConditionEvaluator;
 import io.sealflow.operators.expression.ExpressionCompiler;
@@ -13,7 +15,6 @@ import io.sealflow.operators.expression.TruthVector;
 import io.sealflow.operators.keyed.Gate;
 import io.sealflow.operators.keyed.OperatorContext;
 import io.sealflow.operators.keyed.OperatorLogic;
-import io.sealflow.operators.row.ErrorCode;
 import io.sealflow.operators.row.Rows;
 import io.sealflow.operators.state.NamedTable;
 import io.sealflow.operators.state.Slots;
@@ -31,44 +32,57 @@ import org.jspecify.annotations.Nullable;
  * {@code when} is evaluated over columns, like any other condition.
  */
 final class ThresholdLogic implements OperatorLogic {
+  /**
+   * A compiled {@code when} and {@code select}.
+   *
+   * @param isSelectConstantInGroup if so, a failure of {@code select} names the group, because the
+   *     crossing record may vary
+   */
+  private record Definition(
+      ConditionEvaluator when, GroupProjection projection, boolean isSelectConstantInGroup) {}
+
   private final OperatorContext context;
   private final ThresholdPrefilter prefilter;
   private final AggregateState aggregates;
   private final StateLayout.Flag hasCrossed;
   private final SharedTable table;
-  private final ConditionEvaluator when;
-  private final GroupProjection projection;
+  private final Versioned<Definition> definitions;
+  private final @Nullable UnorderedVersions unorderedVersions;
   private final @Nullable ThresholdSpeculation speculation;
-
-  /** If so, a failure of {@code select} names the group, because the crossing record may vary. */
-  private final boolean isSelectConstantInGroup;
 
   /** Whether a record whose {@code select} fails leaves the crossing to a later record. */
   private final boolean retriesFailedSelect;
 
   private final boolean hasChangedCondition;
+  private int definitionIndex;
 
   ThresholdLogic(
-      Component.Threshold component,
+      Versioned<Component.Threshold> components,
       AggregateList list,
-      boolean isSelectConstantInGroup,
       boolean hasWideFunctions,
-      boolean hasChangedCondition,
+      StateHistory history,
       OperatorContext context) {
     this.context = context;
-    this.hasChangedCondition = hasChangedCondition;
-    prefilter = new ThresholdPrefilter(component);
-    this.isSelectConstantInGroup = isSelectConstantInGroup;
-    retriesFailedSelect = !isSelectConstantInGroup && component.rules().isAtLeast(RuleVersion.V3);
+    Component.Threshold component = components.getCurrent();
+    hasChangedCondition = history.changedThresholds().contains(component.getName());
+    prefilter = new ThresholdPrefilter(components.values());
+    retriesFailedSelect = component.rules().isAtLeast(RuleVersion.V3);
     SharedTable sharedTable = context.getOptions().sharedTable();
     table = sharedTable == null ? new SharedTable() : sharedTable;
     hasCrossed = table.getLayout().addFlag("crossed");
-    aggregates = new AggregateState(list, table.getLayout(), "", context);
+    unorderedVersions =
+        history.recordVersions().unorderedThresholds().contains(component.getName())
+            ? new UnorderedVersions(components, list, table.getLayout(), context)
+            : null;
+    aggregates =
+        unorderedVersions == null
+            ? new AggregateState(list, table.getLayout(), "", context)
+            : unorderedVersions.getCurrentAggregates();
     speculation =
         context.getOptions().isSpeculative()
             ? new ThresholdSpeculation(
                 context.getGate(),
-                RelaxedCondition.of(component.when()).orElseThrow(),
+                RelaxedCondition.of(AggregateFactories.uniteConditions(components)).orElseThrow(),
                 table,
                 hasCrossed,
                 aggregates)
@@ -77,12 +91,25 @@ final class ThresholdLogic implements OperatorLogic {
       table.attachOwner(context.createTable(table.getLayout(), null), (_, _) -> {});
     }
     ExpressionCompiler compiler = new ExpressionCompiler(list.declared());
-    when =
-        new ExpressionCompiler(list.declared(), hasWideFunctions)
-            .compileCondition(component.getStrictCondition());
-    projection =
-        new GroupProjection(
-            context.getInputSchema(0), component.by(), component.select(), compiler);
+    definitions =
+        components.mapValues(
+            each ->
+                new Definition(
+                    new ExpressionCompiler(list.declared(), hasWideFunctions)
+                        .compileCondition(each.getStrictCondition()),
+                    new GroupProjection(
+                        context.getInputSchema(0), each.by(), each.select(), compiler),
+                    AggregateFactories.isSelectConstant(each)));
+    definitionIndex = definitions.endVersions().size();
+  }
+
+  @Override
+  public void selectVersion(long version) {
+    definitionIndex = definitions.findIndex(version);
+  }
+
+  private Definition getDefinition() {
+    return definitions.values().get(definitionIndex);
   }
 
   @Override
@@ -97,9 +124,15 @@ final class ThresholdLogic implements OperatorLogic {
       if (aggregates.hasDistinctCounts()) {
         excludeCrossedGroups(slots, arguments.masks());
       }
-      long[] satisfiedRows =
-          hasChangedCondition ? findSatisfiedRows(slots, arguments.rows()) : null;
-      Scope scope = new Scope(arguments.rows(), aggregates.addRows(slots, arguments, true));
+      long[] satisfiedRows;
+      Scope scope;
+      if (unorderedVersions == null) {
+        satisfiedRows = hasChangedCondition ? findSatisfiedRows(slots, arguments.rows()) : null;
+        scope = new Scope(arguments.rows(), aggregates.addRows(slots, arguments, true));
+      } else {
+        scope = unorderedVersions.addRows(definitionIndex, slots, arguments);
+        satisfiedRows = unorderedVersions.findSatisfiedRows(definitionIndex, slots);
+      }
       Failures whenFailures = new Failures(keys.rowCount());
       int[] crossings = findCrossings(slots, scope, satisfiedRows, whenFailures);
       failures.addSelected(whenFailures, arguments.inputRows());
@@ -166,14 +199,15 @@ final class ThresholdLogic implements OperatorLogic {
    * count.
    */
   private long[] findSatisfiedRows(Slots slots, Rows rows) {
-    TruthVector truth = when.evaluate(new Scope(rows, aggregates.readValues(slots)));
+    TruthVector truth =
+        getDefinition().when.evaluate(new Scope(rows, aggregates.readValues(slots)));
     return truth.failures().removeFailedRows(truth.trueRows().clone());
   }
 
   /** Returns the failures of {@code select} that keep any of {@code rows} from crossing. */
   private Failures findSelectFailures(Slots slots, Scope scope, int[] rows) {
     Failures failures = new Failures(scope.getRowCount());
-    if (!retriesFailedSelect || rows.length == 0) {
+    if (!retriesFailedSelect || getDefinition().isSelectConstantInGroup || rows.length == 0) {
       return failures;
     }
     int[] candidates =
@@ -182,7 +216,7 @@ final class ThresholdLogic implements OperatorLogic {
             .toArray();
     if (candidates.length > 0) {
       Failures selected = new Failures(candidates.length);
-      projection.computeRows(scope.select(candidates), selected);
+      getDefinition().projection.computeRows(scope.select(candidates), selected);
       failures.addSelected(selected, candidates);
     }
     return failures;
@@ -194,9 +228,19 @@ final class ThresholdLogic implements OperatorLogic {
    */
   private int[] findCrossings(
       Slots slots, Scope scope, long @Nullable [] satisfiedRows, Failures failures) {
-    TruthVector truth = when.evaluate(scope);
+    TruthVector truth = getDefinition().when.evaluate(scope);
     long[] trueRows =
-        satisfiedRows == null ? truth.trueRows() : Bitmaps.unite(satisfiedRows, truth.trueRows());
+        truth
+            .failures()
+            .removeFailedRows(
+                satisfiedRows == null
+                    ? truth.trueRows()
+                    : Bitmaps.unite(satisfiedRows, truth.trueRows()));
+    if (unorderedVersions != null) {
+      // Whether another definition has crossed before a failing row depends on the arrival order.
+      failures.addAll(truth.failures());
+      trueRows = Bitmaps.unite(Objects.requireNonNull(satisfiedRows), trueRows);
+    }
     int rowCount = scope.getRowCount();
     int[] rows =
         truth.failures().isEmpty()
@@ -207,9 +251,8 @@ final class ThresholdLogic implements OperatorLogic {
     for (int row : rows) {
       long[] words = slots.getWords(row);
       if (!hasCrossed.isSet(words, slots.getOffset(row))) {
-        ErrorCode code = truth.failures().getCode(row);
-        failures.add(row, code);
-        if (code == null && Bitmaps.isSet(trueRows, row)) {
+        failures.add(row, truth.failures().getCode(row));
+        if (Bitmaps.isSet(trueRows, row)) {
           if (selectFailures.getCode(row) == null) {
             hasCrossed.setIfClear(words, slots.getOffset(row));
           }
@@ -226,7 +269,7 @@ final class ThresholdLogic implements OperatorLogic {
     if (crossings.length > 0) {
       Scope selected = scope.select(crossings);
       Failures selectFailures = new Failures(crossings.length);
-      Rows output = projection.computeRows(selected, selectFailures);
+      Rows output = getDefinition().projection.computeRows(selected, selectFailures);
       int[] successful = selectFailures.getSuccessfulRows();
       context.emitRows(
           0,
@@ -244,7 +287,7 @@ final class ThresholdLogic implements OperatorLogic {
       Rows crossing = rows.slice(row, row + 1);
       context.reportFailures(
           0,
-          isSelectConstantInGroup
+          getDefinition().isSelectConstantInGroup
               ? crossing.retainColumns(context.getGate().getColumns(0))
               : crossing,
           selectFailures.slice(row, row + 1));

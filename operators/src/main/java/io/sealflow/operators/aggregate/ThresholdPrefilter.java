@@ -7,6 +7,7 @@ import io.sealflow.operators.expression.ConditionEvaluator;
 import io.sealflow.operators.expression.ExpressionCompiler;
 import io.sealflow.operators.expression.Scope;
 import io.sealflow.operators.row.Rows;
+import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 final class ThresholdPrefilter implements UnaryOperator<Rows> {
   private final @Nullable ConditionEvaluator anyFilter;
 
-  ThresholdPrefilter(Component.Threshold threshold) {
-    Expression condition = RelevantRows.findCondition(threshold);
+  ThresholdPrefilter(List<Component.Threshold> definitions) {
+    Expression condition = RelevantRows.findCondition(definitions);
     anyFilter = condition == null ? null : ExpressionCompiler.SCALAR.compileCondition(condition);
   }
 

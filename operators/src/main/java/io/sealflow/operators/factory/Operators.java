@@ -9,6 +9,7 @@ import io.sealflow.model.expression.NamedExpression;
 import io.sealflow.operators.OperatorFactory;
 import io.sealflow.operators.StateHistory;
 import io.sealflow.operators.StatelessOperator;
+import io.sealflow.operators.Versioned;
 import io.sealflow.operators.aggregate.AggregateFactories;
 import io.sealflow.operators.custom.CustomFactory;
 import io.sealflow.operators.expression.ExpressionProperties;
@@ -81,13 +82,15 @@ public final class Operators {
   public static OperatorFactory createFactory(
       Component component, ClassLoader classLoader, StateHistory history) {
     Signature signature = component.signature();
+    Versioned<Component> definitions = history.recordVersions().getDefinitions(component);
     return switch (component) {
-      case Component.Aggregate aggregate ->
+      case Component.Aggregate _ ->
           AggregateFactories.createAggregate(
-              aggregate, history.getAddedAggregates(component.getName()));
-      case Component.Threshold threshold ->
+              definitions.mapValues(Component.Aggregate.class::cast),
+              history.getAddedAggregates(component.getName()));
+      case Component.Threshold _ ->
           AggregateFactories.createThreshold(
-              threshold, history.changedThresholds().contains(component.getName()));
+              definitions.mapValues(Component.Threshold.class::cast), history);
       case Component.Distinct distinct -> AggregateFactories.createDistinct(distinct);
       case Component.Join join -> JoinLogic.createFactory(join);
       case Component.Top top ->

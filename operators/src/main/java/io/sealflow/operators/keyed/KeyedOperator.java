@@ -54,6 +54,11 @@ public class KeyedOperator implements StatefulOperator {
   }
 
   @Override
+  public void selectVersion(long version) {
+    logic.selectVersion(version);
+  }
+
+  @Override
   public void mergePartials(Rows partials) {
     context.selectInput(0);
     visitChunks(partials, logic::mergeChunk);

@@ -12,6 +12,9 @@ public interface OperatorLogic {
   /** Applies 1 to {@link Slots#CHUNK_ROW_COUNT} rows in order. */
   void processChunk(int input, Rows rows);
 
+  /** See {@link io.sealflow.operators.StatefulOperator#selectVersion}. */
+  default void selectVersion(long version) {}
+
   /** Applies a chunk of partial rows, if the component has a combiner. */
   default void mergeChunk(Rows partials) {
     throw new UnsupportedOperationException(getClass().getSimpleName() + " has no combiner");

@@ -68,13 +68,22 @@ public final class FieldCopier {
       }
     }
     for (StateField field : layout.getFields()) {
-      if (layout.isSetIfMissing(field)
-          && description.fields().stream().noneMatch(each -> each.name().equals(field.name()))) {
-        getWordCopy(field.index()).setBits |= field.getBits().mask();
+      if (description.fields().stream().noneMatch(each -> each.name().equals(field.name()))) {
+        initializeMissingField(field);
       }
     }
     Stream.ofNullable(layout.getPresenceFlag())
         .forEach(flag -> getWordCopy(flag.word()).setBits |= flag.mask());
+  }
+
+  private void initializeMissingField(StateField field) {
+    if (layout.isSetIfMissing(field)) {
+      getWordCopy(field.index()).setBits |= field.getBits().mask();
+    }
+    String originalName = field.getOriginalName();
+    description.fields().stream()
+        .filter(stored -> stored.name().equals(originalName))
+        .forEach(stored -> addMatch(new Match(stored, field)));
   }
 
   public PartitionTable getTable() {

@@ -1,6 +1,7 @@
 package io.sealflow.operators.state;
 
 import java.util.List;
+import java.util.regex.Pattern;
 
 /**
  * A named part of a partition's state, and its position in a slot or in a stored block. Snapshots
@@ -15,6 +16,21 @@ import java.util.List;
 public record StateField(
     String name, Kind kind, int index, int shift, int size, List<String> labels) {
   public static final String INTERNAL_PREFIX = "$";
+
+  private static final Pattern COPY_PREFIX = Pattern.compile("\\$before \\d+ ");
+
+  /**
+   * Returns the name prefix of a field that, if it is not stored, starts as a copy of the field
+   * without the prefix.
+   */
+  public static String getCopyPrefix(long endVersion) {
+    return INTERNAL_PREFIX + "before " + endVersion + " ";
+  }
+
+  /** Returns the name without a prefix of {@link #getCopyPrefix}. */
+  String getOriginalName() {
+    return COPY_PREFIX.matcher(name).replaceFirst("");
+  }
 
   /** How a field is stored. The order is part of the snapshot format. */
   public enum Kind {

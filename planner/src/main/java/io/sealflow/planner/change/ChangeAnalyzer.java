@@ -110,24 +110,25 @@ public final class ChangeAnalyzer {
     for (String name : before.analysis().components().keySet()) {
       changes.computeIfAbsent(name, this::analyzeDropped);
     }
-    List<WindowStart> windowStarts =
-        after.analysis().streams().values().stream()
-            .flatMap(stream -> Stream.ofNullable(stream.component()))
-            .distinct()
-            .map(name -> findWindowStart(Objects.requireNonNull(changes.get(name))))
-            .flatMap(Stream::ofNullable)
-            .toList();
+
     List<String> restoredNames =
         comparisons.keySet().stream().filter(name -> !losesState(name)).sorted().toList();
+    var versionPlanner = new RecordVersionPlanner(before, after, changes);
+    versionPlanner
+        .getRisks()
+        .forEach(
+            (name, risk) -> changes.computeIfPresent(name, (_, change) -> change.addRisk(risk)));
     Plan plan =
         Planner.createPlan(
                 after.analysis(),
                 after
                     .plan()
                     .catalog()
-                    .withHistory(StateHistories.extendHistory(before, after, restoredNames)),
+                    .withHistory(
+                        StateHistories.extendHistory(
+                            before, after, restoredNames, versionPlanner.createVersions())),
                 PlannerOptions.parse(after.bundle().options()),
-                windowStarts)
+                findWindowStarts(changes))
             .withKeptShardings(
                 changes.values().stream()
                     .filter(this::keepsSharding)
@@ -139,6 +140,15 @@ public final class ChangeAnalyzer {
         plan.graph(),
         futureDatedSources,
         restoredNames.stream().filter(name -> !details.hasEqualLogic(name)).toList());
+  }
+
+  private List<WindowStart> findWindowStarts(Map<String, ComponentChange> changes) {
+    return after.analysis().streams().values().stream()
+        .flatMap(stream -> Stream.ofNullable(stream.component()))
+        .distinct()
+        .map(name -> findWindowStart(Objects.requireNonNull(changes.get(name))))
+        .flatMap(Stream::ofNullable)
+        .toList();
   }
 
   /** Returns the sources whose future events would delay the first window of {@code change}. */

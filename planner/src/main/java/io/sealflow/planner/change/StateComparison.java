@@ -12,7 +12,6 @@ import io.sealflow.model.expression.Expressions;
 import io.sealflow.model.expression.NamedExpression;
 import io.sealflow.operators.aggregate.RelevantRows;
 import io.sealflow.operators.custom.CustomFactory;
-import io.sealflow.plan.AddedFilter;
 import io.sealflow.plan.Task;
 import io.sealflow.plan.Task.Handling;
 import io.sealflow.planner.change.Definitions.Constants;
@@ -144,8 +143,14 @@ final class StateComparison {
           case Component.Threshold threshold ->
               after.getStage(name).mode().hasWrittenOutputs()
                   && !StateHistories.hasMixedInput(before, after, name)
-                  && before.plan().catalog().getHistory().getEarlierConditions(name).isEmpty()
-                  && StateHistories.hasEqualCondition(previous.component(), threshold);
+                  && before
+                      .plan()
+                      .graph()
+                      .getRecordVersions()
+                      .getDefinitions(previous.component())
+                      .values()
+                      .stream()
+                      .allMatch(each -> StateHistories.hasEqualCondition(each, threshold));
           default -> false;
         };
   }
@@ -380,16 +385,8 @@ final class StateComparison {
             .add("'" + result.name() + "' has a new aggregate, which would start empty");
       }
     }
-    if (StateHistories.losesCondition(before, after, name)) {
-      addInputChange(
-          "the previous 'when' cannot be evaluated for the rows that wait, so the new one would apply to them");
-    }
-    boolean hasIgnoredRows =
-        before.plan().graph().getDefinition().addedFilters().stream()
-            .anyMatch(
-                filter ->
-                    filter instanceof AddedFilter.Relevance && filter.component().equals(name));
-    if (hasIgnoredRows
+    // The operator omits these rows in every placement, also without a filter in its feed.
+    if (previous instanceof Component.Threshold
         && !ConditionImplication.implies(findRelevantRows(next), findRelevantRows(previous))) {
       addInputChange("its state omits rows that could not affect the previous 'when'");
     }

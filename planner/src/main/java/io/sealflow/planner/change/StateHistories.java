@@ -1,15 +1,13 @@
 package io.sealflow.planner.change;
 
 import io.sealflow.model.Component;
-import io.sealflow.model.expression.Expression;
+import io.sealflow.operators.RecordVersions;
 import io.sealflow.operators.StateHistory;
 import io.sealflow.operators.aggregate.AggregateFactories;
-import io.sealflow.plan.EarlierConditions;
 import io.sealflow.plan.Task;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -19,33 +17,34 @@ final class StateHistories {
 
   /** Returns the history of {@code restoredNames}; all other components start without one. */
   static StateHistory extendHistory(
-      PlannedVersion before, PlannedVersion after, List<String> restoredNames) {
+      PlannedVersion before,
+      PlannedVersion after,
+      List<String> restoredNames,
+      RecordVersions recordVersions) {
     StateHistory history = before.plan().catalog().getHistory();
     Map<String, List<String>> addedAggregates = new TreeMap<>();
     List<String> changedThresholds = new ArrayList<>();
-    Map<String, List<Expression>> earlierConditions = new TreeMap<>();
+
     for (String name : restoredNames) {
-      if (keepsSorting(before, after, name)) {
-        Component.Threshold threshold = (Component.Threshold) after.getComponent(name);
-        earlierConditions.put(
-            name,
-            findEarlierConditions(before, threshold).stream()
-                .map(
-                    condition ->
-                        Objects.requireNonNullElse(
-                            EarlierConditions.adaptCondition(condition, threshold),
-                            threshold.when()))
-                .toList());
-      }
+
       Component previous = before.getComponent(name);
       if (after.getComponent(name) instanceof Component.Aggregate next) {
         List<String> known = AggregateFactories.getAggregateNames((Component.Aggregate) previous);
         addedAggregates.put(
             name,
-            AggregateFactories.getAggregateNames(next).stream()
+            Stream.concat(
+                    history.getAddedAggregates(name).stream(),
+                    AggregateFactories.getAggregateNames(next).stream()
+                        .filter(each -> !known.contains(each)))
+                .distinct()
                 .filter(
                     each ->
-                        !known.contains(each) || history.getAddedAggregates(name).contains(each))
+                        recordVersions.getDefinitions(next).values().stream()
+                            .anyMatch(
+                                definition ->
+                                    AggregateFactories.getAggregateNames(
+                                            (Component.Aggregate) definition)
+                                        .contains(each)))
                 .toList());
       } else if (after.getComponent(name) instanceof Component.Threshold next
           && after.analysis().getComponent(name).thresholdViolation() == null
@@ -54,11 +53,11 @@ final class StateHistories {
       }
     }
     addedAggregates.values().removeIf(List::isEmpty);
-    earlierConditions.values().removeIf(List::isEmpty);
+
     return new StateHistory(
         addedAggregates,
         changedThresholds,
-        earlierConditions,
+        recordVersions,
         restoredNames.stream()
             .filter(name -> keepsSorting(before, after, name) && hasMixedInput(before, after, name))
             .toList(),
@@ -102,15 +101,6 @@ final class StateHistories {
         .toList();
   }
 
-  /** Returns whether the waiting rows of {@code name} could not keep the running {@code when}. */
-  static boolean losesCondition(PlannedVersion before, PlannedVersion after, String name) {
-    return keepsSorting(before, after, name)
-        && before.getComponent(name) instanceof Component.Threshold previous
-        && after.getComponent(name) instanceof Component.Threshold next
-        && !hasEqualCondition(previous, next)
-        && EarlierConditions.adaptCondition(previous.when(), next) == null;
-  }
-
   static boolean hasEqualCondition(Component previous, Component.Threshold next) {
     return Definitions.describeSyntax(next.when())
         .equals(Definitions.describeSyntax(((Component.Threshold) previous).when()));
@@ -122,16 +112,5 @@ final class StateHistories {
             .allMatch(
                 version ->
                     version.getTask(name).inputs().getFirst().handling() == Task.Handling.SORT);
-  }
-
-  private static List<Expression> findEarlierConditions(
-      PlannedVersion before, Component.Threshold next) {
-    List<Expression> conditions =
-        new ArrayList<>(before.plan().catalog().getHistory().getEarlierConditions(next.getName()));
-    var previous = (Component.Threshold) before.getComponent(next.getName());
-    if (!hasEqualCondition(previous, next)) {
-      conditions.add(previous.when());
-    }
-    return conditions;
   }
 }

@@ -7,6 +7,7 @@ import io.sealflow.model.Component;
 import io.sealflow.model.Pipeline;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
+import io.sealflow.operators.RecordVersions;
 import io.sealflow.operators.aggregate.RelevantRows;
 import io.sealflow.operators.factory.Operators;
 import io.sealflow.plan.AddedFilter;
@@ -37,7 +38,7 @@ final class AnalyzedGraph {
 
   private record Port(String component, String input) {}
 
-  AnalyzedGraph(Analysis analysis, List<WindowStart> windowStarts) {
+  AnalyzedGraph(Analysis analysis, List<WindowStart> windowStarts, RecordVersions recordVersions) {
     this.analysis = analysis;
     for (ComponentAnalysis component : analysis.components().values()) {
       if (Operators.isStateless(component.component())
@@ -56,7 +57,8 @@ final class AnalyzedGraph {
                 List.copyOf(analysis.streams().keySet()),
                 List.copyOf(inlineComponents.keySet()),
                 List.copyOf(addedFilters.values()),
-                windowStarts));
+                windowStarts),
+            recordVersions);
   }
 
   private void addWindowFilters(String component) {

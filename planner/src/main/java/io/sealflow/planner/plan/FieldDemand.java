@@ -3,6 +3,7 @@ package io.sealflow.planner.plan;
 import io.sealflow.api.Schema;
 import io.sealflow.model.Component;
 import io.sealflow.model.Signature;
+import io.sealflow.operators.RecordVersions;
 import io.sealflow.operators.factory.Operators;
 import io.sealflow.plan.OperatorCatalog;
 import io.sealflow.plan.StreamGraph;
@@ -39,6 +40,7 @@ final class FieldDemand {
                 .flatMap(task -> task.inputs().stream())
                 .filter(input -> graph.getUnfilteredStream(input.stream()).equals(stream))
                 .flatMap(input -> input.fields().stream())
+                .filter(field -> !field.equals(RecordVersions.FIELD.name()))
                 .toList();
     return new FieldDemand(graph.getStreams(), getInputFields).findFields(origin);
   }

@@ -8,6 +8,7 @@ import io.sealflow.model.Pipeline;
 import io.sealflow.model.RuleVersion;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
+import io.sealflow.operators.RecordVersions;
 import io.sealflow.operators.row.ErrorSink;
 import io.sealflow.plan.OperatorCatalog;
 import io.sealflow.plan.Plan;
@@ -65,7 +66,7 @@ public final class Planner {
     this.catalog = catalog;
     this.options = options;
     pipeline = analysis.pipeline();
-    graph = new AnalyzedGraph(analysis, windowStarts);
+    graph = new AnalyzedGraph(analysis, windowStarts, catalog.getHistory().recordVersions());
     for (ComponentAnalysis component : analysis.components().values()) {
       if (graph.getStreams().findInline(component.getName()) == null) {
         tasks.addAll(new TaskPlanner(graph, catalog, options, component).planTasks());
@@ -229,8 +230,12 @@ public final class Planner {
   private EmittedStream addOutputs(String origin) {
     int output = StagePlan.NO_OUTPUT;
     List<String> storedFields = List.of();
+    boolean isVersioned =
+        graph.getStreams().getRecordVersions().isStreamVersioned(origin)
+            && readOrigins.contains(origin);
     if (readOrigins.contains(origin) || isSink(origin)) {
       Schema schema = chooseStoredSchema(origin);
+      schema = isVersioned ? RecordVersions.appendField(schema) : schema;
       storedFields = schema.getNames();
       output = outputs.size();
       outputs.add(new Output(origin, stages.size(), schema, demand.isMarked(origin)));
@@ -238,7 +243,7 @@ public final class Planner {
     }
     Map<String, Integer> sinkOutputs = new LinkedHashMap<>();
     for (String stream : graph.getStreams().getDerivedStreams(origin)) {
-      if (stream.equals(origin) && isSink(stream)) {
+      if (stream.equals(origin) && isSink(stream) && !isVersioned) {
         getSink(stream).outputs().add(output);
       } else if (isSink(stream)) {
         sinkOutputs.put(stream, addSinkOutput(stream, origin));

@@ -1,5 +1,6 @@
 package io.sealflow.planner.plan;
 
+import io.sealflow.operators.RecordVersions;
 import io.sealflow.plan.OperatorCatalog;
 import io.sealflow.plan.Shuffle;
 import io.sealflow.plan.Shuffle.Port;
@@ -80,7 +81,9 @@ final class ShufflePlanner {
     ports.forEach(port -> fields.addAll(getInput(port).fields()));
     return new Shuffle.Records(
         stream,
-        graph.getStreams().getSchema(stream).getNames().stream().filter(fields::contains).toList(),
+        RecordVersions.appendFieldName(graph.getStreams().getSchema(stream).getNames()).stream()
+            .filter(fields::contains)
+            .toList(),
         ports.stream()
             .map(port -> getInput(port).stream())
             .filter(subset -> !subset.equals(stream))

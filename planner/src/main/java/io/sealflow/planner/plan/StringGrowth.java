@@ -37,7 +37,10 @@ final class StringGrowth {
   private static boolean canHaveLongString(StreamGraph graph, String stream) {
     return graph.getPipeline().sources().stream().anyMatch(source -> canGrow(source.derived()))
         || graph.findUpstreamComponents(stream).stream()
-            .anyMatch(name -> canGrow(graph.getPipeline().getComponent(name)));
+            .map(graph.getPipeline()::getComponent)
+            .flatMap(
+                component -> graph.getRecordVersions().getDefinitions(component).values().stream())
+            .anyMatch(StringGrowth::canGrow);
   }
 
   private static boolean canGrow(Component component) {

@@ -10,6 +10,7 @@ import io.sealflow.model.RuleVersion;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
 import io.sealflow.model.SortKey;
+import io.sealflow.operators.RecordVersions;
 import io.sealflow.plan.OperatorCatalog;
 import io.sealflow.plan.Task;
 import io.sealflow.plan.Task.Handling;
@@ -88,9 +89,7 @@ final class TaskPlanner {
         analysis.gate(),
         analysis.orderBy(),
         // The default order is a window, in which all rows would tie.
-        inputs.size() == 1
-            && !signature.orderBy().isEmpty()
-            && catalog.getHistory().getEarlierConditions(signature.name()).isEmpty(),
+        inputs.size() == 1 && !signature.orderBy().isEmpty() && !isVersioned(0),
         analysis.release() == Release.PREFIX && analysis.component().interval() == null
             ? analysis.orderBy().getFirst().field()
             : null,
@@ -167,10 +166,14 @@ final class TaskPlanner {
         graph.getShippedStream(signature.name(), input),
         handling,
         waitTerms,
-        orderedFields,
+        isVersioned(index) ? RecordVersions.appendFieldName(orderedFields) : orderedFields,
         analysis.tieOrder().indexOf(input.name()),
         isOutputHeld(handling),
         getProgressTerms(index));
+  }
+
+  private boolean isVersioned(int input) {
+    return graph.getStreams().getRecordVersions().isInputVersioned(signature.name(), input);
   }
 
   /** If a comparison mode removes the wait of an interval join, no step awaits its right input. */

@@ -210,6 +210,71 @@ class PartialResultsTest {
         .anyMatch(refusal -> refusal.startsWith("hours: "));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          CASE WHEN key > 0 THEN value / key > LIMIT ELSE FALSE END | false
+          key > 0 AND value * (LIMIT + 1) / key > 5 | false
+          CASE WHEN key = 0 THEN LIMIT ELSE value / key END | false
+          coalesce(value / NULLIF(key, 0), LIMIT) | false
+          CASE WHEN is_positive THEN value / key ELSE 0 END | true
+          CASE WHEN key < LIMIT THEN 0 ELSE value / key END | true
+          value / greatest(key, LIMIT) | true
+          ln(key + LIMIT) | true
+          """)
+  void constantIsRefusedOnlyIfItDecidesWhichRowsFail(String expression, boolean isRefused) {
+    String text =
+        PIPELINE
+            .replace("day: \"window", "is_positive: key >= LIMIT, day: \"window")
+            .replace("add: {", "add: {result: '" + expression + "', ");
+
+    assertThat(
+            analyzeVersions(text.replace("LIMIT", "1"), text.replace("LIMIT", "0")).getRefusals())
+        .filteredOn(refusal -> refusal.startsWith("hours: "))
+        .hasSize(isRefused ? 1 : 0);
+  }
+
+  @Test
+  void lowerBoundOfAMaximumIsRefusedInEveryPlacement() {
+    String text =
+        PIPELINE.replace(
+            "# more",
+            "alerts: {type: threshold, input: events, by: [key], when: max(value) >= %d AND min(value) <= 0, force_order: %s}");
+
+    assertThat(
+            analyzeVersions(
+                    text.formatted(100, false), text.formatted(100, true), text.formatted(50, true))
+                .getRefusals())
+        .singleElement()
+        .asString()
+        .contains("alerts: ", "omits rows");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          level: 1 | level: 2 | order of arrival
+          count(*) >= 3 OR max(value / key) > 1 | count(*) >= 3 | cannot be evaluated
+          """)
+  void definitionThatWaitingRecordsCannotKeepIsRefused(String from, String to, String reason) {
+    String text =
+        PIPELINE.replace(
+            "# more",
+            """
+      firsts: {type: deduplicate, input: events, by: [value, hour]}
+        alerts: {type: threshold, input: firsts, by: [key], when: count(*) >= 3 OR max(value / key) > 1, select: {level: 1}}
+      """);
+
+    assertThat(analyzeVersions(text, text.replace(from, to)).getRefusals())
+        .singleElement()
+        .asString()
+        .contains("alerts: ", reason);
+  }
+
   @Test
   void resetIsRefusedBeyondAnAcceptedReader() {
     assertThat(

@@ -1,0 +1,156 @@
+package io.sealflow.engine;
+
+import static io.sealflow.engine.ChangedLogicTest.finishAndRead;
+import static io.sealflow.engine.PipelineFixture.createRow;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealflow.protocol.seal.SealMap;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A record that waits during a replacement keeps the definitions under which it was saved. */
+class RecordVersionsTest {
+  private static final String DEDUPLICATE =
+      "unique: {type: deduplicate, input: events, by: [key, hour, time, value]}";
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "rows: {type: deduplicate, input: events, by: [key, hour, value]}",
+        "rows: {type: deduplicate, input: events, by: [key, hour, value], order_by: [time]}",
+        "rows: {type: sequence, input: events, by: [key, hour], order_by: [time]}",
+        "rows: {type: join, kind: anti, inputs: {left: events, right: others}, on: [key, hour]}",
+        DEDUPLICATE + ", rows: {type: filter, input: unique, where: key > 0}",
+        DEDUPLICATE + ", rows: {type: union, inputs: [unique, others]}",
+        DEDUPLICATE + ", rows: {type: sequence, input: unique, by: [key], force_order: true}"
+      })
+  void recordsKeepTheirThresholdWhileTheyWaitUpstream(String upstream) throws IOException {
+    String text =
+        """
+        components: {%s, holds: {type: threshold, input: rows, by: [key, hour], order_by: [time], when: sum(value) >= BOUND, select: {bound: BOUND}}}
+        sinks: [holds, rows]
+        """
+            .formatted(upstream);
+    for (long memoryLimitBytes : new long[] {1, Long.MAX_VALUE}) {
+      PipelineFixture test =
+          new PipelineFixture(text.replace("BOUND", "100"), Map.of(), memoryLimitBytes);
+      test.append("events", 0, 1, 60, 1, 1, 61, 5000, 2, 60, 5001, 2, 61, 5000, 3, 60, 5000, 4, 60);
+      test.pipeline.seal("events", SealMap.ofAllKeys(1000));
+      test.applyChange(text.replace("BOUND", "200"));
+      test.append("events", 6000, 3, 61, 6000, 4, 150);
+      test.applyChange(text.replace("BOUND", "1000"));
+      test.append("events", 7000, 3, 150, 7000, 5, 1000);
+      test.applyChange(text.replace("BOUND", "1000"));
+
+      assertThat(finishAndRead(test, "holds"))
+          .containsExactlyInAnyOrder(
+              createRow(1, 0, 100),
+              createRow(2, 0, 100),
+              createRow(4, 0, 200),
+              createRow(5, 0, 1000));
+      int fieldCount = upstream.contains("sequence") ? 6 : 5;
+      assertThat(test.drainAndRead("rows")).hasSize(10).allMatch(row -> row.size() == fieldCount);
+    }
+  }
+
+  /** The event times are random, so the threshold gets the versions in every order. */
+  @ParameterizedTest
+  @ValueSource(strings = {"count(*)", "count(distinct value)", "sum(greatest(value, 0))"})
+  void confluentThresholdJudgesEachVersionWithTheRecordsUpToIt(String aggregate)
+      throws IOException {
+    String text =
+        "components: {%s, alerts: {type: threshold, input: unique, by: [key], when: '%s >= %%d'}}\nsinks: [alerts]"
+            .formatted(DEDUPLICATE, aggregate);
+    long[] bounds = {3, 6, 2, 5};
+    PipelineFixture test = new PipelineFixture(text.formatted(bounds[0]));
+    assertThat(test.getStage("alerts").mode().hasWrittenOutputs()).isTrue();
+    Random random = new Random(1);
+    List<long[]> events = new ArrayList<>();
+    List<List<Object>> expected = new ArrayList<>();
+    for (long bound : bounds) {
+      test.applyChange(text.formatted(bound));
+      for (int count = 0; count < 200; count++) {
+        long key = random.nextInt(200);
+        events.add(
+            new long[] {1000L * random.nextInt(100) + events.size(), key, random.nextInt(4)});
+        test.append("events", events.getLast());
+        LongStream values =
+            events.stream().filter(event -> event[1] == key).mapToLong(event -> event[2]);
+        long result =
+            switch (aggregate) {
+              case "count(*)" -> values.count();
+              case "count(distinct value)" -> values.distinct().count();
+              default -> values.sum();
+            };
+        if (result >= bound) {
+          expected.add(createRow(key));
+        }
+      }
+    }
+
+    assertThat(finishAndRead(test, "alerts"))
+        .containsExactlyInAnyOrderElementsOf(expected.stream().distinct().toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"max(value) >= %d", "value >= %d OR count(*) >= 9"})
+  void singleRecordCrossesOnlyTheBoundOfItsVersion(String when) throws IOException {
+    String text =
+        "components: {%s, alerts: {type: threshold, input: unique, by: [key], when: %s}}\nsinks: [alerts]"
+            .formatted(DEDUPLICATE, when);
+    PipelineFixture test = new PipelineFixture(text.formatted(100));
+    test.append("events", 5, 1, 500, 5, 2, 50);
+    test.applyChange(text.formatted(1000));
+    test.append("events", 0, 2, 500, 0, 3, 1000);
+
+    assertThat(finishAndRead(test, "alerts")).containsExactlyInAnyOrder(createRow(1), createRow(3));
+  }
+
+  @Test
+  void runningAggregateKeepsItsResultsAndARemovedFieldOfHaving() throws IOException {
+    String text =
+        """
+        components:
+          totals: {type: aggregate, input: events, by: [key, hour], order_by: [time], emit: running, %s}
+        sinks: [totals]
+        """;
+    PipelineFixture test =
+        new PipelineFixture(
+            text.formatted(
+                "compute: {row_count: count(*), total: sum(value) * 2}, having: row_count > 1"));
+    test.append("events", 0, 1, 1, 2, 1, 1);
+    test.applyChange(text.formatted("compute: {total: sum(value) * 10}"));
+    test.append("events", 1, 1, 1);
+
+    assertThat(finishAndRead(test, "totals"))
+        .containsExactly(createRow(1, 0, 20), createRow(1, 0, 6));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void statelessComponentsKeepTheirConstants(boolean isOrdered) throws IOException {
+    String text =
+        """
+        components:
+          %s
+          large: {type: filter, input: unique, where: value > RATE}
+          fees: {type: map, input: large, select: {fee: value * RATE}, force_order: %s}
+        sinks: [fees]
+        """
+            .formatted(DEDUPLICATE, isOrdered);
+    PipelineFixture test = new PipelineFixture(text.replace("RATE", "2"));
+    test.append("events", 0, 1, 3, 2, 1, 2, 4, 1, 20);
+    test.applyChange(text.replace("RATE", "10"));
+    test.append("events", 1, 1, 3, 3, 1, 20);
+
+    assertThat(finishAndRead(test, "fees"))
+        .containsExactlyInAnyOrder(createRow(6), createRow(40), createRow(200));
+  }
+}

@@ -1,0 +1,54 @@
+package io.sealflow.operators;
+
+import io.sealflow.model.Component;
+import io.sealflow.model.expression.Expression;
+import io.sealflow.model.expression.NamedExpression;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replaceable parts of a component, as they apply to the records whose version is below {@code
+ * endVersion}.
+ *
+ * @param condition the {@code when}, {@code having} or {@code where}
+ * @param results the {@code select}, {@code compute} or {@code add}
+ */
+public record EarlierDefinition(
+    long endVersion,
+    @Nullable Expression condition,
+    List<NamedExpression> results,
+    Map<String, Object> parameters) {
+  public static EarlierDefinition of(long endVersion, Component component) {
+    return switch (component) {
+      case Component.Threshold threshold ->
+          new EarlierDefinition(endVersion, threshold.when(), threshold.select(), Map.of());
+      case Component.Aggregate aggregate ->
+          new EarlierDefinition(endVersion, aggregate.having(), aggregate.compute(), Map.of());
+      case Component.Mapping mapping ->
+          new EarlierDefinition(endVersion, null, mapping.fields(), Map.of());
+      case Component.Filter filter ->
+          new EarlierDefinition(endVersion, filter.where(), List.of(), Map.of());
+      case Component.Custom custom ->
+          new EarlierDefinition(endVersion, null, List.of(), custom.parameters());
+      default -> new EarlierDefinition(endVersion, null, List.of(), Map.of());
+    };
+  }
+
+  /** Returns {@code component} with the parts of this definition. */
+  public Component applyTo(Component component) {
+    return switch (component) {
+      case Component.Threshold(var signature, var by, _, _, var rules) ->
+          new Component.Threshold(signature, by, Objects.requireNonNull(condition), results, rules);
+      case Component.Aggregate(var signature, var by, _, _, var running, var sliding) ->
+          new Component.Aggregate(signature, by, results, condition, running, sliding);
+      case Component.Mapping(var signature, _) -> new Component.Mapping(signature, results);
+      case Component.Filter(var signature, _) ->
+          new Component.Filter(signature, Objects.requireNonNull(condition));
+      case Component.Custom(var signature, var className, _, var rules) ->
+          new Component.Custom(signature, className, parameters, rules);
+      default -> component;
+    };
+  }
+}

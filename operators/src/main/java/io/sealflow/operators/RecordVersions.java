@@ -1,0 +1,68 @@
+package io.sealflow.operators;
+
+import io.sealflow.api.Field;
+import io.sealflow.api.FieldType;
+import io.sealflow.api.Schema;
+import io.sealflow.model.Component;
+import io.sealflow.protocol.batch.Column;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Lets a record that waits during a replacement keep the definitions under which it was saved. Its
+ * version is a last column, which the engine adds and removes around each operator. Rows that were
+ * stored without that column have version 0.
+ *
+ * @param current the version of the records from sources, closes and timers
+ * @param definitions by component, oldest first
+ * @param inputs by component, the indexes of the inputs that have the column
+ * @param streams the streams that have the column
+ * @param unorderedThresholds those that get records of several versions in an arrival order
+ */
+public record RecordVersions(
+    long current,
+    Map<String, List<EarlierDefinition>> definitions,
+    Map<String, List<Integer>> inputs,
+    List<String> streams,
+    List<String> unorderedThresholds) {
+  public static final RecordVersions NONE =
+      new RecordVersions(0, Map.of(), Map.of(), List.of(), List.of());
+  public static final Field FIELD = Field.of("$version", FieldType.INT64);
+
+  public static Schema appendField(Schema schema) {
+    return new Schema(Stream.concat(schema.fields().stream(), Stream.of(FIELD)).toList());
+  }
+
+  public static List<String> appendFieldName(List<String> names) {
+    return Stream.concat(names.stream(), Stream.of(FIELD.name())).toList();
+  }
+
+  public static Column createColumn(long version, int rowCount) {
+    long[] values = new long[rowCount];
+    Arrays.fill(values, version);
+    return Column.of(FIELD.type(), values);
+  }
+
+  public List<EarlierDefinition> getEarlierDefinitions(String component) {
+    return definitions.getOrDefault(component, List.of());
+  }
+
+  /** Returns the earlier definitions of {@code component}, and then itself. */
+  public Versioned<Component> getDefinitions(Component component) {
+    List<EarlierDefinition> earlier = getEarlierDefinitions(component.getName());
+    return new Versioned<>(
+        Stream.concat(earlier.stream().map(each -> each.applyTo(component)), Stream.of(component))
+            .toList(),
+        earlier.stream().map(EarlierDefinition::endVersion).toList());
+  }
+
+  public boolean isInputVersioned(String component, int input) {
+    return inputs.getOrDefault(component, List.of()).contains(input);
+  }
+
+  public boolean isStreamVersioned(String stream) {
+    return streams.contains(stream);
+  }
+}

@@ -1,0 +1,183 @@
+package io.sealflow.planner.change;
+
+import io.sealflow.api.Field;
+import io.sealflow.api.Schema;
+import io.sealflow.model.Component;
+import io.sealflow.model.expression.Expression;
+import io.sealflow.model.expression.Expressions;
+import io.sealflow.model.expression.NamedExpression;
+import io.sealflow.operators.EarlierDefinition;
+import io.sealflow.operators.aggregate.AggregateFactories;
+import io.sealflow.operators.expression.ExpressionProperties;
+import io.sealflow.operators.factory.Operators;
+import io.sealflow.plan.StoredExpressions;
+import io.sealflow.planner.change.Definitions.Constants;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Fits the earlier definitions of a component to its input and output in the new pipeline. */
+final class DefinitionAdapter {
+  /**
+   * An adapted definition.
+   *
+   * @param isExact false if a part of the new definition stands in for one that does not fit
+   */
+  record Result(EarlierDefinition definition, boolean isExact) {}
+
+  private final PlannedVersion before;
+  private final PlannedVersion after;
+  private final Component previous;
+  private final Component next;
+  private final EarlierDefinition current;
+
+  DefinitionAdapter(PlannedVersion before, PlannedVersion after, String name) {
+    this.before = before;
+    this.after = after;
+    previous = before.getComponent(name);
+    next = after.getComponent(name);
+    current = EarlierDefinition.of(Long.MAX_VALUE, next);
+  }
+
+  boolean isCurrent(EarlierDefinition definition) {
+    return hasEqualSyntax(definition.condition(), current.condition())
+        && hasEqualSyntax(definition.results(), current.results())
+        && definition.parameters().equals(current.parameters());
+  }
+
+  /** The corrected rules of a later release also apply to waiting records. */
+  Result adaptRunningDefinition(long endVersion) {
+    boolean hasEqualFile = before.bundle().pipelineText().equals(after.bundle().pipelineText());
+    return adaptDefinition(EarlierDefinition.of(endVersion, hasEqualFile ? next : previous));
+  }
+
+  Result adaptDefinition(EarlierDefinition earlier) {
+    if (next instanceof Component.Custom) {
+      return new Result(EarlierDefinition.of(earlier.endVersion(), next), true);
+    }
+    Map<String, Expression> unusedResults = new LinkedHashMap<>();
+    earlier.results().forEach(result -> unusedResults.put(result.name(), result.expression()));
+    List<NamedExpression> results = new ArrayList<>();
+    boolean isExact = true;
+    for (NamedExpression result : current.results()) {
+      Expression adapted = adaptResult(unusedResults.remove(result.name()), result);
+      isExact &= adapted != null;
+      results.add(adapted == null ? result : new NamedExpression(result.name(), adapted));
+    }
+    Expression condition = earlier.condition();
+    if (condition != null) {
+      Expression adapted =
+          next instanceof Component.Aggregate aggregate
+              ? adaptHaving(condition, aggregate, unusedResults, results)
+              : adaptExpression(condition, Objects.requireNonNull(current.condition()));
+      isExact &= adapted != null;
+      condition = adapted == null ? current.condition() : adapted;
+    }
+    return new Result(
+        new EarlierDefinition(earlier.endVersion(), condition, results, Map.of()), isExact);
+  }
+
+  /** An added or retyped field has no earlier value. */
+  private @Nullable Expression adaptResult(@Nullable Expression earlier, NamedExpression result) {
+    Expression expression = result.expression();
+    if (earlier == null || earlier.type() != expression.type()) {
+      return expression;
+    }
+    Expression adapted = adaptExpression(earlier, expression);
+    if (adapted == null || adapted.equals(expression)) {
+      return adapted;
+    }
+    return (Expressions.isNullable(adapted) && !Expressions.isNullable(expression))
+            || isSealUsed(result)
+        ? null
+        : adapted;
+  }
+
+  /** The seals and the sharding that readers infer for a field hold only for its new expression. */
+  private boolean isSealUsed(NamedExpression result) {
+    return Expressions.findLineage(result.expression()) != null
+        && after.analysis().components().keySet().stream()
+            .anyMatch(
+                reader ->
+                    after.hasState(reader)
+                        && after.findUpstream(reader, _ -> true).contains(next.getName()));
+  }
+
+  /** Adds to {@code results} those of {@code unusedResults} that {@code having} reads. */
+  private @Nullable Expression adaptHaving(
+      Expression having,
+      Component.Aggregate aggregate,
+      Map<String, Expression> unusedResults,
+      List<NamedExpression> results) {
+    List<Field> fields = new ArrayList<>(aggregate.getOutputs().getFirst().schema().fields());
+    unusedResults.keySet().retainAll(Expressions.getFieldNames(having));
+    unusedResults.forEach(
+        (name, expression) -> {
+          Expression resolved = resolveExpression(expression);
+          if (resolved != null) {
+            results.add(new NamedExpression(name, resolved));
+            fields.add(
+                Field.of(name, resolved.type()).withOptional(Expressions.isNullable(resolved)));
+          }
+        });
+    return unusedResults.isEmpty() && hasEqualSyntax(having, aggregate.having())
+        ? aggregate.having()
+        : StoredExpressions.resolveFields(having, new Schema(fields));
+  }
+
+  private @Nullable Expression adaptExpression(Expression earlier, Expression expression) {
+    if (hasEqualSyntax(earlier, expression)
+        || (Operators.isStateless(next) && !canSubstitute(earlier, expression))) {
+      return expression;
+    }
+    return resolveExpression(earlier);
+  }
+
+  /**
+   * Stateless components can be split, merged and renamed, so an earlier expression means the same
+   * only on the same input. The plan ships the columns, and reports the failures, of the new one.
+   */
+  private boolean canSubstitute(Expression earlier, Expression expression) {
+    String oldInput = previous.getInputs().getFirst().stream();
+    String newInput = next.getInputs().getFirst().stream();
+    return Expressions.getFieldNames(expression).containsAll(Expressions.getFieldNames(earlier))
+        && (ExpressionProperties.canFail(expression) || !ExpressionProperties.canFail(earlier))
+        && (next instanceof Component.Mapping
+            || oldInput.equals(newInput)
+            || before
+                .definitions()
+                .describeRows(oldInput)
+                .equals(after.definitions().describeRows(newInput)))
+        && Expressions.getFieldNames(earlier).stream()
+            .allMatch(
+                field ->
+                    before
+                        .definitions()
+                        .describeField(oldInput, field, Constants.IGNORED)
+                        .equals(
+                            after.definitions().describeField(newInput, field, Constants.IGNORED)));
+  }
+
+  /**
+   * Returns null if a field is removed, or if a removed aggregate could fail for later rows too.
+   */
+  private @Nullable Expression resolveExpression(Expression earlier) {
+    List<String> failingAggregates =
+        Stream.concat(
+                Stream.ofNullable(current.condition()),
+                current.results().stream().map(NamedExpression::expression))
+            .flatMap(each -> AggregateFactories.getFailingAggregateNames(each).stream())
+            .toList();
+    return failingAggregates.containsAll(AggregateFactories.getFailingAggregateNames(earlier))
+        ? StoredExpressions.resolveFields(earlier, next.getInputs().getFirst().schema())
+        : null;
+  }
+
+  private static boolean hasEqualSyntax(@Nullable Object first, @Nullable Object second) {
+    return Definitions.describeSyntax(first).equals(Definitions.describeSyntax(second));
+  }
+}

@@ -1,0 +1,220 @@
+package io.sealflow.planner.change;
+
+import io.sealflow.model.Component;
+import io.sealflow.model.ComponentPath;
+import io.sealflow.model.Signature;
+import io.sealflow.model.expression.Expressions;
+import io.sealflow.operators.EarlierDefinition;
+import io.sealflow.operators.RecordVersions;
+import io.sealflow.plan.Task;
+import io.sealflow.planner.change.ComponentChange.Risk;
+import io.sealflow.protocol.metadata.ComponentStart;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Finds the components that a record can reach after it has waited during a replacement. They keep
+ * their earlier definitions, and the streams that lead to them carry each record's version.
+ */
+final class RecordVersionPlanner {
+  private final PlannedVersion before;
+  private final PlannedVersion after;
+  private final Map<String, ComponentChange> changes;
+  private final RecordVersions running;
+
+  /** The streams that may still get rows of records from before the switch. */
+  private final Set<String> delayedStreams = new HashSet<>();
+
+  private final Map<String, List<EarlierDefinition>> definitions = new TreeMap<>();
+  private final Map<String, Set<Integer>> versionedInputs = new TreeMap<>();
+  private final Set<String> versionedStreams = new TreeSet<>();
+  private final Map<String, Risk> risks = new TreeMap<>();
+  private long currentVersion;
+
+  RecordVersionPlanner(
+      PlannedVersion before, PlannedVersion after, Map<String, ComponentChange> changes) {
+    this.before = before;
+    this.after = after;
+    this.changes = changes;
+    running = before.plan().graph().getRecordVersions();
+    currentVersion = running.current();
+    Set<String> names = after.analysis().components().keySet();
+    for (boolean hasGrown = true; hasGrown; ) {
+      hasGrown =
+          delayedStreams.addAll(
+              names.stream()
+                  .flatMap(
+                      name ->
+                          findDelayedInputs(name).flatMap(input -> findCausedStreams(name, input)))
+                  .toList());
+    }
+    names.stream().filter(this::appliesToEarlierRecords).forEach(this::addDefinitions);
+    definitions
+        .keySet()
+        .forEach(name -> findDelayedInputs(name).forEach(input -> addVersionedInput(name, input)));
+  }
+
+  RecordVersions createVersions() {
+    Map<String, List<Integer>> inputs = new TreeMap<>();
+    versionedInputs.forEach((name, indexes) -> inputs.put(name, List.copyOf(indexes)));
+    return new RecordVersions(
+        currentVersion,
+        definitions,
+        inputs,
+        List.copyOf(versionedStreams),
+        definitions.keySet().stream()
+            .filter(
+                name ->
+                    after.getComponent(name) instanceof Component.Threshold
+                        && isUnordered(after, name))
+            .toList());
+  }
+
+  /** Returns, by component, the changes that records from before the switch would get. */
+  Map<String, Risk> getRisks() {
+    return risks;
+  }
+
+  private boolean hasStart(String name, ComponentStart start) {
+    return Objects.requireNonNull(changes.get(name)).start() == start;
+  }
+
+  private boolean appliesToEarlierRecords(String name) {
+    Component component = after.getComponent(name);
+    return before.hasComponent(name)
+        && before.getComponent(name).getClass() == component.getClass()
+        && (!after.hasState(name) || hasStart(name, ComponentStart.RESTORED))
+        && !(component instanceof Component.Aggregate aggregate && !aggregate.running())
+        && findDelayedInputs(name).findAny().isPresent();
+  }
+
+  /** Returns the inputs at which the operator may still get records from before the switch. */
+  private Stream<Integer> findDelayedInputs(String name) {
+    List<Signature.Input> inputs = after.getComponent(name).getInputs();
+    return IntStream.range(0, inputs.size())
+        .filter(
+            index ->
+                delayedStreams.contains(inputs.get(index).stream())
+                    || (hasStart(name, ComponentStart.RESTORED) && isBuffered(before, name, index)))
+        .boxed();
+  }
+
+  private static boolean isBuffered(PlannedVersion version, String name, int index) {
+    return version.getTask(name).inputs().stream()
+        .anyMatch(input -> input.index() == index && input.handling().isBuffered());
+  }
+
+  /** Returns whether the replicas of {@code name} update their state in different orders. */
+  private static boolean isUnordered(PlannedVersion version, String name) {
+    return version.hasState(name)
+        && !version.getStage(name).mode().isOrdered()
+        && !version.getTask(name).inputs().stream()
+            .map(Task.Input::handling)
+            .allMatch(Task.Handling::isBuffered);
+  }
+
+  /** Returns the streams with rows that the same record of {@code input} causes on all replicas. */
+  private Stream<String> findCausedStreams(String name, int input) {
+    if (isUnordered(after, name) && !isBuffered(after, name, input)) {
+      return Stream.empty();
+    }
+    Signature signature = after.getComponent(name).signature();
+    List<String> outputNames =
+        signature.paths().stream()
+            .filter(
+                path ->
+                    path.emits()
+                        && !path.isFinal()
+                        && path.from().equals(signature.inputs().get(input).name()))
+            .map(ComponentPath::to)
+            .toList();
+    return signature.outputs().stream()
+        .filter(output -> outputNames.contains(output.name()))
+        .map(Signature.Output::stream);
+  }
+
+  private void addVersionedInput(String name, int input) {
+    versionedInputs.computeIfAbsent(name, _ -> new TreeSet<>()).add(input);
+    String stream = after.getComponent(name).getInputs().get(input).stream();
+    if (delayedStreams.contains(stream) && versionedStreams.add(stream)) {
+      String producer = Objects.requireNonNull(after.analysis().getStream(stream).component());
+      findDelayedInputs(producer)
+          .filter(index -> findCausedStreams(producer, index).anyMatch(stream::equals))
+          .forEach(index -> addVersionedInput(producer, index));
+    }
+  }
+
+  private void addDefinitions(String name) {
+    var adapter = new DefinitionAdapter(before, after, name);
+    List<EarlierDefinition> earlier = new ArrayList<>();
+    running
+        .getEarlierDefinitions(name)
+        .forEach(each -> earlier.add(adapter.adaptDefinition(each).definition()));
+    DefinitionAdapter.Result latest = adapter.adaptRunningDefinition(running.current() + 1);
+    if (!latest.isExact()) {
+      addRisk(name, "the previous one cannot be evaluated in the new pipeline");
+    }
+    boolean isChanged = !adapter.isCurrent(latest.definition());
+    if (isChanged) {
+      earlier.add(latest.definition());
+    }
+    if (earlier.stream().allMatch(adapter::isCurrent)) {
+      return;
+    }
+    if (staysConfluent(name, earlier) && !hasNewlyConfluentReader(name)) {
+      definitions.put(name, earlier);
+      currentVersion = Math.max(currentVersion, earlier.getLast().endVersion());
+    } else if (isChanged) {
+      addRisk(name, "with the previous one a result would depend on the order of arrival");
+    }
+  }
+
+  /** Only a confluent {@code when} can differ between the records of an unordered component. */
+  private boolean staysConfluent(String name, List<EarlierDefinition> earlier) {
+    return !isUnordered(after, name)
+        || findDelayedInputs(name).allMatch(input -> isBuffered(after, name, input))
+        || (after.getComponent(name) instanceof Component.Threshold threshold
+            && before.analysis().getComponent(name).thresholdViolation() == null
+            && (isUnordered(before, name) || running.getEarlierDefinitions(name).isEmpty())
+            && earlier.stream()
+                .map(each -> Definitions.describeSyntax(each.results()))
+                .allMatch(Definitions.describeSyntax(threshold.select())::equals));
+  }
+
+  /** A new proof of monotonicity covers only the value ranges of the new definitions upstream. */
+  private boolean hasNewlyConfluentReader(String name) {
+    return after.analysis().components().keySet().stream()
+        .filter(
+            reader ->
+                isUnordered(after, reader) && !hasStart(reader, ComponentStart.COMPLETE_WINDOWS))
+        .anyMatch(
+            reader ->
+                after.getComponent(reader) instanceof Component.Threshold threshold
+                    && !Expressions.getFieldNames(threshold.when()).isEmpty()
+                    && !wasConfluent(threshold)
+                    && after.findUpstream(reader, _ -> true).contains(name));
+  }
+
+  private boolean wasConfluent(Component.Threshold threshold) {
+    return isUnordered(before, threshold.getName())
+        && before.getComponent(threshold.getName()) instanceof Component.Threshold previous
+        && Definitions.describeShape(previous.when())
+            .equals(Definitions.describeShape(threshold.when()));
+  }
+
+  private void addRisk(String name, String cause) {
+    risks.put(
+        name,
+        new Risk(
+            "records that wait for a seal would get its new definition, because " + cause,
+            "--accept " + name + " applies the new definition to them"));
+  }
+}
