@@ -1,11 +1,18 @@
-# A damaged `identity` file stops its node
+# A damaged `identity` file stopped its node
 
 Found by an independent, model-run review of the manual. Case: `KB15`.
 
-**Open.** No fix was attempted.
+**Symptom.** The node refused to start until its directory was emptied, although it repairs any other damage from its peers.
 
-**Symptom.** The node refuses to start until its directory is emptied, although it repairs any other damage from its peers.
+**Cause.** The file had one copy and no checksum, so damage looked like the directory of another cluster or release, which must stay unchanged.
 
-**Cause.** The file has one copy and no checksum, so damage looks like the directory of another cluster or release, which must stay unchanged.
+**Fix.** The name of an empty file, `owner-CLUSTER-NODE`, is a second copy. If it names this node, an `identity` that is malformed or has one wrong
+byte is written again. If it names another, the directory is refused, now also when `identity` is missing. A checksum alone would detect the damage,
+but not tell whose directory it is. The check for an abandoned history uses other files, and follows as before.
 
-**Test.** `system-tests/known-bugs/damaged-identity-stops-node`, which is expected to fail.
+Two kinds of damage are still refused, because the same bytes can belong to a directory that must not be opened: a version that has become a later
+one, and damage to a directory that this release has never opened.
+
+**Cost.** None.
+
+**Test.** `DataDirectoryTest`.

@@ -12,8 +12,14 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** A node's directory, which one process locks and which records its owner and format. */
 final class DataDirectory {
@@ -23,6 +29,13 @@ final class DataDirectory {
   private static final int RELEASED_FORMAT_VERSION = 3;
 
   private static final String IDENTITY_FILE = "identity";
+  private static final Pattern IDENTITY_SYNTAX =
+      Pattern.compile("format=\\d+\ncluster=\\w+\nnode=\\d+\n");
+  private static final Pattern VERSION_LINE = Pattern.compile("format=(\\d{1,9})\n");
+
+  /** Starts the name of an empty file, which repeats the cluster and the node of the identity. */
+  private static final String OWNER_PREFIX = "owner-";
+
   private static final String LOCK_FILE = "lock";
   private static final String READY_FILE = "ready";
 
@@ -51,8 +64,19 @@ final class DataDirectory {
     String identity =
         formatVersionLine(FORMAT_VERSION) + "cluster=" + clusterId + "\nnode=" + nodeId + "\n";
     Path identityFile = path.resolve(IDENTITY_FILE);
-    if (Files.exists(identityFile)) {
-      checkIdentity(Files.readString(identityFile), identity);
+    String ownerName = OWNER_PREFIX + clusterId + "-" + nodeId;
+    List<String> ownerNames = listOwnerNames();
+    String stored = readOptionalFile(IDENTITY_FILE);
+    if (ownerNames.equals(List.of(ownerName)) && isDamaged(stored, identity)) {
+      LoggerFactory.getLogger(DataDirectory.class)
+          .warn("{} is damaged, and is written again", identityFile);
+    } else if (Files.exists(identityFile)) {
+      checkIdentity(stored, identity);
+    }
+    if (!ownerNames.stream().allMatch(ownerName::equals)) {
+      throw new IOException(
+          "the data directory %s belongs to another cluster or node: it has %s, but [%s] is expected"
+              .formatted(path, ownerNames, ownerName));
     }
     Path parent = path.toAbsolutePath().resolve("..").normalize();
     if (Files.notExists(parent)) {
@@ -71,6 +95,10 @@ final class DataDirectory {
     channel.truncate(0).write(StandardCharsets.UTF_8.encode("" + ProcessHandle.current().pid()));
     if (!readOptionalFile(IDENTITY_FILE).equals(identity)) {
       DurableFiles.replaceFile(identityFile, identity.getBytes(StandardCharsets.UTF_8));
+    }
+    if (ownerNames.isEmpty()) {
+      Files.write(path.resolve(ownerName), new byte[0]);
+      DurableFiles.syncPath(path);
     }
     DurableFiles.syncPath(parent);
   }
@@ -110,6 +138,35 @@ final class DataDirectory {
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
+  }
+
+  private List<String> listOwnerNames() throws IOException {
+    if (!Files.isDirectory(path)) {
+      return List.of();
+    }
+    try (Stream<Path> files = Files.list(path)) {
+      return files
+          .map(file -> file.getFileName().toString())
+          .filter(name -> name.startsWith(OWNER_PREFIX))
+          .toList();
+    }
+  }
+
+  /**
+   * Returns whether {@code actual} is malformed or has one wrong byte. A later format version is
+   * never damage, because a later release may have written the directory.
+   */
+  private static boolean isDamaged(String actual, String expected) {
+    Matcher version = VERSION_LINE.matcher(actual);
+    if (version.lookingAt() && Integer.parseInt(version.group(1)) > FORMAT_VERSION) {
+      return false;
+    }
+    return !IDENTITY_SYNTAX.matcher(actual).matches()
+        || (actual.length() == expected.length()
+            && IntStream.range(0, actual.length())
+                    .filter(index -> actual.charAt(index) != expected.charAt(index))
+                    .count()
+                == 1);
   }
 
   private void checkIdentity(String actual, String expected) throws IOException {

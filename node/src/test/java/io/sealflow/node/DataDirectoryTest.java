@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -11,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DataDirectoryTest {
   @TempDir Path directory;
@@ -45,6 +47,48 @@ class DataDirectoryTest {
     assertThat(directory.resolve("identity")).hasContent("format=5\ncluster=abc\nnode=1\n");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "\0\0\0",
+        "xormat=5\ncluster=abc\nnode=1\n",
+        "format=1\ncluster=abc\nnode=1\n",
+        "format=5\ncluster=abb\nnode=1\n",
+        "format=5\ncluster=abc\nnode=3\n",
+        "format=5\ncluster=aéc\nnode=1\n",
+        "format=5\nclu"
+      })
+  void repairsADamagedIdentityOfItsOwn(String damaged) throws IOException {
+    Files.createFile(directory.resolve("owner-abc-1"));
+    Files.writeString(directory.resolve("identity"), damaged, StandardCharsets.ISO_8859_1);
+
+    new DataDirectory(directory).claim("abc", 1);
+
+    assertThat(directory.resolve("identity")).hasContent("format=5\ncluster=abc\nnode=1\n");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "owner-def-1, damaged",
+    "owner-abc-2, damaged",
+    "journal, damaged",
+    "owner-abc-2, format=5;cluster=abc;node=1;",
+    "owner-abc-1, format=6;cluster=abc;node=1;",
+    "owner-abc-1, format=4;cluster=abc;node=2;"
+  })
+  void refusesAnIdentityThatMayBeForeignUnchanged(String otherFileName, String lines)
+      throws IOException {
+    String identity = lines.replace(';', '\n');
+    Files.createFile(directory.resolve(otherFileName));
+    Files.writeString(directory.resolve("identity"), identity);
+
+    assertThatThrownBy(() -> new DataDirectory(directory).claim("abc", 1))
+        .hasMessageContaining("is expected");
+    assertThat(directory.toFile().list()).containsExactlyInAnyOrder("identity", otherFileName);
+    assertThat(directory.resolve("identity")).hasContent(identity);
+  }
+
   @Test
   void corruptLockFileBelongsToNoProcess() throws IOException {
     Files.write(directory.resolve("lock"), new byte[] {(byte) 0xB1, '7'});
@@ -61,6 +105,7 @@ class DataDirectoryTest {
 
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
         .isEqualTo("rwx------");
+    assertThat(path.resolve("owner-abc-1")).isEmptyFile();
     assertThat(path.resolve("identity"))
         .hasContent("format=" + DataDirectory.FORMAT_VERSION + "\ncluster=abc\nnode=1\n");
   }
