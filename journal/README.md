@@ -121,7 +121,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [A quoted line break in a CSV header gave null amounts or an extra record](bug-csv-header-line-break.md)
 - [A CSV row with an unquoted comma was saved with a wrong amount](bug-csv-surplus-cell.md)
 - [A cycle deadlocked when its own log filled the journal](bug-cycle-at-full-journal.md)
-- [A damaged `identity` file stops its node](bug-damaged-identity.md)
+- [A damaged `identity` file stopped its node](bug-damaged-identity.md)
 - [The default order took a window instead of the event time](bug-default-order.md)
 - [A delayed copy of a call took effect again](bug-delayed-calls.md)
 - [A deposed leader could hide saved events from `consume`](bug-deposed-leader-status.md)
@@ -198,7 +198,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [The status demanded a sequencer for a replaced order](bug-retired-stage-sequencer.md)
 - [An added field turned unchanged retries into conflicts](bug-retry-after-added-field.md)
 - [`drain` selected a departed node of the same name](bug-reused-node-name.md)
-- [Clients accept a revoked `node.pem`](bug-revoked-node-credential.md)
+- [Clients accepted a revoked `node.pem`](bug-revoked-node-credential.md)
 - [An upload took effect after its credential was revoked](bug-revoked-upload.md)
 - [A roll under a producer's credential kept unreachable replicas](bug-roll-ignores-suspected-nodes.md)
 - [After a rotation, HTTP clients still trusted the retired authority](bug-rotated-trust-file.md)

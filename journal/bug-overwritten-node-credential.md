@@ -17,7 +17,7 @@ Reusing the serial number would be simpler, but X.509 requires it to be unique f
 
 ## Cost
 
-About 60 bytes of certificate for each predecessor. Not covered: `admin.pem`, and a `node.pem` that a repeated `rotate` without `--finish` overwrites.
+About 60 bytes of certificate for each predecessor. The first fix missed `admin.pem` and a repeated `rotate`; now every credential that overwrites a file lists its predecessors.
 
 ## Test
 

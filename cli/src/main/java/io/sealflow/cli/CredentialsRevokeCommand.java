@@ -1,10 +1,12 @@
 package io.sealflow.cli;
 
+import io.sealflow.node.security.CertificateAuthority;
 import io.sealflow.protocol.metadata.Revocations;
 import io.sealflow.protocol.wire.Principal;
 import io.sealflow.transport.ClusterFile;
 import io.sealflow.transport.Credential;
 import io.sealflow.transport.CredentialPolicy;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateParsingException;
 import java.time.Duration;
@@ -68,7 +70,20 @@ final class CredentialsRevokeCommand implements Callable<Integer> {
     SafeRevocation.revoke(
         cluster, clusterOptions.readCredential(cluster), revocations, principal.role());
     spec.commandLine().getOut().println("Revoked " + principal + ".");
+    if (principal.role() == Principal.Role.NODE) {
+      spec.commandLine().getOut().println(updateTrustFile(cluster));
+    }
     return ExitStatus.SUCCESS;
+  }
+
+  /** Returns what the operator must do for HTTP clients. */
+  private static String updateTrustFile(ClusterFile cluster) {
+    if (!Files.exists(cluster.getCredentialFile(CertificateAuthority.AUTHORITY))) {
+      return "HTTP clients still trust it. Repeat this command on the machine that has authority.pem, to get a new ca.pem for them.";
+    }
+    CertificateAuthority.updateTrustFile(cluster);
+    return "Give HTTP clients the new ca.pem. Also run 'sealflow credentials rotate' if they ignore its name"
+        + " constraints, as Java does, or if an earlier release issued the credential.";
   }
 
   /** Certificates hold whole seconds, and one that is issued after this command must be valid. */

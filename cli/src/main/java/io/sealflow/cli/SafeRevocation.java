@@ -2,7 +2,6 @@ package io.sealflow.cli;
 
 import io.sealflow.client.SealflowClient;
 import io.sealflow.client.health.HealthCheck;
-import io.sealflow.node.security.RevocationFiles;
 import io.sealflow.protocol.control.ClusterStatus;
 import io.sealflow.protocol.metadata.Revocations;
 import io.sealflow.protocol.wire.Principal;
@@ -10,6 +9,7 @@ import io.sealflow.transport.ClusterFile;
 import io.sealflow.transport.Credential;
 import io.sealflow.transport.CredentialPolicy;
 import io.sealflow.transport.NettyNetwork;
+import io.sealflow.transport.RevocationFiles;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;

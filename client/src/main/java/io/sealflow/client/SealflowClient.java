@@ -48,7 +48,7 @@ public final class SealflowClient implements AutoCloseable {
   private final AdminClient adminClient;
   private final NodeLocator nodeLocator;
 
-  /** Completes on the event loop, with the reason, when a node refuses the credential. */
+  /** Completes on the event loop, with the reason, when the nodes refuse the credential. */
   private final CompletableFuture<String> refusal = new CompletableFuture<>();
 
   private final PendingResults producerOpenings = new PendingResults();
@@ -110,7 +110,9 @@ public final class SealflowClient implements AutoCloseable {
             credential.getPrincipal(),
             network::addNode);
     client.addCloseListener(cause -> loop.close());
-    network.setRefusalListener(client::handleRefusal);
+    // A server that refuses the credential first may itself turn out to be revoked.
+    CompletableFuture<String> initialRefusal = new CompletableFuture<>();
+    network.setRefusalListener(initialRefusal::complete);
     var unused =
         failure.thenAccept(
             cause ->
@@ -120,11 +122,12 @@ public final class SealflowClient implements AutoCloseable {
       network.connectToAny(nodeIds, CONNECT_TIMEOUT).join();
     } catch (CompletionException exception) {
       client.close();
-      if (client.refusal.isDone()) {
-        throw new ClusterException(client.refusal.join(), exception);
+      if (initialRefusal.isDone()) {
+        throw new ClusterException(initialRefusal.join(), exception);
       }
       throw (ClusterException) Objects.requireNonNull(exception.getCause());
     }
+    loop.execute(() -> network.setRefusalListener(client::handleRefusal));
     if (!cluster.getNodeIds(NodeRole.CONTROLLER).isEmpty()) {
       loop.execute(() -> network.setDialFailureListener(client.nodeLocator::locateNode));
     }

@@ -11,6 +11,8 @@ import io.sealflow.protocol.bytes.WireReader;
 import io.sealflow.protocol.bytes.WireWriter;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Peer;
+import io.sealflow.protocol.metadata.Revocations;
+import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.Principal;
 import io.sealflow.protocol.wire.RecordCodec;
 import java.net.InetSocketAddress;
@@ -41,7 +43,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
       int nodeId,
       boolean requiresEncryption,
       @Nullable String refusal,
-      Set<String> controllerAddresses) {}
+      Set<String> controllerAddresses,
+      Revocations revocations) {}
 
   private enum State {
     AWAITING_HELLO,
@@ -94,6 +97,17 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         channel
             .writeAndFlush(FrameDecoder.encodeFrame(body, channel.alloc()))
             .addListener(future -> unsentBytes -= sizeBytes);
+  }
+
+  /** Sends {@code message} if the other end is a client. */
+  void sendToClient(Message message) {
+    if (peer != null && peer.getNodeId() == Peer.CLIENT_NODE_ID) {
+      if (state == State.READY) {
+        peer.send(message);
+      } else {
+        close("its hello is outdated");
+      }
+    }
   }
 
   /** Returns the certificate of the other end, once its hello has been accepted. */
@@ -183,7 +197,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
             network.getLocalNodeId(),
             requiresEncryption(),
             network.findRefusal(chain),
-            network.getAddresses().getControllerAddresses()),
+            network.getAddresses().getControllerAddresses(),
+            isDialed ? Revocations.NONE : network.createRevocationReport()),
         body);
     writeFrame(body);
   }
@@ -203,12 +218,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
           "the peer uses wire version " + version + ", but this build uses " + WIRE_VERSION);
     }
     Hello hello = HELLO_CODEC.decode(frame);
-    if (hello.refusal != null) {
-      close(hello.refusal);
-      network.reportRefusal(hello.refusal);
-      return;
-    }
-    if (!checkCredential()) {
+    if (!acceptCredentials(hello, remote)) {
       return;
     }
     network.addConnection(this);
@@ -239,6 +249,23 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
       writeFrame(new WireWriter());
       becomeReady(peer, remote);
     }
+  }
+
+  /** Closes the connection and returns false if either end refuses the other's credential. */
+  private boolean acceptCredentials(Hello hello, Principal remote) {
+    if (!checkCredential()) {
+      return false;
+    }
+    if (isDialed && remote.role() == Principal.Role.NODE) {
+      network.addRevocationReport(getCertificate(), hello.revocations);
+    }
+    if (hello.refusal != null) {
+      close(hello.refusal);
+      if (peer != null) {
+        network.reportRefusal(peer.getNodeId(), hello.refusal);
+      }
+    }
+    return hello.refusal == null;
   }
 
   private void becomeReady(RemotePeer readyPeer, Principal remote) {

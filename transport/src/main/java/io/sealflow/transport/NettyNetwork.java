@@ -11,6 +11,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.sealflow.protocol.bytes.WireFormatException;
 import io.sealflow.protocol.bytes.WireReader;
+import io.sealflow.protocol.control.AdminRequests.RevocationUpdate;
 import io.sealflow.protocol.env.Network;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.env.Peer;
@@ -45,6 +46,7 @@ public final class NettyNetwork implements Network {
   private static final int CONNECT_TIMEOUT_MILLIS = 2000;
   private static final int MAX_INITIAL_FAILURES = 8;
   private static final Duration CONNECTION_POLL_DELAY = Duration.ofMillis(5);
+  private static final Duration MAJORITY_TIMEOUT = Duration.ofSeconds(1);
 
   /** Netty's default resolver would block the loop. Each peer has at most one lookup running. */
   private static final Executor RESOLVER_THREADS =
@@ -59,7 +61,8 @@ public final class NettyNetwork implements Network {
   private final Map<Class<?>, BiConsumer<Peer, Message>> handlers = new HashMap<>();
   private final Map<Class<? extends Message>, Principal.Role[]> senderRoles = new HashMap<>();
   private final Set<Connection> connections = new HashSet<>();
-  private CredentialPolicy policy;
+  private final KnownRevocations knownRevocations;
+  private final Set<Integer> refusingNodeIds = new HashSet<>();
   private Consumer<String> refusalListener = reason -> {};
   private IntConsumer dialFailureListener = nodeId -> {};
   private Function<NodeSpec, InetSocketAddress> resolver =
@@ -70,15 +73,20 @@ public final class NettyNetwork implements Network {
     this.loop = loop;
     this.localNodeId = localNodeId;
     isLoopbackEncrypted = cluster.isLoopbackEncrypted();
-    policy = CredentialPolicy.of(credential, Revocations.NONE);
+    knownRevocations = new KnownRevocations(credential);
+    setHandler(
+        RevocationUpdate.class,
+        (peer, update) -> ((RemotePeer) peer).acceptRevocations(update.revocations()));
     clientContext = credential.createClientContext();
     addresses = new NodeAddresses(cluster.nodes());
   }
 
-  /** Creates the network of a client. */
+  /** Creates the network of a client, which refuses the revocations beside the credentials. */
   public static NettyNetwork createClient(
       NettyEventLoop loop, ClusterFile cluster, Credential credential) {
-    return new NettyNetwork(loop, cluster, Peer.CLIENT_NODE_ID, credential);
+    NettyNetwork network = new NettyNetwork(loop, cluster, Peer.CLIENT_NODE_ID, credential);
+    network.setRevocations(RevocationFiles.readForClient(cluster));
+    return network;
   }
 
   /** Creates the network of {@code node} and binds its port. Not for the loop's own thread. */
@@ -125,6 +133,9 @@ public final class NettyNetwork implements Network {
   /**
    * Completes when one of {@code nodeIds} is connected. Fails with {@link ClusterException} when
    * all have failed repeatedly or {@code timeout} has passed. May be called from any thread.
+   *
+   * <p>The first to answer may have a revoked credential, so this briefly waits for a majority,
+   * which would report that.
    */
   public CompletableFuture<Void> connectToAny(List<Integer> nodeIds, Duration timeout) {
     CompletableFuture<Void> result = new CompletableFuture<>();
@@ -132,7 +143,10 @@ public final class NettyNetwork implements Network {
     loop.execute(
         () ->
             pollConnections(
-                nodeIds.stream().map(this::getRemotePeer).toList(), deadlineNanos, result));
+                nodeIds.stream().map(this::getRemotePeer).toList(),
+                deadlineNanos,
+                deadlineNanos,
+                result));
     return result;
   }
 
@@ -148,11 +162,32 @@ public final class NettyNetwork implements Network {
 
   /** Refuses {@code revocations}, and closes the connections that are refused or have expired. */
   public void setRevocations(Revocations revocations) {
-    policy = new CredentialPolicy(policy.authorities(), revocations);
+    boolean hasChanged = knownRevocations.setLocalRevocations(revocations);
+    checkCredentials();
+    if (hasChanged && localNodeId != Peer.CLIENT_NODE_ID) {
+      RevocationUpdate update = new RevocationUpdate(knownRevocations.createReport());
+      List.copyOf(connections).forEach(connection -> connection.sendToClient(update));
+    }
+  }
+
+  Revocations createRevocationReport() {
+    return knownRevocations.createReport();
+  }
+
+  void addRevocationReport(X509Certificate reporter, Revocations report) {
+    if (knownRevocations.addReport(reporter, report)) {
+      checkCredentials();
+    }
+  }
+
+  private void checkCredentials() {
     List.copyOf(connections).forEach(Connection::checkCredential);
   }
 
-  /** Calls {@code listener} with the reason whenever a peer refuses this side's credential. */
+  /**
+   * Calls {@code listener} with the reason when two nodes refuse this side's credential, or one
+   * does while no other accepts it.
+   */
   public void setRefusalListener(Consumer<String> listener) {
     refusalListener = listener;
   }
@@ -167,12 +202,17 @@ public final class NettyNetwork implements Network {
     return connections.stream().map(Connection::getCertificate).toList();
   }
 
-  @Nullable String findRefusal(List<X509Certificate> chain) {
-    return policy.findRefusal(chain);
+  /** Returns why the holder of {@code chain} is refused, or null. May be called from any thread. */
+  public @Nullable String findRefusal(List<X509Certificate> chain) {
+    return knownRevocations.findRefusal(chain);
   }
 
-  void reportRefusal(String reason) {
-    refusalListener.accept(reason);
+  void reportRefusal(int nodeId, String reason) {
+    refusingNodeIds.removeIf(otherId -> getRemotePeer(otherId).isConnected());
+    refusingNodeIds.add(nodeId);
+    if (refusingNodeIds.size() > 1 || connections.isEmpty()) {
+      refusalListener.accept(reason);
+    }
   }
 
   void reportDialFailure(int nodeId) {
@@ -301,10 +341,19 @@ public final class NettyNetwork implements Network {
   }
 
   private void pollConnections(
-      List<RemotePeer> candidates, long deadlineNanos, CompletableFuture<Void> result) {
-    if (candidates.stream().anyMatch(RemotePeer::isConnected)) {
+      List<RemotePeer> candidates,
+      long deadlineNanos,
+      long majorityDeadlineNanos,
+      CompletableFuture<Void> result) {
+    long nowNanos = loop.getMonotonicNanos();
+    long connectedCount = candidates.stream().filter(RemotePeer::isConnected).count();
+    if (connectedCount > 0
+        && (connectedCount > candidates.size() / 2
+            || nowNanos > Math.min(deadlineNanos, majorityDeadlineNanos)
+            || candidates.stream()
+                .allMatch(peer -> peer.isConnected() || peer.getFailureCount() > 0))) {
       result.complete(null);
-    } else if (loop.getMonotonicNanos() > deadlineNanos
+    } else if (nowNanos > deadlineNanos
         || candidates.stream().allMatch(peer -> peer.getFailureCount() >= MAX_INITIAL_FAILURES)) {
       String failures =
           candidates.stream()
@@ -313,8 +362,11 @@ public final class NettyNetwork implements Network {
       result.completeExceptionally(new ClusterException("the cluster is unreachable; " + failures));
     } else {
       candidates.forEach(RemotePeer::connect);
+      long nextDeadlineNanos =
+          connectedCount > 0 ? majorityDeadlineNanos : nowNanos + MAJORITY_TIMEOUT.toNanos();
       loop.schedule(
-          CONNECTION_POLL_DELAY, () -> pollConnections(candidates, deadlineNanos, result));
+          CONNECTION_POLL_DELAY,
+          () -> pollConnections(candidates, deadlineNanos, nextDeadlineNanos, result));
     }
   }
 }

@@ -3,6 +3,7 @@ package io.sealflow.transport;
 import io.sealflow.protocol.bytes.WireReader;
 import io.sealflow.protocol.bytes.WireWriter;
 import io.sealflow.protocol.env.Peer;
+import io.sealflow.protocol.metadata.Revocations;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCodec;
 import io.sealflow.protocol.wire.Principal;
@@ -135,6 +136,13 @@ final class RemotePeer implements Peer {
       }
     }
     scheduleFlush();
+  }
+
+  void acceptRevocations(Revocations report) {
+    Connection connection = getConnection();
+    if (connection != null) {
+      network.addRevocationReport(connection.getCertificate(), report);
+    }
   }
 
   void onClosed(Connection connection, String reason) {

@@ -12,11 +12,15 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Forwards the status page, and nothing else, to a browser that has neither a client certificate
@@ -28,11 +32,22 @@ public final class StatusProxy implements AutoCloseable {
 
   private final List<URI> gateways;
   private final HttpClient client;
+  private final Function<List<X509Certificate>, @Nullable String> refusalFinder;
   private final HttpServer server;
   private final String rootPath = "/" + UUID.randomUUID() + "/";
 
-  /** Starts listening on {@code port}, or on a free one if it is 0. */
-  public StatusProxy(List<URI> gateways, Credential credential, int port) throws IOException {
+  /**
+   * Starts listening on {@code port}, or on a free one if it is 0.
+   *
+   * @param refusalFinder returns why a gateway's certificates are refused, or null
+   */
+  public StatusProxy(
+      List<URI> gateways,
+      Credential credential,
+      Function<List<X509Certificate>, @Nullable String> refusalFinder,
+      int port)
+      throws IOException {
+    this.refusalFinder = refusalFinder;
     this.gateways = gateways;
     client =
         HttpClient.newBuilder()
@@ -68,6 +83,11 @@ public final class StatusProxy implements AutoCloseable {
             client.send(
                 HttpRequest.newBuilder(gateway.resolve(path)).timeout(TIMEOUT).build(),
                 HttpResponse.BodyHandlers.ofString());
+        String refusal =
+            refusalFinder.apply(Credential.getPeerChain(response.sslSession().orElseThrow()));
+        if (refusal != null) {
+          throw new SSLPeerUnverifiedException(refusal);
+        }
         String type = response.headers().firstValue("Content-Type").orElse("text/plain");
         sendResponse(exchange, response.statusCode(), type, response.body());
         return;

@@ -37,8 +37,10 @@ import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.GeneralSubtree;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.asn1.x509.NameConstraints;
 import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
@@ -95,7 +97,7 @@ public final class CertificateAuthority {
               writeAuthority(
                   cluster, createAuthority(new X500Name(AUTHORITY_NAME), createSerialNumber())));
     }
-    issueClusterCredentials(cluster, Set.of());
+    issueClusterCredentials(cluster);
   }
 
   private static void addMissingHosts(ClusterFile cluster)
@@ -116,15 +118,12 @@ public final class CertificateAuthority {
           new Principal(Principal.Role.NODE, "node"),
           Duration.between(Instant.now(), certificate.getNotAfter().toInstant()),
           true,
-          readNodeSerialNumbers(cluster),
           file);
     }
   }
 
-  /** Returns the serial numbers that copies of the {@code node} credential may have. */
-  private static Set<String> readNodeSerialNumbers(ClusterFile cluster)
-      throws GeneralSecurityException {
-    Path file = cluster.getCredentialFile("node");
+  /** Returns the serial numbers that copies of the credential in {@code file} may have. */
+  private static Set<String> readSerialNumbers(Path file) throws GeneralSecurityException {
     return Files.exists(file)
         ? CredentialPolicy.getSerialNumberHistory(Credential.read(file).getChain().getFirst())
         : Set.of();
@@ -138,12 +137,7 @@ public final class CertificateAuthority {
   public static void issueCredential(
       ClusterFile cluster, Principal principal, Duration validity, Path outputFile) {
     writeCredential(
-        cluster,
-        principal,
-        validity,
-        principal.role() == Principal.Role.NODE,
-        Set.of(),
-        outputFile);
+        cluster, principal, validity, principal.role() == Principal.Role.NODE, outputFile);
   }
 
   /**
@@ -177,7 +171,7 @@ public final class CertificateAuthority {
                 new Authority(next.certificate, next.key, List.of(link, previous.certificate)));
           }
         });
-    issueClusterCredentials(cluster, Set.of());
+    issueClusterCredentials(cluster);
   }
 
   /** Removes the previous authority from all files, once the cluster has retired it. */
@@ -186,20 +180,15 @@ public final class CertificateAuthority {
         () -> {
           Authority authority = readAuthority(cluster);
           writeAuthority(cluster, new Authority(authority.certificate, authority.key, List.of()));
-          issueClusterCredentials(cluster, readNodeSerialNumbers(cluster));
+          issueClusterCredentials(cluster);
         });
   }
 
-  private static void issueClusterCredentials(ClusterFile cluster, Set<String> nodePredecessors) {
+  private static void issueClusterCredentials(ClusterFile cluster) {
     for (Principal.Role role : List.of(Principal.Role.ADMIN, Principal.Role.NODE)) {
       String name = role.name().toLowerCase(Locale.ROOT);
       writeCredential(
-          cluster,
-          new Principal(role, name),
-          VALIDITY,
-          true,
-          nodePredecessors,
-          cluster.getCredentialFile(name));
+          cluster, new Principal(role, name), VALIDITY, true, cluster.getCredentialFile(name));
     }
   }
 
@@ -208,7 +197,6 @@ public final class CertificateAuthority {
       Principal principal,
       Duration validity,
       boolean trustsPrevious,
-      Set<String> nodePredecessors,
       Path outputFile) {
     runOperation(
         () -> {
@@ -220,10 +208,11 @@ public final class CertificateAuthority {
                   // The overload for a String would interpret a leading '\' or '#'.
                   .addRDN(BCStyle.CN, new DERUTF8String(principal.name()))
                   .build();
+          BigInteger serialNumber = createSerialNumber();
           X509v3CertificateBuilder builder =
               startCertificate(
                   authority.certificate.getSubject(),
-                  createSerialNumber(),
+                  serialNumber,
                   subject,
                   getPublicKey(keys),
                   validity,
@@ -233,8 +222,12 @@ public final class CertificateAuthority {
               false,
               new JcaX509ExtensionUtils()
                   .createAuthorityKeyIdentifier(authority.certificate.getSubjectPublicKeyInfo()));
-          addPurposes(
-              builder, principal.role() == Principal.Role.NODE, cluster.nodes(), nodePredecessors);
+          boolean isNode = principal.role() == Principal.Role.NODE;
+          addPurposes(builder, isNode);
+          addAlternativeNames(
+              builder,
+              isNode ? listNodeNames(cluster, serialNumber) : Stream.of(),
+              readSerialNumbers(outputFile));
           writePem(
               outputFile,
               List.of(
@@ -242,6 +235,9 @@ public final class CertificateAuthority {
                   authority.certificate,
                   encodeKey(keys.getPrivate())),
               authority.transition.stream().limit(trustsPrevious ? 2 : 1).toList());
+          if (isNode) {
+            NodeCertificates.recordCertificate(cluster, outputFile);
+          }
         });
   }
 
@@ -279,12 +275,32 @@ public final class CertificateAuthority {
     }
   }
 
-  private static void writeAuthority(ClusterFile cluster, Authority authority) throws IOException {
-    writePem(cluster.getCredentialFile("ca"), List.of(authority.certificate), List.of());
+  private static void writeAuthority(ClusterFile cluster, Authority authority)
+      throws IOException, GeneralSecurityException, OperatorCreationException {
+    writeTrustFile(cluster, authority);
     writePem(
         cluster.getCredentialFile(AUTHORITY),
         List.of(authority.certificate, encodeKey(authority.key)),
         authority.transition);
+  }
+
+  /** Writes {@code ca.pem} again, so that it excludes the revoked node credentials. */
+  public static void updateTrustFile(ClusterFile cluster) {
+    runOperation(() -> writeTrustFile(cluster, readAuthority(cluster)));
+  }
+
+  private static void writeTrustFile(ClusterFile cluster, Authority authority)
+      throws IOException, GeneralSecurityException, OperatorCreationException {
+    GeneralSubtree[] revokedNames = NodeCertificates.findRevokedNames(cluster);
+    X509CertificateHolder certificate =
+        revokedNames.length == 0
+            ? authority.certificate
+            : signCertificate(
+                new X509v3CertificateBuilder(authority.certificate)
+                    .addExtension(
+                        Extension.nameConstraints, false, new NameConstraints(null, revokedNames)),
+                authority.key);
+    writePem(cluster.getCredentialFile("ca"), List.of(certificate), List.of());
   }
 
   private static BigInteger createSerialNumber() {
@@ -295,28 +311,36 @@ public final class CertificateAuthority {
     return SubjectPublicKeyInfo.getInstance(keys.getPublic().getEncoded());
   }
 
-  private static void addPurposes(
-      X509v3CertificateBuilder builder,
-      boolean isNode,
-      List<NodeSpec> nodes,
-      Set<String> nodePredecessors)
+  private static void addPurposes(X509v3CertificateBuilder builder, boolean isNode)
       throws IOException {
     KeyPurposeId[] purposes =
         isNode
             ? new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth, KeyPurposeId.id_kp_serverAuth}
             : new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth};
     builder.addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes));
-    if (isNode) {
-      Stream<GeneralName> hosts =
-          Stream.concat(
-                  Stream.of("localhost", "127.0.0.1", "::1"), nodes.stream().map(NodeSpec::host))
-              .distinct()
-              .map(CertificateAuthority::createHostName);
-      Stream<GeneralName> predecessors =
-          nodePredecessors.stream()
-              .map(serialNumber -> CredentialPolicy.PREDECESSOR_URI_PREFIX + serialNumber)
-              .map(uri -> new GeneralName(GeneralName.uniformResourceIdentifier, uri));
-      GeneralName[] names = Stream.concat(hosts, predecessors).toArray(GeneralName[]::new);
+  }
+
+  private static Stream<GeneralName> listNodeNames(ClusterFile cluster, BigInteger serialNumber) {
+    Stream<GeneralName> hosts =
+        Stream.concat(
+                Stream.of("localhost", "127.0.0.1", "::1"),
+                cluster.nodes().stream().map(NodeSpec::host))
+            .distinct()
+            .map(CertificateAuthority::createHostName);
+    return Stream.concat(hosts, Stream.of(NodeCertificates.createUniqueName(serialNumber)));
+  }
+
+  private static void addAlternativeNames(
+      X509v3CertificateBuilder builder,
+      Stream<GeneralName> ownNames,
+      Set<String> predecessorSerialNumbers)
+      throws IOException {
+    Stream<GeneralName> predecessors =
+        predecessorSerialNumbers.stream()
+            .map(serialNumber -> CredentialPolicy.PREDECESSOR_URI_PREFIX + serialNumber)
+            .map(uri -> new GeneralName(GeneralName.uniformResourceIdentifier, uri));
+    GeneralName[] names = Stream.concat(ownNames, predecessors).toArray(GeneralName[]::new);
+    if (names.length > 0) {
       builder.addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
     }
   }

@@ -13,6 +13,7 @@ import io.sealflow.transport.ClusterFile;
 import io.sealflow.transport.Credential;
 import io.sealflow.transport.CredentialPolicy;
 import io.sealflow.transport.NettyNetwork;
+import io.sealflow.transport.RevocationFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -31,7 +32,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class CredentialGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(CredentialGuard.class);
-  static final int FORMAT_VERSION = 1;
+
   private static final Duration EXPIRY_CHECK_PERIOD = Duration.ofSeconds(5);
   private static final String EXPIRY_METRIC = "sealflow_credential_expiry_timestamp_seconds";
 

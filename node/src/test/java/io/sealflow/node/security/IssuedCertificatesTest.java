@@ -8,18 +8,25 @@ import io.sealflow.protocol.metadata.Revocations;
 import io.sealflow.transport.ClusterFile;
 import io.sealflow.transport.Credential;
 import io.sealflow.transport.CredentialPolicy;
+import io.sealflow.transport.RevocationFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.X509CertSelector;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
+import org.bouncycastle.asn1.ASN1OctetString;
+import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.openssl.PEMParser;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IssuedCertificatesTest {
   @TempDir Path directory;
@@ -67,6 +74,49 @@ class IssuedCertificatesTest {
         createPolicyThatRevokes(Credential.read(cluster.getCredentialFile("node")));
 
     assertThat(policy.findRefusal(distributed.getChain())).contains("revoked");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"admin", "node"})
+  void revocationCoversEveryVersionThatRotationsOverwrote(String name) throws Exception {
+    ClusterFile cluster = createCluster("127.0.0.1");
+    List<Credential> versions = new ArrayList<>();
+    for (Consumer<ClusterFile> command :
+        List.<Consumer<ClusterFile>>of(
+            CertificateAuthority::createClusterCredentials,
+            CertificateAuthority::beginRotation,
+            CertificateAuthority::beginRotation,
+            CertificateAuthority::finishRotation)) {
+      command.accept(cluster);
+      versions.add(Credential.read(cluster.getCredentialFile(name)));
+    }
+
+    CredentialPolicy policy = createPolicyThatRevokes(versions.getLast());
+
+    assertThat(versions)
+        .allSatisfy(old -> assertThat(policy.findRefusal(old.getChain())).contains("revoked"));
+  }
+
+  @Test
+  void trustFileExcludesOnlyTheRevokedNodeCredential() throws Exception {
+    ClusterFile cluster = createCluster("127.0.0.1");
+    CertificateAuthority.createClusterCredentials(cluster);
+    Credential revoked = Credential.read(cluster.getCredentialFile("node"));
+    CertificateAuthority.issueCredential(
+        cluster, revoked.getPrincipal(), cluster.getCredentialFile("replacement"));
+    RevocationFiles.addBesideCredentials(cluster, createPolicyThatRevokes(revoked).revocations());
+
+    CertificateAuthority.updateTrustFile(cluster);
+
+    X509Certificate authority = readCertificates("ca").getFirst();
+    X509Certificate replacement = readCertificates("replacement").getFirst();
+    X509CertSelector selector = new X509CertSelector();
+    selector.setNameConstraints(
+        ASN1OctetString.getInstance(authority.getExtensionValue(Extension.nameConstraints.getId()))
+            .getOctets());
+    replacement.verify(authority.getPublicKey());
+    assertThat(selector.match(replacement)).isTrue();
+    assertThat(selector.match(revoked.getChain().getFirst())).isFalse();
   }
 
   private static CredentialPolicy createPolicyThatRevokes(Credential credential) throws Exception {

@@ -10,13 +10,16 @@ import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.feed.FeedMessages.Data;
 import io.sealflow.protocol.feed.FeedMessages.Poll;
 import io.sealflow.protocol.id.TimelineId;
+import io.sealflow.protocol.metadata.Revocations;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.Principal;
 import io.sealflow.transport.ClusterException;
 import io.sealflow.transport.ClusterFile;
 import io.sealflow.transport.Credential;
+import io.sealflow.transport.CredentialPolicy;
 import io.sealflow.transport.NettyEventLoop;
 import io.sealflow.transport.NettyNetwork;
+import io.sealflow.transport.RevocationFiles;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -29,6 +32,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -124,6 +128,110 @@ class TransportSecurityTest {
       assertThat(Files.getPosixFilePermissions(cluster.getCredentialFile(name)))
           .isEqualTo(PosixFilePermissions.fromString("rw-------"));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void clientRefusesAServerThatAnotherReportsAsRevoked(boolean isConnectedFirst) throws Exception {
+    ClusterFile cluster = createCluster("a", false);
+    Credential revoked = Credential.read(cluster.getCredentialFile("node"));
+    listen(serverLoop, cluster, 0);
+    NettyNetwork server =
+        NettyNetwork.listen(
+            serverLoop, cluster, cluster.nodes().get(1), issueLaterNodeCredential(cluster));
+    NettyNetwork client = createAdminClient(cluster);
+    if (isConnectedFirst) {
+      connectToNode(client, 0);
+      exchangePoll(client, server, 1);
+    }
+
+    revokeCredential(server, revoked);
+    exchangePoll(client, server, 1);
+
+    assertThatThrownBy(() -> connectToNode(client, 0)).hasMessageContaining("has been revoked");
+  }
+
+  @Test
+  void clientRefusesAServerThatItsRevocationFileLists() throws Exception {
+    ClusterFile cluster = createCluster("a", false);
+    listen(serverLoop, cluster, 0);
+
+    RevocationFiles.addBesideCredentials(
+        cluster, createRevocations(Credential.read(cluster.getCredentialFile("node"))));
+
+    assertThatThrownBy(() -> connectToNode(createAdminClient(cluster), 0))
+        .hasMessageContaining("has been revoked");
+  }
+
+  @Test
+  void serverCannotRevokeALaterCredential() throws Exception {
+    ClusterFile cluster = createCluster("a", false);
+    Credential replacement = issueLaterNodeCredential(cluster);
+    revokeCredential(listen(serverLoop, cluster, 0), replacement);
+    NettyNetwork client = createAdminClient(cluster);
+
+    connectToNode(client, 0);
+
+    assertThat(client.findRefusal(replacement.getChain())).isNull();
+  }
+
+  @Test
+  void refusalOfOneNodeIsNotReportedWhileAnotherAccepts() throws Exception {
+    ClusterFile cluster = createCluster("a", false);
+    revokeCredential(
+        listen(serverLoop, cluster, 0), Credential.read(cluster.getCredentialFile("admin")));
+    listen(serverLoop, cluster, 1);
+    NettyNetwork client = createAdminClient(cluster);
+    client.setRefusalListener(received::add);
+    connectToNode(client, 1);
+
+    assertThatThrownBy(() -> connectToNode(client, 0)).hasMessageContaining("has been revoked");
+
+    assertThat(received).isEmpty();
+  }
+
+  /** Certificates hold whole seconds. */
+  private Credential issueLaterNodeCredential(ClusterFile cluster) throws InterruptedException {
+    Thread.sleep(Duration.ofSeconds(1));
+    Path file = directory.resolve("later.pem");
+    CertificateAuthority.issueCredential(cluster, new Principal(Principal.Role.NODE, "node"), file);
+    return Credential.read(file);
+  }
+
+  private void revokeCredential(NettyNetwork server, Credential credential) {
+    CompletableFuture.runAsync(
+            () -> server.setRevocations(createRevocations(credential)), serverLoop)
+        .join();
+  }
+
+  private static Revocations createRevocations(Credential credential) {
+    return new Revocations(
+        Set.of(CredentialPolicy.formatSerialNumber(credential.getChain().getFirst())),
+        Set.of(),
+        Set.of());
+  }
+
+  /** Returns once {@code client} has handled all that {@code server} has sent to it. */
+  private void exchangePoll(NettyNetwork client, NettyNetwork server, int nodeId)
+      throws InterruptedException {
+    CompletableFuture.runAsync(
+            () -> server.setHandler(Poll.class, (peer, poll) -> peer.send(poll)), serverLoop)
+        .join();
+    clientLoop.execute(
+        () -> {
+          client.setHandler(Poll.class, (_, poll) -> received.add(poll));
+          client.getPeer(nodeId).send(POLL);
+        });
+    assertThat(received.poll(60, SECONDS)).isEqualTo(POLL);
+  }
+
+  private NettyNetwork createAdminClient(ClusterFile cluster) {
+    return NettyNetwork.createClient(
+        clientLoop, cluster, Credential.read(cluster.getCredentialFile("admin")));
+  }
+
+  private static void connectToNode(NettyNetwork client, int nodeId) {
+    client.connectToAny(List.of(nodeId), Duration.ofSeconds(60)).join();
   }
 
   private void send(NettyNetwork network, Message message) {

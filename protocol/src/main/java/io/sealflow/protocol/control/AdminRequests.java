@@ -118,6 +118,10 @@ public final class AdminRequests implements MessageCatalog {
     }
   }
 
+  /** Gives a connected client a node's revocations after they have changed. */
+  @MessageType(id = 472)
+  public record RevocationUpdate(Revocations revocations) implements Message {}
+
   /** Lists the written logs whose recovery or repair makes no progress. */
   @MessageType(id = 248, senders = Role.ADMIN)
   public record GetBlockedLogs() implements ControlRequest<BlockedLogs> {

@@ -1,9 +1,8 @@
-package io.sealflow.node.security;
+package io.sealflow.transport;
 
 import io.sealflow.protocol.env.DurableFiles;
 import io.sealflow.protocol.metadata.Revocations;
 import io.sealflow.protocol.wire.RecordFileFormat;
-import io.sealflow.transport.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,11 +14,13 @@ import org.slf4j.LoggerFactory;
  * credentials, where a restore of the data directories does not reset it.
  */
 public final class RevocationFiles {
-  static final String FILE_NAME = "revocations";
+  public static final String FILE_NAME = "revocations";
+
+  static final int FORMAT_VERSION = 1;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(RevocationFiles.class);
   private static final RecordFileFormat<Revocations> FORMAT =
-      new RecordFileFormat<>(Revocations.class, CredentialGuard.FORMAT_VERSION);
+      new RecordFileFormat<>(Revocations.class, FORMAT_VERSION);
 
   private RevocationFiles() {}
 
@@ -36,12 +37,23 @@ public final class RevocationFiles {
     }
   }
 
-  static Path getFileBesideCredentials(ClusterFile cluster) {
+  /** A client may run as a user that cannot read the file, so a failure is only a warning. */
+  static Revocations readForClient(ClusterFile cluster) {
+    Path file = getFileBesideCredentials(cluster);
+    try {
+      return readFile(file);
+    } catch (IOException failure) {
+      LOGGER.warn("{} cannot be read, and is ignored: {}", file, failure.toString());
+      return Revocations.NONE;
+    }
+  }
+
+  public static Path getFileBesideCredentials(ClusterFile cluster) {
     return cluster.getCredentialFile("node").resolveSibling(FILE_NAME);
   }
 
   /** An absent or damaged file counts as empty. */
-  static Revocations readFile(Path file) throws IOException {
+  public static Revocations readFile(Path file) throws IOException {
     if (!Files.exists(file)) {
       return Revocations.NONE;
     }
@@ -53,7 +65,7 @@ public final class RevocationFiles {
     return stored;
   }
 
-  static void writeFile(Path file, Revocations revocations) throws IOException {
+  public static void writeFile(Path file, Revocations revocations) throws IOException {
     DurableFiles.replaceFile(file, FORMAT.encode(revocations));
   }
 }
