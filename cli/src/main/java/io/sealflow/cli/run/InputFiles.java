@@ -38,6 +38,12 @@ public final class InputFiles {
       if (files.isEmpty()) {
         throw new IllegalArgumentException("the directory " + path + " contains no file");
       }
+      for (Path file : files) {
+        if (!Files.exists(file)) {
+          throw new IllegalArgumentException(
+              "the input " + file + " is a symbolic link whose target does not exist");
+        }
+      }
       return files;
     }
   }

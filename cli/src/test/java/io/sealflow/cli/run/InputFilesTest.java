@@ -1,6 +1,7 @@
 package io.sealflow.cli.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -27,5 +28,14 @@ class InputFilesTest {
       Files.write(files.getFirst(), bytes);
       assertThat(fingerprints.add(InputFiles.computeFingerprints(files).combined())).isTrue();
     }
+  }
+
+  @Test
+  void danglingLinkIsRefusedBeforeAnyFileIsRead() throws IOException {
+    Files.writeString(directory.resolve("a.csv"), "id\n1\n");
+    Files.createSymbolicLink(directory.resolve("latest.csv"), directory.resolve("absent.csv"));
+
+    assertThatThrownBy(() -> InputFiles.listFiles(directory))
+        .hasMessageContainingAll("latest.csv", "target does not exist");
   }
 }

@@ -2,6 +2,8 @@ package io.sealflow.worker.input;
 
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.engine.StageEngine;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.function.LongSupplier;
 
 /**
@@ -16,24 +18,34 @@ final class SlicedRows {
   private static final long TARGET_OUTPUT_ROW_COUNT = 1 << 15;
 
   private final int feed;
-  private final Batch rows;
+  private final Queue<Batch> batches = new ArrayDeque<>();
   private int position;
   private int sliceRowCount = FIRST_SLICE_ROW_COUNT;
 
   /** The arrays of {@code rows} must not be reused. */
   SlicedRows(int feed, Batch rows) {
     this.feed = feed;
-    this.rows = rows;
+    batches.add(rows);
+  }
+
+  /** Adds the next rows of the same feed. Their arrays must not be reused. */
+  void appendRows(Batch rows) {
+    batches.add(rows);
   }
 
   /** Applies some rows and flushes; returns true when none remains. */
   boolean applySlices(StageEngine engine, LongSupplier emittedRowCount) {
     long endCount = emittedRowCount.getAsLong() + TARGET_OUTPUT_ROW_COUNT;
-    while (position < rows.rowCount() && emittedRowCount.getAsLong() < endCount) {
+    while (!batches.isEmpty() && emittedRowCount.getAsLong() < endCount) {
+      Batch rows = batches.element();
       long startCount = emittedRowCount.getAsLong();
       int end = Math.min(rows.rowCount(), position + sliceRowCount);
       engine.acceptRows(feed, rows.slice(position, end));
       position = end;
+      if (position == rows.rowCount()) {
+        batches.remove();
+        position = 0;
+      }
       long outputCount = Math.max(1, emittedRowCount.getAsLong() - startCount);
       sliceRowCount =
           Math.clamp(
@@ -42,6 +54,6 @@ final class SlicedRows {
               Math.min(MAX_SLICE_ROW_COUNT, 4 * sliceRowCount));
     }
     engine.flush();
-    return position == rows.rowCount();
+    return batches.isEmpty();
   }
 }

@@ -324,7 +324,9 @@ public final class UnorderedDriver implements InputDriver {
 
   private void applyChunks(Input input, MergedChunks merged) {
     Batch rows = hasUnboundedFanOut ? merged.decodeRows(ArrayArena.HEAP) : merged.decodeRows();
-    if (rows != null && hasUnboundedFanOut) {
+    if (rows != null && openChunk != null) {
+      openChunk.rows.appendRows(rows);
+    } else if (rows != null && hasUnboundedFanOut) {
       openChunk = new OpenChunk(new SlicedRows(input.feed, rows), getFrontier());
       continueChunk(openChunk);
     } else if (rows != null) {
