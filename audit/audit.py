@@ -64,6 +64,7 @@ def upgrade_cluster(cluster: Cluster, recording: Recording, product: Product, ki
     recording.history.append_record("fault", kind=f"upgrade after a {kind}", target="all nodes")
     (cluster.kill_nodes if kind == "crash" else cluster.stop_nodes)(cluster.nodes)
     recording.upgrade_clients(product)
+    recording.history.record_upgrade()
     cluster.set_product(product)
     cluster.start_nodes(cluster.nodes)
     cluster.wait_until_recovered()

@@ -26,6 +26,9 @@ class ProducerModel:
     is_removable: bool
     violations: list[Violation]
     counts: Counter[str]
+    upgraded_at: float
+    # The leading sequence numbers that an earlier release has used.
+    legacy_count: int = 0
     # The event and the outcome of each sequence number; the audit leaves no gaps.
     log: list[tuple[Event, str]] = field(default_factory=list)
     refused_sequences: list[int] = field(default_factory=list)
@@ -81,6 +84,7 @@ class ProducerModel:
             )
         self.counts["unsaved events of ended sessions"] += len(self.log[last_saved + 1 :])
         del self.log[last_saved + 1 :]
+        self.legacy_count = min(self.legacy_count, len(self.log))
         del self.refused_sequences[bisect_left(self.refused_sequences, last_saved + 1) :]
         self.confirmed_sequence = last_saved
         if any(map(int.__lt__, sealed_times, self.confirmed_seals)):
@@ -99,12 +103,22 @@ class ProducerModel:
             is_retry = sequence < len(self.log)
             if not is_retry:
                 self._append_event(create_event(row), sealed_times)
+                if call.started_at < self.upgraded_at:
+                    self.legacy_count = len(self.log)
             if not call.has_succeeded or sequence >= len(self.log):
                 continue
             expected, actual = self.log[sequence][1], refusals.get(sequence, SAVED)
+            if is_retry and create_event(row) != self.log[sequence][0]:
+                self.counts["changed retries"] += 1
+                if actual == SAVED:
+                    self._report("retries", f"sequence {sequence}, changed at {call.started_at:.3f} s, got {SAVED}")
+                continue
             self.counts["retried events" if is_retry else f"events with the outcome {actual}"] += 1
             self.confirmed_sequence = max(self.confirmed_sequence, sequence)
-            if actual != expected and not (is_retry and actual == "OUTCOME_UNKNOWN" and self._is_forgotten(sequence)):
+            if actual == "OUTCOME_UNKNOWN" and sequence < self.legacy_count and call.ended_at > self.upgraded_at:
+                # An earlier release may have stored no checksum, and only a compared retry counts as saved.
+                self.counts["uncompared retries of an earlier release's events"] += 1
+            elif actual != expected and not (is_retry and actual == "OUTCOME_UNKNOWN" and self._is_forgotten(sequence)):
                 promise = "retries" if is_retry else "late events"
                 self._report(
                     promise, f"sequence {sequence}, sent at {call.started_at:.3f} s, got {actual}, not {expected}"
@@ -138,7 +152,8 @@ def replay_producers(history: History, violations: list[Violation], counts: Coun
         sessions = [attempt for attempt in attempts if attempt.has_succeeded]
         if not sessions:
             continue
-        producer = ProducerModel(source, name, sessions[0].request["removable"], violations, counts)
+        is_removable = sessions[0].request["removable"]
+        producer = ProducerModel(source, name, is_removable, violations, counts, history.upgraded_at)
         for opening, successor in zip_longest(sessions, sessions[1:]):
             reopened_at = next((call.started_at for call in attempts if call.started_at > opening.ended_at), inf)
             producer.replay_session(opening, calls_by_session[opening.request["handle"]], successor, reopened_at)

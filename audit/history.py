@@ -18,6 +18,7 @@ class HistoryWriter:
         self._file = path.open("w", encoding="utf-8", buffering=1)
         self._lock = threading.Lock()
         self._start = time.monotonic()
+        self.is_upgraded = False
 
     def get_time(self) -> float:
         return time.monotonic() - self._start
@@ -27,6 +28,11 @@ class HistoryWriter:
             record = {"type": record_type, "at": self.get_time(), **fields}
             if not self._file.closed:
                 self._file.write(json.dumps(record, separators=(",", ":")) + "\n")
+
+    def record_upgrade(self) -> None:
+        """Records that no node or client of the earlier release runs any more."""
+        self.append_record("upgrade")
+        self.is_upgraded = True
 
     def close(self) -> None:
         """Discards later records, which stalled client threads may still append."""
@@ -65,6 +71,7 @@ class History:
     replacements: list[Json] = field(default_factory=list)
     failures: list[str] = field(default_factory=list)
     load_ended_at: float = float("inf")
+    upgraded_at: float = 0
     is_complete: bool = False
 
     def get_rows(self, sink: str, reader: str = "live") -> list[Row]:
@@ -93,6 +100,8 @@ def read_history(path: Path) -> History:
                     history.replacements.append(record)
                 case "failure":
                     history.failures.append(record["message"])
+                case "upgrade":
+                    history.upgraded_at = record["at"]
                 case "load_end":
                     history.load_ended_at = record["at"]
                 case "end":

@@ -21,6 +21,7 @@ MEAN_SESSION_SECONDS = 9
 # Longer than the session_timeout of payments plus the time to recover a log.
 ABSENCE_SECONDS = 14
 DISORDER_MS = 400
+CHANGED_ID_OFFSET = 10**9
 LABELS = (None, "", "a", "b", "é", "\U0001f600", "x" * 200)
 KEY_WEIGHTS = list(itertools.accumulate(1 / rank for rank in range(1, KEY_COUNT + 1)))
 
@@ -88,7 +89,10 @@ class ProducerDriver:
             if self._random.random() < 0.25:
                 self._send_seal()
             if self._random.random() < 0.02 and self._batches:
-                self._resend_batch(*self._random.choice(self._batches))
+                first, rows = self._random.choice(self._batches)
+                self._resend_batch(first, rows)
+                if self._history.is_upgraded:
+                    self._resend_batch(first, [[row[0] + CHANGED_ID_OFFSET, *row[1:]] for row in rows])
             if not self._await_results(MAX_OUTSTANDING_CALLS):
                 self.open_session()
             elif self._random.random() < TICK_SECONDS / MEAN_SESSION_SECONDS:

@@ -228,6 +228,9 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [One step or chunk of an ARRIVAL stage had unbounded output](bug-unbounded-arrival-output.md)
 - [All windows before a step had to fit the heap at once](bug-unbounded-input-before-step.md)
 - [Seal keys and batch rows of the wrong type were accepted](bug-unchecked-value-types.md)
+- [Unchanged retries of old requests, and long replays, got `OUTCOME_UNKNOWN`](bug-old-requests-uncomparable.md)
+- [An automatic seal beyond `max_seal_lead` ended the session](bug-automatic-seal-ends-session.md)
+- [A batch without its last optional columns stopped an ingest node](bug-missing-optional-columns.md)
 - [A retry that was not compared counted as saved](bug-uncompared-retries.md)
 - [Unordered outputs delivered rows that one replica had computed](bug-unconfirmed-arrival-rows.md)
 - [A restore changed a string that was cut within an emoji](bug-unpaired-surrogate-in-state.md)

@@ -10,7 +10,7 @@ Found by an independent, model-run test of the connectors. Case: `csv-extra-cell
 
 **Rejected.** Learning from the first rows that the file ends each row with a separator. A file in which every amount has a decimal comma, and every note is empty, looks the same.
 
-**What failed.** After an upgrade, a repeated file's saved rows were reported as rejected, and sending corrections saved them twice. An independent, model-run test of the fix found that (`upgrade-rejects-saved-csv-rows`). `produce` now reads an input of an earlier release by that release's rule. The repetition also records the input's single files, which that release had not (`upgrade-resends-files-of-directory`). `ProduceCommandTest` shows both. An HTTP request or a grown file that is repeated across the upgrade is still read by the new rule.
+**What failed.** After an upgrade, a repeated file's saved rows were reported as rejected, and sending corrections saved them twice. An independent, model-run test of the fix found that (`upgrade-rejects-saved-csv-rows`). `produce` now reads an input of an earlier release by that release's rule. The repetition also records the input's single files, which that release had not (`upgrade-resends-files-of-directory`). `ProduceCommandTest` shows both. That missed an HTTP request and a grown file, which have no stored input. The rule now follows the sequence number: the producer's state tells which numbers an earlier release has used, and `RecordSender` accepts such rows only under those. Accepting them under every used number would break the comparison of a request whose gaps are forgotten. The test is `GatewayLimitsTest.repeatsCsvRowsWithEmptySurplusCellsThatAnEarlierReleaseHasSaved`.
 
 **Cost.** A file whose rows end with a separator, but whose header does not, is rejected. The error names the remedy.
 

@@ -10,8 +10,17 @@
 
 **Rejected.** Clamping to the clock lets one wrong timestamp close the windows of a backlog. Counting every time that the clock has passed does the same, only later.
 
-**Cost.** None in formats. The pending times belong to the session: a command that ends before they are due does not seal them, and `produce` on files still ignores the times after its start.
+**Cost.** None in formats.
 
 **Test.** `EventTimeSealTest`.
 
-**Still open,** with an expected failure in `system-tests/known-bugs`: `future-times-lost-at-exit`.
+## Pending times at the end of `produce`
+
+The pending times were lost at the exit (`future-times-lost-at-exit`), and files ignored all times after the command's start. `FutureTimeSealer` now applies the same rule to both at the end of the input: it waits for the clock, and seals.
+Sealing at once would pass the clock. The cost is that wait. It is limited to 5 minutes, because one timestamp in 2099 would block the command forever; such a time advances no seal, as promise 28 says, and the command names it.
+The test is `ProduceCommandTest.sealsBehindALastTimeThatIsSlightlyAheadOfTheClock`.
+
+## Refuted: a last future timestamp later seals a backlog
+
+It does, as `EventTimeSealTest.futureTimesCountOneByOneAsTheClockPassesThem` shows, but only once the clock has passed it. The same record would have that effect at once if it were sent then, and that is the definition of an event-time seal.
+Old events, one future event and silence are also exactly the input of `future-times-lost-at-exit`, which requires the seal.

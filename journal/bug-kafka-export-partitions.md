@@ -6,7 +6,7 @@
 
 **Cause.** The partition was the shard's index modulo the partition count at each start.
 
-**Fix.** The count is stored with the cursor, in the header `sealflow-partition-count`, and is fixed once the topic has a record.
+**Fix.** The count is stored in the cursor topic, and is fixed once the topic has a record. It was first a header of the cursor, so a cursor that an operator wrote reset it; a model-run review found that. It now has its own key, which the error about a lost cursor names too.
 
 **Rejected.** Refusing to start: the old mapping is still valid.
 

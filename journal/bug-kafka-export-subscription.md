@@ -6,10 +6,12 @@
 
 **Cause.** The subscription was named `kafka-TOPIC`, so the running export released the records of the other. Every failed commit was ignored, including the conflict that showed the sharing.
 
-**Fix.** The name ends with the id of the Kafka cluster. A commit that fails for another reason than a timeout stops the command. An export that finds a cursor of an earlier release opens the new subscription, deletes the old one, and only then writes a cursor in the new form, so a crash between the steps repeats them.
+**Fix.** The name ends with the id of the Kafka cluster. A commit that fails for another reason than a timeout stops the command. An export that finds a cursor of an earlier release opens the new subscription, deletes the old one, and only then stores its partition count, so a crash between the steps repeats them.
 
 **Rejected.** The topic's id in the name: a recreated topic would leave a subscription behind that retains the sink forever.
 
-**Cost.** Two exports that shared a subscription must be restarted together after the upgrade, because the first deletes it.
+**Follow-up.** A model-run review found that the first upgraded export deleted a subscription that retained records for the second. It now deletes it only if its cursor is one that this export has stored (`.keepsTheEarlierSubscriptionIfAnotherExportHasCommittedToIt`).
+
+**Cost.** If this export has committed last, nothing shows that another one exists, and the old subscription retained nothing more than the new one. So exports that shared it should still be restarted together. If Kafka has compacted the cursor away, the subscription stays, with a warning.
 
 **Tests.** `KafkaExportTest.equallyNamedTopicsOfTwoClustersHaveSeparateSubscriptions`, `.continuesAnExportOfAnEarlierReleaseAndDeletesItsSubscription`.

@@ -10,6 +10,6 @@
 
 **Rejected.** Never waiting: the Kafka consumer has one fetch in flight for each broker, so a fetch for only the idle partitions would delay the busy ones by `fetch.max.wait.ms`.
 
-**Cost.** A partition that has no credit for 2 minutes still ends the command. The restart continues with the others.
+**Follow-up.** A partition that had no credit for 2 minutes still ended the command, by the timeout of its producer. The import now uses `withoutCreditTimeout` (`BackpressureTest.producerWithoutCreditTimeoutWaitsUntilItsLogIsTruncated`). Full journals then show only in `cluster status`.
 
 **Test.** `ImportSchedulerTest.partitionWithoutCreditBlocksNoOtherAndCommitsNothing`.

@@ -12,6 +12,8 @@ The errors that advise a new `--producer-prefix` now also say to remove the old 
 
 **Rejected.** Always resuming after the last saved number writes dead letters twice.
 
-**Cost.** A restore needs a reset of the offsets. Offsets that an earlier release has committed are accepted unchecked.
+**Cost.** A restore needs a reset of the offsets.
 
-**Tests.** `KafkaTest.stopsIfTheClusterLacksRecordsBeforeTheCommittedOffset`, `.stopsIfAnAddedPartitionHasLostRecords`.
+**Offsets without that number.** Those of earlier releases were at first accepted unchecked. Every well-formed record uses its sequence number, even if it is refused. So the start now reads the records between the producer's last number and such an offset, and stops if one is well-formed. 0.1.0 wrote no metadata, like Kafka's tools, so an operator can no longer skip well-formed records by setting an offset. Records that Kafka has deleted cannot be checked.
+
+**Tests.** `KafkaTest.stopsIfTheClusterLacksRecordsBeforeTheCommittedOffset`, `.stopsIfAnAddedPartitionHasLostRecords`, `.checksAnOffsetOfAnEarlierReleaseAgainstTheRecordsBeforeIt`.

@@ -9,12 +9,4 @@ An independent, model-run test of those fixes found them.
 | slow-http-reader-is-disconnected | A reader of 18 KB/s got half of its answer | The wrong guess that a blocked write means no progress: Linux wakes the writer only when a third of its buffer is free | A blocked answer ends only if it keeps another request waiting for 30 s, or at a revocation | `GatewayLimitsTest.servesOthersWhileUploadsStallAndClosesThose` |
 | subscription-read-blocks-other-reads | Without controllers, reads by cursor waited 30 s | A read held its memory while it waited for them | It resolves its start first, and yields while replicas do not answer | `GatewayLimitsTest.readsWithoutControllersWhileSubscriptionsWaitForThem` |
 
-A read now opens its consumer twice. An HTTP replay from before the last 256 requests still gets `OUTCOME_UNKNOWN` where a request covers
-only part of a range.
-
-## Still open: long-replay-exceeds-producer-buffer
-
-A whole replay of 24 million events gets `OUTCOME_UNKNOWN` for a third of them. A range's outcomes wait for its last event, and ranges
-beyond `maxBufferedEvents` block the sender before that. No fix was built. A state of K checksums over N events has a range of at least
-N / K events, and none of them may count as saved before all have arrived, so either the state or the producer's memory must grow with N.
-Not counting pending retries in the buffer would pass this case, and exhaust the heap on a longer history.
+A read now opens its consumer twice. The same test found `long-replay-exceeds-producer-buffer`, which has [its own entry](bug-old-requests-uncomparable.md).

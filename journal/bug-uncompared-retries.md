@@ -48,4 +48,4 @@ Part of an old range, and an event of release 0.1.0, now get `OUTCOME_UNKNOWN` a
 `RetryComparisonTest`, and `GatewayLimitsTest.reportsARetryThatCannotBeComparedAsUnknown`. Two tests in `ProducerTest` had resent
 other values and expected them to be saved; they now resend the saved ones.
 
-**Still open,** with an expected failure in `system-tests/known-bugs`: `long-replay-exceeds-producer-buffer`. The audit also fails its check `retries`, probably because it repeats single old batches, which are parts of ranges. That check has not been loosened.
+This fix made [old requests and long replays uncomparable](bug-old-requests-uncomparable.md).

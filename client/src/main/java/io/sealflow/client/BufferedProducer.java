@@ -54,6 +54,11 @@ final class BufferedProducer implements Producer {
   }
 
   @Override
+  public long getLegacySequenceCount() {
+    return session.getCommittedState().getLegacySequenceCount();
+  }
+
+  @Override
   public SealMap getSealedRegion() {
     return session.getCommittedState().marks();
   }

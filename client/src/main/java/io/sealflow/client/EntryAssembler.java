@@ -80,7 +80,11 @@ final class EntryAssembler {
     int fromRow = request.nextRow;
     int toRow = fromRow + count;
     firstSequence = rowCount == 0 ? request.getSequence(fromRow) : firstSequence;
-    if (!request.hasNewRows) {
+    if (request.hasSingleSends()) {
+      for (int row = fromRow; row < toRow; row++) {
+        digests.addRequestStart(request.getSequence(row));
+      }
+    } else if (!request.hasNewRows) {
       request.hasNewRows = true;
       digests.addRequestStart(request.getSequence(fromRow));
     }

@@ -3,6 +3,7 @@ package io.sealflow.client;
 import io.sealflow.api.Schema;
 import io.sealflow.client.SendResult.Refusal;
 import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.Column;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -12,7 +13,23 @@ import org.jspecify.annotations.Nullable;
 
 /** At least one row, with strictly ascending sequence numbers: a batch, or single sends. */
 final class EventsRequest extends ProducerRequest {
-  final Batch batch;
+  /** A request without its rows, with the future of a batch and a caller's callback. */
+  private static final int FIXED_BYTES = 512;
+
+  /** The future of a single send, with a caller's callback. */
+  private static final int ROW_FUTURE_BYTES = 128;
+
+  /** Has no columns after {@link #releaseRows}. */
+  Batch batch;
+
+  /** The event times that automatic seals follow, if they do. */
+  @Nullable Column eventTimes;
+
+  /** Add to {@link #refusals} just before the completion, so that pending requests stay small. */
+  final List<Runnable> deferredOutcomes = new ArrayList<>(0);
+
+  /** What the request holds of the client's {@link ReplayMemory} in place of its weight, or 0. */
+  long reservedBytes;
 
   /** An upper bound of the encoded size of any row. */
   final int maxRowBytes;
@@ -23,8 +40,8 @@ final class EventsRequest extends ProducerRequest {
   /** The first row that is not yet in the log. */
   int nextRow;
 
-  /** The retries whose comparison waits for later requests. */
-  int pendingRowCount;
+  /** The runs of retries whose comparison waits for later requests. */
+  int pendingRunCount;
 
   /** Whether an entry holds some of the rows. */
   boolean hasNewRows;
@@ -79,18 +96,38 @@ final class EventsRequest extends ProducerRequest {
     return digests;
   }
 
+  boolean hasSingleSends() {
+    return batchFuture == null;
+  }
+
+  /** Returns about how much memory the request retains after {@link #releaseRows}. */
+  long estimateReleasedBytes() {
+    long rowBytes =
+        (hasSingleSends() ? ROW_FUTURE_BYTES : 0L)
+            + (sequences == null ? 0 : Long.BYTES)
+            + (eventTimes == null ? 0 : Long.BYTES);
+    return FIXED_BYTES * ((long) pendingRunCount + refusals.size()) + rowBytes * batch.rowCount();
+  }
+
+  /** Drops the values of a request whose rows have all been compared or appended. */
+  void releaseRows() {
+    batch = Batch.of(batch.rowCount());
+    rowHashes = null;
+    digests = null;
+  }
+
   void refuseRow(int row, ProducerException.Code code, String message) {
     refusals.add(new Refusal(row, getSequence(row), code, message));
   }
 
   @Override
   int getWeight() {
-    return batch.rowCount();
+    return reservedBytes > 0 ? 0 : batch.rowCount();
   }
 
   @Override
   boolean isDecided() {
-    return pendingRowCount == 0;
+    return pendingRunCount == 0;
   }
 
   @Override

@@ -37,6 +37,9 @@ public interface Producer extends AutoCloseable {
   /** Returns the highest sequence number whose outcome is durable, or -1 if there is none. */
   long getLastSavedSequence();
 
+  /** Returns the first sequence number after those that clients of earlier releases have used. */
+  long getLegacySequenceCount();
+
   /** Returns the committed region in which this producer's events are refused. */
   SealMap getSealedRegion();
 

@@ -1,6 +1,7 @@
 package io.sealflow.client;
 
 import java.time.Duration;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param hasSessionTimeout whether the source's {@code session_timeout} may remove this producer
  * @param isInputImmutable whether a sequence number always stands for the same event, or for none
  * @param owner must match if the name is {@link AdminClient#reserveProducer reserved}
+ * @param hasCreditTimeout whether {@code timeout} also limits a wait for disk space
+ * @param continuationCheck see {@link #withContinuationCheck}
  */
 public record ProducerOptions(
     String source,
@@ -24,7 +27,9 @@ public record ProducerOptions(
     Duration timeout,
     boolean hasSessionTimeout,
     boolean isInputImmutable,
-    @Nullable String owner) {
+    @Nullable String owner,
+    boolean hasCreditTimeout,
+    @Nullable Predicate<Duration> continuationCheck) {
 
   /** What drives automatic seals. */
   public enum AutoSeal {
@@ -61,6 +66,8 @@ public record ProducerOptions(
         Duration.ofMinutes(2),
         true,
         false,
+        null,
+        true,
         null);
   }
 
@@ -74,7 +81,9 @@ public record ProducerOptions(
         timeout,
         hasSessionTimeout,
         isInputImmutable,
-        owner);
+        owner,
+        hasCreditTimeout,
+        continuationCheck);
   }
 
   public ProducerOptions withMaxBufferedEvents(int eventCount) {
@@ -87,7 +96,9 @@ public record ProducerOptions(
         timeout,
         hasSessionTimeout,
         isInputImmutable,
-        owner);
+        owner,
+        hasCreditTimeout,
+        continuationCheck);
   }
 
   public ProducerOptions withTimeout(Duration newTimeout) {
@@ -100,7 +111,9 @@ public record ProducerOptions(
         newTimeout,
         hasSessionTimeout,
         isInputImmutable,
-        owner);
+        owner,
+        hasCreditTimeout,
+        continuationCheck);
   }
 
   public ProducerOptions withOwner(String newOwner) {
@@ -113,7 +126,9 @@ public record ProducerOptions(
         timeout,
         hasSessionTimeout,
         isInputImmutable,
-        newOwner);
+        newOwner,
+        hasCreditTimeout,
+        continuationCheck);
   }
 
   /** Keeps windows open for a successor however long it takes; for input that can be replayed. */
@@ -127,7 +142,9 @@ public record ProducerOptions(
         timeout,
         false,
         isInputImmutable,
-        owner);
+        owner,
+        hasCreditTimeout,
+        continuationCheck);
   }
 
   /**
@@ -145,6 +162,44 @@ public record ProducerOptions(
         timeout,
         hasSessionTimeout,
         true,
-        owner);
+        owner,
+        hasCreditTimeout,
+        continuationCheck);
+  }
+
+  /** Lets events wait for disk space however long it takes. */
+  public ProducerOptions withoutCreditTimeout() {
+    return new ProducerOptions(
+        source,
+        name,
+        autoSeal,
+        allowedLateness,
+        maxBufferedEvents,
+        timeout,
+        hasSessionTimeout,
+        isInputImmutable,
+        owner,
+        false,
+        continuationCheck);
+  }
+
+  /**
+   * For a gateway, which starts a session to continue the work of a client that has opened the name
+   * elsewhere. The session fails to open, and fences nothing, unless {@code check} accepts a lower
+   * bound of the time since the name was last opened without this option.
+   */
+  public ProducerOptions withContinuationCheck(Predicate<Duration> check) {
+    return new ProducerOptions(
+        source,
+        name,
+        autoSeal,
+        allowedLateness,
+        maxBufferedEvents,
+        timeout,
+        hasSessionTimeout,
+        isInputImmutable,
+        owner,
+        hasCreditTimeout,
+        check);
   }
 }

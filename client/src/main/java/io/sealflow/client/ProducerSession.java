@@ -12,12 +12,15 @@ import io.sealflow.protocol.topology.Source;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The state machine of an open producer, on the client's event loop. */
 final class ProducerSession {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ProducerSession.class);
+
   /** Without new events for this long, retries no longer wait for the rest of their range. */
   private static final long IDLE_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -30,6 +33,7 @@ final class ProducerSession {
   private final RetryResolver retries;
   private final SealAdmission admission;
   private final EventTimeTracker eventTimes;
+  private final ReplayMemory replayMemory;
 
   /** Requests that wait for credit, or behind one that does. */
   private final ArrayDeque<ProducerRequest> waitingRequests = new ArrayDeque<>();
@@ -43,6 +47,7 @@ final class ProducerSession {
   private long lastEventsNanos;
   private long lastOutcomeNanos;
   private boolean isWaitingForCommit;
+  private boolean isAutomaticSealRefused;
   private boolean ended;
   private volatile ProducerState committedState;
 
@@ -50,10 +55,12 @@ final class ProducerSession {
       EventLoop loop,
       ProducerOptions options,
       QuorumWriter writer,
+      ReplayMemory replayMemory,
       Consumer<ProducerSession> onRequestsAvailable) {
     this.loop = loop;
     this.options = options;
     this.writer = writer;
+    this.replayMemory = replayMemory;
     source = writer.getSource();
     lastOutcomeNanos = loop.getMonotonicNanos();
     eventTimes = new EventTimeTracker(options.allowedLateness().toMillis());
@@ -108,6 +115,7 @@ final class ProducerSession {
         assembler.addRows(events);
         if (events.nextRow == events.batch.rowCount()) {
           finishAppending(List.of(waitingRequests.removeFirst()));
+          releaseIfPending(events);
         }
       } else if (!appendSeals()) {
         break;
@@ -150,6 +158,8 @@ final class ProducerSession {
       ProducerRequest request = appendedRequests.removeFirst();
       buffer.releaseWeight(request.getWeight());
       if (request instanceof EventsRequest events) {
+        replayMemory.releaseBytes(events.reservedBytes);
+        events.deferredOutcomes.forEach(Runnable::run);
         observeEventTimes(events);
         assembler.recordAcknowledgement(events.getSequence(events.batch.rowCount() - 1));
       }
@@ -175,13 +185,7 @@ final class ProducerSession {
     if (seal == null || !seal.isTimed()) {
       return;
     }
-    long automaticTime = getAutomaticSealTime();
-    String violation =
-        admission.findViolation(assembler.getMarks(), SealMap.ofAllKeys(automaticTime));
-    if (violation != null) {
-      end(Code.OUTCOME_UNKNOWN, "automatic sealing has ended the session, because " + violation);
-      return;
-    }
+    long automaticTime = getAdmittedSealTime();
     if (automaticTime != SealMap.OPEN) {
       appendRequests();
     }
@@ -207,12 +211,21 @@ final class ProducerSession {
     outstanding.addAll(waitingRequests);
     appendedRequests.clear();
     waitingRequests.clear();
-    outstanding.forEach(request -> request.fail(error));
+    for (ProducerRequest request : outstanding) {
+      if (request instanceof EventsRequest events) {
+        replayMemory.releaseBytes(events.reservedBytes);
+      }
+      request.fail(error);
+    }
   }
 
   private boolean endIfTimedOut(List<String> storageAlarms) {
     ProducerRequest oldest =
         appendedRequests.isEmpty() ? waitingRequests.peek() : appendedRequests.peek();
+    boolean lacksCredit = appendedRequests.isEmpty() && !(isWaitingForCommit && writer.hasCredit());
+    if (lacksCredit && !options.hasCreditTimeout()) {
+      lastOutcomeNanos = loop.getMonotonicNanos();
+    }
     if (oldest != null
         && loop.getMonotonicNanos() - oldest.receivedNanos > options.timeout().toNanos()
         && loop.getMonotonicNanos() - lastOutcomeNanos > options.timeout().toNanos()) {
@@ -221,13 +234,30 @@ final class ProducerSession {
           "no acknowledgement within %d ms, because %s"
               .formatted(
                   options.timeout().toMillis(),
-                  appendedRequests.isEmpty() && !(isWaitingForCommit && writer.hasCredit())
+                  lacksCredit
                       ? "the ingest nodes have no disk space"
                           + (storageAlarms.isEmpty() ? "" : ". " + storageAlarms.get(0))
                       : "two ingest replicas are unreachable"));
       return true;
     }
     return false;
+  }
+
+  /** Lets the caller send the rest of the range for which retries of {@code request} wait. */
+  private void releaseIfPending(EventsRequest request) {
+    if (request.isDecided()) {
+      return;
+    }
+    if (appendedRequests.getFirst().endOffset <= writer.getCommittedOffset()) {
+      // The oldest request waits for the caller, not for the cluster.
+      lastOutcomeNanos = loop.getMonotonicNanos();
+    }
+    long byteCount = request.estimateReleasedBytes();
+    if (replayMemory.reserveBytes(byteCount)) {
+      buffer.releaseWeight(request.getWeight());
+      request.reservedBytes = byteCount;
+      request.releaseRows();
+    }
   }
 
   private void handleIdlePeriod() {
@@ -245,6 +275,12 @@ final class ProducerSession {
     for (ProducerRequest request : buffer.takeRequests()) {
       request.receivedNanos = nowNanos;
       request.receivedOffset = writer.getNextOffset();
+      SealSpec seal = source.seal();
+      if (request instanceof EventsRequest events
+          && options.autoSeal() == ProducerOptions.AutoSeal.EVENT_TIME
+          && seal != null) {
+        events.eventTimes = events.batch.getColumn(seal.timeField());
+      }
       waitingRequests.add(request);
     }
   }
@@ -333,6 +369,18 @@ final class ProducerSession {
         && admission.findViolation(assembler.getMarks(), region) == null;
   }
 
+  /** Returns the automatic seal, or OPEN while it is beyond the source's {@code max_seal_lead}. */
+  private long getAdmittedSealTime() {
+    long time = getAutomaticSealTime();
+    String violation = admission.findViolation(assembler.getMarks(), SealMap.ofAllKeys(time));
+    if (violation != null && !isAutomaticSealRefused) {
+      LOGGER.warn(
+          "Producer '{}' suspends its automatic seals, because {}", options.name(), violation);
+    }
+    isAutomaticSealRefused = violation != null;
+    return isAutomaticSealRefused ? SealMap.OPEN : time;
+  }
+
   long getAutomaticSealTime() {
     long time =
         switch (options.autoSeal()) {
@@ -344,17 +392,10 @@ final class ProducerSession {
   }
 
   private void observeEventTimes(EventsRequest request) {
-    SealSpec seal = source.seal();
-    if (options.autoSeal() == ProducerOptions.AutoSeal.EVENT_TIME && seal != null) {
-      BitSet refusedRows = new BitSet();
-      request.refusals.forEach(refusal -> refusedRows.set(refusal.row()));
-      Column times = request.batch.getColumn(seal.timeField());
-      long nowMillis = loop.getWallClockMillis();
-      for (int row = 0; row < request.batch.rowCount(); row++) {
-        if (!refusedRows.get(row) && !times.isNull(row)) {
-          eventTimes.addSavedTime(times.values()[row], nowMillis);
-        }
-      }
+    Column times = request.eventTimes;
+    if (times != null) {
+      eventTimes.addSavedTimes(
+          times, request.batch.rowCount(), request.refusals, loop.getWallClockMillis());
     }
   }
 

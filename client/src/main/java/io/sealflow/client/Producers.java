@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,7 @@ public final class Producers {
   private final Queue<ProducerSession> readySessions = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean flushScheduled = new AtomicBoolean();
   private final Set<Opening> openings = new LinkedHashSet<>();
+  private final ReplayMemory replayMemory = new ReplayMemory();
   private final Linger linger = new Linger();
   private EventLoop.@Nullable Timer ticker;
   private @Nullable ProducerSession lastFlushedSession;
@@ -152,12 +154,24 @@ public final class Producers {
       writer =
           writers.openProducerWriter(
               new LogRequests.JoinSource(
-                  options.source(), options.name(), options.hasSessionTimeout(), options.owner()),
+                  options.source(),
+                  options.name(),
+                  options.hasSessionTimeout(),
+                  options.owner(),
+                  options.continuationCheck() != null),
               this);
       String reason =
           "timed out after %d ms; it needs a controller leader, three registered ingest nodes, and the replicas of any earlier session"
               .formatted(options.timeout().toMillis());
       timeout = loop.schedule(options.timeout(), () -> onFenced(reason));
+    }
+
+    @Override
+    public @Nullable String findOpeningViolation(LogRequests.LogDescription description) {
+      Predicate<Duration> check = options.continuationCheck();
+      return check == null || check.test(Duration.ofNanos(description.openingAgeNanos()))
+          ? null
+          : "the request may have been sent before the name was last opened; repeat the request";
     }
 
     @Override
@@ -170,7 +184,7 @@ public final class Producers {
       }
       finishOpening();
       ProducerSession opened =
-          new ProducerSession(loop, options, writer, Producers.this::markReady);
+          new ProducerSession(loop, options, writer, replayMemory, Producers.this::markReady);
       session = opened;
       sessions.add(opened);
       if (ticker == null) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * the range, in any number of requests, so the outcomes of its rows are pending until the last one.
  */
 final class RetryComparison {
+  private static final int MAX_DESCRIBED_COUNT = 8192;
+
   /**
    * A retry that is not known to have been refused.
    *
@@ -24,11 +27,25 @@ final class RetryComparison {
     }
   }
 
+  /** Consecutive retries of one request, from {@code first} on, with equal late messages. */
+  private static final class Run {
+    final Retry first;
+    int rowCount = 1;
+
+    Run(Retry first) {
+      this.first = first;
+    }
+
+    Retry getRetry(int index) {
+      return new Retry(first.request, first.row + index, first.lateMessage);
+    }
+  }
+
   private final long firstSequence;
   private final long lastSequence;
   private final long expectedSum;
   private final boolean isInputImmutable;
-  private final List<Retry> pendingRetries = new ArrayList<>();
+  private final List<Run> pendingRuns = new ArrayList<>();
   private long nextSequence;
   private boolean isAbandoned;
 
@@ -68,8 +85,7 @@ final class RetryComparison {
     }
     addDigests(digests);
     timelySum += retry.lateMessage == null ? digests[0] : 0;
-    retry.request.pendingRowCount++;
-    pendingRetries.add(retry);
+    addPending(retry);
     if (sequence == lastSequence) {
       resolvePending(compareSums());
     }
@@ -117,11 +133,27 @@ final class RetryComparison {
   }
 
   private void resolvePending(Consumer<Retry> resolver) {
-    for (Retry retry : pendingRetries) {
-      resolver.accept(retry);
-      retry.request.pendingRowCount--;
+    for (Run run : pendingRuns) {
+      run.first.request.deferredOutcomes.add(
+          () -> IntStream.range(0, run.rowCount).mapToObj(run::getRetry).forEach(resolver));
+      run.first.request.pendingRunCount--;
     }
-    pendingRetries.clear();
+    pendingRuns.clear();
+  }
+
+  private void addPending(Retry retry) {
+    // A message for each row of a long range would take more memory than the rows.
+    Retry pending =
+        retry.lateMessage != null && hasDigest() && getEventCount(expectedSum) > MAX_DESCRIBED_COUNT
+            ? new Retry(retry.request, retry.row, "its window was sealed when it was first sent")
+            : retry;
+    Run last = pendingRuns.isEmpty() ? null : pendingRuns.get(pendingRuns.size() - 1);
+    if (last != null && last.getRetry(last.rowCount).equals(pending)) {
+      last.rowCount++;
+    } else {
+      pendingRuns.add(new Run(pending));
+      retry.request.pendingRunCount++;
+    }
   }
 
   private static void refuseIfLate(Retry retry) {

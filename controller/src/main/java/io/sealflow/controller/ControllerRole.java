@@ -175,9 +175,10 @@ public final class ControllerRole implements AutoCloseable {
     ClusterMetadata committed = stateMachine.getMetadata();
     ClusterMetadata published = agent.getMetadata();
     if (delta != null && published.getVersion() == committed.getVersion() - 1) {
-      published.applyDelta(committed.getVersion(), delta);
+      published.applyDelta(committed.getVersion(), PublishedRecords.filterDelta(delta));
     } else if (published.getVersion() < committed.getVersion()) {
-      published.installSnapshot(committed.createSnapshot(MetadataScope.NODE));
+      published.installSnapshot(
+          PublishedRecords.filterSnapshot(committed.createSnapshot(MetadataScope.NODE)));
     }
   }
 

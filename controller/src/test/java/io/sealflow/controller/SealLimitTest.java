@@ -159,8 +159,14 @@ class SealLimitTest {
     cluster.runForSeconds(2);
 
     assertThat(cluster.getClosedRegion().isEmpty()).isTrue();
-    assertThatThrownBy(() -> cluster.waitFor(producer.send(List.of(1L, 1L))))
-        .hasMessageContaining("max_seal_lead");
+    assertThatThrownBy(() -> cluster.waitFor(producer.flushAutoSeal()))
+        .hasMessageContainingAll("SEAL_REFUSED", "max_seal_lead");
+    assertThat(cluster.waitFor(producer.send(List.of(1L, 1L)))).isZero();
+    assertThat(producer.getSealedRegion().isEmpty()).isTrue();
+
+    process.setClockSkew(Duration.ZERO);
+
+    cluster.waitUntil(() -> !cluster.getClosedRegion().isEmpty());
   }
 
   @Test

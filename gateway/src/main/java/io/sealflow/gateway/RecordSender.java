@@ -37,6 +37,7 @@ public final class RecordSender implements Consumer<ParsedRows> {
   private final long previousLastSequence;
   private final RejectionListener listener;
   private final Queue<PendingBatch> pendingBatches = new ArrayDeque<>();
+  private long legacySequenceCount;
   private long lastLine;
   private long savedCount;
   private long duplicateCount;
@@ -56,8 +57,17 @@ public final class RecordSender implements Consumer<ParsedRows> {
     previousLastSequence = producer.getLastSavedSequence();
   }
 
+  /**
+   * Accepts CSV rows with empty surplus cells, which earlier releases saved, under the sequence
+   * numbers below {@code sequenceCount}.
+   */
+  public void allowEmptySurplusCells(long sequenceCount) {
+    legacySequenceCount = sequenceCount;
+  }
+
   @Override
-  public void accept(ParsedRows rows) {
+  public void accept(ParsedRows parsed) {
+    ParsedRows rows = parsed.rejectSurplusRowsAfter(legacySequenceCount - firstSequence);
     rows.rejections().forEach(rejection -> reportRejection(rejection, null));
     if (rows.batch().rowCount() > 0) {
       long[] sequences = Arrays.stream(rows.lines()).map(this::getSequence).toArray();

@@ -21,6 +21,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
@@ -50,7 +51,8 @@ final class NodeHttpServer {
       CredentialGuard guard,
       Executor loop,
       NodeMetrics metrics,
-      BooleanSupplier isReady)
+      BooleanSupplier isReady,
+      Consumer<InetSocketAddress> onHandshake)
       throws IOException {
     InetSocketAddress address = new InetSocketAddress(cluster.getListenHost(node), node.httpPort());
     // Without it, the first response of each connection waits 40 ms for a delayed ACK.
@@ -62,7 +64,7 @@ final class NodeHttpServer {
       throw new ClusterException(
           "cannot listen on " + address + ": " + exception.getMessage(), exception);
     }
-    server.setHttpsConfigurator(createConfigurator(credential.createJdkContext()));
+    server.setHttpsConfigurator(createConfigurator(credential.createJdkContext(), onHandshake));
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
     NodeHttpServer endpoints = new NodeHttpServer(server, loop, guard);
     endpoints.addEndpoint(
@@ -80,10 +82,12 @@ final class NodeHttpServer {
     return server;
   }
 
-  private static HttpsConfigurator createConfigurator(SSLContext context) {
+  private static HttpsConfigurator createConfigurator(
+      SSLContext context, Consumer<InetSocketAddress> onHandshake) {
     return new HttpsConfigurator(context) {
       @Override
       public void configure(HttpsParameters parameters) {
+        onHandshake.accept(parameters.getClientAddress());
         SSLParameters tls = context.getDefaultSSLParameters();
         tls.setProtocols(new String[] {"TLSv1.3"});
         tls.setNeedClientAuth(true);

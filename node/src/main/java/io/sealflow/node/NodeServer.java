@@ -5,6 +5,7 @@ import io.sealflow.controller.ratis.RatisConsensus;
 import io.sealflow.controller.replacement.UpgradePlanner;
 import io.sealflow.controller.store.ReplayedMetadata;
 import io.sealflow.engine.PipelineCompiler;
+import io.sealflow.gateway.http.ConnectionTimes;
 import io.sealflow.gateway.http.GatewayHandler;
 import io.sealflow.logclient.writer.FailoverWarmUp;
 import io.sealflow.migration.ReleasedBundles;
@@ -144,16 +145,7 @@ public final class NodeServer {
                 ? new CurrentRulesPlanner(backgroundThreads)
                 : UpgradePlanner.NONE);
     metrics.addCollector(samples -> collectMetrics(samples, disk));
-    var httpServer =
-        NodeHttpServer.start(cluster, node, credential, guard, loop, metrics, this::isReady);
-    if (node.roles().contains(NodeRole.GATEWAY)) {
-      httpServer.createContext(
-          "/",
-          new GatewayHandler(
-              () -> SealflowClient.connect(cluster, credential, List.of(node.id())),
-              bundle -> Bundles.analyze(ReleasedBundles.addMissingPlan(bundle)),
-              guard::findRefusal));
-    }
+    startHttpServer(credential, guard);
 
     loop.execute(
         () -> {
@@ -164,6 +156,29 @@ public final class NodeServer {
           pollReadiness(loop);
           loop.scheduleRepeating(HEAP_CHECK_PERIOD, heapMonitor::checkUsage);
         });
+  }
+
+  private void startHttpServer(Credential credential, CredentialGuard guard) throws IOException {
+    ConnectionTimes connections = new ConnectionTimes();
+    var httpServer =
+        NodeHttpServer.start(
+            cluster,
+            node,
+            credential,
+            guard,
+            loop,
+            metrics,
+            this::isReady,
+            connections::recordWrite);
+    if (node.roles().contains(NodeRole.GATEWAY)) {
+      httpServer.createContext(
+          "/",
+          new GatewayHandler(
+              () -> SealflowClient.connect(cluster, credential, List.of(node.id())),
+              bundle -> Bundles.analyze(ReleasedBundles.addMissingPlan(bundle)),
+              guard::findRefusal,
+              connections));
+    }
   }
 
   private CompiledPipeline compilePipeline(Bundle bundle) {

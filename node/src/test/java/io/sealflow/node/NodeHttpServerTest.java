@@ -59,7 +59,8 @@ class NodeHttpServerTest {
             new CredentialGuard(cluster, credential, directory),
             Runnable::run,
             metrics,
-            isReady::get);
+            isReady::get,
+            _ -> {});
   }
 
   @AfterEach

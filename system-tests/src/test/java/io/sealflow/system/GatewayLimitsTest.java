@@ -8,14 +8,24 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sealflow.api.FieldType;
 import io.sealflow.client.ConsumerOptions;
+import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.client.SinkConsumer;
+import io.sealflow.logclient.writer.LogWriter;
+import io.sealflow.logclient.writer.LogWriters;
 import io.sealflow.node.ClusterLayout;
 import io.sealflow.node.LocalCluster;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.BatchCodec;
+import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
+import io.sealflow.protocol.log.EventDigests;
+import io.sealflow.protocol.log.LogEntry;
+import io.sealflow.protocol.log.LogRequests;
 import io.sealflow.system.GatewayClient.Reply;
 import io.sealflow.transport.Credential;
 import java.io.BufferedReader;
@@ -30,6 +40,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -65,6 +76,9 @@ class GatewayLimitsTest {
                   .collect(joining(", ")));
   private static final String PRODUCER = "/v1/sources/events/producers/0";
   private static final String EVENTS = PRODUCER + "/events?first_sequence=";
+
+  /** The stored digest of the id 1 under the sequence number 1. */
+  private static final long LEGACY_DIGEST = 0xd8a8fb2300000001L;
 
   @TempDir Path directory;
   private DeployedPipeline pipeline;
@@ -343,6 +357,104 @@ class GatewayLimitsTest {
 
     assertThat(readStatusLine(abandoned)).isEqualTo("HTTP/1.1 503");
     assertThat(pipeline.readDrained("events")).hasSize(1);
+  }
+
+  @Test
+  void refusesRequestsThatWereSentBeforeTheNameWasOpenedElsewhere() throws Exception {
+    String body = createRecord("first", 1);
+    assertThat(admin.post(EVENTS + 0, body).status()).isEqualTo(200);
+    Socket first = startUpload(adminFile, 2 * body.length());
+    Socket second = startUpload(adminFile, 2 * body.length());
+    Producer successor = pipeline.openProducers("events", 1).getFirst();
+
+    first.getOutputStream().write((body + body).getBytes(UTF_8));
+    assertThat(readStatusLine(first)).isEqualTo("HTTP/1.1 503");
+    assertThat(successor.send(0, List.of(1L, "x")).join()).isZero();
+
+    // A later request gives the gateway a session that is not fenced.
+    assertThat(new GatewayClient(gateway, adminFile).post(EVENTS + 0, body).status())
+        .isEqualTo(200);
+    second.getOutputStream().write((body + body).getBytes(UTF_8));
+    assertThat(readStatusLine(second)).isEqualTo("HTTP/1.1 503");
+    assertThat(pipeline.readDrained("events")).hasSize(1);
+  }
+
+  @Test
+  void refusesARequestThatWasSentBeforeAPutAtTheSameGateway() throws Exception {
+    String body = createRecord("first", 1);
+    Socket delayed = startUpload(adminFile, body.length());
+    assertThat(admin.send("PUT", PRODUCER, "").status()).isEqualTo(200);
+
+    delayed.getOutputStream().write(body.getBytes(UTF_8));
+
+    assertThat(readStatusLine(delayed)).isEqualTo("HTTP/1.1 503");
+    assertThat(admin.post(EVENTS + 0, createRecord("second", 1)).body()).contains("\"saved\":1");
+  }
+
+  @Test
+  void repeatsCsvRowsWithEmptySurplusCellsThatAnEarlierReleaseHasSaved() throws Exception {
+    saveLegacyEvent();
+    String grown = "id\n1,\n2,\n3\n";
+    Path file = Files.writeString(directory.resolve("grown.csv"), grown);
+
+    assertThat(admin.post(EVENTS + 0, grown).body())
+        .contains("\"saved\":1,\"duplicates\":1", "[{\"line\":3,", "the row has 2 cells");
+    assertThat(
+            CommandResult.execute(
+                    "produce",
+                    "events",
+                    file,
+                    "--first-sequence=0",
+                    "--cluster",
+                    directory,
+                    "--rejected",
+                    directory.resolve("rejected.jsonl"))
+                .output())
+        .startsWith("0 saved, 2 already saved, 1 rejected");
+    assertThat(pipeline.readDrained("events")).map(List::getFirst).containsExactly(1L, 3L);
+  }
+
+  /**
+   * Saves the id 1 under the sequence number 1, with the entries of release b34eadf1. The batch
+   * lacks the optional columns, which must not stop a node.
+   */
+  private void saveLegacyEvent() throws Exception {
+    var client = pipeline.client;
+    Batch batch = Batch.of(1, Column.of(FieldType.INT64, new long[] {1}));
+    CompletableFuture<Long> opened = new CompletableFuture<>();
+    LogWriter.Listener listener =
+        new LogWriter.Listener() {
+          @Override
+          public void onOpened(long endOffset) {
+            opened.complete(endOffset);
+          }
+
+          @Override
+          public void onCommitted(long endOffset) {}
+
+          @Override
+          public void onFenced(String reason) {
+            opened.completeExceptionally(new IllegalStateException(reason));
+          }
+        };
+    LogWriter writer =
+        client
+            .submit(
+                () ->
+                    new LogWriters(
+                            client.getLoop(), client.getNetwork(), client.getControllerClient())
+                        .openProducerWriter(
+                            new LogRequests.JoinSource("events", "0", true), listener))
+            .join();
+    opened.join();
+    for (LogEntry entry :
+        List.of(
+            new LogEntry.Events(1, 1, new long[0], new long[] {0, 0}, BatchCodec.encode(batch)),
+            new LogEntry.Digests(new EventDigests(new long[] {1}, new long[] {LEGACY_DIGEST})))) {
+      client.submit(() -> writer.append(entry)).join();
+    }
+    waitUntil(
+        "both entries are committed", () -> client.submit(writer::getCommittedOffset).join() == 2);
   }
 
   private boolean isMember(String name) {

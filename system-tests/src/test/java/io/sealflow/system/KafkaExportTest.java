@@ -43,13 +43,14 @@ class KafkaExportTest {
         shared: {fields: {text: string}}
         orphaned: {fields: {text: string}}
         upgraded: {fields: {text: string}}
+        contested: {fields: {text: string}}
         texts: {fields: {text: string}}
         batched: {fields: {text: string}}
         keys: {fields: {text: string}}
       components:
         numbered: {type: sequence, input: keys, by: [text]}
         restricted: {type: sequence, input: texts}
-      sinks: [shared, orphaned, upgraded, restricted, numbered, batched]
+      sinks: [contested, shared, orphaned, upgraded, restricted, numbered, batched]
       """;
 
   @TempDir static Path directory;
@@ -108,6 +109,24 @@ class KafkaExportTest {
   }
 
   @Test
+  void keepsTheEarlierSubscriptionIfAnotherExportHasCommittedToIt() throws Exception {
+    broker.createTopic("contested.sealflow-cursor", 1, Map.of("cleanup.policy", "compact"));
+    try (SinkConsumer other = openSubscription("contested", "kafka-contested")) {
+      Cursor otherCursor = other.getCursor();
+      other.commit(otherCursor).join();
+      sendTexts("contested", List.of("first"));
+      assertThat(other.poll(DeployedPipeline.TIMEOUT)).isNotNull();
+      String key = "sealflow-" + pipeline.client.getClusterId() + "-contested-contested";
+      storeCursor("contested", key, other.getCursor().toString());
+      sendTexts("contested", List.of("second"));
+
+      exportRecords(broker, "contested", 1);
+
+      assertThat(findCommittedCursor("contested", "kafka-contested")).contains(otherCursor);
+    }
+  }
+
+  @Test
   void stopsWithoutItsCursorUntilTheNamedOneIsStored() throws Exception {
     openSubscription("orphaned", "test").close();
     sendTexts("orphaned", List.of("first"));
@@ -136,6 +155,14 @@ class KafkaExportTest {
     sendTexts("keys", keys);
 
     assertThat(exportRecords(broker, "numbered", 2 * keys.size()))
+        .map(ConsumerRecord::partition)
+        .containsOnly(0);
+
+    var stored = broker.readCommitted("numbered.sealflow-cursor").getLast();
+    storeCursor("numbered", stored.key(), stored.value());
+    sendTexts("keys", keys);
+
+    assertThat(exportRecords(broker, "numbered", 3 * keys.size()))
         .map(ConsumerRecord::partition)
         .containsOnly(0);
   }

@@ -62,6 +62,7 @@ class KafkaTest {
         drafts: {fields: {id: int64}}
         forms: {fields: {id: int64}}
         restored: {fields: {id: int64}}
+        unlabeled: {fields: {id: int64}}
         extended: {fields: {id: int64}}
         reserved: {fields: {id: int64}}
         letters: {fields: {text: string}}
@@ -71,7 +72,7 @@ class KafkaTest {
         note_copies: {type: map, input: notes, select: {id: id}}
         memo_copies: {type: map, input: memos, select: {id: id}}
         scan_copies: {type: map, input: scans, select: {id: id}}
-      sinks: [copies, counts, note_copies, memo_copies, scan_copies, drafts, forms, letters, restored, extended, reserved]
+      sinks: [copies, counts, note_copies, memo_copies, scan_copies, drafts, forms, letters, restored, unlabeled, extended, reserved]
       """;
   private static final int PARTITION_COUNT = 3;
   private static final int KILL_COUNT = 3;
@@ -399,6 +400,29 @@ class KafkaTest {
     importUntilCommitted("reserved", "", 1);
     pipeline.client.getAdminClient().removeProducer("reserved", "0").join();
     assertThat(CommandResult.execute(command).output()).startsWith("1 saved");
+  }
+
+  @Test
+  void checksAnOffsetOfAnEarlierReleaseAgainstTheRecordsBeforeIt() throws Exception {
+    broker.createTopic("unlabeled", 1);
+    broker.sendIds("unlabeled", 0, 0, 3);
+    String label = importUntilCommitted("unlabeled", "intact", 3).metadata();
+    TopicPartition partition = new TopicPartition("unlabeled", 0);
+
+    for (String metadata : List.of("", label.substring(0, label.indexOf(':')))) {
+      // Offset 3 is a transaction marker, which uses no sequence number.
+      var offsets = Map.of(partition, new OffsetAndMetadata(4, metadata));
+      for (String prefix : List.of("", "intact")) {
+        broker.admin.alterConsumerGroupOffsets(getGroup("unlabeled", prefix), offsets).all().get();
+      }
+      try (ChildProcess importer =
+          startConnector("import", "unlabeled", "unlabeled", "--no-seal")) {
+        assertThat(importer.waitForExit().error()).contains("restore", "{unlabeled-0=0}");
+      }
+    }
+
+    broker.sendIds("unlabeled", 0, 3, 1);
+    assertThat(importUntilCommitted("unlabeled", "intact", 5).metadata()).endsWith(":4");
   }
 
   private static String getGroup(String topic, String prefix) {

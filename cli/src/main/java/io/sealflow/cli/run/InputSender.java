@@ -36,18 +36,16 @@ public final class InputSender {
   private final AtomicLong duplicateCount = new AtomicLong();
   private final AtomicLong lastProgressNanos = new AtomicLong();
   private volatile boolean hasConflict;
-  private volatile boolean allowsEmptySurplusCells;
+  private volatile long legacySequenceCount;
 
   public InputSender(RejectionFile rejections, PrintWriter progress) {
     this.rejections = rejections;
     this.progress = progress;
   }
 
-  /**
-   * Reads CSV rows as earlier releases did, so that the files that they sent keep their outcomes.
-   */
-  public void allowEmptySurplusCells() {
-    allowsEmptySurplusCells = true;
+  /** As {@link RecordSender#allowEmptySurplusCells}, for all inputs. */
+  public void allowEmptySurplusCells(long sequenceCount) {
+    legacySequenceCount = sequenceCount;
   }
 
   /** Sends all records, waits for their outcomes, and returns the next sequence number. */
@@ -127,11 +125,14 @@ public final class InputSender {
 
   private RecordSender createSender(
       String name, Producer producer, RecordSender.BatchSender batchSender, long firstSequence) {
-    return new RecordSender(
-        producer,
-        batchSender,
-        firstSequence,
-        (rejection, _) -> rejections.addRejection(name, rejection));
+    RecordSender sender =
+        new RecordSender(
+            producer,
+            batchSender,
+            firstSequence,
+            (rejection, _) -> rejections.addRejection(name, rejection));
+    sender.allowEmptySurplusCells(legacySequenceCount);
+    return sender;
   }
 
   private void sendRecords(
@@ -150,7 +151,7 @@ public final class InputSender {
     try {
       RecordInput.readRecords(
           input,
-          new InputSchema(source.schema(), source.timestampFormats(), allowsEmptySurplusCells),
+          new InputSchema(source.schema(), source.timestampFormats(), legacySequenceCount > 0),
           buffer);
     } catch (InputFormatException exception) {
       failure = new InputFormatException(name + ": " + exception.getMessage(), exception);

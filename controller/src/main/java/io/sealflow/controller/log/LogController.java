@@ -15,11 +15,13 @@ import io.sealflow.protocol.log.LogRequests.OpenedSegment;
 import io.sealflow.protocol.log.LogRequests.RollLog;
 import io.sealflow.protocol.log.LogRequests.Session;
 import io.sealflow.protocol.log.ProducerState;
+import io.sealflow.protocol.log.RequestDigests;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.log.WrittenLog.Replica;
 import io.sealflow.protocol.log.WrittenLog.Segment;
 import io.sealflow.protocol.log.WrittenLog.Status;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.DigestArchive;
 import io.sealflow.protocol.metadata.LogAccess;
 import io.sealflow.protocol.metadata.ProducerInputs;
 import io.sealflow.protocol.metadata.ProducerRecord;
@@ -184,11 +186,13 @@ final class LogController {
     }
     committing = true;
     selector.recordAssignment(next);
-    Transaction transaction = context.getStore().beginTransaction().put(new WrittenLogRecord(next));
+    Transaction transaction = context.getStore().beginTransaction();
+    ProducerRecord producer = context.getMetadata().getProducer(id);
+    WrittenLog stored = producer == null ? next : archiveDigests(producer, next, transaction);
+    transaction.put(new WrittenLogRecord(stored));
     if (next.status() == Status.OPEN) {
       transaction.require(Replacement.KEY);
     }
-    ProducerRecord producer = context.getMetadata().getProducer(id);
     if (producer != null) {
       transaction.require(producer.getKey());
       if (next.status() == Status.CLOSED) {
@@ -204,10 +208,29 @@ final class LogController {
               hasNewRecord = true;
               selector.recordAssignment(getRecord());
               if (committed && next.status() == Status.OPEN) {
-                sendRecord(next, false);
+                sendRecord(stored, false);
               }
               advance();
             });
+  }
+
+  /** Returns {@code log} without the pages that {@code transaction} moves to its archive. */
+  private WrittenLog archiveDigests(
+      ProducerRecord producer, WrittenLog log, Transaction transaction) {
+    ClusterMetadata metadata = context.getMetadata();
+    DigestArchive archive = DigestArchive.getRecord(metadata, producer.source(), producer.name());
+    RequestDigests requests =
+        log.baseState()
+            .recentDigests()
+            .requests()
+            .limitToShare(metadata.getProducerSet(producer.source()).producerCount())
+            .prependPages(archive.pages());
+    if (!requests.getEarlierPages().equals(archive.pages())) {
+      transaction.put(
+          new DigestArchive(producer.source(), producer.name(), requests.getEarlierPages()));
+    }
+    return LogTransitions.replaceBaseState(
+        log, log.baseState().withRequestDigests(requests.retainLatestPages()));
   }
 
   /**

@@ -28,6 +28,7 @@ import io.sealflow.protocol.topology.Source;
 import io.sealflow.protocol.topology.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,8 @@ public final class LogCoordinator implements LogCloser {
   private final SegmentMover mover;
   private final LogBalancer balancer;
   private final Map<LogId, LogController> controllers = new LinkedHashMap<>();
+  private final Map<LogId, Long> lastOpeningNanos = new HashMap<>();
+  private final long termStartNanos;
   private long nextOptionalRollNanos = Long.MIN_VALUE;
 
   /** Starts the coordinator for one term; {@code LogCoordinator::new} is a factory of it. */
@@ -52,6 +55,7 @@ public final class LogCoordinator implements LogCloser {
     this.context = context;
     this.admission = admission;
     metadata = context.getMetadata();
+    termStartNanos = context.getLoop().getMonotonicNanos();
     selector = new ReplicaSelector(context);
     balancer = new LogBalancer(context, selector, controllers);
     mover = new SegmentMover(context, selector);
@@ -178,7 +182,12 @@ public final class LogCoordinator implements LogCloser {
         request.source(),
         request.producer(),
         request.hasSessionTimeout(),
-        producer -> call.reply(describeLog(producer.getLog())));
+        producer -> {
+          if (!request.isContinuation()) {
+            lastOpeningNanos.put(producer.getLog(), context.getLoop().getMonotonicNanos());
+          }
+          call.reply(describeLog(producer.getLog()));
+        });
   }
 
   private void checkOwner(LogRequests.JoinSource request) {
@@ -204,7 +213,11 @@ public final class LogCoordinator implements LogCloser {
     }
     call.reply(
         new LogDescription(
-            request.log(), description.lastWriterId(), source, description.wallClockMillis()));
+            request.log(),
+            description.lastWriterId(),
+            source,
+            description.wallClockMillis(),
+            description.openingAgeNanos()));
   }
 
   private BlockedLogs findBlockedLogs() {
@@ -242,7 +255,8 @@ public final class LogCoordinator implements LogCloser {
         topology != null && log.group().kind() == LogGroup.Kind.SOURCE
             ? topology.sources().get(log.group().index())
             : null,
-        context.getLoop().getWallClockMillis());
+        context.getLoop().getWallClockMillis(),
+        context.getLoop().getMonotonicNanos() - lastOpeningNanos.getOrDefault(log, termStartNanos));
   }
 
   private LogController getWritableLog(LogId log, IncomingCall<?> call) {

@@ -113,6 +113,19 @@ final class LogTransitions {
         log, log.epoch(), log.status(), segments, log.baseOffset(), log.baseState());
   }
 
+  /** Changes a successor that is not yet committed, and so keeps its version. */
+  static WrittenLog replaceBaseState(WrittenLog log, ProducerState baseState) {
+    return new WrittenLog(
+        log.id(),
+        log.version(),
+        log.epoch(),
+        log.status(),
+        log.writerId(),
+        log.segments(),
+        log.baseOffset(),
+        baseState);
+  }
+
   private static List<Segment> endOpenSegment(WrittenLog log, long endOffset) {
     List<Segment> segments = new ArrayList<>(log.segments());
     Segment open = segments.removeLast();

@@ -12,6 +12,7 @@ import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.log.WrittenLog.Segment;
 import io.sealflow.protocol.log.WrittenLog.Status;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.DigestArchive;
 import io.sealflow.protocol.metadata.LogAccess;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.metadata.SourceClosure;
@@ -54,7 +55,9 @@ record OpenCall(
         || isDeclined(roll, open, monitor, awaitedOffset)) {
       SourceClosure closure = metadata.getClosure(log.id());
       boolean isComplete = roll != null || log.baseState().marks().covers(closure.region());
-      call.reply(new OpenedSegment(open, log.baseState(), isComplete ? 0 : closure.lastStep()));
+      call.reply(
+          new OpenedSegment(
+              open, getStartState(log, metadata), isComplete ? 0 : closure.lastStep()));
       return true;
     }
     if (!hasValidEnd(roll, log, awaitedOffset)) {
@@ -85,6 +88,15 @@ record OpenCall(
    */
   boolean isTrusted() {
     return call.getPrincipal().hasRole(Principal.Role.ADMIN);
+  }
+
+  /** A writer that rolls has had the archived digests since it opened the log. */
+  private ProducerState getStartState(WrittenLog log, ClusterMetadata metadata) {
+    ProducerRecord producer = metadata.getProducer(log.id());
+    return roll != null || producer == null
+        ? log.baseState()
+        : DigestArchive.getRecord(metadata, producer.source(), producer.name())
+            .addPagesTo(log.baseState());
   }
 
   private boolean isRollOf(WrittenLog log) {

@@ -5,6 +5,7 @@ import io.sealflow.controller.store.Transaction;
 import io.sealflow.protocol.log.ProducerState;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.DigestArchive;
 import io.sealflow.protocol.metadata.MembershipChange;
 import io.sealflow.protocol.metadata.ProducerInputs;
 import io.sealflow.protocol.metadata.ProducerRecord;
@@ -135,6 +136,7 @@ final class LogAllocation {
               producer ->
                   transaction
                       .delete(producer.getKey())
+                      .delete(getArchive(producer).getKey())
                       .delete(ProducerInputs.getKey(source.getIndex(), producer.name())));
     }
   }
@@ -147,8 +149,15 @@ final class LogAllocation {
             .sorted(Comparator.comparingLong(RetiredProducer::membershipVersion).reversed())
             .toList();
     long byteCount = 0;
+    long archiveByteCount = 0;
     for (RetiredProducer producer : newestFirst) {
       byteCount += producer.state().getDigestBytes();
+      DigestArchive archive = getArchive(producer);
+      archiveByteCount += archive.getByteCount();
+      if (!archive.pages().isEmpty()
+          && Math.max(byteCount, archiveByteCount) > MAX_RETIRED_DIGEST_BYTES) {
+        transaction.delete(archive.getKey());
+      }
       if (byteCount > MAX_RETIRED_DIGEST_BYTES) {
         transaction.put(
             new RetiredProducer(
@@ -158,6 +167,10 @@ final class LogAllocation {
                 producer.state().truncateDigests()));
       }
     }
+  }
+
+  private DigestArchive getArchive(RetiredProducer producer) {
+    return DigestArchive.getRecord(metadata, producer.source(), producer.name());
   }
 
   private Queue<ProducerRecord> findReusableRecords() {

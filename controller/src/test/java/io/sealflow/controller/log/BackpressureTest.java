@@ -14,6 +14,7 @@ import io.sealflow.protocol.log.LogMessages;
 import io.sealflow.protocol.metadata.Truncation;
 import io.sealflow.protocol.topology.Source;
 import io.sealflow.storage.journal.JournalSettings;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -50,6 +51,24 @@ class BackpressureTest {
       cluster.putRecords(new Truncation(LogCluster.FIRST_LOG.group(), new long[] {0, endOffset}));
       cluster.await(blocked);
     }
+  }
+
+  @Test
+  void producerWithoutCreditTimeoutWaitsUntilItsLogIsTruncated() {
+    Producer producer =
+        cluster.openProducer(
+            cluster.simulation.addClient(),
+            ProducerOptions.of(LogCluster.SOURCE, "first")
+                .withTimeout(Duration.ofSeconds(5))
+                .withoutCreditTimeout());
+    cluster.runFor(1000);
+    CompletableFuture<SendResult> blocked = producer.sendBatch(createBatch(1));
+    cluster.runFor(15_000);
+    assertThat(blocked).isNotDone();
+
+    cluster.truncateLogs(LogCluster.FIRST_LOG.group(), 1, 0);
+
+    assertThat(cluster.await(blocked).refusals()).isEmpty();
   }
 
   @Test

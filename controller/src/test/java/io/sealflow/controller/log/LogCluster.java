@@ -179,6 +179,10 @@ final class LogCluster {
     return leader.getMetadata();
   }
 
+  ClusterMetadata getNodeMetadata(int nodeId) {
+    return agents.get(nodeId).getMetadata();
+  }
+
   WrittenLog getRecord(LogId log) {
     return getMetadata().getWrittenLog(log);
   }

@@ -8,11 +8,13 @@ import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.SendResult;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
+import io.sealflow.protocol.metadata.DigestArchive;
 import io.sealflow.protocol.metadata.MembershipChange;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.RetiredProducer;
 import io.sealflow.simulator.SimulatedClient;
 import io.sealflow.simulator.SimulatedNode;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -259,6 +261,7 @@ class RetryComparisonTest {
           .hasSize(10)
           .allMatch(refusal -> refusal.code() == Code.OUTCOME_UNKNOWN);
     }
+    assertThat(successor.getLegacySequenceCount()).isEqualTo(10);
     ProducerOptions immutable = ProducerOptions.of(LogCluster.SOURCE, "first").withImmutableInput();
     assertThat(
             sendRange(
@@ -267,6 +270,102 @@ class RetryComparisonTest {
                 10,
                 id -> false))
         .isEmpty();
+  }
+
+  @Test
+  void comparesOldRequestsAcrossSessionsRollsAndRestarts() {
+    Producer producer = cluster.openProducer();
+    for (int start = 0; start < 60_000; start += 10) {
+      producer.sendBatch(start, createBatch(start, start + 10, id -> false));
+      if (start % 15_000 == 14_990) {
+        cluster.await(producer.flush());
+        cluster.ingestNodes.getFirst().losePower();
+        cluster.ingestNodes.getFirst().restart();
+        cluster.runUntil(() -> cluster.hasCurrentReplicas(LogCluster.FIRST_LOG));
+      } else if (start % 15_000 == 7_000) {
+        cluster.await(producer.flush());
+        producer = cluster.openProducer();
+      }
+    }
+    cluster.simulation.getNodes().forEach(SimulatedNode::losePower);
+    cluster.simulation.getNodes().forEach(SimulatedNode::restart);
+    Producer successor = cluster.openProducer();
+
+    for (int start = 0; start < 60_000; start += 370) {
+      long changed = start + 3;
+      assertThat(sendRange(successor, start, start + 10, id -> false)).isEmpty();
+      assertThat(sendRange(successor, start, start + 10, id -> id == changed))
+          .anyMatch(refusal -> refusal.sequence() == changed && refusal.isConflict());
+    }
+    assertThat(
+            cluster.getRecord(LogCluster.FIRST_LOG).baseState().recentDigests().requests().pages())
+        .hasSize(2);
+    assertThat(DigestArchive.getRecord(cluster.getNodeMetadata(0), 0, "first").pages()).isEmpty();
+  }
+
+  @Test
+  void comparesOldSingleSendsUpToTheSizeLimitOfTheArchive() {
+    Producer producer = cluster.openProducer();
+    for (int id = 0; id < 100_000; id++) {
+      producer.send(List.of(id, 5, 1));
+    }
+    cluster.runFor(5000);
+    Producer successor = cluster.openProducer();
+
+    for (int id = 70_000; id < 100_000; id += 997) {
+      assertThat(sendRange(successor, id, id + 1, _ -> false)).isEmpty();
+      assertThat(findConflicts(successor, id, id + 1, _ -> true)).hasSize(1);
+    }
+    assertThat(sendRange(successor, 30_000, 30_001, _ -> true))
+        .extracting(SendResult.Refusal::code)
+        .containsExactly(Code.OUTCOME_UNKNOWN);
+    assertThat(DigestArchive.getRecord(cluster.getMetadata(), 0, "first").getByteCount())
+        .isBetween(200L << 10, 256L << 10);
+  }
+
+  @Test
+  void archivedRequestsFollowTheirNameWhenItsLogIsReused() {
+    Producer former = openProducer("former");
+    openProducer("unsealed");
+    IntStream.range(0, 20_000).forEach(id -> former.send(List.of(id, 5, 1)));
+    cluster.runFor(5000);
+    cluster.await(cluster.createAdmin().removeProducer(LogCluster.SOURCE, "former"));
+    cluster.deleteRecords(
+        cluster
+            .getMetadata()
+            .getRecords(RecordKey.Kind.MEMBERSHIP_CHANGE, 0, MembershipChange.class));
+    cluster.runFor(1000);
+    Producer other = openProducer("other");
+    assertThat(cluster.getMetadata().getProducer(LogCluster.FIRST_LOG).name()).isEqualTo("other");
+    IntStream.range(0, 20_000).forEach(id -> other.send(List.of(id, 5, 2)));
+    cluster.runFor(5000);
+
+    assertThat(findConflicts(openProducer("other"), 9_000, 9_002, id -> id == 9_000))
+        .containsExactly(9_001L);
+    assertThat(findConflicts(openProducer("former"), 9_000, 9_002, id -> id == 9_000))
+        .containsExactly(9_000L);
+  }
+
+  @Test
+  void comparesAReplayWhoseRangesExceedTheBufferAndTheTimeout() {
+    sendRange(cluster.openProducer(), 0, 40_000, id -> false);
+    cluster.runFor(3000);
+    Producer successor =
+        cluster.openProducer(
+            cluster.simulation.addClient(),
+            ProducerOptions.of(LogCluster.SOURCE, "first")
+                .withMaxBufferedEvents(200)
+                .withTimeout(Duration.ofSeconds(2)));
+    List<CompletableFuture<SendResult>> results = new ArrayList<>();
+
+    for (int start = 0; start < 40_000; start += 100) {
+      results.add(successor.sendBatch(start, createBatch(start, start + 100, id -> id == 9_000)));
+      cluster.runFor(300);
+    }
+
+    assertThat(results.stream().flatMap(result -> cluster.await(result).refusals().stream()))
+        .allMatch(refusal -> refusal.isConflict() && Math.abs(refusal.sequence() - 9_000) < 600)
+        .anyMatch(refusal -> refusal.sequence() == 9_000);
   }
 
   private Producer openProducer(String name) {

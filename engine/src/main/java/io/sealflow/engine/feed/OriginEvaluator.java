@@ -18,6 +18,7 @@ import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.batch.BatchDecoder;
 import io.sealflow.protocol.batch.BatchEncoder;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.batch.EncodedBatch;
 import io.sealflow.protocol.engine.FeedEvaluator;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.topology.Feed;
@@ -40,6 +41,8 @@ public final class OriginEvaluator implements FeedEvaluator {
   private final Plan plan;
   private final InlineProgram program;
   private final int columnCount;
+  private final Schema stored;
+  private final boolean isSource;
   private final Map<Integer, FeedProgram> feeds = new HashMap<>();
   private final List<Map.Entry<String, List<String>>> demands = new ArrayList<>();
   private final BitSet requiredColumns;
@@ -53,11 +56,11 @@ public final class OriginEvaluator implements FeedEvaluator {
   public OriginEvaluator(Plan plan, LogGroup origin) {
     this.plan = plan;
     Topology topology = plan.topology();
-    boolean isSource = origin.kind() == LogGroup.Kind.SOURCE;
+    isSource = origin.kind() == LogGroup.Kind.SOURCE;
     int index = origin.index();
     String name =
         isSource ? topology.sources().get(index).name() : topology.outputs().get(index).name();
-    Schema stored =
+    stored =
         isSource ? topology.sources().get(index).schema() : topology.outputs().get(index).schema();
     program = new InlineProgram(plan.graph(), name);
     Schema schema = isSource ? stored : program.getOriginSchema();
@@ -167,7 +170,9 @@ public final class OriginEvaluator implements FeedEvaluator {
   @Override
   public Evaluation evaluate(List<byte[]> batches) {
     arena.reset();
-    Batch input = BatchDecoder.decodeAll(batches, decodedColumns, arena);
+    Batch input =
+        BatchDecoder.decodeAll(
+            batches.stream().map(this::appendNullColumns).toList(), decodedColumns, arena);
     InlineProgram.Evaluation streams =
         program.evaluate(Rows.of(input, requiredColumns, columnCount, arena));
     Map<Integer, FeedRows> results = new HashMap<>();
@@ -175,5 +180,12 @@ public final class OriginEvaluator implements FeedEvaluator {
         results
             .computeIfAbsent(feed, _ -> Objects.requireNonNull(feeds.get(feed)).evaluate(streams))
             .encodeShard(shard, encoder);
+  }
+
+  /** Replicas accept a producer's batch that lacks the last fields if those are optional. */
+  private byte[] appendNullColumns(byte[] batch) {
+    return isSource && EncodedBatch.readColumnCount(batch) < stored.size()
+        ? EncodedBatch.selectColumns(batch, Batches.getRange(0, stored.size()), stored)
+        : batch;
   }
 }

@@ -98,7 +98,7 @@ final class CsvParser extends CsvCallbackHandler<@Nullable Void> {
     if (violation != null) {
       assembler.failRecord(violation);
     }
-    assembler.endRecord(line);
+    assembler.endRecord(line, header.findCellCountViolation(cellCount, false));
     return null;
   }
 

@@ -3,15 +3,23 @@ package io.sealflow.gateway.format;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchSizes;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Consecutive records of a text input.
  *
  * @param lines for each row of {@code batch}, the line on which it starts, from 1
  * @param rejections the records that are malformed, and therefore not in {@code batch}
+ * @param surplusRows the rejections that rows of {@code batch} would have if empty surplus cells
+ *     were not allowed
  */
-public record ParsedRows(Batch batch, long[] lines, List<Rejection> rejections) {
+public record ParsedRows(
+    Batch batch, long[] lines, List<Rejection> rejections, List<Rejection> surplusRows) {
   /** A record that is not saved. */
   public record Rejection(long line, String code, String reason) {}
 
@@ -24,13 +32,40 @@ public record ParsedRows(Batch batch, long[] lines, List<Rejection> rejections) 
     return BatchSizes.getRetainedBytes(batch) + stringCount * STRING_OVERHEAD_BYTES;
   }
 
+  /**
+   * Returns the same records, of which the {@code surplusRows} after {@code line} are malformed.
+   */
+  public ParsedRows rejectSurplusRowsAfter(long line) {
+    List<Rejection> added = surplusRows.stream().filter(row -> row.line > line).toList();
+    if (added.isEmpty()) {
+      return this;
+    }
+    Set<Long> rejectedLines = added.stream().map(Rejection::line).collect(Collectors.toSet());
+    int[] keptRows =
+        IntStream.range(0, lines.length)
+            .filter(row -> !rejectedLines.contains(lines[row]))
+            .toArray();
+    return new ParsedRows(
+        batch.gather(keptRows, 0, keptRows.length),
+        Arrays.stream(keptRows).mapToLong(row -> lines[row]).toArray(),
+        Stream.concat(rejections.stream(), added.stream())
+            .sorted(Comparator.comparingLong(Rejection::line))
+            .toList(),
+        surplusRows.subList(0, surplusRows.size() - added.size()));
+  }
+
   /** Returns the same records with {@code lineCount} added to every line number. */
   ParsedRows shiftLines(long lineCount) {
     return new ParsedRows(
         batch,
         Arrays.stream(lines).map(line -> line + lineCount).toArray(),
-        rejections.stream()
-            .map(entry -> new Rejection(entry.line + lineCount, entry.code, entry.reason))
-            .toList());
+        shiftLines(rejections, lineCount),
+        shiftLines(surplusRows, lineCount));
+  }
+
+  private static List<Rejection> shiftLines(List<Rejection> entries, long lineCount) {
+    return entries.stream()
+        .map(entry -> new Rejection(entry.line + lineCount, entry.code, entry.reason))
+        .toList();
   }
 }

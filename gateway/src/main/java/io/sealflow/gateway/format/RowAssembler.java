@@ -37,6 +37,7 @@ final class RowAssembler {
   private final ValueParser[] parsers;
   private final long[] lines = new long[MAX_RECORD_COUNT];
   private List<Rejection> rejections = new ArrayList<>();
+  private List<Rejection> surplusRows = new ArrayList<>();
   private int textLength;
   private long recordCount;
 
@@ -120,6 +121,11 @@ final class RowAssembler {
   }
 
   void endRecord(long line) {
+    endRecord(line, null);
+  }
+
+  /** With {@code surplusReason}, the record has empty surplus cells, which are allowed. */
+  void endRecord(long line, @Nullable String surplusReason) {
     for (int field = 0; field < states.length && failure == null; field++) {
       if (states[field] == State.FAILED) {
         failure = "field '" + fields[field].name() + "': " + fieldFailures[field];
@@ -130,6 +136,9 @@ final class RowAssembler {
     if (failure == null) {
       lines[builder.getRowCount()] = line;
       appendRow();
+      if (surplusReason != null) {
+        surplusRows.add(new Rejection(line, MALFORMED, surplusReason));
+      }
     } else {
       String reason = failure.substring(0, Math.min(failure.length(), MAX_REASON_LENGTH));
       rejections.add(new Rejection(line, MALFORMED, reason));
@@ -151,7 +160,9 @@ final class RowAssembler {
   void flush() {
     int rowCount = builder.getRowCount();
     if (rowCount > 0 || !rejections.isEmpty()) {
-      ParsedRows rows = new ParsedRows(builder.build(), Arrays.copyOf(lines, rowCount), rejections);
+      ParsedRows rows =
+          new ParsedRows(builder.build(), Arrays.copyOf(lines, rowCount), rejections, surplusRows);
+      surplusRows = new ArrayList<>();
       rejections = new ArrayList<>();
       textLength = 0;
       consumer.accept(rows);

@@ -3,6 +3,7 @@ package io.sealflow.gateway.http;
 import io.sealflow.gateway.RecordSender;
 import io.sealflow.gateway.format.ParsedRows;
 import io.sealflow.gateway.format.RecordInput;
+import io.sealflow.model.text.InputSchema;
 import io.sealflow.protocol.topology.Source;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -24,16 +25,16 @@ final class EventsBody {
   private static final int DECODED_BYTES_PER_BODY_BYTE = 3;
 
   private final Request request;
-  private final Source source;
+  private final InputSchema schema;
   private final List<ParsedRows> batches = new ArrayList<>();
   private int recordCount;
   private long decodedBytes;
   private long unacknowledgedBytes;
 
-  EventsBody(Request request, Source source) throws IOException {
+  EventsBody(Request request, Source source, boolean allowsEmptySurplusCells) throws IOException {
     this.request = request;
-    this.source = source;
-    RecordInput.readRecords(request.openBody(), RecordInput.getInputSchema(source), this::addRows);
+    schema = new InputSchema(source.schema(), source.timestampFormats(), allowsEmptySurplusCells);
+    RecordInput.readRecords(request.openBody(), schema, this::addRows);
   }
 
   /** Returns about the most memory that the decoded records and their rejections take. */
@@ -52,8 +53,7 @@ final class EventsBody {
       batches.forEach(sender);
     } else {
       unacknowledgedBytes = 0;
-      RecordInput.readRecords(
-          request.openBody(), RecordInput.getInputSchema(source), rows -> sendRows(sender, rows));
+      RecordInput.readRecords(request.openBody(), schema, rows -> sendRows(sender, rows));
     }
     sender.awaitOutcomes();
   }

@@ -47,6 +47,7 @@ public final class GatewayHandler implements HttpHandler {
   private final Supplier<SealflowClient> connector;
   private final Function<Bundle, Analysis> analyzer;
   private final Function<HttpExchange, @Nullable String> refusalFinder;
+  private final ConnectionTimes connections;
 
   // Separate, so that reads that wait for records cannot block the writes that cause them.
   private final Semaphore readPermits = new Semaphore(MAX_ACTIVE_REQUESTS, true);
@@ -62,7 +63,9 @@ public final class GatewayHandler implements HttpHandler {
   public GatewayHandler(
       Supplier<SealflowClient> connector,
       Function<Bundle, Analysis> analyzer,
-      Function<HttpExchange, @Nullable String> refusalFinder) {
+      Function<HttpExchange, @Nullable String> refusalFinder,
+      ConnectionTimes connections) {
+    this.connections = connections;
     this.refusalFinder = refusalFinder;
     this.connector = connector;
     this.analyzer = analyzer;
@@ -74,7 +77,8 @@ public final class GatewayHandler implements HttpHandler {
         new Request(
             exchange,
             Credential.getPrincipal(((HttpsExchange) exchange).getSSLSession()),
-            () -> refusalFinder.apply(exchange));
+            () -> refusalFinder.apply(exchange),
+            connections.getMinSendNanos(exchange.getRemoteAddress()));
     Semaphore permits = exchange.getRequestMethod().equals("GET") ? readPermits : writePermits;
     boolean hasPermit = false;
     try {
@@ -97,6 +101,7 @@ public final class GatewayHandler implements HttpHandler {
       } finally {
         permits.release(hasPermit ? 1 : 0);
       }
+      connections.recordWrite(exchange.getRemoteAddress());
       request.writeResponse();
     } finally {
       request.releaseMemory();

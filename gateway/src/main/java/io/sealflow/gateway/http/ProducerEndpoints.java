@@ -115,7 +115,7 @@ final class ProducerEndpoints {
               + " pass next_sequence of the previous response, or of a GET of the producer");
     }
     request.reserveMemory(memory, EventsBody.estimateBytes(request, source));
-    EventsBody body = new EventsBody(request, source);
+    EventsBody body = new EventsBody(request, source, false);
     sessions.endOutdatedSession(source, name);
     sessions.runTask(
         request,
@@ -133,7 +133,11 @@ final class ProducerEndpoints {
                           describeRejection(rejection, values, source, producer)));
           // The local metadata may have missed a replacement that the session knows.
           Source current = producer.getSource();
-          (ProducerSessions.hasSameInput(source, current) ? body : new EventsBody(request, current))
+          boolean isLegacyRetry = firstSequence < producer.getLegacySequenceCount();
+          sender.allowEmptySurplusCells(producer.getLegacySequenceCount());
+          (ProducerSessions.hasSameInput(source, current) && !isLegacyRetry
+                  ? body
+                  : new EventsBody(request, current, isLegacyRetry))
               .sendRecords(sender);
           sendOutcome(request, producer, sender, List.copyOf(rejections.values()));
         });

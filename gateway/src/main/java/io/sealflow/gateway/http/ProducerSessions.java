@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +51,9 @@ final class ProducerSessions {
     @Nullable ProducerOptions options;
     int requestCount;
     long lastUseNanos;
+
+    /** A request that was sent before this time may precede the latest opening of the name. */
+    long openingNanos;
 
     void end() {
       if (producer != null) {
@@ -105,7 +109,7 @@ final class ProducerSessions {
       session.options = options;
       boolean mayRetry = session.producer != null;
       try {
-        runInSession(request, session, options, task);
+        runInSession(request, session, prepareProducer(request, session, options, mode), task);
       } catch (ProducerException failure) {
         if (!mayRetry || failure.getCode() != ProducerException.Code.PRODUCER_FENCED) {
           throw failure;
@@ -115,7 +119,7 @@ final class ProducerSessions {
               ProducerException.Code.OUTCOME_UNKNOWN,
               "the session was fenced while the request waited; repeat the request");
         }
-        runInSession(request, session, options, task);
+        runInSession(request, session, prepareProducer(request, session, options, mode), task);
       }
     } finally {
       session.lock.unlock();
@@ -134,14 +138,36 @@ final class ProducerSessions {
     session.lastUseNanos = System.nanoTime();
   }
 
-  private void runInSession(Request request, Session session, ProducerOptions options, Task task)
+  /**
+   * Returns the session's producer, after opening one if necessary. Throws if {@code request} may
+   * precede an opening of the name, whose answer has told the client that the request is not saved.
+   */
+  private Producer prepareProducer(
+      Request request, Session session, ProducerOptions options, Mode mode) {
+    if (session.producer != null && request.isSentAfter(session.openingNanos)) {
+      return session.producer;
+    }
+    AtomicLong openingNanos = new AtomicLong(System.nanoTime());
+    ProducerOptions checkedOptions =
+        mode == Mode.NEW_SESSION
+            ? options
+            : options.withContinuationCheck(
+                age -> {
+                  openingNanos.set(System.nanoTime() - age.toNanos());
+                  return request.isSentAfter(openingNanos.get());
+                });
+    Producer producer = client.openProducer(checkedOptions).join();
+    session.end();
+    session.producer = producer;
+    session.openingNanos = openingNanos.get();
+    return producer;
+  }
+
+  private void runInSession(Request request, Session session, Producer producer, Task task)
       throws IOException {
     try {
-      if (session.producer == null) {
-        session.producer = client.openProducer(options).join();
-      }
       request.checkCredential();
-      task.run(session.producer);
+      task.run(producer);
     } catch (CompletionException | ProducerException failure) {
       RuntimeException cause =
           failure.getCause() instanceof ProducerException inner ? inner : failure;

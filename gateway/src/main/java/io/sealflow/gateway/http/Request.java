@@ -42,6 +42,7 @@ final class Request {
   private final HttpExchange exchange;
   private final Principal principal;
   private final Supplier<@Nullable String> refusalFinder;
+  private final long minSendNanos;
   private final Map<String, String> parameters = new HashMap<>();
   private final List<MemoryPool.Reservation> reservations = new ArrayList<>();
   private byte[] requestBody = {};
@@ -49,10 +50,20 @@ final class Request {
   private int responseStatus;
   private byte[] responseBody = {};
 
-  Request(HttpExchange exchange, Principal principal, Supplier<@Nullable String> refusalFinder) {
+  Request(
+      HttpExchange exchange,
+      Principal principal,
+      Supplier<@Nullable String> refusalFinder,
+      long minSendNanos) {
+    this.minSendNanos = minSendNanos;
     this.refusalFinder = refusalFinder;
     this.exchange = exchange;
     this.principal = principal;
+  }
+
+  /** Returns whether the client has certainly sent this request after the time {@code nanos}. */
+  boolean isSentAfter(long nanos) {
+    return minSendNanos - nanos >= 0;
   }
 
   Principal getPrincipal() {

@@ -2,19 +2,20 @@ package io.sealflow.gateway.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.sealflow.client.ConsumerException;
 import io.sealflow.client.Cursor;
 import java.time.Duration;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.TopicConfig;
-import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,13 +23,11 @@ import org.jspecify.annotations.Nullable;
  * Kafka expires them.
  */
 record ExportPositions(KafkaClients kafka, String topic, String exportId) {
-  private static final String PARTITION_COUNT_HEADER = "sealflow-partition-count";
-
   /**
    * Where an export continues.
    *
-   * @param partitionCount the modulus that maps shards to partitions; null if an earlier release or
-   *     an operator has written the position
+   * @param partitionCount the modulus that maps shards to partitions; null after an earlier
+   *     release, or after the loss of the topic
    */
   record Position(Cursor cursor, @Nullable Integer partitionCount) {}
 
@@ -48,35 +47,80 @@ record ExportPositions(KafkaClients kafka, String topic, String exportId) {
     }
   }
 
-  ProducerRecord<byte[], byte[]> createRecord(Cursor cursor, int partitionCount) {
-    var record =
-        new ProducerRecord<>(topic, 0, exportId.getBytes(UTF_8), cursor.toString().getBytes(UTF_8));
-    record.headers().add(PARTITION_COUNT_HEADER, String.valueOf(partitionCount).getBytes(UTF_8));
-    return record;
+  /** The count has its own key, so that it outlives a cursor that an operator replaces. */
+  String getPartitionCountKey() {
+    return exportId + ":partition-count";
+  }
+
+  ProducerRecord<byte[], byte[]> createCursorRecord(Cursor cursor) {
+    return createRecord(exportId, cursor.toString());
+  }
+
+  ProducerRecord<byte[], byte[]> createPartitionCountRecord(int partitionCount) {
+    return createRecord(getPartitionCountKey(), String.valueOf(partitionCount));
   }
 
   @Nullable Position readLatest() throws InterruptedException, ExecutionException {
+    Map<String, @Nullable String> values = new HashMap<>();
+    readRecords(values::put);
+    String cursor = values.get(exportId);
+    String count = values.get(getPartitionCountKey());
+    return cursor == null
+        ? null
+        : new Position(Cursor.parse(cursor), count == null ? null : parsePartitionCount(count));
+  }
+
+  /** Returns whether {@code cursor} is among the positions that Kafka has not yet compacted. */
+  boolean hasStoredCursor(Cursor cursor) throws InterruptedException, ExecutionException {
+    AtomicBoolean isStored = new AtomicBoolean();
+    readRecords(
+        (key, value) -> {
+          if (key.equals(exportId) && value != null && isTextOf(value, cursor)) {
+            isStored.set(true);
+          }
+        });
+    return isStored.get();
+  }
+
+  private static boolean isTextOf(String text, Cursor cursor) {
+    try {
+      return Cursor.parse(text).equals(cursor);
+    } catch (ConsumerException _) {
+      // An operator has written an invalid cursor, and corrected it since.
+      return false;
+    }
+  }
+
+  private int parsePartitionCount(String text) {
+    if (!text.matches("[1-9][0-9]{0,8}")) {
+      throw new IllegalStateException(
+          "the key %s of the topic '%s' must have a positive number, but has '%s'"
+              .formatted(getPartitionCountKey(), topic, text));
+    }
+    return Integer.parseInt(text);
+  }
+
+  private ProducerRecord<byte[], byte[]> createRecord(String key, String value) {
+    return new ProducerRecord<>(topic, 0, key.getBytes(UTF_8), value.getBytes(UTF_8));
+  }
+
+  private void readRecords(BiConsumer<String, @Nullable String> consumer)
+      throws InterruptedException, ExecutionException {
     TopicPartition partition = new TopicPartition(topic, 0);
     // The end includes uncommitted records: a reader's own end stops at any open transaction.
     long endOffset = kafka.sumEndOffsets(topic, 1);
-    ConsumerRecord<byte[], byte[]> latest = null;
     try (var reader = kafka.createConsumer(exportId)) {
       reader.assign(List.of(partition));
       reader.seekToBeginning(List.of(partition));
       while (reader.position(partition) < endOffset) {
         for (var record : reader.poll(Duration.ofMillis(100))) {
-          if (Arrays.equals(record.key(), exportId.getBytes(UTF_8))) {
-            latest = record;
+          if (record.key() != null) {
+            consumer.accept(
+                new String(record.key(), UTF_8),
+                record.value() == null ? null : new String(record.value(), UTF_8));
           }
         }
       }
     }
-    if (latest == null || latest.value() == null) {
-      return null;
-    }
-    Header header = latest.headers().lastHeader(PARTITION_COUNT_HEADER);
-    return new Position(
-        Cursor.parse(new String(latest.value(), UTF_8)),
-        header == null ? null : Integer.valueOf(new String(header.value(), UTF_8)));
   }
 }

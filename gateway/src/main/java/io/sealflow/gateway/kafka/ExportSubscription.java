@@ -6,9 +6,14 @@ import io.sealflow.client.AdminClient;
 import io.sealflow.client.Cursor;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The subscription that retains a sink's records for one topic of one Kafka cluster. */
 record ExportSubscription(AdminClient admin, String sink, String topic, String kafkaClusterId) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ExportSubscription.class);
+
   /** Leaves room for a hash and the cluster's id in the 200 characters of a name. */
   private static final int MAX_TOPIC_LENGTH = 100;
 
@@ -28,9 +33,23 @@ record ExportSubscription(AdminClient admin, String sink, String topic, String k
         .or(() -> admin.findCommittedCursor(sink, getReleasedName()).join());
   }
 
-  /** Deletes the subscription of an earlier release, which would retain the sink forever. */
-  void deletePredecessor() {
-    admin.deleteSubscription(sink, getReleasedName()).join();
+  /**
+   * Deletes the subscription of an earlier release, which would retain the sink forever, unless its
+   * last commit is that of an export to another Kafka cluster.
+   */
+  void deletePredecessor(ExportPositions positions)
+      throws InterruptedException, ExecutionException {
+    Optional<Cursor> committed = admin.findCommittedCursor(sink, getReleasedName()).join();
+    if (committed.isEmpty()) {
+      return;
+    }
+    if (positions.hasStoredCursor(committed.get())) {
+      admin.deleteSubscription(sink, getReleasedName()).join();
+    } else {
+      LOGGER.warn(
+          "The subscription '{}' is kept, because this export has not stored its cursor. Delete it unless another consumer uses it",
+          getReleasedName());
+    }
   }
 
   private String getReleasedName() {

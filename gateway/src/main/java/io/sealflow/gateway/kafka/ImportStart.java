@@ -1,10 +1,14 @@
 package io.sealflow.gateway.kafka;
 
 import io.sealflow.client.Producer;
+import io.sealflow.gateway.format.JsonRecordParser;
+import io.sealflow.gateway.format.RecordInput;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -15,6 +19,8 @@ final class ImportStart {
   static final String NEW_PREFIX_ADVICE =
       "start the import with another --producer-prefix, and then remove the old producers with"
           + " `sealflow producers remove`";
+
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
 
   private final Consumer<byte[], byte[]> reader;
   private final Map<TopicPartition, OffsetAndMetadata> committedOffsets;
@@ -27,13 +33,13 @@ final class ImportStart {
   }
 
   /** Throws if a producer lacks events that it had saved when its offset was committed. */
-  void checkNothingLost(Map<TopicPartition, Producer> producers) {
+  void checkNothingLost(Map<TopicPartition, Producer> producers, KafkaClients kafka) {
     Map<TopicPartition, Long> firstLostOffsets = new LinkedHashMap<>();
     producers.forEach(
         (partition, producer) -> {
           OffsetAndMetadata committed = committedOffsets.get(partition);
           long lastSequence = producer.getLastSavedSequence();
-          if (committed != null && lastSequence < OffsetLabel.parse(committed).lastSequence()) {
+          if (committed != null && hasLostRecords(kafka, partition, producer, committed)) {
             firstLostOffsets.put(partition, lastSequence + 1);
           }
         });
@@ -43,6 +49,50 @@ final class ImportStart {
                   + " offsets of the consumer group '%s' to %s")
               .formatted(reader.groupMetadata().groupId(), firstLostOffsets));
     }
+  }
+
+  private boolean hasLostRecords(
+      KafkaClients kafka,
+      TopicPartition partition,
+      Producer producer,
+      OffsetAndMetadata committed) {
+    return OffsetLabel.lacksSequence(committed)
+        ? hasUnsentRecord(kafka, partition, producer, committed.offset())
+        : producer.getLastSavedSequence() < OffsetLabel.parse(committed).lastSequence();
+  }
+
+  /**
+   * Returns whether a well-formed record lies between the last sequence number of {@code producer}
+   * and {@code endOffset}. Importing it would have used its number, even if it was refused.
+   */
+  private boolean hasUnsentRecord(
+      KafkaClients kafka, TopicPartition partition, Producer producer, long endOffset) {
+    long nextSequence = producer.getLastSavedSequence() + 1;
+    if (nextSequence >= endOffset) {
+      return false;
+    }
+    Set<TopicPartition> partitions = Set.of(partition);
+    long fromOffset =
+        Math.max(nextSequence, reader.beginningOffsets(partitions).getOrDefault(partition, 0L));
+    long toOffset = Math.min(endOffset, reader.endOffsets(partitions).getOrDefault(partition, 0L));
+    AtomicLong rowCount = new AtomicLong();
+    var parser =
+        new JsonRecordParser(
+            RecordInput.getInputSchema(producer.getSource()),
+            rows -> rowCount.addAndGet(rows.lines().length));
+    try (var scanner = kafka.createConsumer(reader.groupMetadata().groupId())) {
+      scanner.assign(partitions);
+      scanner.seek(partition, fromOffset);
+      while (rowCount.get() == 0 && scanner.position(partition) < toOffset) {
+        for (var record : scanner.poll(POLL_TIMEOUT)) {
+          if (record.offset() < toOffset) {
+            parser.parseRecord(PartitionImport.getJsonText(record.value()), record.offset());
+          }
+        }
+        parser.flush();
+      }
+    }
+    return rowCount.get() > 0;
   }
 
   /** The leader epoch in the result makes the consumer detect a truncation below its offset. */

@@ -91,11 +91,12 @@ public final class KafkaExporter {
             .withCursor(start == null ? null : start.cursor());
     try (SinkConsumer consumer = client.openConsumer(options).get()) {
       if (start != null && storedCount == null) {
-        subscription.deletePredecessor();
+        subscription.deletePredecessor(positions);
       }
       // In this order, an exported record implies a commit, and a commit implies a stored position.
       producer.beginTransaction();
-      commitTransaction(producer, consumer.getCursor(), partitionCount);
+      var unused = producer.send(positions.createPartitionCountRecord(partitionCount));
+      commitTransaction(producer, consumer.getCursor());
       consumer.commit(consumer.getCursor()).get();
       exportRecords(producer, router, consumer, partitionCount);
     }
@@ -105,8 +106,15 @@ public final class KafkaExporter {
     throw new IllegalStateException(
         ("the sink '%s' has been exported to the topic '%s', but '%s' holds no cursor, so records"
                 + " could be written twice. To continue regardless, write a record with the key %s"
-                + " and the value %s to '%3$s'")
-            .formatted(sink, topic, positions.topic(), positions.exportId(), committed));
+                + " and the value %s to '%3$s'. If '%2$s' has grown since its first record,"
+                + " also write its partition count of that time under %s")
+            .formatted(
+                sink,
+                topic,
+                positions.topic(),
+                positions.exportId(),
+                committed,
+                positions.getPartitionCountKey()));
   }
 
   private void exportRecords(
@@ -127,7 +135,7 @@ public final class KafkaExporter {
           long remainingNanos = deadlineNanos - System.nanoTime();
           batch = remainingNanos > 0 ? consumer.poll(Duration.ofNanos(remainingNanos)) : null;
         }
-        commitTransaction(producer, consumer.getCursor(), partitionCount);
+        commitTransaction(producer, consumer.getCursor());
         if (retentionUpdate.isDone()) {
           awaitRetentionUpdate(retentionUpdate);
           retentionUpdate = consumer.commit(consumer.getCursor());
@@ -153,9 +161,8 @@ public final class KafkaExporter {
     }
   }
 
-  private void commitTransaction(
-      KafkaProducer<byte[], byte[]> producer, Cursor cursor, int partitionCount) {
-    var unused = producer.send(positions.createRecord(cursor, partitionCount));
+  private void commitTransaction(KafkaProducer<byte[], byte[]> producer, Cursor cursor) {
+    var unused = producer.send(positions.createCursorRecord(cursor));
     // Fails if any record of the transaction has failed.
     producer.commitTransaction();
   }

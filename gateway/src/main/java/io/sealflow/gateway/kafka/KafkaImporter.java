@@ -105,14 +105,18 @@ public final class KafkaImporter {
       opened.put(
           new TopicPartition(topic, index),
           client.openProducer(
-              optionsOfPartition.apply(index).withImmutableInput().withOwner(getOwner(topic))));
+              optionsOfPartition
+                  .apply(index)
+                  .withImmutableInput()
+                  .withoutCreditTimeout()
+                  .withOwner(getOwner(topic))));
     }
     if (!opened.isEmpty()) {
       reader.assign(Stream.concat(imports.keySet().stream(), opened.keySet().stream()).toList());
       Map<TopicPartition, Producer> producers = new LinkedHashMap<>();
       opened.forEach((partition, producer) -> producers.put(partition, producer.join()));
       ImportStart starts = new ImportStart(identity, reader);
-      starts.checkNothingLost(producers);
+      starts.checkNothingLost(producers, kafka);
       producers.forEach(
           (partition, producer) -> {
             OffsetAndMetadata start = starts.findStart(partition, producer);

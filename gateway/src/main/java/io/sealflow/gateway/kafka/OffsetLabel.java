@@ -17,6 +17,11 @@ record OffsetLabel(String topicId, long lastSequence) {
         parts[0], parts.length == 1 ? ProducerState.NO_SEQUENCE : Long.parseLong(parts[1]));
   }
 
+  /** Returns whether Kafka's tools or an earlier release have set {@code committed}. */
+  static boolean lacksSequence(OffsetAndMetadata committed) {
+    return !committed.metadata().contains(":");
+  }
+
   OffsetAndMetadata attachTo(OffsetAndMetadata position) {
     return new OffsetAndMetadata(
         position.offset(), position.leaderEpoch(), topicId + ":" + lastSequence);

@@ -2,6 +2,8 @@ package io.sealflow.logclient.writer;
 
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogEntry;
+import io.sealflow.protocol.log.LogRequests;
+import org.jspecify.annotations.Nullable;
 
 /** The single writer of a written log. All calls and callbacks run on the event loop. */
 public interface LogWriter {
@@ -16,6 +18,11 @@ public interface LogWriter {
 
   /** Receives the progress of a writer. */
   interface Listener {
+    /** Returns why the writer must close instead of fencing its predecessor, or null. */
+    default @Nullable String findOpeningViolation(LogRequests.LogDescription description) {
+      return null;
+    }
+
     /** Every entry below {@code endOffset} is committed, and the next append gets that offset. */
     void onOpened(long endOffset);
 

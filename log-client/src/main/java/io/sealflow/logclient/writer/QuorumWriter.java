@@ -267,6 +267,11 @@ public final class QuorumWriter implements LogWriter {
     callController(
         describeRequest,
         reply -> {
+          String violation = listener.findOpeningViolation(reply);
+          if (violation != null) {
+            fail(violation);
+            return;
+          }
           description = reply;
           clockOffsetMillis = reply.wallClockMillis() - loop.getMonotonicNanos() / 1_000_000;
           callController(

@@ -62,9 +62,7 @@ public record EventDigests(long[] sequences, long[] sums) {
     System.arraycopy(later.sequences, 0, allSequences, size(), later.size());
     System.arraycopy(later.sums, 0, allSums, size(), later.size());
     EventDigests joined = new EventDigests(allSequences, allSums);
-    return count <= MAX_EXACT_COUNT
-        ? joined
-        : joined.mergeRanges(allSequences[count - 1], List.of());
+    return count <= MAX_EXACT_COUNT ? joined : joined.mergeRanges(allSequences[count - 1]);
   }
 
   /** Returns these points followed by one for each event of {@code entries}. */
@@ -98,30 +96,48 @@ public record EventDigests(long[] sequences, long[] sums) {
     return new EventDigests(Arrays.copyOf(sequences, count), Arrays.copyOf(sums, count));
   }
 
-  /** Merges ranges by their distance from the ends, but none across {@code requestStarts}. */
-  EventDigests mergeRanges(long lastSequence, List<Long> requestStarts) {
+  /** Merges ranges by their distance from the ends. */
+  EventDigests mergeRanges(long lastSequence) {
     int[] keptIndexes = new int[size()];
     int keptCount = Math.min(1, size());
-    int startIndex = 0;
     for (int index = 1; index < size(); index++) {
-      while (startIndex < requestStarts.size()
-          && requestStarts.get(startIndex) <= sequences[index]) {
-        startIndex++;
-      }
       long previous = sequences[keptIndexes[keptCount - 1]];
       if (index == size() - 1
-          || (startIndex < requestStarts.size()
-              && requestStarts.get(startIndex) <= sequences[index + 1])
           || sequences[index + 1] - previous
               > Math.min(previous - sequences[0], lastSequence - sequences[index + 1])
                   / DISTANCE_PER_LENGTH) {
         keptIndexes[keptCount++] = index;
       }
     }
-    EventDigests merged = new EventDigests(new long[keptCount], new long[keptCount]);
-    Arrays.setAll(merged.sequences, index -> sequences[keptIndexes[index]]);
-    Arrays.setAll(merged.sums, index -> sums[keptIndexes[index]]);
-    return merged;
+    return selectPoints(keptIndexes, keptCount);
+  }
+
+  /** Returns the points at the first {@code count} of the ascending {@code indexes}. */
+  EventDigests selectPoints(int[] indexes, int count) {
+    EventDigests selected = new EventDigests(new long[count], new long[count]);
+    Arrays.setAll(selected.sequences, index -> sequences[indexes[index]]);
+    Arrays.setAll(selected.sums, index -> sums[indexes[index]]);
+    return selected;
+  }
+
+  /** Returns the union with {@code other}, which holds points of the same events. */
+  EventDigests unionPoints(EventDigests other) {
+    long[] allSequences = new long[size() + other.size()];
+    long[] allSums = new long[allSequences.length];
+    int index = 0;
+    int otherIndex = 0;
+    int count = 0;
+    while (index < size() || otherIndex < other.size()) {
+      boolean isOwn =
+          otherIndex == other.size()
+              || (index < size() && sequences[index] <= other.sequences[otherIndex]);
+      allSequences[count] = isOwn ? sequences[index] : other.sequences[otherIndex];
+      allSums[count] = isOwn ? sums[index++] : other.sums[otherIndex++];
+      if (count == 0 || allSequences[count] > allSequences[count - 1]) {
+        count++;
+      }
+    }
+    return new EventDigests(Arrays.copyOf(allSequences, count), Arrays.copyOf(allSums, count));
   }
 
   @Override

@@ -18,13 +18,19 @@ public final class LogRequests implements MessageCatalog {
   /**
    * Makes a producer a member of its source and describes its log. Fails with INVALID_REQUEST if
    * the name is reserved for another {@code owner}.
+   *
+   * @param isContinuation whether the call leaves {@link LogDescription#openingAgeNanos} as it is
    */
   @MessageType(id = 120, senders = Principal.Role.PRODUCER)
   public record JoinSource(
-      String source, String producer, boolean hasSessionTimeout, @Nullable String owner)
+      String source,
+      String producer,
+      boolean hasSessionTimeout,
+      @Nullable String owner,
+      boolean isContinuation)
       implements ControlRequest<LogDescription> {
     public JoinSource(String source, String producer, boolean hasSessionTimeout) {
-      this(source, producer, hasSessionTimeout, null);
+      this(source, producer, hasSessionTimeout, null, false);
     }
 
     @Override
@@ -50,9 +56,14 @@ public final class LogRequests implements MessageCatalog {
    *
    * @param source present for a producer's log
    * @param wallClockMillis the leader's time
+   * @param openingAgeNanos for at least this long, only continuations have joined
    */
   public record LogDescription(
-      LogId log, long lastWriterId, @Nullable Source source, long wallClockMillis) {}
+      LogId log,
+      long lastWriterId,
+      @Nullable Source source,
+      long wallClockMillis,
+      long openingAgeNanos) {}
 
   /**
    * Identifies the caller.

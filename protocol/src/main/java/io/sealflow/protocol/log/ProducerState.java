@@ -75,7 +75,7 @@ public record ProducerState(
                   ? digests.appendUncomparableRange(lastSequence)
                   : digests,
               eventTimes,
-              added == null ? recentDigests : recentDigests.addEntry(events.firstSequence(), added),
+              added == null ? recentDigests : recentDigests.addEntry(lastSequence + 1, added),
               retiredSequenceCount);
       return added == null ? next : next.mergeDigests(added.acknowledgedSequence());
     }
@@ -132,14 +132,23 @@ public record ProducerState(
         lastSequence + 1);
   }
 
+  /** Returns how many leading sequence numbers were used by entries without digests. */
+  public long getLegacySequenceCount() {
+    List<RecentDigests.SchemaChange> changes = recentDigests.schemaChanges();
+    return changes.isEmpty() ? lastSequence + 1 : changes.get(0).firstSequence();
+  }
+
   /** Returns the digests of all saved events, as far as they are kept. */
   public EventDigests getAllDigests() {
-    return digests.appendEntries(recentDigests.entries());
+    return digests
+        .appendEntries(recentDigests.entries())
+        .unionPoints(recentDigests.requests().decodePoints());
   }
 
   /** Returns about how much memory the digests take. */
   public long getDigestBytes() {
-    return 16L * (digests.size() + recentDigests.requestStarts().size())
+    return 16L * digests.size()
+        + RequestDigests.countBytes(recentDigests.requests().pages())
         + 128L * recentDigests.entries().size()
         + recentDigests.entries().stream().mapToLong(EntrySizes::estimateBytes).sum();
   }
@@ -148,7 +157,11 @@ public record ProducerState(
   public ProducerState truncateDigests() {
     return withDigests(
         getAllDigests().truncate(),
-        new RecentDigests(List.of(), 0, List.of(), recentDigests.schemaChanges()));
+        new RecentDigests(List.of(), 0, RequestDigests.EMPTY, recentDigests.schemaChanges()));
+  }
+
+  public ProducerState withRequestDigests(RequestDigests requests) {
+    return withDigests(digests, recentDigests.withRequests(requests));
   }
 
   private ProducerState mergeDigests(long acknowledgedSequence) {
@@ -156,12 +169,9 @@ public record ProducerState(
     if (entryCount == 0) {
       return this;
     }
-    RecentDigests remaining = recentDigests.removeEntries(entryCount);
+    EventDigests points = digests.appendEntries(recentDigests.entries().subList(0, entryCount));
     return withDigests(
-        digests
-            .appendEntries(recentDigests.entries().subList(0, entryCount))
-            .mergeRanges(lastSequence, remaining.requestStarts()),
-        remaining);
+        points.mergeRanges(lastSequence), recentDigests.removeEntries(entryCount, points));
   }
 
   private ProducerState withDigests(EventDigests merged, RecentDigests recent) {

@@ -5,19 +5,19 @@ import java.util.List;
 
 /**
  * What makes ordinary retries comparable: a digest for each unacknowledged or recent event, and the
- * boundaries of the latest requests before those.
+ * digests of the latest requests before those.
  *
  * @param entries the digests that follow a producer's {@link EventDigests}
  * @param eventCount the events of {@code entries}; an entry without events counts as one
- * @param requestStarts the ascending sequence numbers across which no ranges are merged
  * @param schemaChanges ascending
  */
 public record RecentDigests(
     List<EntryDigests> entries,
     int eventCount,
-    List<Long> requestStarts,
+    RequestDigests requests,
     List<SchemaChange> schemaChanges) {
-  public static final RecentDigests EMPTY = new RecentDigests(List.of(), 0, List.of(), List.of());
+  public static final RecentDigests EMPTY =
+      new RecentDigests(List.of(), 0, RequestDigests.EMPTY, List.of());
 
   /** At least this many last events keep a digest each. */
   public static final int MIN_EVENT_COUNT = 1024;
@@ -25,7 +25,6 @@ public record RecentDigests(
   /** Unacknowledged events keep a digest each up to this count, which bounds uncommitted events. */
   public static final int MAX_UNCOMMITTED_COUNT = 1 << 15;
 
-  public static final int MAX_REQUEST_COUNT = 256;
   public static final int UNKNOWN_FIELD_COUNT = -1;
   private static final int MAX_SCHEMA_CHANGE_COUNT = 64;
 
@@ -70,7 +69,7 @@ public record RecentDigests(
     return new RecentDigests(
         appendBounded(entries, List.of(entry), Integer.MAX_VALUE),
         eventCount + getWeight(entry),
-        requestStarts,
+        requests,
         isSchemaKnown
             ? schemaChanges
             : appendBounded(
@@ -79,21 +78,22 @@ public record RecentDigests(
                 MAX_SCHEMA_CHANGE_COUNT));
   }
 
-  /** Removes the first {@code entryCount} entries, and keeps the starts of their requests. */
-  RecentDigests removeEntries(int entryCount) {
-    List<Long> starts = new ArrayList<>();
-    int remainingCount = eventCount;
-    for (EntryDigests entry : entries.subList(0, entryCount)) {
-      remainingCount -= getWeight(entry);
-      for (long start : entry.requestStarts()) {
-        starts.add(start);
-      }
-    }
+  /**
+   * Removes the first {@code entryCount} entries, and keeps the digests of their requests.
+   *
+   * @param points has a point for each event of those entries
+   */
+  RecentDigests removeEntries(int entryCount, EventDigests points) {
+    List<EntryDigests> removed = entries.subList(0, entryCount);
     return new RecentDigests(
         List.copyOf(entries.subList(entryCount, entries.size())),
-        remainingCount,
-        appendBounded(requestStarts, starts, MAX_REQUEST_COUNT),
+        eventCount - removed.stream().mapToInt(RecentDigests::getWeight).sum(),
+        requests.addRequests(removed, points),
         schemaChanges);
+  }
+
+  RecentDigests withRequests(RequestDigests newRequests) {
+    return new RecentDigests(entries, eventCount, newRequests, schemaChanges);
   }
 
   private static int getWeight(EntryDigests entry) {

@@ -25,6 +25,7 @@ public sealed interface MetadataRecord
         Replacement,
         Handover,
         PoisonDecisions,
-        Revocations {
+        Revocations,
+        DigestArchive {
   RecordKey getKey();
 }

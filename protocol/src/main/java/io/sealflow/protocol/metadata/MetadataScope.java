@@ -23,6 +23,7 @@ public enum MetadataScope {
           RETENTION_SAMPLE,
           RETENTION_CLOCK,
           RETIRED_PRODUCER,
+          DIGEST_ARCHIVE,
           POISON_DECISIONS,
           REPLACEMENT,
           HANDOVER ->

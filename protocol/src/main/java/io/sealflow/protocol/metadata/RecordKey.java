@@ -29,7 +29,8 @@ public record RecordKey(Kind kind, int first, int second, String name)
     REPLACEMENT,
     HANDOVER,
     POISON_DECISIONS,
-    REVOCATIONS
+    REVOCATIONS,
+    DIGEST_ARCHIVE
   }
 
   private static final Comparator<RecordKey> ORDER =
