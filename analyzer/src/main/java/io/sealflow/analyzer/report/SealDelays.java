@@ -6,6 +6,7 @@ import io.sealflow.model.Source;
 import io.sealflow.protocol.time.TimeMapping;
 import java.math.BigInteger;
 import java.time.Instant;
+import java.time.zone.ZoneRules;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -77,13 +78,15 @@ public final class SealDelays {
       delay = getUpperBound(field);
     } else {
       delay =
-          LongStream.concat(LongStream.of(0), findTransitions(field.closing()))
+          LongStream.concat(
+                  LongStream.of(0),
+                  findTransitions(field.closing().append(field.window().invert())))
               .map(
                   time ->
                       findLongestDelay(
                           field,
-                          time - period.longValue() - largestSize,
-                          time + period.longValue() + largestSize))
+                          new TimeMapping.Shift(-period.longValue() - largestSize).apply(time),
+                          new TimeMapping.Shift(period.longValue() + largestSize).apply(time)))
               .max()
               .orElseThrow();
     }
@@ -112,21 +115,26 @@ public final class SealDelays {
     return (long) (field.closing().getWindowSizes().asDoubleStream().sum() + shiftMillis);
   }
 
+  /** Returns the inputs of {@code mapping} at which one of its zones changes its offset. */
   private static LongStream findTransitions(TimeMapping mapping) {
-    return mapping.steps().stream()
-        .flatMap(
-            step ->
-                step instanceof TimeMapping.ZonedRounding rounding
-                    ? Stream.of(rounding.zone().getZoneRules())
-                    : Stream.empty())
-        .flatMap(
-            rules ->
-                Stream.iterate(
-                        rules.nextTransition(SAMPLED_YEAR),
-                        Objects::nonNull,
-                        last -> rules.nextTransition(last.getInstant()))
-                    .limit(2))
-        .mapToLong(transition -> transition.getInstant().toEpochMilli())
-        .distinct();
+    LongStream.Builder times = LongStream.builder();
+    TimeMapping inverseShifts = TimeMapping.IDENTITY;
+    for (TimeMapping.Step step : mapping.steps()) {
+      if (step instanceof TimeMapping.Shift shift) {
+        inverseShifts = inverseShifts.appendShift(-shift.millis());
+      } else if (step instanceof TimeMapping.ZonedRounding rounding) {
+        sampleTransitions(rounding.zone().getZoneRules()).map(inverseShifts::apply).forEach(times);
+      }
+    }
+    return times.build().distinct();
+  }
+
+  private static LongStream sampleTransitions(ZoneRules rules) {
+    return Stream.iterate(
+            rules.nextTransition(SAMPLED_YEAR),
+            Objects::nonNull,
+            last -> rules.nextTransition(last.getInstant()))
+        .limit(2)
+        .mapToLong(transition -> transition.getInstant().toEpochMilli());
   }
 }

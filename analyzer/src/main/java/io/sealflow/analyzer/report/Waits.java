@@ -8,6 +8,7 @@ import io.sealflow.model.ComponentPath;
 import io.sealflow.model.PathLabel;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
+import io.sealflow.model.SlidingWindow;
 import io.sealflow.protocol.time.TimeMapping;
 import java.util.Collection;
 import java.util.HashMap;
@@ -54,10 +55,22 @@ final class Waits {
    */
   long getWaitMillis(ComponentAnalysis component, ComponentPath path, SealTerm term) {
     String stream = component.component().signature().getInput(path.from()).stream();
+    SlidingWindow sliding = component.component().sliding();
+    SealTerm awaited = sliding == null ? term : extendToLastWindow(term, sliding);
     return windowTerms.computeIfAbsent(stream, this::getTermsWithDistinctWindows).stream()
-        .mapToLong(own -> delays.getDelayMillis(SealTerms.copyWindows(term, own)))
+        .mapToLong(own -> delays.getDelayMillis(SealTerms.copyWindows(awaited, own)))
         .max()
-        .orElseGet(() -> delays.getDelayMillis(term));
+        .orElseGet(() -> delays.getDelayMillis(awaited));
+  }
+
+  /** Returns the term that closes the last window of a record, whose pane {@code term} closes. */
+  private static SealTerm extendToLastWindow(SealTerm term, SlidingWindow sliding) {
+    SealTerm.TimeField field = term.getTimeField(sliding.timeField());
+    TimeMapping closing = field.closing().appendShift(sliding.everyMillis() - sliding.sizeMillis());
+    return new SealTerm(
+        term.source(),
+        term.keyCopies(),
+        List.of(new SealTerm.TimeField(field.name(), field.window(), closing)));
   }
 
   private Collection<SealTerm> getTermsWithDistinctWindows(String stream) {

@@ -29,6 +29,18 @@ class AwaitedTermsTest {
   }
 
   @Test
+  void waitIncludesTheLongestLocalDayBehindAShift() {
+    Analysis analysis =
+        analyzeComponents(
+            """
+            due: {type: map, input: events, select: {day: "window(event_time + 30 * 86400000, '1d', 'America/New_York')"}}
+            totals: {type: aggregate, input: due, by: [day], compute: {row_count: count(*)}}
+            """);
+
+    assertThat(new Waits(analysis).getWait("totals").millis()).isEqualTo(25 * HOUR);
+  }
+
+  @Test
   void waitIncludesTheSealOfAReader() {
     Analysis analysis =
         analyzeComponents(

@@ -48,10 +48,14 @@ final class ComponentRun implements Processor.Emitter {
   }
 
   /** Applies the complete awaited inputs in canonical order, then the reads, and closes. */
-  void releaseSealedInputs() {
+  void releaseSealedInputs(SealedTimes times) {
+    DocumentedOrder documented = new DocumentedOrder(placement.component(), times);
     Comparator<InputRecord> order =
         CanonicalOrder.createComparator(
-            signature, placement.orderBy(), placement.tieOrder(), processor::isFieldUsed);
+            signature,
+            documented.getSortKeys(placement.release()),
+            documented.getTieOrder(),
+            processor::isFieldUsed);
     for (List<Signature.Input> inputs : List.of(getAwaitedInputs(), signature.inputs())) {
       List<InputRecord> records = takeRecords(inputs);
       records.sort(order);

@@ -21,8 +21,9 @@ import java.util.stream.Stream;
  * sources are sealed.
  *
  * <p>It shares no code with the operators or the planner. Of the analysis it reads only each
- * component's placement and sort keys. It has no notion of seal progress: a component placed {@code
- * seal} sorts its whole input, and one placed {@code order} replays the recorded order.
+ * component's placement and timer rules; it derives the sort keys from the file. It has no notion
+ * of seal progress: a component placed {@code seal} sorts its whole input, and one placed {@code
+ * order} replays the recorded order.
  */
 public final class Oracle {
   private final Analysis analysis;
@@ -91,11 +92,12 @@ public final class Oracle {
     List<ComponentRun> orderedRuns = selectRuns(runs, Coordination.ORDER).toList();
     orderedRuns.forEach(run -> run.replayOrder(getRecordedOrder(run)));
     processArrivals(runs);
+    SealedTimes times = new SealedTimes(analysis.pipeline());
     for (ComponentRun run :
         selectRuns(runs, Coordination.SEAL)
             .sorted(Comparator.comparingInt(this::findLastAwaitedStream))
             .toList()) {
-      run.releaseSealedInputs();
+      run.releaseSealedInputs(times);
       processArrivals(runs);
     }
     orderedRuns.forEach(run -> run.checkOrder(getRecordedOrder(run)));

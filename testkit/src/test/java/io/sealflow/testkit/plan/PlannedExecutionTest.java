@@ -59,6 +59,13 @@ class PlannedExecutionTest {
 
   @ParameterizedTest
   @MethodSource("getSeeds")
+  void componentsBehindWindowJoinsMatchOracle(long seed) {
+    Random random = new Random(new Random(seed).nextLong());
+    checkSeed(seed, RandomPipelines.generateJoinChain(random), random);
+  }
+
+  @ParameterizedTest
+  @MethodSource("getSeeds")
   void speculativeThresholdsMatchOracle(long seed) {
     Random random = new Random(new Random(seed).nextLong());
     checkSeed(
@@ -166,6 +173,9 @@ class PlannedExecutionTest {
       finishAndCheck(run, analysis, workloads);
     }
     completeness.checkNewRows(plain::readSink, Map.of());
+    Run timed = start(text, 1, "planned", new LocalPipeline.Settings(1, 1, Long.MAX_VALUE, 0));
+    new WaitCheck(analysis, timed.pipeline(), timed.compiled().getTopology().sources(), random)
+        .checkReportedWaits();
   }
 
   private static void finishAndCheck(Run run, Analysis analysis, List<RandomWorkload> workloads) {

@@ -53,9 +53,60 @@ final class RandomPipelines {
     return pipelines.generate(0);
   }
 
+  /**
+   * Returns the text of a pipeline with a chain of components behind a join on a window, which its
+   * inputs derive or shift differently.
+   */
+  static String generateJoinChain(Random random) {
+    RandomPipelines pipelines;
+    do {
+      pipelines = new RandomPipelines(random);
+      pipelines.addSources(
+          RandomSources.generateSource(random, "a"),
+          random.nextBoolean()
+              ? RandomSources.generateSource(random, "b")
+              : RandomSources.formatWindowSource("b"));
+    } while (!pipelines.tryAddWindowJoin());
+    pipelines.tryAdd("numbered", "type: sequence, input: joined, by: [k, w100]");
+    pipelines.addChain("joined", random.nextInt(1, 4));
+    return pipelines.generate(0);
+  }
+
+  private boolean tryAddWindowJoin() {
+    String window = choose(List.of("w10", "w100", "w100"));
+    tryAdd(
+        "totals",
+        "type: aggregate, input: b, by: [k, %s], compute: {bound: sum(v)}".formatted(window));
+    tryAdd(
+        "shifted",
+        "type: map, input: totals, select: {k: k, %1$s: %1$s %2$s, bound: bound}"
+            .formatted(window, choose(List.of("", "+ 100", "- 100", "+ 5000", "- 5000"))));
+    String kind = choose(List.of("inner", "inner", "left", "anti", "latest"));
+    String inputs = choose(List.of("left: a, right: shifted", "left: shifted, right: a"));
+    return tryAdd(
+        "joined",
+        "type: join, kind: %s, inputs: {%s}, on: [k, %s]".formatted(kind, inputs, window));
+  }
+
+  private void addChain(String firstComponent, int componentCount) {
+    for (int count = 0; count < componentCount; ) {
+      String previous = count == 0 ? firstComponent : "c" + (count - 1);
+      StreamAnalysis input =
+          streams.stream()
+              .filter(stream -> previous.equals(stream.component()))
+              .findFirst()
+              .orElseThrow();
+      count += tryAdd("c" + count, createComponent(input, chooseStream())) ? 1 : 0;
+    }
+  }
+
   private void addSources() {
-    List.of("a", "b").forEach(name -> text.append(RandomSources.generateSource(random, name)));
-    text.append("components:\n");
+    addSources(
+        RandomSources.generateSource(random, "a"), RandomSources.generateSource(random, "b"));
+  }
+
+  private void addSources(String firstEntry, String secondEntry) {
+    text.append(firstEntry).append(secondEntry).append("components:\n");
     tryAdd("positive", "type: filter, input: a, where: 'v > 0'");
     tryAdd("both", "type: union, inputs: [a, b]");
   }

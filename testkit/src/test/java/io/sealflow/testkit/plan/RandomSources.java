@@ -19,6 +19,9 @@ final class RandomSources {
           "ts: timestamp",
           "w10: \"window(ts, '10ms')\", w70: \"window(ts, '70ms')\", w100: \"window(ts, '100ms')\"");
 
+  private static final TimeFields SENT_WINDOW =
+      new TimeFields("w100: timestamp", "ts: w100, w10: w100, w70: \"window(w100, '70ms')\"");
+
   private static final List<TimeFields> OTHER_TIME_FIELDS =
       List.of(
           new TimeFields(
@@ -29,7 +32,7 @@ final class RandomSources {
               "w10: \"window(ts, '10ms')\", w70: \"%s\", w100: \"%s\""
                   .formatted(
                       formatLocalWindow(70, SPRING_FORWARD), formatLocalWindow(110, FALL_BACK))),
-          new TimeFields("w100: timestamp", "ts: w100, w10: w100, w70: \"window(w100, '70ms')\""),
+          SENT_WINDOW,
           new TimeFields(
               "w10: timestamp",
               "ts: w10, w70: \"window(ts, '70ms')\", w100: \"window(ts, '100ms')\""),
@@ -69,6 +72,11 @@ final class RandomSources {
             ? MILLISECONDS
             : OTHER_TIME_FIELDS.get(random.nextInt(OTHER_TIME_FIELDS.size()));
     return formatSource(name, seal, times, !seal.contains("k") && random.nextBoolean());
+  }
+
+  /** Returns the entry of a source that sends only the window w100, and is sealed by it. */
+  static String formatWindowSource(String name) {
+    return formatSource(name, "[w100]", SENT_WINDOW, false);
   }
 
   /** Returns the entry of a source with timestamps in milliseconds and a required key. */
