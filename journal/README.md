@@ -150,6 +150,10 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [The errors of an open window could not spill](bug-held-errors.md)
 - [Two losses of redundancy stayed hidden](bug-hidden-missing-copies.md)
 - [An identical replacement switched to another version](bug-identical-replacement.md)
+- [A corrected jar ran with the old parameters](bug-corrected-jar-parameters.md)
+- [The check for omitted rows looked at the plan](bug-omitted-rows.md)
+- [More shards multiplied the waiting rows in the heap](bug-inherited-rows-in-heap.md)
+- [Many or frequent replacements](bug-frequent-replacements.md)
 - [The comparison of streams omitted facts](bug-incomplete-definitions.md)
 - [A declared partition expired before its import started](bug-kafka-declared-partition.md)
 - [An export without its cursor repeated records](bug-kafka-export-lost-cursor.md)
@@ -170,7 +174,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [A longer wait repeated output, or was refused](bug-longer-wait.md)
 - [A seal term mixed the windows of two streams](bug-mixed-windows.md)
 - [Monotone thresholds got a sequencer](bug-monotone-forms.md)
-- [Open: an upgrade from 0.1.0 splits the key -0.0](bug-negative-zero-key.md)
+- [An upgrade from 0.1.0 split the key -0.0](bug-negative-zero-key.md)
 - [A new leader reported punctual producers as stalled](bug-new-leader-stall-alarms.md)
 - [An idle shard handed over a checkpoint of release 0.1.0](bug-old-checkpoint-at-barrier.md)
 - [An upgraded deployment kept the wrong results of its release](bug-outdated-rules.md)

@@ -1,30 +1,41 @@
-# A new `when` was applied to records from before the switch
+# New definitions were applied to records from before the switch
 
-**Cases.** `new-threshold-applies-to-earlier-records`. An independent, model-run test of replacements found it.
+**Cases.** `new-threshold-applies-to-earlier-records`, `new-condition-applies-behind-deduplicate` and
+`new-select-applies-to-waiting-records`. Independent, model-run tests of replacements found them.
 
 **Symptom.** Two saved payments of 60 had crossed a bound of 100, but waited for their seal. The bound was raised, and
 the hold was never placed.
 
-**Cause.** Waiting rows pass the barrier unevaluated, and the new plan knew only its own condition.
+**Cause.** Waiting rows pass the barrier unevaluated, and the new plan knew only its own definitions.
 
-**Fix.** The plan keeps each earlier `when` of a sorting threshold. The shard gives each arriving row the number of the
-present one, and the threshold evaluates the condition with that number (`EarlierConditions`). The number is an ordinary
-optional field, so buffers, spills, speculation and snapshots are unchanged.
+**First fix.** The threshold's shard numbered each arriving row, and a `CASE` on that number chose the `when`. That missed
+rows that wait upstream, and every other part of a definition.
+
+**Fix.** Each record has a version (`RecordVersions`). `RecordVersionPlanner` finds the changed components that a waiting record
+can reach, and only the streams that lead to them get the column `$version`. Stored rows without it have version 0. No operator sees it:
+
+- A task passes on runs of one version, and gives their output that version (`VersionColumn`). Thresholds, running aggregates and custom
+  components select a definition for each run. Earlier `parameters` configure a second instance with the same slots.
+- A feed takes the version from the stored row from which a row stems, and applies the earlier `map` and `filter`.
+- A confluent threshold gets the versions in any order. With the bounds 100 and then 1,000, an old and a new row of 60 would cross in
+  one order only. So each definition aggregates its own and all earlier records, starting from a copy of the state, and a group crosses once
+  it satisfies a definition of which it has a record (`UnorderedVersions`).
 
 **Rejected.** Judging the rows at the barrier is wrong, because they have no order until their seal. A boundary in event
-time misjudges later records with earlier times. A table of the earlier rows could not spill. Still open: waiting rows
-get a new `select`, a running aggregate's new results, and the new jar or `parameters` of a sorting custom component.
-The last needs two classes on one state, and was not attempted.
+time misjudges later records with earlier times. A table of the earlier rows could not spill. A field in the schemas would shift the
+columns of joins and lookups, and reach sinks.
 
-**Open.** A row that waits upstream, as in a `deduplicate`, is numbered only when it reaches the threshold
-(`new-condition-applies-behind-deduplicate`). The number would have to pass through every component and log between
-them, and has no single value in an aggregate or a join. That was not attempted.
+**Refused instead.** A confluent threshold must emit when new records cross, before it can know whether waiting ones would have crossed
+first, so it cannot choose between two `select`s. Commutative custom code is not proven to commute under two sets of parameters. Earlier lookup
+tables are not kept, because nothing removes an earlier definition and the bundle would grow by a table with each update. That was not attempted.
 
-**Cost.** Until it is reset, such a threshold evaluates one more condition for each change, stores one more column,
-shares no sort, and does not speculate if a condition can fail. Its rows in `errors` show the field `NAME.$when`. The
-speed was not measured.
+**Cost.** Until it is reset or removed, a component on such a path shares no sort. A sink on the path is written twice, with and without the column.
+A confluent threshold behind waiting records has one more copy of its aggregates for each change. The speed was not measured.
 
-**Test.** `ChangedLogicTest`: `waitingRecordsKeepTheConditionOfTheirVersion`,
-`earlierConditionKeepsAFieldAndAnAggregateThatTheNewOneLacks`.
+**Test.** `RecordVersionsTest`; `ChangedLogicTest.waitingRecordsKeepTheConditionOfTheirVersion`; `PartialResultsTest`:
+`definitionThatWaitingRecordsCannotKeepIsRefused`, `newTableIsRefusedBehindWaitingRecords`.
 
-**Still open,** with an expected failure in `system-tests/known-bugs`: `new-condition-applies-behind-deduplicate`, `new-select-applies-to-waiting-records`.
+**Still open,** with an expected failure in `system-tests/known-bugs`: `new-jar-applies-to-waiting-records`. A later record may precede a
+waiting one in the canonical order. The old class would then have to read state that the new one has written, but only the reverse is
+required of a codec. A waiting record may also be a second poison record, which only the corrected jar can process. Refusing every new
+jar of a sorting component would also refuse those corrections.

@@ -12,3 +12,8 @@ to fix.
 **Cost.** None.
 
 **Test.** `ReplacementTest.fileOfTheActiveVersionIsIdentical`.
+
+**Side effect.** After a correction whose switch was cancelled, the original jar counted as identical, and one shard went on with the corrected
+one (`rollback-keeps-corrected-jar`, from an independent, model-run test). The version status now tells whether any shard has a correction. The
+active jars then count as new: they can resume a stopped shard, and custom state is settled and checked against their codecs.
+`PoisonRecordTest.jarOfTheActiveVersionReplacesACorrection` shows it.

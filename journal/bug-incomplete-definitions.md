@@ -22,4 +22,8 @@ looked-up key stay accepted, as the manual promises.
 
 **Test.** `PartialResultsTest.indirectChangeIsRefused`.
 
-**Still open,** with an expected failure in `system-tests/known-bugs`: `guarded-constant-change-refused`. An independent, model-run test of the fix found that all constants of a conditional count as its guard, so a harmless edit is refused. No fix was attempted.
+**Guards.** Independent, model-run tests of the fix found three more cases. All constants of a conditional counted as its guard, so a
+harmless edit was refused (`guarded-constant-change-refused`). A guard's constant in an upstream field did not count. Nor did the
+results of an upstream aggregate or threshold (`failing-compute-field-drops-rows`). `FailingOperations` now describes each operation
+by the conditions that precede it and by the operands that restrict it, such as a divisor without its constant factors. Their constants are compared through
+upstream fields. `PartialResultsTest.constantIsRefusedOnlyIfItDecidesWhichRowsFail` tests both directions.

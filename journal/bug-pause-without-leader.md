@@ -15,6 +15,10 @@ only a leader can open them. The activation may also have been committed without
 checkpoint would delete the one that the new version needs. The other modes emit at steps or cuts, which must end at the
 barrier.
 
+A second review confirmed this. After its final report, a replica cannot tell a leader that died before the activation from one that committed it, started
+the new version on other nodes and then died. In the second case its output would be delivered twice. Only a quorum can decide between the two, as in any
+atomic commit. Moving that decision and the opening of logs from the controllers to the ingest nodes would be a new protocol, and was not attempted.
+
 **Cost.** None.
 
 **Test.** `ReplacementTest.confluentOutputResumesAtTheTimeoutWithoutControllers`.

@@ -26,3 +26,7 @@ has a new field.
 **Test.** `ChangedLogicTest`: `parameterAppliesOnlyToLaterRecords`, `addedAggregateStartsEmpty`,
 `topBreaksTiesAmongItsEarlierResultAndLaterRecords`, `longerExpiryRestoresNoExpiredState`.
 `ReplacementTest.addedAggregateStartsEmptyAlthoughAnEarlierCheckpointHoldsUnappliedRows`.
+
+**Refuted.** A reading of the code suspected two further divergences. Spilled held output is neither repeated nor lost under a longer wait, because a
+snapshot records what its runs have released (`ChangedLogicTest.longerWaitRepeatsAndLosesNoSpilledHeldOutput`). A poison record that a fold has only collected does not pass
+the barrier: the old version applies it, stops and cancels the switch (`PoisonRecordTest.recordThatAFoldHasOnlyCollectedDoesNotPassTheBarrier`).

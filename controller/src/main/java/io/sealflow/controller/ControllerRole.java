@@ -152,8 +152,8 @@ public final class ControllerRole implements AutoCloseable {
     VersionActivator activator = new VersionActivator(leader, placer, progress);
     ReplacementService replacements =
         new ReplacementService(leader, deployer, shardReports, activator);
-    new BarrierCoordinator(leader, progress, membership.getLogCloser(), activator);
-    RuleUpgrader.startUpgrade(leader, replacements, upgradePlanner);
+    new BarrierCoordinator(leader, progress, membership.getLogCloser(), activator, shardReports);
+    RuleUpgrader.startUpgrade(leader, replacements, upgradePlanner, membership);
     new VersionRetirer(leader, shardReports);
     new Truncator(leader, shardReports, progress);
     new SubscriptionService(leader);

@@ -300,6 +300,28 @@ class ChangedLogicTest {
         .containsExactlyElementsOf(finishAndRead(reference, "counts"));
   }
 
+  @Test
+  void longerWaitRepeatsAndLosesNoSpilledHeldOutput() throws IOException {
+    String text =
+        """
+        components:
+          windowed: {type: map, input: local, add: {second: "window(time, '1s')"}}
+          unique: {type: deduplicate, input: windowed, by: [value, day], force_order: true}
+          numbered: {type: sequence, input: unique, by: [key, second], order_by: [time]}
+        sinks: [numbered]
+        """;
+    PipelineFixture test = new PipelineFixture(text, Map.of("shards", "1"), 1);
+    test.append(
+        "local",
+        LongStream.range(0, 30).flatMap(index -> LongStream.of(100 * index, 0, index)).toArray());
+    test.pipeline.seal("local", SealMap.ofAllKeys(1500));
+    assertThat(test.drainAndRead("numbered")).hasSize(10);
+
+    test.applyChange(text.replace(", force_order: true", ""));
+
+    assertThat(finishAndRead(test, "numbered")).hasSize(30).doesNotHaveDuplicates();
+  }
+
   /** Release c5113af sorted the input of these thresholds. */
   @ParameterizedTest
   @ValueSource(

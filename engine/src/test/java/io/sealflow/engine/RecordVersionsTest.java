@@ -114,6 +114,35 @@ class RecordVersionsTest {
   }
 
   @Test
+  void sortingCustomComponentKeepsItsParameters() throws IOException {
+    String text =
+        """
+        components:
+          fees:
+            type: custom
+            class: %s
+            parameters: {rate: 1, expiry: 10}
+            inputs: {in: events}
+            outputs: {out: {total: int64}}
+            order_by: [time]
+            release: prefix
+            paths: [{from: in, to: out, label: OW, gate: [key]}]
+        sinks: [fees.out]
+        """
+            .formatted(ChangedLogicTest.Fees.class.getName());
+    PipelineFixture test = new PipelineFixture(text);
+    test.append("events", 0, 1, 1, 3, 1, 2);
+    test.applyChange(text.replace("rate: 1", "rate: 10"));
+    test.append("events", 2, 1, 1);
+    test.applyChange(text.replace("rate: 1", "rate: 100"));
+    test.append("events", 1, 1, 1);
+
+    assertThat(finishAndRead(test, "fees.out"))
+        .map(List::getFirst)
+        .containsExactly(1L, 101L, 111L, 113L);
+  }
+
+  @Test
   void runningAggregateKeepsItsResultsAndARemovedFieldOfHaving() throws IOException {
     String text =
         """

@@ -1,21 +1,17 @@
 package io.sealflow.node;
 
-import static java.lang.constant.ConstantDescs.CD_int;
-import static java.lang.constant.ConstantDescs.CD_void;
-import static java.lang.constant.ConstantDescs.INIT_NAME;
-import static java.lang.constant.ConstantDescs.MTD_void;
+import static io.sealflow.node.PoisonJars.CORRECTED_RELEASE;
+import static io.sealflow.node.PoisonJars.DUAL_ENCODING_RELEASE;
+import static io.sealflow.node.PoisonJars.EARLY_FAILING_RELEASE;
+import static io.sealflow.node.PoisonJars.FIRST_BULK_ID;
+import static io.sealflow.node.PoisonJars.REENCODING_RELEASE;
+import static io.sealflow.node.PoisonJars.SILENT_RELEASE;
+import static io.sealflow.node.PoisonJars.UNREADABLE_RELEASE;
+import static io.sealflow.node.PoisonJars.UNWRITABLE_RELEASE;
+import static io.sealflow.node.PoisonJars.createJar;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.sealflow.api.Codec;
-import io.sealflow.api.Component;
-import io.sealflow.api.Configuration;
-import io.sealflow.api.InputField;
-import io.sealflow.api.LongSlot;
-import io.sealflow.api.ObjectSlot;
-import io.sealflow.api.Output;
-import io.sealflow.api.Row;
-import io.sealflow.api.State;
 import io.sealflow.client.AdminClient;
 import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.Producer;
@@ -31,33 +27,22 @@ import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.control.ClusterStatus;
 import io.sealflow.protocol.control.ControlException;
+import io.sealflow.protocol.control.ReplacementMessages.BarrierReport;
 import io.sealflow.protocol.control.ReplacementMessages.VersionStatus;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.Simulation;
-import java.io.ByteArrayOutputStream;
-import java.io.DataInput;
-import java.io.DataOutput;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.lang.classfile.ClassFile;
-import java.lang.classfile.CodeBuilder;
-import java.lang.constant.ClassDesc;
-import java.lang.constant.MethodTypeDesc;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -70,22 +55,6 @@ class PoisonRecordTest {
   private static final long HOUR = 3_600_000;
   private static final long POISON_ID = 13;
   private static final int LOAD_EVENT_COUNT = 300;
-  private static final int CORRECTED_RELEASE = 3;
-  private static final int UNREADABLE_RELEASE = 4;
-  private static final int UNWRITABLE_RELEASE = 5;
-
-  /** Writes another encoding, and reads only that. */
-  private static final int REENCODING_RELEASE = 6;
-
-  private static final int DUAL_ENCODING_RELEASE = 7;
-
-  /** Emits nothing. */
-  private static final int SILENT_RELEASE = 8;
-
-  /** Fails on the record with {@link #FIRST_BULK_ID}. */
-  private static final int EARLY_FAILING_RELEASE = 9;
-
-  private static final long FIRST_BULK_ID = -100_000;
   private static final String PIPELINE =
       """
       pipeline: poison
@@ -109,7 +78,7 @@ class PoisonRecordTest {
       """;
 
   /** The number of further callbacks on a poison record that fail; one for each replica. */
-  private static final AtomicInteger REMAINING_FAILURES = new AtomicInteger();
+  static final AtomicInteger REMAINING_FAILURES = new AtomicInteger();
 
   /** The ways in which a shard takes its input. */
   enum Placement {
@@ -126,87 +95,6 @@ class PoisonRecordTest {
 
     Placement(String yaml) {
       this.yaml = yaml;
-    }
-  }
-
-  /**
-   * Emits each id with its number in the partition, or under FOLD only the last number. KEYED_FOLD
-   * sums the releases that have processed the records.
-   */
-  public abstract static class Counter implements Component {
-    private final int release;
-    private InputField id;
-    private LongSlot count;
-    private ObjectSlot<Long> lastId;
-    private Output out;
-    private Placement placement;
-
-    /** Releases from {@link #CORRECTED_RELEASE} on do not fail. */
-    protected Counter(int release) {
-      this.release = release;
-    }
-
-    @Override
-    public void configure(Configuration configuration) {
-      id = configuration.getInput("events").getField("id");
-      placement = Placement.valueOf((String) configuration.getParameters().get("placement"));
-      count = placement == Placement.NONE ? null : configuration.declareLong();
-      lastId = count == null ? null : configuration.declareObject(new IdCodec(release));
-      out = configuration.getOutput("out");
-    }
-
-    @Override
-    public void onRecord(Row row, State state) {
-      if (release == SILENT_RELEASE) {
-        return;
-      }
-      if (release == EARLY_FAILING_RELEASE && row.getLong(id) == FIRST_BULK_ID) {
-        throw new OutOfMemoryError("Requested array size exceeds VM limit");
-      }
-      if (isPoison(row.getLong(id))
-          && release < CORRECTED_RELEASE
-          && REMAINING_FAILURES.getAndDecrement() > 0) {
-        throw new OutOfMemoryError("Requested array size exceeds VM limit");
-      }
-      if (count != null) {
-        state.setLong(
-            count, state.getLong(count) + (placement == Placement.KEYED_FOLD ? release : 1));
-        state.setObject(lastId, row.getLong(id));
-      }
-      if (placement != Placement.FOLD && placement != Placement.KEYED_FOLD) {
-        emitRow(row.getLong(id), state);
-      }
-    }
-
-    @Override
-    public void onClose(State state) {
-      emitRow(0, state);
-    }
-
-    private void emitRow(long rowId, State state) {
-      out.setLong(out.getField("release"), rowId < 0 ? 0 : Math.min(release, CORRECTED_RELEASE));
-      out.setLong(out.getField("id"), rowId);
-      out.setLong(out.getField("number"), count == null ? 0 : state.getLong(count)).emit();
-    }
-  }
-
-  private record IdCodec(int release) implements Codec<Long> {
-    @Override
-    public void write(Long value, DataOutput output) throws IOException {
-      if (release == UNWRITABLE_RELEASE) {
-        throw new IllegalStateException("cannot write an id");
-      }
-      output.writeBoolean(release == REENCODING_RELEASE);
-      output.writeLong(value);
-    }
-
-    @Override
-    public Long read(DataInput input) throws IOException {
-      boolean hasOwnEncoding = input.readBoolean() == (release == REENCODING_RELEASE);
-      if (release == UNREADABLE_RELEASE || (!hasOwnEncoding && release != DUAL_ENCODING_RELEASE)) {
-        throw new IOException("cannot read an id");
-      }
-      return input.readLong();
     }
   }
 
@@ -393,52 +281,98 @@ class PoisonRecordTest {
         .isEqualTo(POISON_ID - FIRST_BULK_ID + 1);
   }
 
-  private void replacePipeline(Placement placement, int release) {
-    ReplacementClient replacements = new ReplacementClient(client);
-    VersionStatus status = await(replacements.getStatus());
+  @Test
+  void jarOfTheActiveVersionReplacesACorrection() {
+    startPipeline(Placement.SEAL, Integer.MAX_VALUE);
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(checkChange(Placement.SEAL, 1).isIdentical()).isTrue();
+    ReplacementClient.Change correction = checkChange(Placement.SEAL, CORRECTED_RELEASE).change();
+    simulation
+        .getNetwork()
+        .setFilter(
+            (_, _, message) ->
+                !(message instanceof BarrierReport report && !report.shards().isEmpty()));
+    assertThatThrownBy(
+            () -> await(new ReplacementClient(client).replace(correction, Duration.ofSeconds(10))))
+        .hasMessageContaining("cancelled");
+    simulation.getNetwork().setFilter((_, _, _) -> true);
+
+    assertThat(checkChange(Placement.SEAL, 1).isIdentical()).isFalse();
+    replacePipeline(Placement.SEAL, 1);
+    sendHour(2);
+
+    await(admin.waitUntilDrained(Duration.ofMinutes(1)));
+    assertThat(readColumn("subject.out", "release"))
+        .contains((long) CORRECTED_RELEASE)
+        .endsWith(1L);
+    assertThat(checkChange(Placement.SEAL, 1).isIdentical()).isTrue();
+  }
+
+  @Test
+  void recordThatAFoldHasOnlyCollectedDoesNotPassTheBarrier() {
+    deployPipeline(Placement.KEYED_FOLD, Integer.MAX_VALUE, 1, 1);
+    producer = await(client.openProducer(ProducerOptions.of("events", "0")));
+    BatchBuilder events = new BatchBuilder(producer.getSchema());
+    LongStream.range(0, 20).forEach(id -> events.addRow(List.of(0L, id)));
+    await(producer.sendBatch(events.build()));
+    options = Map.of("shards", "2");
+    assertThatThrownBy(() -> replacePipeline(Placement.KEYED_FOLD, 1))
+        .hasMessageContaining("cancelled");
+
+    skipRecord();
+    simulation.runFor(Duration.ofSeconds(10));
+    replacePipeline(Placement.KEYED_FOLD, 1);
+    await(producer.seal(HOUR));
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(getAlarms()).isEmpty();
+    assertThat(readColumn("subject.out", "number")).containsExactly(19L);
+  }
+
+  @Test
+  void correctedJarWithOtherParametersIsRefused() {
+    startPipeline(Placement.SEAL, Integer.MAX_VALUE);
+    simulation.runFor(Duration.ofSeconds(10));
+    Bundle corrected = createBundle(Placement.SEAL, CORRECTED_RELEASE);
+    String text = corrected.pipelineText().replace("parameters: {", "parameters: {rate: 2, ");
     CheckedChange checked =
-        CheckedChange.check(
-            status,
-            await(admin.downloadBundle(status.deployment())),
-            createBundle(placement, release),
-            CheckedChange.Overrides.NONE);
+        checkChange(
+            Bundles.create(
+                new PipelineFiles("pipeline.yaml", text, Map.of()), corrected.jars(), options));
+
+    assertThatThrownBy(
+            () ->
+                await(
+                    new ReplacementClient(client)
+                        .replace(checked.change(), ReplacementClient.DEFAULT_TIMEOUT)))
+        .hasMessageContaining("its definition changes");
+    assertThat(getAlarms()).hasSize(3);
+  }
+
+  private CheckedChange checkChange(Placement placement, int release) {
+    return checkChange(createBundle(placement, release));
+  }
+
+  private CheckedChange checkChange(Bundle bundle) {
+    VersionStatus status = await(new ReplacementClient(client).getStatus());
+    return CheckedChange.check(
+        status,
+        await(admin.downloadBundle(status.deployment())),
+        bundle,
+        CheckedChange.Overrides.NONE);
+  }
+
+  private void replacePipeline(Placement placement, int release) {
+    CheckedChange checked = checkChange(placement, release);
     assertThat(checked.refusals()).isEmpty();
-    await(replacements.replace(checked.change(), ReplacementClient.DEFAULT_TIMEOUT));
+    await(
+        new ReplacementClient(client).replace(checked.change(), ReplacementClient.DEFAULT_TIMEOUT));
   }
 
   private Bundle createBundle(Placement placement, int release) {
     String text = PIPELINE.formatted(producerCount, placement, placement.yaml);
     return Bundles.create(
         new PipelineFiles("pipeline.yaml", text, Map.of()), List.of(createJar(release)), options);
-  }
-
-  /** Returns a jar whose class {@code example.Subject} is {@code Counter(release)}. */
-  private static byte[] createJar(int release) {
-    ClassDesc counter = ClassDesc.of(Counter.class.getName());
-    Consumer<CodeBuilder> constructor =
-        code ->
-            code.aload(0)
-                .loadConstant(release)
-                .invokespecial(counter, INIT_NAME, MethodTypeDesc.of(CD_void, CD_int))
-                .return_();
-    ByteArrayOutputStream jar = new ByteArrayOutputStream();
-    try (ZipOutputStream zip = new ZipOutputStream(jar)) {
-      ZipEntry entry = new ZipEntry("example/Subject.class");
-      // Equal releases must give equal bytes.
-      entry.setTime(0);
-      zip.putNextEntry(entry);
-      zip.write(
-          ClassFile.of()
-              .build(
-                  ClassDesc.of("example.Subject"),
-                  type ->
-                      type.withFlags(ClassFile.ACC_PUBLIC)
-                          .withSuperclass(counter)
-                          .withMethodBody(INIT_NAME, MTD_void, ClassFile.ACC_PUBLIC, constructor)));
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
-    return jar.toByteArray();
   }
 
   static Stream<Arguments> getLoadCases() {
@@ -501,7 +435,7 @@ class PoisonRecordTest {
     }
   }
 
-  private static boolean isPoison(long id) {
+  static boolean isPoison(long id) {
     return id == POISON_ID || id == 250 || id == 251;
   }
 

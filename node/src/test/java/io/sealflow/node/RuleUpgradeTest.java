@@ -36,6 +36,7 @@ class RuleUpgradeTest {
           derived: {day: "window(time, '1d')"}
           seal: [time]
           session_timeout: never
+        readings: {fields: {temperature: float64}}
         fees:
           fields: {day: timestamp, amount: int64}
           derived: {time: day}
@@ -81,6 +82,16 @@ class RuleUpgradeTest {
 
     assertThat(waitFor(admin.getStatus()).pipelineVersion()).isEqualTo(2);
     assertThat(readTotals()).containsExactly(2.0);
+  }
+
+  @Test
+  void producerOfFloatKeysJoinsAfterTheSwitch() {
+    deployPipeline("{type: distinct, input: readings, by: [temperature]}");
+    simulation.getNodes().forEach(SimulatedNode::restart);
+
+    waitFor(client.openProducer(ProducerOptions.of("readings", "0")));
+
+    assertThat(waitFor(admin.getStatus()).pipelineVersion()).isEqualTo(2);
   }
 
   @Test

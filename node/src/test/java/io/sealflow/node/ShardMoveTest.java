@@ -70,6 +70,26 @@ class ShardMoveTest {
   }
 
   @Test
+  void aReplacementWaitsUntilALiveReplicaIsRebuilt() {
+    simulation
+        .getNetwork()
+        .setFilter((_, _, message) -> !(message instanceof CheckpointMessages.ChunkReply));
+    int nodeId = getFirstShardNodes().getLast();
+    simulation.getNode(nodeId).getDisk().wipe();
+    simulation.getNode(nodeId).restart();
+    simulation.runFor(Duration.ofSeconds(3));
+
+    CompletableFuture<?> replacement = startReplacement(HourlyTotalsJob.PIPELINE, 2);
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(replacement).isNotDone();
+    simulation.getNetwork().setFilter((_, _, _) -> true);
+    waitFor(replacement);
+    job.produceHour();
+    job.verifySinks();
+  }
+
+  @Test
   void theLastPeerRewritesItsCorruptCheckpoint() {
     List<Integer> nodeIds = getFirstShardNodes();
     SimulatedDisk disk = simulation.getNode(nodeIds.getLast()).getDisk();
@@ -155,6 +175,10 @@ class ShardMoveTest {
   }
 
   private void replacePipeline(String pipeline, int shardCount) {
+    waitFor(startReplacement(pipeline, shardCount));
+  }
+
+  private CompletableFuture<?> startReplacement(String pipeline, int shardCount) {
     ReplacementClient replacements = new ReplacementClient(client);
     VersionStatus status = waitFor(replacements.getStatus());
     CheckedChange checked =
@@ -163,7 +187,7 @@ class ShardMoveTest {
             waitFor(admin.downloadBundle(status.deployment())),
             Bundles.create(pipeline, Map.of(PlannerOptions.SHARDS, String.valueOf(shardCount))),
             CheckedChange.Overrides.NONE);
-    waitFor(replacements.replace(checked.change(), TIMEOUT));
+    return replacements.replace(checked.change(), TIMEOUT);
   }
 
   private List<Integer> getFirstShardNodes() {

@@ -13,15 +13,17 @@ import java.util.Map;
  *     definitions
  * @param foldsWithHeldErrors the folds that cannot fail, but may hold errors of an earlier
  *     definition
+ * @param hasNegativeZeroKeys whether the state that this version inherits may have the key -0.0
  */
 public record StateHistory(
     Map<String, List<String>> addedAggregates,
     List<String> changedThresholds,
     RecordVersions recordVersions,
     List<String> mixedInputs,
-    List<String> foldsWithHeldErrors) {
+    List<String> foldsWithHeldErrors,
+    boolean hasNegativeZeroKeys) {
   public static final StateHistory NONE =
-      new StateHistory(Map.of(), List.of(), RecordVersions.NONE, List.of(), List.of());
+      new StateHistory(Map.of(), List.of(), RecordVersions.NONE, List.of(), List.of(), false);
 
   public List<String> getAddedAggregates(String component) {
     return addedAggregates.getOrDefault(component, List.of());

@@ -4,6 +4,7 @@ import io.sealflow.controller.agent.Throttle;
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.leader.LogCloser;
 import io.sealflow.controller.seal.SealProgress;
+import io.sealflow.controller.shard.ShardReports;
 import io.sealflow.controller.store.BundleStore;
 import io.sealflow.controller.store.Transaction;
 import io.sealflow.protocol.control.BarrierStatus;
@@ -45,6 +46,7 @@ public final class BarrierCoordinator {
   /** The wait for a third replica, which otherwise has to copy its state. */
   private static final Duration THIRD_REPLICA_TIMEOUT = Duration.ofMillis(400);
 
+  private static final Duration REBUILD_PROGRESS_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration STEP_TIMEOUT = Duration.ofMillis(1200);
 
   /** The last step, and the time into the compilation, at which a pause became possible. */
@@ -56,6 +58,7 @@ public final class BarrierCoordinator {
   private final LogCloser logCloser;
   private final VersionActivator activator;
   private final BarrierReports reports;
+  private final ShardReports shardReports;
   private final BarrierSelector selector;
 
   /** When this leader saw the compilation or the pause begin, or began to lead. */
@@ -74,7 +77,9 @@ public final class BarrierCoordinator {
       LeaderContext context,
       SealProgress progress,
       LogCloser logCloser,
-      VersionActivator activator) {
+      VersionActivator activator,
+      ShardReports shardReports) {
+    this.shardReports = shardReports;
     this.context = context;
     this.progress = progress;
     this.logCloser = logCloser;
@@ -177,7 +182,7 @@ public final class BarrierCoordinator {
         && !metadata.getVersions().getActive().stages().isEmpty()) {
       awaited = "the running shards were not placed";
     }
-    if (awaited != null || shouldAwaitBacklog(replacement)) {
+    if (awaited != null || shouldAwaitBacklog(replacement) || shouldAwaitRebuild(replacement)) {
       readiness = null;
     } else if (!shouldAwaitStep()) {
       transaction.put(replacement.withPause(context.getLoop().getWallClockMillis()));
@@ -192,6 +197,17 @@ public final class BarrierCoordinator {
   private boolean shouldAwaitBacklog(Replacement replacement) {
     return getElapsed().toMillis() < replacement.timeout().durationMillis()
         && !metadata.getActivePlacements().stream().allMatch(reports::isCaughtUp);
+  }
+
+  /** A switch restarts every rebuild, so under frequent replacements a long one would never end. */
+  private boolean shouldAwaitRebuild(Replacement replacement) {
+    boolean isWithinTimeout = getElapsed().toMillis() < replacement.timeout().durationMillis();
+    long sinceNanos = context.getLoop().getMonotonicNanos() - REBUILD_PROGRESS_TIMEOUT.toNanos();
+    return metadata.getActivePlacements().stream()
+        .filter(shardReports::hasIncompleteReplica)
+        .anyMatch(
+            placement ->
+                isWithinTimeout || shardReports.hasAdvancingRebuild(placement, sinceNanos));
   }
 
   /** A pause that begins just after a step delays the output of the next step the least. */

@@ -25,6 +25,7 @@ import io.sealflow.protocol.metadata.Deployment;
 import io.sealflow.protocol.metadata.NextVersion;
 import io.sealflow.protocol.metadata.PipelineVersion;
 import io.sealflow.protocol.metadata.PipelineVersions;
+import io.sealflow.protocol.metadata.PoisonDecisions;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.Replacement;
@@ -80,7 +81,8 @@ public final class ReplacementService {
         ReplacementStatus.of(metadata.getReplacement()),
         activator.getLastEventTimes(),
         activator.getPresentTimes(),
-        activator.getUnboundedSources());
+        activator.getUnboundedSources(),
+        !PoisonDecisions.getCorrectionFingerprints(metadata).isEmpty());
   }
 
   Done storeChunk(BundleChunk chunk, Transaction transaction) {

@@ -1,7 +1,9 @@
 package io.sealflow.controller.replacement;
 
+import io.sealflow.api.FieldType;
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.replacement.UpgradePlanner.Outcome;
+import io.sealflow.controller.seal.ProducerMembership;
 import io.sealflow.controller.store.Transaction;
 import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.control.HealthRequests.Problem;
@@ -12,6 +14,7 @@ import io.sealflow.protocol.metadata.BundleEncoding;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.Deployment;
 import io.sealflow.protocol.metadata.Replacement;
+import io.sealflow.protocol.topology.Source;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -31,6 +34,7 @@ public final class RuleUpgrader {
   private static final Duration CHECK_PERIOD = Duration.ofMillis(500);
   private static final long MIN_RETRY_DELAY_NANOS = Duration.ofSeconds(10).toNanos();
   private static final long MAX_RETRY_DELAY_NANOS = Duration.ofHours(1).toNanos();
+  private static final Duration ADMISSION_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration PAUSE_TIMEOUT = Duration.ofSeconds(30);
 
   private final LeaderContext context;
@@ -39,6 +43,8 @@ public final class RuleUpgrader {
 
   /** The version to replace. */
   private final int version;
+
+  private final long startNanos;
 
   private @Nullable Outcome outcome;
   private @Nullable String failure;
@@ -52,12 +58,16 @@ public final class RuleUpgrader {
     this.service = service;
     metadata = context.getMetadata();
     version = metadata.getVersions().getActive().number();
-    retryNanos = context.getLoop().getMonotonicNanos();
+    startNanos = context.getLoop().getMonotonicNanos();
+    retryNanos = startNanos;
   }
 
   /** Starts the upgrade of the active version, if there is one that needs it. */
   public static void startUpgrade(
-      LeaderContext context, ReplacementService service, UpgradePlanner planner) {
+      LeaderContext context,
+      ReplacementService service,
+      UpgradePlanner planner,
+      ProducerMembership membership) {
     Deployment deployment = context.getMetadata().getDeployment();
     if (deployment == null) {
       return;
@@ -77,18 +87,19 @@ public final class RuleUpgrader {
     RuleUpgrader upgrader = new RuleUpgrader(context, service);
     context.getProblems().addFinder(Problem.Kind.RULE_UPGRADE, upgrader::describeProgress);
     context.getProblems().addFinder(Problem.Kind.OUTDATED_RULES, upgrader::describeFailure);
-    upgrader.scheduleCheck(planning, planner);
+    membership.setAdmissionDelay(upgrader::mustPrecedeEvents);
+    upgrader.scheduleCheck(planning, () -> startUpgrade(context, service, planner, membership));
   }
 
   /** A replacement that an earlier release has started may still activate a version of its own. */
-  private void scheduleCheck(CompletableFuture<Outcome> planning, UpgradePlanner planner) {
+  private void scheduleCheck(CompletableFuture<Outcome> planning, Runnable restartUpgrade) {
     context
         .getLoop()
         .schedule(
             CHECK_PERIOD,
             () -> {
               if (!isVersionActive()) {
-                startUpgrade(context, service, planner);
+                restartUpgrade.run();
                 return;
               }
               outcome = planning.isDone() ? planning.join() : null;
@@ -97,8 +108,18 @@ public final class RuleUpgrader {
               } else if (outcome instanceof Outcome.Planned planned) {
                 advanceUpgrade(planned);
               }
-              scheduleCheck(planning, planner);
+              scheduleCheck(planning, restartUpgrade);
             });
+  }
+
+  /** Clients send -0.0 as 0.0, which continues the state of that key only after the switch. */
+  private boolean mustPrecedeEvents(Source source) {
+    return isVersionActive()
+        && failure == null
+        && (outcome == null
+            || (outcome instanceof Outcome.Planned planned && planned.hasNegativeZeroKeys()))
+        && context.getLoop().getMonotonicNanos() - startNanos < ADMISSION_TIMEOUT.toNanos()
+        && source.schema().fields().stream().anyMatch(field -> field.type() == FieldType.FLOAT64);
   }
 
   private void advanceUpgrade(Outcome.Planned planned) {

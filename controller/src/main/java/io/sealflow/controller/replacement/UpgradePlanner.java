@@ -21,8 +21,16 @@ public interface UpgradePlanner {
     /** It cannot switch to them without an operator. */
     record Refused(String reason) implements Outcome {}
 
-    /** It can switch to {@code bundle} with all its state. */
-    record Planned(Bundle bundle, Topology topology, Map<String, ComponentStart> components)
+    /**
+     * It can switch to {@code bundle} with all its state.
+     *
+     * @param hasNegativeZeroKeys whether the present state can keep -0.0 apart from 0.0
+     */
+    record Planned(
+        Bundle bundle,
+        Topology topology,
+        Map<String, ComponentStart> components,
+        boolean hasNegativeZeroKeys)
         implements Outcome {}
   }
 

@@ -21,6 +21,7 @@ import io.sealflow.protocol.metadata.ProducerRecord.State;
 import io.sealflow.protocol.metadata.ProducerSet;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.seal.SealMap;
+import io.sealflow.protocol.topology.Source;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,6 +58,7 @@ public final class ProducerMembership implements ProducerAdmission {
   private final Throttle throttle;
   private final LogCloser logCloser;
   private boolean isCommitting;
+  private Predicate<Source> isAdmissionDelayed = _ -> false;
   private Runnable commitListener = () -> {};
 
   public ProducerMembership(
@@ -90,6 +93,13 @@ public final class ProducerMembership implements ProducerAdmission {
     if (removal != null) {
       throw new ControlException(Code.NOT_FOUND, removal);
     }
+    if (isAdmissionDelayed.test(sourceProgress.getSource())) {
+      throw new ControlException(
+          Code.UNAVAILABLE,
+          "source '"
+              + source
+              + "' admits producers once the pipeline has switched to the rules of this release");
+    }
     Name name = new Name(sourceProgress.getIndex(), producer);
     ProducerEntry entry = sourceProgress.findProducer(producer);
     if (entry == null) {
@@ -115,6 +125,11 @@ public final class ProducerMembership implements ProducerAdmission {
 
   boolean isCommitting() {
     return isCommitting;
+  }
+
+  /** Selects the sources whose producers must repeat their request to join. */
+  public void setAdmissionDelay(Predicate<Source> isDelayed) {
+    isAdmissionDelayed = isDelayed;
   }
 
   /** Sets the listener that runs between two transactions. */

@@ -119,6 +119,23 @@ public final class ShardReports {
         .count();
   }
 
+  /** Returns whether a live replica of a shard has yet to become able to resume by itself. */
+  public boolean hasIncompleteReplica(ShardPlacement placement) {
+    return getReports(placement).stream()
+            .map(Report::status)
+            .filter(
+                status -> status.alarm() != null || ShardRepairCheck.canResume(metadata, status))
+            .count()
+        < placement.nodes().stream().filter(metadata::isLive).count();
+  }
+
+  /** Returns whether the rebuild of a live replica has advanced after {@code sinceNanos}. */
+  public boolean hasAdvancingRebuild(ShardPlacement placement, long sinceNanos) {
+    return getReports(placement).stream()
+        .anyMatch(
+            report -> report.status().rebuildProgress() > 0 && report.progressNanos() > sinceNanos);
+  }
+
   /** Returns the reports of a shard's live replicas. A restarted node's disk may have changed. */
   List<Report> getReports(ShardPlacement placement) {
     List<Report> current = new ArrayList<>();

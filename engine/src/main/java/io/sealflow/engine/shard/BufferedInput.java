@@ -259,17 +259,18 @@ final class BufferedInput {
     buffer.restoreRegion(condition.resolve(sources));
   }
 
-  /**
-   * Accepts open rows in the layout of {@link #getColumns}. Those that were applied have only one
-   * reader.
-   */
-  void restoreRows(Batch rows, boolean isApplied) {
-    for (int index = 0; isApplied && index < members.size(); index++) {
+  /** Undoes rows in the layout of {@link #getColumns} that a speculation had applied. */
+  void retractRows(Batch rows) {
+    for (int index = 0; index < members.size(); index++) {
       Rows applied = readers.get(index).port().selectRows(rows);
       if (applied.getRowCount() > 0) {
         members.get(index).runner().retractRows(applied);
       }
     }
+  }
+
+  /** Accepts open rows in the layout of {@link #getColumns}. */
+  void restoreRows(Batch rows) {
     if (preSortBuffer == null) {
       buffer.add(rows);
     } else {

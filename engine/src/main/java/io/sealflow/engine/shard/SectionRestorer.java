@@ -36,6 +36,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,9 +52,18 @@ final class SectionRestorer implements SnapshotFormat.SnapshotReader {
    * @param isOwnShard whether a replica of this shard wrote it. The spill files are then this
    *     engine's own
    * @param isRestored tests the name of a component
+   * @param convertRows gives waiting and held rows the values of the present rules
    */
   record Origin(
-      ShardRange keys, Disk spillDirectory, boolean isOwnShard, Predicate<String> isRestored) {}
+      ShardRange keys,
+      Disk spillDirectory,
+      boolean isOwnShard,
+      Predicate<String> isRestored,
+      UnaryOperator<Batch> convertRows) {
+    Origin(ShardRange keys, Disk spillDirectory, boolean isOwnShard, Predicate<String> isRestored) {
+      this(keys, spillDirectory, isOwnShard, isRestored, UnaryOperator.identity());
+    }
+  }
 
   /**
    * Tasks that continue one stored task must not share its objects, so each decodes its own copy.
@@ -158,7 +168,12 @@ final class SectionRestorer implements SnapshotFormat.SnapshotReader {
               input.getColumns().getMembers(),
               input.getColumns().getLayout(),
               input.getClosingCondition(),
-              rows -> input.restoreRows(rows, section.isApplied()))
+              rows -> {
+                if (section.isApplied()) {
+                  input.retractRows(rows);
+                }
+                input.restoreRows(origin.convertRows.apply(rows));
+              })
           .ifPresent(targets::add);
     }
     for (TaskRunner runner : runners) {
@@ -181,7 +196,7 @@ final class SectionRestorer implements SnapshotFormat.SnapshotReader {
                   layout,
                   ClosingCondition.of(
                       input.waitTerms(), input.fields(), List.of(member.getSchema())),
-                  new InputPort(member, layout, 0)::deliver)
+                  rows -> new InputPort(member, layout, 0).deliver(origin.convertRows.apply(rows)))
               .ifPresent(targets::add);
         }
       }
@@ -264,7 +279,9 @@ final class SectionRestorer implements SnapshotFormat.SnapshotReader {
         targets.add(
             (stored, hasReleasedRows) -> {
               Batch rows =
-                  Batches.appendColumn(converter.convertFields(stored), stored.columns().getLast());
+                  Batches.appendColumn(
+                      origin.convertRows.apply(converter.convertFields(stored)),
+                      stored.columns().getLast());
               passRows(
                   Batches.select(rows, findOwnOutput(runner, rows, held.getCopiedFields())),
                   hasReleasedRows ? held.getBuffer().getRegion() : null,

@@ -297,7 +297,8 @@ public final class ShardEngine implements StageEngine {
 
   @Override
   public SlicedIo restoreSections(InheritedState inherited) {
-    return reportDuring(snapshots.restoreSections(inherited))
+    return reportDuring(
+            snapshots.restoreSections(inherited, plan.catalog().getHistory().hasNegativeZeroKeys()))
         .andThen(() -> SlicedIo.of(outputs::flush));
   }
 

@@ -5,6 +5,8 @@ import io.sealflow.engine.snapshot.Section;
 import io.sealflow.engine.snapshot.SnapshotEncoder;
 import io.sealflow.engine.snapshot.SnapshotFormat;
 import io.sealflow.operators.state.NamedTable;
+import io.sealflow.operators.state.PartitionTable;
+import io.sealflow.operators.state.ZeroKeyMerger;
 import io.sealflow.plan.StagePlan;
 import io.sealflow.plan.Task;
 import io.sealflow.protocol.engine.InheritedState;
@@ -17,12 +19,14 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** Writes the sections of one engine, and restores it from sections. */
 final class ShardSnapshots {
@@ -101,7 +105,7 @@ final class ShardSnapshots {
     return SnapshotFormat.readContents(input, version, restorer).andThen(this::finishRestore);
   }
 
-  SlicedIo restoreSections(InheritedState inherited) {
+  SlicedIo restoreSections(InheritedState inherited, boolean hasNegativeZeroKeys) {
     awaitsFirstStep = true;
     restoreSources(inherited.closedSources());
     return SlicedIo.forEach(
@@ -116,11 +120,31 @@ final class ShardSnapshots {
                       header.keys(),
                       snapshot.spillDirectory(),
                       false,
-                      inherited.restoredComponents()::contains);
-              return SnapshotFormat.readContents(snapshot.input(), version, createRestorer(origin))
+                      inherited.restoredComponents()::contains,
+                      hasNegativeZeroKeys
+                          ? ZeroKeyMerger::normalizeZeros
+                          : UnaryOperator.identity());
+              return SnapshotFormat.readInheritedContents(
+                      snapshot.input(), version, createRestorer(origin))
                   .onCorruption(snapshot.onCorruption());
             })
+        .andThen(() -> hasNegativeZeroKeys ? mergeZeroKeys() : SlicedIo.DONE)
         .andThen(this::finishRestore);
+  }
+
+  private SlicedIo mergeZeroKeys() {
+    List<NamedTable> tables =
+        runners.stream().flatMap(runner -> runner.getTables().stream()).toList();
+    Map<PartitionTable, ZeroKeyMerger> mergers = new LinkedHashMap<>();
+    for (TaskRunner runner : runners) {
+      // The last table of an operator has the groups, and is merged first.
+      for (NamedTable named : runner.getTables().reversed()) {
+        List<NamedTable> sharers =
+            tables.stream().filter(each -> each.table().equals(named.table())).toList();
+        mergers.putIfAbsent(named.table(), new ZeroKeyMerger(sharers, runner.getTask().gate()));
+      }
+    }
+    return SlicedIo.forEach(List.copyOf(mergers.values()), ZeroKeyMerger::mergeKeys);
   }
 
   SlicedIo decodeState(DataInput input, Set<String> components) throws IOException {

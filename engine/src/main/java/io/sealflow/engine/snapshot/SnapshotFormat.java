@@ -10,6 +10,7 @@ import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.wire.RecordCodec;
 import io.sealflow.protocol.wire.SinceRevision;
 import java.io.DataInput;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -130,7 +132,13 @@ public final class SnapshotFormat {
    */
   public static SlicedIo readContents(DataInput input, int version, SnapshotReader reader) {
     List<PendingSection> sections = new ArrayList<>();
-    return loadSections(input, version, sections)
+    return readSections(
+            input,
+            version,
+            (section, blocks) -> {
+              sections.add(new PendingSection(section, new ArrayDeque<>()));
+              return visitBlocks(blocks, sections.getLast().blocks::add);
+            })
         .andThen(() -> readTables(input, version, reader))
         .andThen(
             () ->
@@ -138,29 +146,53 @@ public final class SnapshotFormat {
                     sections, each -> reader.readSection(each.section, each.blocks::poll)));
   }
 
+  /**
+   * As {@link #readContents}, but reads the rows twice instead of holding them. Many new shards of
+   * a worker may read one snapshot at once.
+   */
+  public static SlicedIo readInheritedContents(
+      DataInputStream input, int version, SnapshotReader reader) {
+    input.mark(Integer.MAX_VALUE);
+    return readSections(input, version, (_, blocks) -> visitBlocks(blocks, _ -> {}))
+        .andThen(() -> readTables(input, version, reader))
+        .andThen(
+            () -> {
+              input.reset();
+              return readSections(input, version, reader);
+            });
+  }
+
   private static int getRevision(int version) {
     return MIN_REVISION + version - MIN_VERSION;
   }
 
-  private static SlicedIo loadSections(
-      DataInput input, int version, List<PendingSection> sections) {
+  private static SlicedIo readSections(DataInput input, int version, SectionReader reader) {
     return new SlicedIo() {
-      private boolean isInSection;
+      private SlicedIo section = SlicedIo.DONE;
 
       @Override
       public boolean proceed() throws IOException {
-        byte[] bytes = readUnlessEnd(input);
-        boolean isComplete = bytes == null && !isInSection;
-        if (bytes != null && isInSection) {
-          sections.getLast().blocks.add(bytes);
-        } else if (bytes != null) {
-          sections.add(
-              new PendingSection(
-                  SECTION_CODEC.decode(bytes, getRevision(version)), new ArrayDeque<>()));
+        if (!section.proceed()) {
+          return false;
         }
-        isInSection = bytes != null;
-        return isComplete;
+        byte[] bytes = readUnlessEnd(input);
+        if (bytes != null) {
+          section =
+              reader.readSection(
+                  SECTION_CODEC.decode(bytes, getRevision(version)), () -> readUnlessEnd(input));
+        }
+        return bytes == null;
       }
+    };
+  }
+
+  private static SlicedIo visitBlocks(Blocks blocks, Consumer<byte[]> visitor) {
+    return () -> {
+      byte[] block = blocks.readBlock();
+      if (block != null) {
+        visitor.accept(block);
+      }
+      return block == null;
     };
   }
 

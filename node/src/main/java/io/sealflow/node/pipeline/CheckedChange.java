@@ -8,7 +8,9 @@ import io.sealflow.plan.StoredPlans;
 import io.sealflow.planner.change.ChangeAnalyzer;
 import io.sealflow.planner.change.ChangeReport;
 import io.sealflow.protocol.control.ReplacementMessages.VersionStatus;
+import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.metadata.BundleEncoding;
+import io.sealflow.protocol.metadata.ComponentStart;
 import io.sealflow.protocol.metadata.NextVersion;
 import io.sealflow.protocol.metadata.PipelineVersion;
 import io.sealflow.protocol.metadata.PipelineVersions;
@@ -63,7 +65,8 @@ public record CheckedChange(
             bundle,
             overrides.accepted,
             overrides.reset);
-    Topology topology = new PipelineCompiler().compile(report.bundle()).getTopology();
+    CompiledPipeline pipeline = new PipelineCompiler().compile(report.bundle());
+    Topology topology = pipeline.getTopology();
     List<String> refusals = new ArrayList<>(report.getRefusals());
     List<String> lines = new ArrayList<>();
     try {
@@ -84,14 +87,29 @@ public record CheckedChange(
             active.number(),
             report.bundle(),
             topology,
-            report.getHandoverStarts(),
+            findStarts(report, pipeline, status),
             report.futureDatedSources(),
             JarCompatibility.findIncompatibilities(
-                ReleasedBundles.addMissingPlan(activeBundle), report)),
+                ReleasedBundles.addMissingPlan(activeBundle), report, status.hasCorrectedShards())),
         refusals,
         description,
-        computeFingerprint(ReleasedBundles.addMissingPlan(activeBundle), active)
-            .equals(computeFingerprint(report.bundle(), active)));
+        !status.hasCorrectedShards()
+            && computeFingerprint(ReleasedBundles.addMissingPlan(activeBundle), active)
+                .equals(computeFingerprint(report.bundle(), active)));
+  }
+
+  /** A corrected shard changes its jars also if the new ones are those of the active version. */
+  private static Map<String, ComponentStart> findStarts(
+      ChangeReport report, CompiledPipeline pipeline, VersionStatus status) {
+    Map<String, ComponentStart> starts = report.getHandoverStarts();
+    if (status.hasCorrectedShards()) {
+      starts.replaceAll(
+          (name, start) ->
+              start.isRestored() && pipeline.isCustom(name)
+                  ? ComponentStart.RESTORED_SETTLED
+                  : start);
+    }
+    return starts;
   }
 
   /** Leaves out the values of the plan that describe only the switch to it. */

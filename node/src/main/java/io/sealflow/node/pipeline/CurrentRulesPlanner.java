@@ -4,6 +4,7 @@ import io.sealflow.client.ReplacementClient;
 import io.sealflow.controller.replacement.UpgradePlanner;
 import io.sealflow.migration.ReleasedBundles;
 import io.sealflow.model.RuleVersion;
+import io.sealflow.plan.StoredPlans;
 import io.sealflow.planner.Bundles;
 import io.sealflow.planner.change.RuleCorrections;
 import io.sealflow.protocol.control.ReplacementMessages.VersionStatus;
@@ -28,14 +29,16 @@ public record CurrentRulesPlanner(Executor executor) implements UpgradePlanner {
 
   private static Outcome compareRules(VersionStatus status, Bundle active) {
     Bundle planned = Bundles.planBundle(active, RuleVersion.CURRENT);
-    if (!RuleCorrections.affectsResults(active, planned)) {
+    boolean hasNegativeZeroKeys = RuleCorrections.hasNegativeZeroKeys(StoredPlans.read(active));
+    if (!hasNegativeZeroKeys && !RuleCorrections.affectsResults(active, planned)) {
       return new Outcome.Unneeded();
     }
     CheckedChange checked =
         CheckedChange.check(status, active, planned, CheckedChange.Overrides.NONE);
     ReplacementClient.Change change = checked.change();
     return checked.refusals().isEmpty()
-        ? new Outcome.Planned(change.bundle(), change.topology(), change.components())
+        ? new Outcome.Planned(
+            change.bundle(), change.topology(), change.components(), hasNegativeZeroKeys)
         : new Outcome.Refused(String.join("; ", checked.refusals()));
   }
 }

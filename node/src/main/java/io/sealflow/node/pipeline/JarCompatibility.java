@@ -21,11 +21,12 @@ final class JarCompatibility {
 
   /**
    * Returns, by name, why components of {@code active} cannot continue with the jars of {@code
-   * report}. Returns null if the jars are unchanged.
+   * report}. Returns null if every shard runs those already.
    */
-  static @Nullable Map<String, String> findIncompatibilities(Bundle active, ChangeReport report) {
+  static @Nullable Map<String, String> findIncompatibilities(
+      Bundle active, ChangeReport report, boolean hasCorrectedShards) {
     List<byte[]> jars = report.bundle().jars();
-    if (Arrays.deepEquals(active.jars().toArray(), jars.toArray())) {
+    if (!hasCorrectedShards && Arrays.deepEquals(active.jars().toArray(), jars.toArray())) {
       return null;
     }
     Plan plan = StoredPlans.read(active);
@@ -43,6 +44,13 @@ final class JarCompatibility {
     return reasons;
   }
 
+  private static boolean hasOtherConfiguration(Component.Custom previous, Component next) {
+    return next instanceof Component.Custom custom
+        && custom.getName().equals(previous.getName())
+        && !(Objects.equals(custom.className(), previous.className())
+            && custom.parameters().equals(previous.parameters()));
+  }
+
   private static @Nullable String findReason(
       Component component, Bundle active, OperatorCatalog corrected, ChangeReport report) {
     try {
@@ -54,6 +62,10 @@ final class JarCompatibility {
       }
     } catch (InvalidComponentException failure) {
       return failure.getMessage();
+    }
+    if (StoredPlans.read(report.bundle()).graph().getPipeline().components().stream()
+        .anyMatch(next -> hasOtherConfiguration((Component.Custom) component, next))) {
+      return "its definition changes; first deploy a jar that has its class and works with its parameters";
     }
     boolean losesState =
         report.components().stream()

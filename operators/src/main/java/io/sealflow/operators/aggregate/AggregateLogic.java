@@ -60,6 +60,7 @@ final class AggregateLogic implements OperatorLogic {
     definition = definitions.getCurrent();
     outputColumns = IntStream.range(0, component.getOutputs().getFirst().schema().size()).toArray();
     table = context.createTable(layout, isRunning ? null : this::finishPartitions);
+    layout.setMerger(aggregates.createMerger(() -> table));
     if (sharedTable != null) {
       sharedTable.attachOwner(table, this::addRows);
     }

@@ -17,6 +17,7 @@ import io.sealflow.operators.expression.ValueVector;
 import io.sealflow.operators.expression.VectorBuilder;
 import io.sealflow.operators.keyed.OperatorContext;
 import io.sealflow.operators.row.Rows;
+import io.sealflow.operators.state.PartitionTable;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;
 import io.sealflow.protocol.batch.Batch;
@@ -29,6 +30,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates the arguments of a component's aggregates and applies them to its accumulators. */
@@ -244,6 +246,31 @@ final class AggregateState {
         accumulator.mergePartials(slots, accumulator.readPartials(source), null);
       }
     }
+  }
+
+  /**
+   * Returns the merger of all aggregates, which are in {@code table}. It must be merged before the
+   * tables of distinct values.
+   */
+  StateLayout.Merger createMerger(Supplier<PartitionTable> table) {
+    distinctFilters.forEach(
+        (index, filter) ->
+            filter.enableMerging(
+                key ->
+                    accumulators
+                        .get(index)
+                        .retractRows(table.get().find(key), NO_ARGUMENT, Bitmaps.createFull(1))));
+    return (target, source, _) -> {
+      mergeSlots(target, source);
+      for (int index = 0; index < accumulators.size(); index++) {
+        Accumulator accumulator = accumulators.get(index);
+        if (accumulator instanceof FloatSumAccumulator sum) {
+          sum.addSums(target, source);
+        } else if (distinctFilters.containsKey(index)) {
+          accumulator.mergePartials(target, accumulator.readPartials(source), null);
+        }
+      }
+    };
   }
 
   /** Returns the values of the declared aggregates. */

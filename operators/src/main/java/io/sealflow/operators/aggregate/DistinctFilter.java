@@ -10,17 +10,22 @@ import io.sealflow.operators.row.Rows;
 import io.sealflow.operators.state.PartitionTable;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;
+import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 
 /** The values that each group has seen, as keys of a table that closes with the groups. */
 final class DistinctFilter {
   private final StateLayout.Flag isSeen;
   private final Gate gate;
+  private final StateLayout layout;
   private final PartitionTable table;
 
-  private DistinctFilter(StateLayout.Flag isSeen, Gate gate, PartitionTable table) {
+  private DistinctFilter(
+      StateLayout.Flag isSeen, Gate gate, StateLayout layout, PartitionTable table) {
+    this.layout = layout;
     this.isSeen = isSeen;
     this.gate = gate;
     this.table = table;
@@ -35,7 +40,16 @@ final class DistinctFilter {
     List<StateLayout.Flag> flags =
         namePrefixes.stream().map(prefix -> layout.addFlag(prefix + "values of " + name)).toList();
     PartitionTable table = context.createTable(name, layout, null, Field.of("$value", type));
-    return flags.stream().map(flag -> new DistinctFilter(flag, context.getGate(), table)).toList();
+    return flags.stream()
+        .map(flag -> new DistinctFilter(flag, context.getGate(), layout, table))
+        .toList();
+  }
+
+  /** Lets groups be merged; {@code onCommonValue} gets their key for each value that both have. */
+  void enableMerging(Consumer<Batch> onCommonValue) {
+    layout.setMerger(
+        (_, _, key) ->
+            onCommonValue.accept(new Batch(1, key.columns().subList(0, gate.fields().size()))));
   }
 
   /** Returns the rows of the bitmap {@code mask} whose value is new in their group. */

@@ -1,6 +1,7 @@
 package io.sealflow.operators.aggregate;
 
 import io.sealflow.api.Field;
+import io.sealflow.api.FieldType;
 import io.sealflow.operators.expression.Bitmaps;
 import io.sealflow.operators.expression.VectorBuilder;
 import io.sealflow.operators.state.Slots;
@@ -29,6 +30,13 @@ record FloatSumAccumulator(StateLayout.Flag hasValue, int word) implements Accum
         running.setNull(row);
       }
     }
+  }
+
+  /** Adds the sums of {@code source} to those of {@code slots}. */
+  void addSums(Slots slots, Slots source) {
+    long[] sums = new long[source.getCount()];
+    source.gatherWord(word, sums);
+    addRows(slots, Column.of(FieldType.FLOAT64, sums), source.findRowsWith(hasValue), null);
   }
 
   @Override

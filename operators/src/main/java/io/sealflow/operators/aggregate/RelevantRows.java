@@ -51,7 +51,17 @@ public final class RelevantRows {
         || mayCrossAtAnyRow(threshold)) {
       return null;
     }
-    List<Expression> uses = new ArrayList<>(List.of(narrowFilters(when)));
+    Expression aggregatedRows = findAggregatedRows(threshold);
+    return aggregatedRows == null
+            || aggregatedRows.getOperands().isEmpty()
+            || isTrueForEmptyGroup(when)
+        ? null
+        : aggregatedRows;
+  }
+
+  /** Returns the condition of the rows that the state must include, or null for all rows. */
+  public static @Nullable Expression findAggregatedRows(Component.Threshold threshold) {
+    List<Expression> uses = new ArrayList<>(List.of(narrowFilters(threshold.when())));
     threshold.select().stream().map(NamedExpression::expression).forEach(uses::add);
     List<Expression> filters = new ArrayList<>();
     for (Aggregate aggregate : AggregateList.of(uses).declared()) {
@@ -61,9 +71,7 @@ public final class RelevantRows {
       }
       filters.add(filter);
     }
-    return filters.isEmpty() || isTrueForEmptyGroup(when)
-        ? null
-        : new Expression.Or(filters.stream().distinct().toList());
+    return new Expression.Or(filters.stream().distinct().toList());
   }
 
   /** After a failed {@code select}, the next row may cross although it changes no aggregate. */

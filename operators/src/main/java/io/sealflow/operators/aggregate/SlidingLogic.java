@@ -54,6 +54,7 @@ final class SlidingLogic implements OperatorLogic {
         list.isMergeable()
             ? context.createTable("panes", layout, null)
             : context.createTable("windows", layout, this::emitWindow);
+    layout.setMerger(aggregates.createMerger(() -> table));
     merger =
         list.isMergeable()
             ? new PaneMerger(component, list, panes, table, inheritedTable, aggregates, results)

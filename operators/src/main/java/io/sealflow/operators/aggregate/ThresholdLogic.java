@@ -90,6 +90,7 @@ final class ThresholdLogic implements OperatorLogic {
     if (sharedTable == null) {
       table.attachOwner(context.createTable(table.getLayout(), null), (_, _) -> {});
     }
+    enableMerging();
     ExpressionCompiler compiler = new ExpressionCompiler(list.declared());
     definitions =
         components.mapValues(
@@ -101,6 +102,20 @@ final class ThresholdLogic implements OperatorLogic {
                         context.getInputSchema(0), each.by(), each.select(), compiler),
                     AggregateFactories.isSelectConstant(each)));
     definitionIndex = definitions.endVersions().size();
+  }
+
+  private void enableMerging() {
+    StateLayout.Merger merger = aggregates.createMerger(table::getTable);
+    table
+        .getLayout()
+        .setMerger(
+            (target, source, key) -> {
+              merger.mergePartition(target, source, key);
+              hasCrossed.mergeFlag(target, source);
+              if (speculation != null) {
+                speculation.discardBounds(target);
+              }
+            });
   }
 
   @Override

@@ -99,6 +99,10 @@ final class ThresholdSpeculation implements Speculation {
             extendBounds(table.getTable().findOrInsert(gate.getKeys(0, chunk).toBatch()), chunk));
   }
 
+  void discardBounds(Slots slots) {
+    slots.setFlag(isUnbounded);
+  }
+
   void onRestore() {
     isRestored = true;
   }

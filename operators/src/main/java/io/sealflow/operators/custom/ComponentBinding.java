@@ -36,6 +36,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +67,11 @@ final class ComponentBinding implements Configuration {
   private final Schema keySchema;
   private final List<BitSet> readColumns = new ArrayList<>();
   private final Map<String, Integer> unnamedSlotCounts = new HashMap<>();
+  private final Map<String, Integer> slotIndexes = new HashMap<>();
+
+  /** Not null while {@link #configureEarlierInstance} runs. */
+  private @Nullable Map<String, Object> earlierParameters;
+
   private long timeToLiveMillis;
 
   private boolean hasTimers;
@@ -103,6 +109,24 @@ final class ComponentBinding implements Configuration {
     return binding;
   }
 
+  /** Gives {@code earlier} the handles of {@link #instance}, whose expiry and timers apply. */
+  void configureEarlierInstance(Component earlier, Map<String, Object> parameters) {
+    List<Object> shippedColumns = readColumns.stream().map(BitSet::clone).toList();
+    long currentTimeToLiveMillis = timeToLiveMillis;
+    boolean hadTimers = hasTimers;
+    unnamedSlotCounts.clear();
+    earlierParameters = parameters;
+    isConfigured = false;
+    earlier.configure(this);
+    isConfigured = true;
+    earlierParameters = null;
+    timeToLiveMillis = currentTimeToLiveMillis;
+    if (hasTimers != hadTimers || !shippedColumns.equals(List.<Object>copyOf(readColumns))) {
+      throw new IllegalStateException(
+          "the earlier parameters " + parameters + " need other fields or timers");
+    }
+  }
+
   List<BitSet> getReadColumns() {
     return readColumns;
   }
@@ -137,7 +161,7 @@ final class ComponentBinding implements Configuration {
 
   @Override
   public Map<String, Object> getParameters() {
-    return definition.parameters();
+    return earlierParameters == null ? definition.parameters() : earlierParameters;
   }
 
   @Override
@@ -148,22 +172,22 @@ final class ComponentBinding implements Configuration {
 
   @Override
   public LongSlot declareLong() {
-    return new LongSlot(layout.addWord(nameField("declareLong", null, "long")));
+    return new LongSlot(declareSlot("declareLong", null, "long", layout::addWord));
   }
 
   @Override
   public LongSlot declareLong(String name) {
-    return new LongSlot(layout.addWord(nameField("declareLong", name, "long")));
+    return new LongSlot(declareSlot("declareLong", name, "long", layout::addWord));
   }
 
   @Override
   public DoubleSlot declareDouble() {
-    return new DoubleSlot(layout.addWord(nameField("declareDouble", null, "double")));
+    return new DoubleSlot(declareSlot("declareDouble", null, "double", layout::addWord));
   }
 
   @Override
   public DoubleSlot declareDouble(String name) {
-    return new DoubleSlot(layout.addWord(nameField("declareDouble", name, "double")));
+    return new DoubleSlot(declareSlot("declareDouble", name, "double", layout::addWord));
   }
 
   @Override
@@ -177,14 +201,19 @@ final class ComponentBinding implements Configuration {
   }
 
   private LongArraySlot addLongArray(@Nullable String name, int length) {
-    String field = nameField("declareLongArray", name, "long[" + length + "]");
+
     if (length <= 0) {
       throw new IllegalArgumentException("the array length " + length + " is not positive");
     }
     return new LongArraySlot(
-        length <= StateView.MAX_INLINE_ARRAY_LENGTH
-            ? layout.addWords(field, length)
-            : addPlainObject(field, new LongArrayCodec(length)),
+        declareSlot(
+            "declareLongArray",
+            name,
+            "long[" + length + "]",
+            field ->
+                length <= StateView.MAX_INLINE_ARRAY_LENGTH
+                    ? layout.addWords(field, length)
+                    : addPlainObject(field, new LongArrayCodec(length))),
         length);
   }
 
@@ -199,32 +228,49 @@ final class ComponentBinding implements Configuration {
   }
 
   private <T> ObjectSlot<T> addObject(@Nullable String name, Codec<T> codec) {
-    if (!codec.equals(Codec.STRING)) {
-      layout.declareUserCodec();
-      String field = nameField("declareObject", name, "object");
-      int index = addPlainObject(field, codec);
-      mutableObjects.set(index, getRules().isAtLeast(RuleVersion.V3));
-      return new ObjectSlot<>(index, codec);
-    }
-    StateLayout.PooledString string =
-        layout.addPooledString(nameField("declareObject", name, "string"));
+    return new ObjectSlot<>(
+        codec.equals(Codec.STRING)
+            ? declareSlot("declareObject", name, "string", this::addString)
+            : declareSlot("declareObject", name, "object", field -> addUserObject(field, codec)),
+        codec);
+  }
+
+  private int addUserObject(String field, Codec<?> codec) {
+    layout.declareUserCodec();
+    int index = addPlainObject(field, codec);
+    mutableObjects.set(index, getRules().isAtLeast(RuleVersion.V3));
+    return index;
+  }
+
+  private int addString(String field) {
+    StateLayout.PooledString string = layout.addPooledString(field);
     stringCodes.put(string.object(), string.code());
-    return new ObjectSlot<>(string.object(), codec);
+    return string.object();
   }
 
   /**
-   * Returns the name in snapshots. The slots without a {@code name} are numbered within their
-   * {@code type}.
+   * Returns the index of a slot, which {@code addField} allocates by its name in snapshots. The
+   * slots without a {@code name} are numbered within their {@code type}.
    */
-  private String nameField(String method, @Nullable String name, String type) {
+  private int declareSlot(
+      String method, @Nullable String name, String type, ToIntFunction<String> addField) {
     requireConfiguring(method);
-    slotNames.add(
+    String field =
         type
             + " "
             + (name == null
                 ? "#" + unnamedSlotCounts.merge(type, 1, Integer::sum)
-                : "'" + name + "'"));
-    return slotNames.getLast();
+                : "'" + name + "'");
+    if (earlierParameters == null) {
+      slotNames.add(field);
+      slotIndexes.put(field, addField.applyAsInt(field));
+    }
+    Integer index = slotIndexes.get(field);
+    if (index == null) {
+      throw new IllegalStateException(
+          "the earlier parameters " + earlierParameters + " need the slot " + field);
+    }
+    return index;
   }
 
   @Override

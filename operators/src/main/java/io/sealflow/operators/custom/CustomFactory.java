@@ -8,6 +8,7 @@ import io.sealflow.operators.OperatorFactory;
 import io.sealflow.operators.OperatorOptions;
 import io.sealflow.operators.OperatorOutput;
 import io.sealflow.operators.SharedTable;
+import io.sealflow.operators.Versioned;
 import io.sealflow.operators.guard.CallbackMonitor;
 import io.sealflow.operators.keyed.OperatorContext;
 import io.sealflow.operators.state.ScratchStore;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,15 +34,19 @@ public final class CustomFactory implements OperatorFactory {
           Duration.ofSeconds(20), List.of(), null, stuck -> LOGGER.error("{}", stuck.getMessage()));
 
   private final Custom definition;
+  private final Versioned<Custom> definitions;
   private final Class<? extends Component> componentClass;
   private final List<BitSet> readColumns;
   private final CallbackPolicy policy;
   private final ScratchStore scratchStore;
 
-  private CustomFactory(Custom definition, Class<? extends Component> componentClass) {
-    this.definition = definition;
+  private CustomFactory(Versioned<Custom> definitions, Class<? extends Component> componentClass) {
+    this.definitions = definitions;
+    definition = definitions.getCurrent();
     this.componentClass = componentClass;
-    readColumns = configureInstance(OperatorOptions.DEFAULT).getReadColumns();
+    ComponentBinding binding = configureInstance(OperatorOptions.DEFAULT);
+    configureEarlierInstances(binding);
+    readColumns = binding.getReadColumns();
     policy = CallbackPolicy.UNLIMITED;
     scratchStore = new ScratchStore();
   }
@@ -48,6 +54,7 @@ public final class CustomFactory implements OperatorFactory {
   private CustomFactory(CustomFactory original, CallbackPolicy policy, ScratchStore scratchStore) {
     this.scratchStore = scratchStore;
     definition = original.definition;
+    definitions = original.definitions;
     componentClass = original.componentClass;
     readColumns = original.readColumns;
     this.policy = policy;
@@ -55,6 +62,12 @@ public final class CustomFactory implements OperatorFactory {
 
   /** Loads the class and configures one instance, to learn which columns it reads. */
   public static CustomFactory load(Custom definition, ClassLoader classLoader) {
+    return load(Versioned.of(definition), classLoader);
+  }
+
+  /** Loads the class of {@code definitions}, which differ only in their parameters. */
+  public static CustomFactory load(Versioned<Custom> definitions, ClassLoader classLoader) {
+    Custom definition = definitions.getCurrent();
     String prefix = "component '" + definition.getName() + "'";
     String className = definition.className();
     if (className == null) {
@@ -67,7 +80,7 @@ public final class CustomFactory implements OperatorFactory {
           "its initializers or configure",
           () ->
               new CustomFactory(
-                  definition, ComponentJars.loadComponentClass(className, classLoader)));
+                  definitions, ComponentJars.loadComponentClass(className, classLoader)));
     } catch (PoisonRecordException exception) {
       throw new InvalidComponentException(String.valueOf(exception.getMessage()), exception);
     } catch (InvalidComponentException exception) {
@@ -123,17 +136,22 @@ public final class CustomFactory implements OperatorFactory {
   public CustomOperator createOperator(
       OperatorOptions options, OperatorOutput output, Consumer<Throwable> failureListener) {
     OperatorContext context = new OperatorContext(definition.signature(), options, output);
+    ComponentBinding binding = configureInstance(options);
     CustomLogic logic =
-        new CustomLogic(configureInstance(options), context, policy, scratchStore, failureListener);
+        new CustomLogic(
+            binding,
+            configureEarlierInstances(binding),
+            context,
+            policy,
+            scratchStore,
+            failureListener);
     return new CustomOperator(context, readColumns, logic);
   }
 
-  private ComponentBinding configureInstance(OperatorOptions options) {
-    SharedTable table = options.sharedTable();
+  private Component createInstance() {
     String className = componentClass.getName();
-    Component instance;
     try {
-      instance = componentClass.getConstructor().newInstance();
+      return componentClass.getConstructor().newInstance();
     } catch (InvocationTargetException exception) {
       throw new InvalidComponentException(
           "the constructor of " + className + " threw " + exception.getCause(), exception);
@@ -142,14 +160,35 @@ public final class CustomFactory implements OperatorFactory {
           className + " must be a public class with a public constructor without parameters",
           exception);
     }
+  }
+
+  private ComponentBinding configureInstance(OperatorOptions options) {
+    SharedTable table = options.sharedTable();
+    StateLayout layout =
+        table == null ? new StateLayout() : table.getLayout().createSharingLayout();
+    return configureNewInstance(
+        instance -> ComponentBinding.configure(definition, instance, options.timerRules(), layout));
+  }
+
+  private Versioned<Component> configureEarlierInstances(ComponentBinding binding) {
+    return definitions.mapValues(
+        each ->
+            each.parameters().equals(definition.parameters())
+                ? binding.instance
+                : configureNewInstance(
+                    instance -> {
+                      binding.configureEarlierInstance(instance, each.parameters());
+                      return instance;
+                    }));
+  }
+
+  private <T> T configureNewInstance(Function<Component, T> configure) {
+    Component instance = createInstance();
     try {
-      return ComponentBinding.configure(
-          definition,
-          instance,
-          options.timerRules(),
-          table == null ? new StateLayout() : table.getLayout().createSharingLayout());
+      return configure.apply(instance);
     } catch (RuntimeException | LinkageError | AssertionError exception) {
-      throw new InvalidComponentException(className + ".configure threw " + exception, exception);
+      throw new InvalidComponentException(
+          componentClass.getName() + ".configure threw " + exception, exception);
     }
   }
 }

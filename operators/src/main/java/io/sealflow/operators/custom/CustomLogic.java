@@ -5,6 +5,7 @@ import io.sealflow.api.MergeableComponent;
 import io.sealflow.model.ComponentPath;
 import io.sealflow.model.Signature;
 import io.sealflow.operators.SharedTable;
+import io.sealflow.operators.Versioned;
 import io.sealflow.operators.expression.Failures;
 import io.sealflow.operators.keyed.OperatorContext;
 import io.sealflow.operators.keyed.OperatorLogic;
@@ -38,6 +39,7 @@ final class CustomLogic implements OperatorLogic {
   private final OperatorContext context;
   private final ComponentBinding binding;
   private final Component component;
+  private final Versioned<Component> instances;
   private final Invocation invocation;
   private final CallbackGuard guard;
   private final Consumer<Throwable> failureListener;
@@ -57,6 +59,7 @@ final class CustomLogic implements OperatorLogic {
 
   CustomLogic(
       ComponentBinding binding,
+      Versioned<Component> instances,
       OperatorContext context,
       CallbackPolicy policy,
       ScratchStore scratchStore,
@@ -66,6 +69,8 @@ final class CustomLogic implements OperatorLogic {
     this.failureListener = failureListener;
     component = binding.instance;
     invocation = binding.invocation;
+    this.instances = instances;
+    invocation.definitionIndex = instances.endVersions().size();
     Signature signature = context.getSignature();
     guard =
         new CallbackGuard(
@@ -88,6 +93,11 @@ final class CustomLogic implements OperatorLogic {
     sharing = sharedTable == null ? new SharedTable() : sharedTable;
     sharing.join(table, binding.layout, binding.getTimeToLiveMillis() > 0);
     sweep = new TableSweep(table);
+  }
+
+  @Override
+  public void selectVersion(long version) {
+    invocation.definitionIndex = instances.findIndex(version);
   }
 
   @Override
@@ -348,7 +358,7 @@ final class CustomLogic implements OperatorLogic {
 
   private void callComponent() {
     if (invocation.callback == Invocation.Callback.RECORD) {
-      component.onRecord(invocation.record, state);
+      instances.values().get(invocation.definitionIndex).onRecord(invocation.record, state);
     } else if (invocation.callback == Invocation.Callback.TIMER) {
       component.onTimer(invocation.timeMillis, state);
     } else {

@@ -23,6 +23,9 @@ final class Invocation {
   /** The event time of the record or timer, if the component uses timers or expiry. */
   long timeMillis;
 
+  /** The index of the parameters with which records are processed. */
+  int definitionIndex;
+
   /** Whether the callback has called a method of an output. */
   boolean hasUsedOutput;
 

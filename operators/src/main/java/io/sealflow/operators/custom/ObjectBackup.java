@@ -36,7 +36,7 @@ final class ObjectBackup {
 
         @Override
         public Object read(DataInput input) {
-          return Boolean.FALSE;
+          return false;
         }
       };
 
@@ -46,6 +46,10 @@ final class ObjectBackup {
     final long generation;
     long[] words = {};
     long byteCount;
+
+    /** That of all callbacks in {@code log}. */
+    int definitionIndex;
+
     long remainingNanos;
 
     /** Null if the snapshot serves one callback, and therefore holds only the mutable objects. */
@@ -160,6 +164,7 @@ final class ObjectBackup {
       return null;
     }
     return retained.log != null
+            && retained.definitionIndex == invocation.definitionIndex
             && retained.log.getByteCount() < retained.byteCount / SNAPSHOT_BYTES_PER_LOG_BYTE
             && retained.remainingNanos > 0
         ? retained
@@ -174,6 +179,7 @@ final class ObjectBackup {
       encodeFields(otherFields, state, taken);
       taken.words = state.copyWords();
       taken.log = new CallbackLog();
+      taken.definitionIndex = invocation.definitionIndex;
       taken.remainingNanos =
           MIN_REPLAY_NANOS + REPLAY_TIME_FACTOR * (System.nanoTime() - startNanos);
       state.putObject(snapshotIndex, taken);

@@ -98,7 +98,8 @@ public final class Operators {
       case Component.Deduplicate _ ->
           BuiltInFactory.createCopying(signature, DeduplicateLogic::new);
       case Component.Sequence _ -> BuiltInFactory.createCopying(signature, SequenceLogic::new);
-      case Component.Custom custom -> CustomFactory.load(custom, classLoader);
+      case Component.Custom _ ->
+          CustomFactory.load(definitions.mapValues(Component.Custom.class::cast), classLoader);
       default -> throw new IllegalArgumentException("'" + component.getName() + "' is stateless");
     };
   }

@@ -17,6 +17,7 @@ public final class DeduplicateLogic implements OperatorLogic {
     this.context = context;
     StateLayout layout = new StateLayout();
     isSeen = layout.addFlag("seen");
+    layout.setMerger((target, source, _) -> isSeen.mergeFlag(target, source));
     table = context.createTable(layout, null);
   }
 

@@ -59,6 +59,8 @@ public final class JoinLogic implements OperatorLogic {
       }
       sides[RIGHT] = new JoinSide(layout, "right", getOutputFields(RIGHT), key, rightList);
       outputs[LEFT] = new JoinOutput(context, outputColumns, LEFT, sides[RIGHT]);
+    } else {
+      layout.setMerger((_, _, _) -> {});
     }
     table = context.createTable(layout, null);
   }

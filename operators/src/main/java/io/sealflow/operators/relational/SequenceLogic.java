@@ -24,6 +24,10 @@ public final class SequenceLogic implements OperatorLogic {
     this.context = context;
     StateLayout layout = new StateLayout();
     countWord = layout.addWord("count");
+    layout.setMerger(
+        (target, source, _) ->
+            target.getWords(0)[target.getOffset(0) + countWord] +=
+                source.getWords(0)[source.getOffset(0) + countWord]);
     table = context.createTable(layout, null);
   }
 

@@ -11,6 +11,7 @@ import io.sealflow.operators.state.RowList;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;
 import io.sealflow.operators.state.TableSweep;
+import io.sealflow.operators.state.ZeroKeyMerger;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
 import java.util.ArrayList;
@@ -53,6 +54,7 @@ public final class TopLogic implements OperatorLogic {
     StateLayout layout = new StateLayout();
     rowsObject = layout.addRowList("candidates", schema.fields());
     hasCutoff = layout.addFlag("cut to " + limit + " rows");
+    layout.setMerger((target, source, _) -> mergeCandidates(target, source));
     table = context.createTable(layout, (slots, _) -> emitRanks(slots));
   }
 
@@ -86,6 +88,13 @@ public final class TopLogic implements OperatorLogic {
                 slots.getWords(row)[slots.getOffset(row) + hasCutoff.word()] &= ~hasCutoff.mask();
               }
             });
+  }
+
+  private void mergeCandidates(Slots target, Slots source) {
+    Batch rows = ZeroKeyMerger.normalizeZeros(getRows(source, 0).toBatch(schema));
+    for (int row = 0; row < rows.rowCount(); row++) {
+      RowList.appendToSlot(target, rowsObject, rows.gather(new int[] {row}, 0, 1), 0);
+    }
   }
 
   private RowList getRows(Slots slots, int row) {

@@ -2,6 +2,7 @@ package io.sealflow.operators.state;
 
 import io.sealflow.api.Codec;
 import io.sealflow.api.Field;
+import io.sealflow.protocol.batch.Batch;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -60,6 +61,12 @@ public final class StateLayout {
   private final StringPool stringPool = new StringPool();
   private @Nullable Flag presenceFlag;
   private boolean hasUserCodec;
+  private @Nullable Merger merger;
+
+  /** Adds the state of one partition to that of another, which has the key {@code targetKey}. */
+  public interface Merger {
+    void mergePartition(Slots target, Slots source, Batch targetKey);
+  }
 
   /** One bit of the word at {@code word}. */
   public record Flag(int word, long mask) {
@@ -72,6 +79,13 @@ public final class StateLayout {
       int shift = Long.numberOfLeadingZeros(mask);
       for (int row = 0; row < count; row++) {
         masks[row] = (words[row] << shift) >> (Long.SIZE - 1);
+      }
+    }
+
+    /** Sets the flag in the first partition of {@code target} if that of {@code source} has it. */
+    public void mergeFlag(Slots target, Slots source) {
+      if (isSet(source.getWords(0), source.getOffset(0))) {
+        target.setFlag(this);
       }
     }
 
@@ -184,6 +198,14 @@ public final class StateLayout {
   /** Declares that a codec of an object is the code of a custom component. */
   public void declareUserCodec() {
     hasUserCodec = true;
+  }
+
+  public void setMerger(Merger newMerger) {
+    merger = newMerger;
+  }
+
+  @Nullable Merger getMerger() {
+    return merger;
   }
 
   public boolean hasUserCodec() {

@@ -6,9 +6,9 @@ import io.sealflow.model.Component;
 import io.sealflow.model.Signature;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.NamedExpression;
+import io.sealflow.operators.RecordVersions;
 import io.sealflow.plan.Task;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,8 +30,7 @@ final class ChangeDetails {
     this.after = after;
     previousReport = new Report(before.analysis(), Map.of());
     nextReport = new Report(after.analysis(), Map.of());
-    hasOtherJars =
-        !Arrays.deepEquals(before.bundle().jars().toArray(), after.bundle().jars().toArray());
+    hasOtherJars = !before.hasEqualJars(after);
   }
 
   /** Returns the placement and the wait of a new component. */
@@ -50,11 +49,7 @@ final class ChangeDetails {
     if (!describeDefinition(previous).equals(describeDefinition(next))) {
       details.add("its definition changes");
     }
-    if (previous instanceof Component.Lookup first
-        && next instanceof Component.Lookup second
-        && !Arrays.equals(
-            before.bundle().tables().get(first.table().file()),
-            after.bundle().tables().get(second.table().file()))) {
+    if (before.hasOtherTable(after, name)) {
       details.add("its table changes");
     }
     if (next instanceof Component.Custom && hasOtherJars) {
@@ -77,7 +72,12 @@ final class ChangeDetails {
             .map(
                 input ->
                     Definitions.describeSyntax(
-                        List.of(input.handling(), input.fields(), input.waitTerms())))
+                        List.of(
+                            input.handling(),
+                            input.fields().stream()
+                                .filter(field -> !field.equals(RecordVersions.FIELD.name()))
+                                .toList(),
+                            input.waitTerms())))
             .toList());
   }
 

@@ -7,7 +7,11 @@ import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expressions;
 import io.sealflow.model.expression.NamedExpression;
 import io.sealflow.operators.EarlierDefinition;
+import io.sealflow.operators.InvalidComponentException;
+import io.sealflow.operators.Versioned;
 import io.sealflow.operators.aggregate.AggregateFactories;
+import io.sealflow.operators.custom.ComponentJars;
+import io.sealflow.operators.custom.CustomFactory;
 import io.sealflow.operators.expression.ExpressionProperties;
 import io.sealflow.operators.factory.Operators;
 import io.sealflow.plan.StoredExpressions;
@@ -56,8 +60,8 @@ final class DefinitionAdapter {
   }
 
   Result adaptDefinition(EarlierDefinition earlier) {
-    if (next instanceof Component.Custom) {
-      return new Result(EarlierDefinition.of(earlier.endVersion(), next), true);
+    if (next instanceof Component.Custom custom) {
+      return adaptParameters(earlier, custom);
     }
     Map<String, Expression> unusedResults = new LinkedHashMap<>();
     earlier.results().forEach(result -> unusedResults.put(result.name(), result.expression()));
@@ -79,6 +83,27 @@ final class DefinitionAdapter {
     }
     return new Result(
         new EarlierDefinition(earlier.endVersion(), condition, results, Map.of()), isExact);
+  }
+
+  /** New code gets all records, with its own parameters. */
+  private Result adaptParameters(EarlierDefinition earlier, Component.Custom custom) {
+    EarlierDefinition replacement = EarlierDefinition.of(earlier.endVersion(), custom);
+    if (isCurrent(earlier)
+        || !before.hasEqualJars(after)
+        || !Objects.equals(((Component.Custom) previous).className(), custom.className())) {
+      return new Result(replacement, true);
+    }
+    try {
+      CustomFactory.load(
+          new Versioned<>(
+              List.of((Component.Custom) earlier.applyTo(custom), custom),
+              List.of(earlier.endVersion())),
+          ComponentJars.createClassLoader(after.bundle().jars()));
+    } catch (InvalidComponentException exception) {
+      return new Result(replacement, false);
+    }
+    boolean isStorable = StoredExpressions.canStoreParameters(earlier.parameters());
+    return new Result(isStorable ? earlier : replacement, isStorable);
   }
 
   /** An added or retyped field has no earlier value. */

@@ -8,6 +8,7 @@ import io.sealflow.model.Source;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expressions;
 import io.sealflow.model.expression.NamedExpression;
+import io.sealflow.operators.EarlierDefinition;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -73,8 +74,8 @@ final class Definitions {
   }
 
   /**
-   * Returns, with their rows and how many components have them, the operations of the stateless
-   * components and sources before {@code stream} that can fail, and so remove a row. Those that
+   * Returns, with their rows and how many components have them, the operations from the nearest
+   * sources or stateful components to {@code stream} that can fail, and so remove a row. Those that
    * yield timestamps fail only at the limits of that type, and are left out.
    */
   Map<Object, Integer> countFailures(String stream) {
@@ -84,15 +85,19 @@ final class Definitions {
       String current = pending.remove();
       Set<Object> failures = new HashSet<>();
       Component component = findStatelessProducer(current);
-      if (analysis.getStream(current).component() == null) {
+      String producerName = analysis.getStream(current).component();
+      if (producerName == null) {
         analysis
             .pipeline()
             .getSource(current)
             .derived()
             .forEach(field -> addFailures(field.expression(), current, failures));
-      } else if (component instanceof Component.Mapping mapping) {
-        String input = mapping.getInputs().getFirst().stream();
-        mapping.fields().forEach(field -> addFailures(field.expression(), input, failures));
+      } else {
+        Component producer = analysis.getComponent(producerName).component();
+        String input = producer.getInputs().getFirst().stream();
+        EarlierDefinition.of(0, producer)
+            .results()
+            .forEach(field -> addFailures(field.expression(), input, failures));
       }
       failures.forEach(
           failure -> counts.merge(List.of(failure, describeRows(current)), 1, Integer::sum));

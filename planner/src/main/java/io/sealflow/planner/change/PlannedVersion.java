@@ -12,6 +12,7 @@ import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.protocol.topology.Stage;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -29,6 +30,18 @@ record PlannedVersion(Bundle bundle, Analysis analysis, Plan plan, Definitions d
     Analysis analysis = Bundles.analyze(bundle);
     return new PlannedVersion(
         bundle, analysis, StoredPlans.read(bundle), new Definitions(analysis, definitionIds));
+  }
+
+  boolean hasEqualJars(PlannedVersion other) {
+    return Arrays.deepEquals(bundle.jars().toArray(), other.bundle.jars().toArray());
+  }
+
+  boolean hasOtherTable(PlannedVersion other, String name) {
+    return getComponent(name) instanceof Component.Lookup first
+        && other.getComponent(name) instanceof Component.Lookup second
+        && !Arrays.equals(
+            bundle.tables().get(first.table().file()),
+            other.bundle.tables().get(second.table().file()));
   }
 
   boolean hasComponent(String name) {

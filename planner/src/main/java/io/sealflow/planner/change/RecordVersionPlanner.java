@@ -153,6 +153,9 @@ final class RecordVersionPlanner {
   }
 
   private void addDefinitions(String name) {
+    if (before.hasOtherTable(after, name)) {
+      addRisk(name, "the previous table is not kept");
+    }
     var adapter = new DefinitionAdapter(before, after, name);
     List<EarlierDefinition> earlier = new ArrayList<>();
     running

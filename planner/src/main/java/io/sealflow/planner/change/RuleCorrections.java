@@ -1,6 +1,12 @@
 package io.sealflow.planner.change;
 
+import io.sealflow.api.Field;
+import io.sealflow.api.FieldType;
 import io.sealflow.model.Component;
+import io.sealflow.model.RuleVersion;
+import io.sealflow.model.expression.AggregateFunction;
+import io.sealflow.model.expression.Expressions;
+import io.sealflow.plan.Plan;
 import io.sealflow.plan.StoredPlans;
 import io.sealflow.plan.Task;
 import io.sealflow.protocol.topology.Bundle;
@@ -26,6 +32,27 @@ public final class RuleCorrections {
                 task.inputs().stream()
                     .anyMatch(input -> input.handling() != Task.Handling.IMMEDIATE))
         .anyMatch(task -> !previous.contains(describeTiming(task)));
+  }
+
+  /** Returns whether {@code plan} can keep -0.0 apart from 0.0, as a key or as a distinct value. */
+  public static boolean hasNegativeZeroKeys(Plan plan) {
+    return plan.graph().getPipeline().rules() == RuleVersion.V1
+        && plan.stages().stream()
+            .flatMap(stage -> stage.tasks().stream())
+            .anyMatch(RuleCorrections::hasFloatKey);
+  }
+
+  private static boolean hasFloatKey(Task task) {
+    Stream<FieldType> keyTypes =
+        task.component().getInputs().getFirst().schema().fields().stream()
+            .filter(field -> task.gate().contains(field.name()))
+            .map(Field::type);
+    Stream<FieldType> distinctTypes =
+        StateComparison.getResults(task.component()).stream()
+            .flatMap(result -> Expressions.getAggregates(result.expression()).stream())
+            .filter(aggregate -> aggregate.function() == AggregateFunction.COUNT_DISTINCT)
+            .map(aggregate -> aggregate.getOperands().getFirst().type());
+    return Stream.concat(keyTypes, distinctTypes).anyMatch(FieldType.FLOAT64::equals);
   }
 
   private static Stream<Task> getTasks(Bundle bundle) {

@@ -16,7 +16,6 @@ import io.sealflow.plan.Task;
 import io.sealflow.plan.Task.Handling;
 import io.sealflow.planner.change.Definitions.Constants;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,6 +26,7 @@ import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Decides whether the state of a component fits the component of that name in a new pipeline. */
 final class StateComparison {
@@ -386,16 +386,16 @@ final class StateComparison {
       }
     }
     // The operator omits these rows in every placement, also without a filter in its feed.
-    if (previous instanceof Component.Threshold
-        && !ConditionImplication.implies(findRelevantRows(next), findRelevantRows(previous))) {
+    if (previous instanceof Component.Threshold threshold
+        && !ConditionImplication.implies(
+            defaultToAllRows(RelevantRows.findAggregatedRows((Component.Threshold) next)),
+            defaultToAllRows(RelevantRows.findCondition(threshold)))) {
       addInputChange("its state omits rows that could not affect the previous 'when'");
     }
   }
 
-  private static Expression findRelevantRows(Component threshold) {
-    return Objects.requireNonNullElse(
-        RelevantRows.findCondition((Component.Threshold) threshold),
-        new Expression.Literal(FieldType.BOOL, true));
+  private static Expression defaultToAllRows(@Nullable Expression condition) {
+    return Objects.requireNonNullElse(condition, new Expression.Literal(FieldType.BOOL, true));
   }
 
   private static List<Object> describeAggregates(NamedExpression result) {
@@ -404,7 +404,7 @@ final class StateComparison {
         .toList();
   }
 
-  private static List<NamedExpression> getResults(Component component) {
+  static List<NamedExpression> getResults(Component component) {
     return switch (component) {
       case Component.Aggregate aggregate -> aggregate.compute();
       case Component.Threshold threshold ->
@@ -421,7 +421,7 @@ final class StateComparison {
    */
   private boolean hasEqualClass() {
     return before.bundle().pipelineText().equals(after.bundle().pipelineText())
-        && Arrays.deepEquals(before.bundle().jars().toArray(), after.bundle().jars().toArray());
+        && before.hasEqualJars(after);
   }
 
   /** A slot keeps its value by its name, or else by its position among those of its type. */

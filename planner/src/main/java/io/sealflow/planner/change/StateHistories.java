@@ -63,7 +63,8 @@ final class StateHistories {
             .toList(),
         restoredNames.stream()
             .filter(name -> canHoldErrors(before, name) && !canDefinitionFail(after, name))
-            .toList());
+            .toList(),
+        RuleCorrections.hasNegativeZeroKeys(before.plan()));
   }
 
   private static boolean canHoldErrors(PlannedVersion version, String name) {

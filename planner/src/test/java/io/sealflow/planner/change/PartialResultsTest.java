@@ -2,12 +2,15 @@ package io.sealflow.planner.change;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealflow.model.load.PipelineFiles;
 import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.metadata.ComponentStart;
 import io.sealflow.protocol.topology.Bundle;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -57,6 +60,7 @@ class PartialResultsTest {
           / 7 | / 70 | buckets | 'bucket' is computed differently
           * 100 | * 1000 | buckets | 'bucket' is computed differently
           code: value, amount: value | code: value, amount: -value | balances | 'amount' is computed differently
+          compute: {bucket: | compute: {ratio: 7 / sum(cents), bucket: | buckets | a new expression fails
           value > 0 | value > 1 | balances | keeps the state as it is
           add: { | add: {price: value / key, | hours | a new expression fails
           day: "window | price: value / key, day: "window | hours | a new expression fails
@@ -273,6 +277,53 @@ class PartialResultsTest {
         .singleElement()
         .asString()
         .contains("alerts: ", reason);
+  }
+
+  @Test
+  void rowsThatNoAggregateIncludesNeedNotBeInTheState() {
+    String sum = "sum(value) FILTER (WHERE key > 0)";
+    String text =
+        PIPELINE.replace(
+            "# more",
+            "alerts: {type: threshold, input: events, by: [hour], order_by: [time], release: prefix, when: "
+                + sum
+                + " >= 9, select: {at: time%s}}");
+
+    assertThat(analyzeVersions(text.formatted(""), text.formatted(", total: " + sum)).getRefusals())
+        .isEmpty();
+  }
+
+  @Test
+  void newTableIsRefusedBehindWaitingRecords() {
+    String text =
+        PIPELINE.replace(
+            "# more",
+            """
+      firsts: {type: deduplicate, input: events, by: [key, hour]}
+        direct: {type: lookup, input: events, on: [key], table: rates.csv, fields: {key: int64, rate: int64}}
+        delayed: {type: lookup, input: firsts, on: [key], table: rates.csv, fields: {key: int64, rate: int64}}
+      """);
+    List<Bundle> bundles =
+        Stream.of("key,rate\n1,1\n", "key,rate\n1,2\n")
+            .map(
+                table ->
+                    new PipelineFiles(
+                        "pipeline.yaml",
+                        text,
+                        Map.of("rates.csv", table.getBytes(StandardCharsets.UTF_8))))
+            .map(files -> Bundles.create(files, List.of(), Map.of()))
+            .toList();
+
+    assertThat(
+            ChangeAnalyzer.analyze(
+                    new ChangeAnalyzer.Running(bundles.getFirst(), Map.of(), Map.of()),
+                    bundles.getLast(),
+                    Set.of(),
+                    Set.of())
+                .getRefusals())
+        .singleElement()
+        .asString()
+        .contains("delayed: ", "previous table");
   }
 
   @Test

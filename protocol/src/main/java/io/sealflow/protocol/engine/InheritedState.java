@@ -2,7 +2,7 @@ package io.sealflow.protocol.engine;
 
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.seal.SealMap;
-import java.io.DataInput;
+import java.io.DataInputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,10 +22,11 @@ public record InheritedState(
    * The result of {@link StageEngine#writeSnapshot} of an old shard, and the directory with its
    * spill files.
    *
+   * @param input supports {@code mark} and {@code reset}
    * @param onCorruption runs, on any thread, if one of these files is corrupt
    */
-  public record Snapshot(DataInput input, Disk spillDirectory, Runnable onCorruption) {
-    public Snapshot(DataInput input, Disk spillDirectory) {
+  public record Snapshot(DataInputStream input, Disk spillDirectory, Runnable onCorruption) {
+    public Snapshot(DataInputStream input, Disk spillDirectory) {
       this(input, spillDirectory, () -> {});
     }
   }

@@ -8,7 +8,7 @@ import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.wire.Checksums;
 import io.sealflow.protocol.wire.RecordCodec;
 import io.sealflow.worker.checkpoint.Manifest.StoredFile;
-import java.io.DataInput;
+import java.io.DataInputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -182,7 +182,7 @@ public final class CheckpointStore {
   }
 
   /** Returns the slices that verify {@code stateFile} and then start and run {@code decoder}. */
-  public SlicedIo readStateFile(StoredFile stateFile, SlicedIo.ItemPart<DataInput> decoder) {
+  public SlicedIo readStateFile(StoredFile stateFile, SlicedIo.ItemPart<DataInputStream> decoder) {
     return StateFileReader.readFile(directory, stateFile, decoder);
   }
 

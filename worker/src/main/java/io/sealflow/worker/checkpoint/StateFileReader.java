@@ -5,7 +5,6 @@ import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.DiskFile;
 import io.sealflow.worker.checkpoint.Manifest.StoredFile;
-import java.io.DataInput;
 import java.io.DataInputStream;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -25,10 +24,10 @@ final class StateFileReader extends InputStream {
   private final ByteBuffer block;
   private final CRC32C checksum = new CRC32C();
 
-  /** The checksum of the file up to the end of each block. */
   private final List<Long> blockChecksums = new ArrayList<>();
 
   private long position;
+  private long markedPosition;
 
   private StateFileReader(Disk directory, StoredFile stateFile) {
     this.directory = directory;
@@ -38,15 +37,15 @@ final class StateFileReader extends InputStream {
 
   /** Returns the slices of both passes, which throw {@link CorruptFileException} on a mismatch. */
   static SlicedIo readFile(
-      Disk directory, StoredFile stateFile, SlicedIo.ItemPart<DataInput> decoder) {
+      Disk directory, StoredFile stateFile, SlicedIo.ItemPart<DataInputStream> decoder) {
     StateFileReader reader = new StateFileReader(directory, stateFile);
     SlicedIo verification = reader::verifyBlock;
     return verification.asDetachable().andThen(() -> decoder.start(new DataInputStream(reader)));
   }
 
   private boolean verifyBlock() {
-    loadBlock();
-    blockChecksums.add(checksum.getValue());
+    blockChecksums.add(loadBlock());
+    checksum.update(block.array(), 0, block.limit());
     if (position < stateFile.sizeBytes()) {
       return false;
     }
@@ -54,11 +53,12 @@ final class StateFileReader extends InputStream {
       throw new CorruptFileException(stateFile.name(), 0);
     }
     position = 0;
-    checksum.reset();
+
     return true;
   }
 
-  private void loadBlock() {
+  /** Returns the checksum of the block. */
+  private long loadBlock() {
     block.clear().limit((int) Math.min(BLOCK_BYTES, stateFile.sizeBytes() - position));
     try (DiskFile file = directory.openFile(stateFile.name())) {
       file.read(position, block);
@@ -66,21 +66,42 @@ final class StateFileReader extends InputStream {
     if (block.hasRemaining()) {
       throw new CorruptFileException(stateFile.name(), position);
     }
-    checksum.update(block.array(), 0, block.limit());
+    CRC32C blockChecksum = new CRC32C();
+    blockChecksum.update(block.array(), 0, block.limit());
     position += block.limit();
+    return blockChecksum.getValue();
   }
 
   /** Returns false at the end of the file. */
   private boolean fillBlock() {
     if (!block.hasRemaining() && position < stateFile.sizeBytes()) {
       long start = position;
-      loadBlock();
-      if (checksum.getValue() != blockChecksums.get((int) (start / BLOCK_BYTES))) {
+      if (loadBlock() != blockChecksums.get((int) (start / BLOCK_BYTES))) {
         throw new CorruptFileException(stateFile.name(), start);
       }
       block.flip();
     }
     return block.hasRemaining();
+  }
+
+  @Override
+  public boolean markSupported() {
+    return true;
+  }
+
+  @Override
+  public void mark(int readLimit) {
+    markedPosition = position - block.remaining();
+  }
+
+  @Override
+  public void reset() {
+    int offset = (int) (markedPosition % BLOCK_BYTES);
+    position = markedPosition - offset;
+    block.limit(0);
+    if (fillBlock()) {
+      block.position(offset);
+    }
   }
 
   @Override

@@ -12,7 +12,7 @@ import io.sealflow.worker.checkpoint.CheckpointStore;
 import io.sealflow.worker.checkpoint.Manifest;
 import io.sealflow.worker.shard.ShardContext;
 import io.sealflow.worker.shard.ShardScheduler;
-import java.io.DataInput;
+import java.io.DataInputStream;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -94,7 +94,7 @@ public final class FinalCheckpoint implements CheckpointEndpoint, CheckpointDown
    * engine's part.
    */
   static SlicedIo readSnapshot(
-      ShardContext context, CheckpointStore store, SlicedIo.ItemPart<DataInput> reader) {
+      ShardContext context, CheckpointStore store, SlicedIo.ItemPart<DataInputStream> reader) {
     return store.readStateFile(
         Objects.requireNonNull(store.getManifest()).getStateFile(),
         input -> {

@@ -1,0 +1,70 @@
+package io.sealflow.engine;
+
+import static io.sealflow.engine.ChangedLogicTest.finishAndRead;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealflow.model.RuleVersion;
+import io.sealflow.protocol.seal.SealMap;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** State that the rules of release c5113af kept under -0.0 continues under 0.0. */
+class NegativeZeroKeyTest {
+  private static final String PIPELINE =
+      """
+      components:
+        rows: {type: map, input: events, add: {zero: value * 0.0}}
+        subject: {%s}
+      sinks: [%s]
+      """;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "aggregate, by: [zero, hour], compute: {row_count: count(*), total: sum(value), least: min(value)}",
+        "aggregate, by: [zero, hour], compute: {key_count: count(distinct key)}",
+        "aggregate, by: [zero, hour], order_by: [time], compute: {half: sum(value * 0.5)}",
+        "aggregate, by: [hour], compute: {zero_count: count(distinct zero)}",
+        "aggregate, by: [zero], sliding: {time: time, size: 2h, every: 1h}, compute: {total: sum(value)}",
+        "aggregate, by: [zero], sliding: {time: time, size: 2h, every: 1h}, compute: {key_count: count(distinct key)}",
+        "threshold, by: [zero, hour], order_by: [time], when: count(*) >= 7, select: {at: time}",
+        "threshold, by: [zero], when: count(*) >= 7",
+        "top, by: [zero, hour], order_by: [value], limit: 3"
+      })
+  void groupsOfBothZerosAreMerged(String definition) throws IOException {
+    checkResults("input: rows, type: " + definition, "subject", 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void customStateMoves(boolean isCommutative) throws IOException {
+    checkResults(
+        "type: custom, class: '%s', parameters: {rate: 1}, inputs: {in: rows}, outputs: {out: {total: int64}}, paths: [{from: in, to: out, label: OW, gate: [zero, hour], final: true, commutative: %s}]"
+            .formatted(ChangedLogicTest.Fees.class.getName(), isCommutative),
+        "subject.out",
+        -1);
+  }
+
+  /** With a negative {@code sign}, no record before the switch has the key 0.0. */
+  private static void checkResults(String definition, String sink, long sign) throws IOException {
+    String text = PIPELINE.formatted(definition, sink);
+    for (long memoryLimitBytes : new long[] {1, Long.MAX_VALUE}) {
+      PipelineFixture reference = new PipelineFixture(text);
+      PipelineFixture test =
+          PipelineFixture.load(PipelineFixture.getText(text), RuleVersion.V1, memoryLimitBytes);
+      for (PipelineFixture each : List.of(test, reference)) {
+        each.append("events", 0, 1, -1, 1, 2, -2, 2, 1, 4 * sign, 2000, 3, -8, 2001, 4, 16 * sign);
+        each.pipeline.seal("events", SealMap.ofAllKeys(1000));
+      }
+
+      test.applyChange(text);
+
+      List.of(test, reference).forEach(each -> each.append("events", 3000, 2, -32, 3001, 5, 64));
+      assertThat(finishAndRead(test, sink))
+          .isNotEmpty()
+          .containsExactlyInAnyOrderElementsOf(finishAndRead(reference, sink));
+    }
+  }
+}

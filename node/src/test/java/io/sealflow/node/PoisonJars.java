@@ -1,0 +1,163 @@
+package io.sealflow.node;
+
+import static io.sealflow.node.PoisonRecordTest.REMAINING_FAILURES;
+import static io.sealflow.node.PoisonRecordTest.isPoison;
+import static java.lang.constant.ConstantDescs.CD_int;
+import static java.lang.constant.ConstantDescs.CD_void;
+import static java.lang.constant.ConstantDescs.INIT_NAME;
+import static java.lang.constant.ConstantDescs.MTD_void;
+
+import io.sealflow.api.Codec;
+import io.sealflow.api.Component;
+import io.sealflow.api.Configuration;
+import io.sealflow.api.InputField;
+import io.sealflow.api.LongSlot;
+import io.sealflow.api.ObjectSlot;
+import io.sealflow.api.Output;
+import io.sealflow.api.Row;
+import io.sealflow.api.State;
+import io.sealflow.node.PoisonRecordTest.Placement;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.CodeBuilder;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.util.function.Consumer;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+
+/** The releases of the custom component of {@link PoisonRecordTest}. */
+final class PoisonJars {
+  static final int CORRECTED_RELEASE = 3;
+  static final int UNREADABLE_RELEASE = 4;
+  static final int UNWRITABLE_RELEASE = 5;
+
+  /** Writes another encoding, and reads only that. */
+  static final int REENCODING_RELEASE = 6;
+
+  static final int DUAL_ENCODING_RELEASE = 7;
+
+  /** Emits nothing. */
+  static final int SILENT_RELEASE = 8;
+
+  /** Fails on the record with {@link #FIRST_BULK_ID}. */
+  static final int EARLY_FAILING_RELEASE = 9;
+
+  static final long FIRST_BULK_ID = -100_000;
+
+  private PoisonJars() {}
+
+  /**
+   * Emits each id with its number in the partition, or under FOLD only the last number. KEYED_FOLD
+   * sums the releases that have processed the records.
+   */
+  public abstract static class Counter implements Component {
+    private final int release;
+    private InputField id;
+    private LongSlot count;
+    private ObjectSlot<Long> lastId;
+    private Output out;
+    private Placement placement;
+
+    /** Releases from {@link #CORRECTED_RELEASE} on do not fail. */
+    protected Counter(int release) {
+      this.release = release;
+    }
+
+    @Override
+    public void configure(Configuration configuration) {
+      id = configuration.getInput("events").getField("id");
+      placement = Placement.valueOf((String) configuration.getParameters().get("placement"));
+      count = placement == Placement.NONE ? null : configuration.declareLong();
+      lastId = count == null ? null : configuration.declareObject(new IdCodec(release));
+      out = configuration.getOutput("out");
+    }
+
+    @Override
+    public void onRecord(Row row, State state) {
+      if (release == SILENT_RELEASE) {
+        return;
+      }
+      if (release == EARLY_FAILING_RELEASE && row.getLong(id) == FIRST_BULK_ID) {
+        throw new OutOfMemoryError("Requested array size exceeds VM limit");
+      }
+      if (isPoison(row.getLong(id))
+          && release < CORRECTED_RELEASE
+          && REMAINING_FAILURES.getAndDecrement() > 0) {
+        throw new OutOfMemoryError("Requested array size exceeds VM limit");
+      }
+      if (count != null) {
+        state.setLong(
+            count, state.getLong(count) + (placement == Placement.KEYED_FOLD ? release : 1));
+        state.setObject(lastId, row.getLong(id));
+      }
+      if (placement != Placement.FOLD && placement != Placement.KEYED_FOLD) {
+        emitRow(row.getLong(id), state);
+      }
+    }
+
+    @Override
+    public void onClose(State state) {
+      emitRow(0, state);
+    }
+
+    private void emitRow(long rowId, State state) {
+      out.setLong(out.getField("release"), rowId < 0 ? 0 : Math.min(release, CORRECTED_RELEASE));
+      out.setLong(out.getField("id"), rowId);
+      out.setLong(out.getField("number"), count == null ? 0 : state.getLong(count)).emit();
+    }
+  }
+
+  private record IdCodec(int release) implements Codec<Long> {
+    @Override
+    public void write(Long value, DataOutput output) throws IOException {
+      if (release == UNWRITABLE_RELEASE) {
+        throw new IllegalStateException("cannot write an id");
+      }
+      output.writeBoolean(release == REENCODING_RELEASE);
+      output.writeLong(value);
+    }
+
+    @Override
+    public Long read(DataInput input) throws IOException {
+      boolean hasOwnEncoding = input.readBoolean() == (release == REENCODING_RELEASE);
+      if (release == UNREADABLE_RELEASE || (!hasOwnEncoding && release != DUAL_ENCODING_RELEASE)) {
+        throw new IOException("cannot read an id");
+      }
+      return input.readLong();
+    }
+  }
+
+  /** Returns a jar whose class {@code example.Subject} is {@code Counter(release)}. */
+  static byte[] createJar(int release) {
+    ClassDesc counter = ClassDesc.of(Counter.class.getName());
+    Consumer<CodeBuilder> constructor =
+        code ->
+            code.aload(0)
+                .loadConstant(release)
+                .invokespecial(counter, INIT_NAME, MethodTypeDesc.of(CD_void, CD_int))
+                .return_();
+    ByteArrayOutputStream jar = new ByteArrayOutputStream();
+    try (ZipOutputStream zip = new ZipOutputStream(jar)) {
+      ZipEntry entry = new ZipEntry("example/Subject.class");
+      // Equal releases must give equal bytes.
+      entry.setTime(0);
+      zip.putNextEntry(entry);
+      zip.write(
+          ClassFile.of()
+              .build(
+                  ClassDesc.of("example.Subject"),
+                  type ->
+                      type.withFlags(ClassFile.ACC_PUBLIC)
+                          .withSuperclass(counter)
+                          .withMethodBody(INIT_NAME, MTD_void, ClassFile.ACC_PUBLIC, constructor)));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    return jar.toByteArray();
+  }
+}
