@@ -138,7 +138,7 @@ final class ProduceCommand implements Callable<Integer> {
     return ExitStatus.SUCCESS;
   }
 
-  /** A directory does not stand for the file to which this command appends its rejections. */
+  /** The file to which this command appends its rejections is no input, even if a glob names it. */
   private List<Path> listFiles() throws IOException {
     List<Path> files = new ArrayList<>();
     if (paths.isEmpty() || paths.equals(List.of(Path.of("-")))) {
@@ -147,13 +147,18 @@ final class ProduceCommand implements Callable<Integer> {
     boolean hasRejectedFile = Files.exists(rejectedPath);
     for (Path path : paths) {
       for (Path file : InputFiles.listFiles(path)) {
-        if (file.equals(path) || !hasRejectedFile || !Files.isSameFile(file, rejectedPath)) {
+        if (!hasRejectedFile || !Files.isSameFile(file, rejectedPath)) {
           files.add(file);
+        } else if (file.equals(path)) {
+          spec.commandLine().getErr().println("Skipping " + file + ", the file of --rejected.");
         }
       }
     }
     if (files.isEmpty()) {
       throw new IllegalArgumentException("the only file in " + paths + " is that of --rejected");
+    }
+    if (!isNewInput && firstSequence == null) {
+      InputFiles.checkFilesWithoutStreams(files);
     }
     return files;
   }

@@ -33,12 +33,14 @@ class ProduceCommandTest {
         rejecting: {fields: {id: int64}}
         conflicting: {fields: {id: int64}}
         upgraded: {fields: {id: int64}}
+        globbed: {fields: {id: int64}}
+        mixed: {fields: {id: int64}}
         timed:
           fields: {time: timestamp}
           seal: [time]
           session_timeout: never
         skewed: {fields: {time: timestamp}, seal: [time], session_timeout: never}
-      sinks: [skewed, growing, rejecting, conflicting, upgraded, timed]
+      sinks: [skewed, growing, rejecting, conflicting, upgraded, globbed, mixed, timed]
       """;
   private static final long START_MILLIS = 1_600_000_000_000L;
 
@@ -121,6 +123,28 @@ class ProduceCommandTest {
         .startsWith("1 saved, 0 already saved, 1 rejected");
     assertThat(runProduce("rejecting", directory).output())
         .startsWith("0 saved, 1 already saved, 1 rejected");
+  }
+
+  @Test
+  void namedFileOfRejectionsIsNoInput() throws Exception {
+    Path rejections = writeFile("rejected.jsonl", "{\"id\": 2}\n");
+
+    assertThat(runProduce("globbed", writeFile("ids.csv", "id\n1\n"), rejections).output())
+        .startsWith("1 saved, 0 already saved, 0 rejected");
+  }
+
+  @Test
+  void filesBesideAStreamAreRefusedBeforeAnyIsSavedAgain() throws Exception {
+    Path file = writeFile("ids.csv", "id\n1\n");
+    runProduce("mixed", file);
+
+    CommandResult refusal = runProduce("mixed", file, "/dev/null");
+
+    assertThat(refusal.status()).isNotZero();
+    assertThat(refusal.error()).contains("/dev/null", "--new-input");
+    assertThat(runProduce("mixed", file, "/dev/null", "--new-input").output())
+        .startsWith("1 saved");
+    assertThat(readIds("mixed")).containsExactly(1L, 1L);
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
@@ -48,6 +49,16 @@ public final class InputFiles {
     }
   }
 
+  /** Throws if a stream in {@code paths} would keep its regular files from being recognized. */
+  public static void checkFilesWithoutStreams(List<Path> paths) {
+    List<Path> streams = paths.stream().filter(path -> !Files.isRegularFile(path)).toList();
+    if (!streams.isEmpty() && streams.size() < paths.size()) {
+      throw new IllegalArgumentException(
+          "%s is no regular file, so the files beside it could be saved twice. Send it in a command of its own, or pass --new-input to save every line"
+              .formatted(streams.getFirst()));
+    }
+  }
+
   /**
    * Returns the number of files in {@code inputs}, at least 1 as an empty source has a producer.
    */
@@ -60,8 +71,14 @@ public final class InputFiles {
 
   /** Returns null unless all inputs are regular files. */
   static @Nullable Fingerprints computeFingerprints(List<Path> files) throws IOException {
-    if (files.isEmpty() || !files.stream().allMatch(Files::isRegularFile)) {
+    if (files.isEmpty()) {
       return null;
+    }
+    for (Path file : files) {
+      // Throws for a file that has vanished, which must not count as a stream.
+      if (!Files.readAttributes(file, BasicFileAttributes.class).isRegularFile()) {
+        return null;
+      }
     }
     MessageDigest digest = createDigest();
     List<Long> fingerprints = new ArrayList<>();
