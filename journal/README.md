@@ -99,6 +99,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [An added `avg` used a kept sum](bug-added-average.md)
 - [A node on an added host served a certificate for other hosts](bug-added-host-certificate.md)
 - [With `order_by`, an `anti` or `left` join missed later matches](bug-anti-join-by-prefix.md)
+- [An automatic seal beyond `max_seal_lead` ended the session](bug-automatic-seal-ends-session.md)
 - [`--baseline` accepted an order key that had lost its fields](bug-baseline-lost-key.md)
 - [Calls of a closed or revoked client did not end](bug-calls-of-ended-client.md)
 - [The manual did not say that `CAST` truncates](bug-cast-truncation.md)
@@ -112,6 +113,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [Controllers ran out of memory at every start](bug-controller-restart-memory.md)
 - [Copies of the sealed keys exhausted heaps](bug-copies-of-sealed-keys.md)
 - [A corrected jar could not take over a fold](bug-corrected-jar-fold.md)
+- [A corrected jar ran with the old parameters](bug-corrected-jar-parameters.md)
 - [A corrupt spill file spread through a handover](bug-corrupt-final-checkpoint.md)
 - [One corrupt spill file stopped a replaced shard for good](bug-corrupt-inherited-spill-file.md)
 - [One bad byte in `lock` broke `cluster start` and `stop`](bug-corrupt-lock-file.md)
@@ -142,6 +144,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [Disks of another cluster or of an abandoned history were used](bug-forked-histories.md)
 - [A founder that restarted blocked its only partner](bug-founder-restarts.md)
 - [Free journal files kept a full disk full](bug-free-journal-files.md)
+- [Many or frequent replacements](bug-frequent-replacements.md)
 - [A function of a large sum stopped all replicas of a shard](bug-function-of-large-sum.md)
 - [A source whose clock was ahead never sealed](bug-future-event-times.md)
 - [Valid requests exhausted the gateway's heap](bug-gateway-heap.md)
@@ -150,11 +153,9 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [The errors of an open window could not spill](bug-held-errors.md)
 - [Two losses of redundancy stayed hidden](bug-hidden-missing-copies.md)
 - [An identical replacement switched to another version](bug-identical-replacement.md)
-- [A corrected jar ran with the old parameters](bug-corrected-jar-parameters.md)
-- [The check for omitted rows looked at the plan](bug-omitted-rows.md)
-- [More shards multiplied the waiting rows in the heap](bug-inherited-rows-in-heap.md)
-- [Many or frequent replacements](bug-frequent-replacements.md)
 - [The comparison of streams omitted facts](bug-incomplete-definitions.md)
+- [More shards multiplied the waiting rows in the heap](bug-inherited-rows-in-heap.md)
+- [A join dropped the rest of a sliced chunk](bug-join-drops-open-chunk.md)
 - [A declared partition expired before its import started](bug-kafka-declared-partition.md)
 - [An export without its cursor repeated records](bug-kafka-export-lost-cursor.md)
 - [A restarted export moved shards to other partitions](bug-kafka-export-partitions.md)
@@ -168,15 +169,18 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [One large record failed its whole batch](bug-large-record-fails-batch.md)
 - [The last automatic seal was lost](bug-last-automatic-seal.md)
 - [A late append could make a follower forget the third voter](bug-late-raft-append.md)
-- [A latest join with reference data matched the greatest value](bug-latest-join-without-order.md)
 - [A latest join matched the greatest value of a day](bug-latest-join-within-window.md)
+- [A latest join with reference data matched the greatest value](bug-latest-join-without-order.md)
 - [A seal in the middle of a local day refused events of that day](bug-local-window-seal.md)
 - [A longer wait repeated output, or was refused](bug-longer-wait.md)
+- [A batch without its last optional columns stopped an ingest node](bug-missing-optional-columns.md)
 - [A seal term mixed the windows of two streams](bug-mixed-windows.md)
 - [Monotone thresholds got a sequencer](bug-monotone-forms.md)
 - [An upgrade from 0.1.0 split the key -0.0](bug-negative-zero-key.md)
 - [A new leader reported punctual producers as stalled](bug-new-leader-stall-alarms.md)
 - [An idle shard handed over a checkpoint of release 0.1.0](bug-old-checkpoint-at-barrier.md)
+- [Unchanged retries of old requests, and long replays, got `OUTCOME_UNKNOWN`](bug-old-requests-uncomparable.md)
+- [The check for omitted rows looked at the plan](bug-omitted-rows.md)
 - [An upgraded deployment kept the wrong results of its release](bug-outdated-rules.md)
 - [An oversized activation paused all outputs for good](bug-oversized-activation.md)
 - [Long names and keys stopped controllers and seal steps](bug-oversized-input.md)
@@ -184,7 +188,9 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [Outputs placed `none` stayed paused without a controller leader](bug-pause-without-leader.md)
 - [`produce` buffered a million records of any size](bug-produce-buffers-large-records.md)
 - [A refused `produce --first-sequence` erased another input](bug-produce-erased-history.md)
+- [One path that was no regular file made `produce` save all files again](bug-produce-irregular-path.md)
 - [`produce` saved the unchanged files of a directory again](bug-produce-overlapping-files.md)
+- [`produce` read its own rejections without end](bug-produce-reads-rejections.md)
 - [`produce` lost and spliced rejections](bug-produce-rejections.md)
 - [The report omitted the wait for the seal of a reader](bug-reader-wait.md)
 - [Changes that promise to keep the state were refused](bug-refused-compatible-changes.md)
@@ -232,9 +238,6 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [One step or chunk of an ARRIVAL stage had unbounded output](bug-unbounded-arrival-output.md)
 - [All windows before a step had to fit the heap at once](bug-unbounded-input-before-step.md)
 - [Seal keys and batch rows of the wrong type were accepted](bug-unchecked-value-types.md)
-- [Unchanged retries of old requests, and long replays, got `OUTCOME_UNKNOWN`](bug-old-requests-uncomparable.md)
-- [An automatic seal beyond `max_seal_lead` ended the session](bug-automatic-seal-ends-session.md)
-- [A batch without its last optional columns stopped an ingest node](bug-missing-optional-columns.md)
 - [A retry that was not compared counted as saved](bug-uncompared-retries.md)
 - [Unordered outputs delivered rows that one replica had computed](bug-unconfirmed-arrival-rows.md)
 - [A restore changed a string that was cut within an emoji](bug-unpaired-surrogate-in-state.md)
