@@ -141,6 +141,9 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [The first complete window missed some earlier input](bug-first-complete-window.md)
 - [One flapping node blocked all moves in its zone](bug-flapping-node.md)
 - [The size limit of the object rollback made a fold's replicas diverge](bug-fold-object-rollback.md)
+- [A skip also applied to equal records that the component could process](bug-skip-of-equal-records.md)
+- [A record could be skipped in only one component of a stage](bug-skip-in-second-component.md)
+- [A slow writer was not replaced while its standbys followed it](bug-slow-leading-writer.md)
 - [Disks of another cluster or of an abandoned history were used](bug-forked-histories.md)
 - [A founder that restarted blocked its only partner](bug-founder-restarts.md)
 - [Free journal files kept a full disk full](bug-free-journal-files.md)

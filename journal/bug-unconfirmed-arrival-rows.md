@@ -21,17 +21,23 @@ While its peers were down, a replica checkpointed a row that nobody had confirme
 
 **Cause.** A checkpoint waited only 2 s for its rows, because under backpressure the log needs the checkpoint first.
 
-**Fix.** That timeout now applies only under backpressure, which the writer announces. Otherwise a replica without a live peer waits without a limit, and with one for 30 s, in
-which a rebuilt peer copies the earlier checkpoint and computes the row itself.
+**Failed fix.** The timeout first became 30 s outside backpressure. A live but stopped peer still let it pass (`arrival-checkpoint-confirms-own-row-after-30s`).
 
-**Still open.** Under backpressure, or after a live peer has not reached the row for 30 s, a checkpoint can still pass on an unconfirmed row. Three
-complete fixes were considered and not built. If copied rows never count, or such a checkpoint is not served, a deterministic shard hangs for good once the other original is
-lost, because the input is truncated. If peers must verify the rows first, replicas whose spilled output keeps them at different frontiers deadlock.
+**Fix.** No timeout ends the wait. After 2 s, `OutputComparison` brings the replica and one peer to exactly the same frontier, without credit if need be, and compares
+the sums of their row hashes beyond the log. Spill files carry their sums. So two replicas have computed every row of a checkpoint. The feared deadlock of replicas
+at different frontiers does not occur, because reaching the union of two frontiers needs neither the log nor the peer.
 
-**Cost.** Input is retained longer while replicas cannot confirm each other.
+**Rejected.** If copied rows never count, or such a checkpoint is not served, a deterministic shard hangs for good once the other original is lost.
+
+**Wrong guess.** A pause without a timeout seemed harmless, since nothing commits without a peer. But a replica whose peers had stopped at poison records then never reached
+one, and no record could be skipped. `PoisonRecordTest` found that.
+
+**Side effect.** The changed messages shifted the simulator's random numbers, and `StateTransferTest.lagOfAReplicaThatCannotReplayStaysBounded` failed. It also failed for
+4 of 14 seeds without the change: a replica without input waited for a lag of 4 s before it copied. It now waits for 2 s.
+
+**Cost.** Input is retained while replicas cannot confirm each other. Under backpressure a checkpoint pauses the shard's other outputs for a comparison. A replica with spilled output and
+no disk space cannot move to its peer's frontier, and waits for space. One changed message in wire version 7.
 
 ## Tests
 
-In `MismatchTest`: `writerAppendsOnlyAsManyEqualRowsAsAPeerHasProduced` and `copiedCheckpointDoesNotConfirmTheRowsOfItsSource`.
-
-**Still open,** with an expected failure in `system-tests/known-bugs`: `arrival-checkpoint-confirms-own-row-after-30s`.
+In `MismatchTest`: `writerAppendsOnlyAsManyEqualRowsAsAPeerHasProduced`, `copiedCheckpointDoesNotConfirmTheRowsOfItsSource` and `unconfirmedRowsStayOutOfCheckpointsWhileAStoppedPeerIsLive`.

@@ -18,16 +18,19 @@ class PoisonDecisionTest {
 
   private final SimulatedControlPlane cluster = new SimulatedControlPlane(1, 3, 3);
 
+  private List<PoisonRecord> records = List.of(MINORITY_RECORD, MAJORITY_RECORD, MAJORITY_RECORD);
+
+  private int decisionCount;
+
   @BeforeEach
   void stopReplicas() {
     cluster.deploy(1, Source.NO_TIMEOUT);
     cluster.shardScript =
         (nodeId, placement) -> {
-          PoisonRecord record =
-              nodeId == placement.nodes().getFirst() ? MINORITY_RECORD : MAJORITY_RECORD;
+          PoisonRecord record = records.get(placement.nodes().indexOf(nodeId));
           ShardStatus.PoisonStop stop =
               new ShardStatus.PoisonStop(
-                  record, 0, new PoisonDecisions.InputPoint(List.of(), 0, 0));
+                  record, decisionCount, new PoisonDecisions.InputPoint(List.of(), 0, 0));
           return new ShardStatus(
               0, 0, List.of(), 0, List.of(), null, true, null, 0, 0, stop, record.getId());
         };
@@ -42,6 +45,31 @@ class PoisonDecisionTest {
 
     assertThatThrownBy(() -> cluster.waitFor(cluster.admin.skipRecord(MINORITY_RECORD.getId())))
         .hasMessageContaining("only one replica has stopped");
+  }
+
+  @Test
+  void noRecordIsSkippedIfEachReplicaHasStoppedAtAnother() {
+    records = List.of(MINORITY_RECORD, MAJORITY_RECORD, new PoisonRecord("component", 3, "third"));
+    cluster.runForSeconds(3);
+
+    assertThatThrownBy(() -> cluster.waitFor(cluster.admin.skipRecord(MINORITY_RECORD.getId())))
+        .hasMessageContaining("only one replica has stopped");
+  }
+
+  @Test
+  void skippedRecordCanAlsoBeSkippedInASecondComponent() {
+    cluster.waitFor(cluster.admin.skipRecord(MAJORITY_RECORD.getId()));
+    PoisonRecord second = new PoisonRecord("other", MAJORITY_RECORD.hash(), "second");
+    records = List.of(second, second, second);
+    decisionCount = 1;
+    cluster.runForSeconds(3);
+
+    cluster.waitFor(cluster.admin.skipRecord(second.getId()));
+    cluster.runForSeconds(1);
+
+    assertThat(PoisonDecisions.getDecisions(cluster.getMetadata(), 0, 0))
+        .map(PoisonDecisions.Decision::record)
+        .containsExactly(MAJORITY_RECORD, second);
   }
 
   @Test

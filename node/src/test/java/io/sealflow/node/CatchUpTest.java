@@ -212,6 +212,25 @@ class CatchUpTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void writerThatSlowsDownWhileItsStandbysFollowItIsReplaced(int workerIndex) {
+    startJob(Job.ARRIVAL);
+    // Even the slow worker processes a chunk within the timeout of its heartbeats.
+    simulation.getNodes().forEach(node -> node.setCpuSpeed(40));
+    getNodes(NodeRole.WORKER).forEach(SimulatedNode::crash);
+    runLoad(20 * CAPACITY, 4);
+    getNodes(NodeRole.WORKER).forEach(SimulatedNode::restart);
+    simulation.runUntil(
+        () ->
+            getNodes(NodeRole.WORKER).getFirst().getMetric("sealflow_shard_output_rows_total")
+                > 5 * CAPACITY,
+        TIMEOUT);
+    getNodes(NodeRole.WORKER).get(workerIndex).setCpuSpeed(2);
+    runLoad(0, 20);
+    assertCurrent();
+  }
+
   @Test
   void openWindowsThatFillTheMemoryLeaveTheInputInItsLogsUntilTheyAreSealed() {
     memoryBudgetBytes = 1 << 20;

@@ -47,6 +47,9 @@ final class PoisonJars {
   /** Fails on the record with {@link #FIRST_BULK_ID}. */
   static final int EARLY_FAILING_RELEASE = 9;
 
+  /** Fails on the third record of a partition, unless its id is odd. */
+  static final int STATE_DEPENDENT_RELEASE = 20;
+
   static final long FIRST_BULK_ID = -100_000;
 
   private PoisonJars() {}
@@ -94,6 +97,11 @@ final class PoisonJars {
         state.setLong(
             count, state.getLong(count) + (placement == Placement.KEYED_FOLD ? release : 1));
         state.setObject(lastId, row.getLong(id));
+      }
+      if (release == STATE_DEPENDENT_RELEASE
+          && state.getLong(count) == 3
+          && row.getLong(id) % 2 == 0) {
+        throw new OutOfMemoryError("Requested array size exceeds VM limit");
       }
       if (placement != Placement.FOLD && placement != Placement.KEYED_FOLD) {
         emitRow(row.getLong(id), state);

@@ -6,6 +6,7 @@ import static io.sealflow.node.PoisonJars.EARLY_FAILING_RELEASE;
 import static io.sealflow.node.PoisonJars.FIRST_BULK_ID;
 import static io.sealflow.node.PoisonJars.REENCODING_RELEASE;
 import static io.sealflow.node.PoisonJars.SILENT_RELEASE;
+import static io.sealflow.node.PoisonJars.STATE_DEPENDENT_RELEASE;
 import static io.sealflow.node.PoisonJars.UNREADABLE_RELEASE;
 import static io.sealflow.node.PoisonJars.UNWRITABLE_RELEASE;
 import static io.sealflow.node.PoisonJars.createJar;
@@ -157,6 +158,28 @@ class PoisonRecordTest {
     assertThat(readColumn("subject.out", "release"))
         .filteredOn(release -> release.equals(1L))
         .hasSize(10);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SEAL", "ORDER"})
+  void equalRecordsInAnotherStateAreNotSkipped(Placement placement) {
+    deployPipeline(placement, 0, 1, STATE_DEPENDENT_RELEASE);
+    producer = await(client.openProducer(ProducerOptions.of("events", "0")));
+    BatchBuilder events = new BatchBuilder(producer.getSchema());
+    LongStream.of(2, 2, 2, 3).forEach(id -> events.addRow(List.of(0L, id)));
+    await(producer.sendBatch(events.build()));
+    await(producer.seal(HOUR));
+    simulation.runFor(Duration.ofSeconds(10));
+    getWorkers().getFirst().crash();
+    skipRecord();
+    getWorkers().getFirst().restart();
+    await(producer.send(List.of(HOUR, 2L)));
+    await(producer.seal(2 * HOUR));
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(getAlarms()).isEmpty();
+    assertThat(readColumn("subject.out", "id")).containsExactly(2L, 2L, 3L, 2L);
+    assertThat(readColumn("errors", "code")).containsExactly("POISON_RECORD");
   }
 
   /** A checkpoint falls between the record and the seal unless {@code sealDelaySeconds} is 0. */

@@ -188,6 +188,26 @@ class WorkerBackpressureTest {
     assertDeliveredSum(4 * 2500);
   }
 
+  @Test
+  void orderedCycleDrainsABurstThatExceedsTheJournal() {
+    startCluster(
+        // As in production, the reserve exceeds the chunks that a sequencer lets enter at once.
+        new JournalSettings(32 << 10, 4 << 10, 8 << 20, 8 << 20, Duration.ofMillis(2)),
+        """
+        entering: {type: map, input: queries, select: {depth: 0, key: key, value: value, half: value / 2, third: value / 3, fifth: value / 5}}
+        merged: {type: union, inputs: [entering, returning]}
+        numbered: {type: sequence, input: merged}
+        passed: {type: map, input: numbered, select: {depth: depth + 1, key: key, value: value / 2 + sequence_number, half: half, third: third, fifth: fifth}}
+        returning: {type: filter, input: passed, where: depth < 4}
+        results: {type: filter, input: passed, where: depth = 4 AND key % 100 = 0}
+        """);
+    getWorkers().forEach(SimulatedNode::crash);
+    sendRows(queries, 500_000, row -> row, _ -> 0);
+    getWorkers().forEach(SimulatedNode::restart);
+    sendRows(queries, 300_000, row -> row, _ -> 0);
+    assertDeliveredSum(4 * 8000);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void stepWhoseOutputExceedsTheJournalEnds(boolean restartsWorkers) {
@@ -261,6 +281,10 @@ class WorkerBackpressureTest {
   }
 
   private void startCluster(long journalBytes, String components) {
+    startCluster(JournalSettings.SMALL.withBudgetBytes(journalBytes), components);
+  }
+
+  private void startCluster(JournalSettings journalSettings, String components) {
     CompiledPipeline.Compiler compiler = new PipelineCompiler();
     client =
         new AssembledCluster(
@@ -268,7 +292,7 @@ class WorkerBackpressureTest {
                 ClusterLayout.DEFAULT.createNodes(),
                 new WorkerSettings(
                     MEMORY_BYTES, Duration.ofSeconds(2), 1 << 20, MAX_PENDING_ROWS, 0),
-                JournalSettings.SMALL.withBudgetBytes(journalBytes))
+                journalSettings)
             .connect(simulation.addClient());
     Bundle bundle =
         Bundles.create(

@@ -155,6 +155,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
       startDownload("it has fallen behind the retained input");
       return;
     }
+    replica.onTick();
     // A further jar needs a checkpoint before any output that this one fails to reproduce.
     boolean isReproducing = replica.isRecomputing() && context.hasCorrection();
     running.checkpointer().onTick(nodeCheckpointNanos, isDiskShort, isReproducing);

@@ -12,9 +12,11 @@ import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.SnapshotWriter;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.env.Disk;
+import io.sealflow.protocol.id.GroupPosition;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.worker.arrival.ArrivalLogs;
+import io.sealflow.worker.arrival.OutputComparison;
 import io.sealflow.worker.arrival.SpilledOutput;
 import io.sealflow.worker.handover.BarrierParticipant;
 import io.sealflow.worker.input.CutDriver;
@@ -22,6 +24,7 @@ import io.sealflow.worker.input.InheritedOrderDriver;
 import io.sealflow.worker.input.InputDriver;
 import io.sealflow.worker.input.StepRunner;
 import io.sealflow.worker.input.UnorderedDriver;
+import io.sealflow.worker.sequencer.CycleCreditSender;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.OutputLog;
 import io.sealflow.worker.shard.OutputPosition;
@@ -39,7 +42,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a shard replica, from a checkpoint on: its input driver, engine and output logs. */
-final class ShardReplica implements BarrierParticipant.Target {
+final class ShardReplica implements BarrierParticipant.Target, OutputComparison.Replica {
   // When the disk has no space for spill files, buffered rows may exceed the memory budget by these
   // factors, so that the replica can still reach and apply the step that releases them.
   private static final double INPUT_MEMORY_FACTOR = 1.5;
@@ -55,7 +58,10 @@ final class ShardReplica implements BarrierParticipant.Target {
   private final List<OutputLog> outputs = new ArrayList<>();
   private final CommittedInput committedInput =
       new CommittedInput(this::getFrontier, () -> joinBarriers(OutputLog::createCommitBarrier));
+  private final OutputComparison comparison;
+  private final CycleCreditSender cycleCredits;
   private @Nullable Frontier inputLimit;
+  private @Nullable List<GroupOffsets> sourceLimits;
   private long emittedRowCount;
   private boolean isStopped;
   private boolean isOutOfSpillSpace;
@@ -122,6 +128,8 @@ final class ShardReplica implements BarrierParticipant.Target {
                       new SpilledOutput(directory, log, resources.hasSpillSpace()))
               : resources.computedLogs().openLog(context, log, position));
     }
+    comparison = arrivalLogs.openComparison(context, this);
+    cycleCredits = new CycleCreditSender(context, driver, outputs);
   }
 
   /** Deletes the windows that an earlier run has spilled. */
@@ -136,6 +144,8 @@ final class ShardReplica implements BarrierParticipant.Target {
     boolean isAtBoundary = isAtBoundary();
     if (isAtBoundary) {
       committedInput.onBoundary();
+      comparison.onBoundary();
+      cycleCredits.onBoundary();
     }
     for (OutputLog output : outputs) {
       if (output.loadSpilledOutput()) {
@@ -152,8 +162,50 @@ final class ShardReplica implements BarrierParticipant.Target {
       isCycleFull |= output.isCycleFull();
     }
     driver.setFeedbackOnly(isCycleFull);
-    return (hasCredit && processInput(inputLimit))
-        || ((!hasCredit || isCycleFull) && processRequiredInput());
+    Frontier target = comparison.getTarget();
+    if (target != null) {
+      return outputs.stream().allMatch(OutputLog::canExceedCredit) && processInput(target);
+    }
+    boolean mayRead = hasCredit && !(isAtBoundary && comparison.isRequesting());
+    return (mayRead && processInput(inputLimit))
+        || ((!mayRead || isCycleFull) && processRequiredInput());
+  }
+
+  void onTick() {
+    comparison.onTick();
+    cycleCredits.onTick();
+  }
+
+  @Override
+  public boolean isInputPaused() {
+    return driver.isOutOfStateMemory()
+        || outputs.stream()
+            .anyMatch(
+                output ->
+                    !output.hasCredit() || output.isCycleFull() || output.isFollowingWriter());
+  }
+
+  @Override
+  public boolean allowsTarget(Frontier target) {
+    return inputLimit == null
+        && target.feeds().stream()
+            .allMatch(
+                feed -> {
+                  long[] limit = GroupOffsets.findOffsets(sourceLimits, feed.group());
+                  return limit == null
+                      || new GroupPosition(feed.group(), limit, new long[0]).hasReached(feed);
+                });
+  }
+
+  @Override
+  public void setTargetLimits(@Nullable Frontier target) {
+    if (target != null) {
+      driver.setFeedLimits(target);
+    } else {
+      // The new readers read ahead, until the writer's next frontier makes them follow it again.
+      driver.followWriter(null);
+      driver.setLimit(sourceLimits);
+    }
   }
 
   private boolean processRequiredInput() {
@@ -183,6 +235,7 @@ final class ShardReplica implements BarrierParticipant.Target {
 
   /** Holds the replica at {@code limit}, a frontier of an earlier run; null releases it. */
   void setInputLimit(@Nullable Frontier limit) {
+    comparison.cancelTarget();
     inputLimit = limit;
     driver.setFeedLimits(limit);
   }
@@ -197,7 +250,8 @@ final class ShardReplica implements BarrierParticipant.Target {
   }
 
   /** Returns whether a checkpoint can be taken. */
-  boolean isAtBoundary() {
+  @Override
+  public boolean isAtBoundary() {
     return !steps.isRunning() && driver.isAtBoundary();
   }
 
@@ -335,6 +389,8 @@ final class ShardReplica implements BarrierParticipant.Target {
 
   @Override
   public void setSourceLimits(@Nullable List<GroupOffsets> limits) {
+    comparison.cancelTarget();
+    sourceLimits = limits;
     driver.setLimit(limits);
   }
 

@@ -71,15 +71,17 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
     this.metadata = metadata;
     this.pipelineSupplier = pipelineSupplier;
     shardsDirectory = node.disk().openDirectory("shards");
+    ShardScheduler scheduler = new ShardScheduler(node.loop());
     resources =
         new WorkerResources(
             settings,
             journal,
             new ComputedLogs(node, journal),
-            new ArrivalLogs(node, metadata, writers, settings.maxPendingRows()),
+            new ArrivalLogs(
+                node, metadata, writers, settings.maxPendingRows(), scheduler::getTotalBusyNanos),
             new MemoryBudget(settings.memoryBudgetBytes(), this::getSpillSpaceBytes),
             () -> hasSpillSpace,
-            new ShardScheduler(node.loop()),
+            scheduler,
             backgroundExecutor);
     shards = new LocalShards(node, metadata, feeds, resources, shardsDirectory);
     node.metrics().addCollector(this::collectMetrics);

@@ -104,6 +104,35 @@ class MismatchTest {
     assertThat(cluster.getRows(stage)).isNotEmpty().allMatch(row -> row.id() >= 0);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void unconfirmedRowsStayOutOfCheckpointsWhileAStoppedPeerIsLive(int replica) {
+    int stage = FakePipeline.ARRIVAL_CYCLE;
+    cluster.runLoad(Duration.ofSeconds(3));
+    simulation.runFor(Duration.ofSeconds(5));
+    List<Integer> peers = new ArrayList<>(cluster.getShardNodes(stage));
+    corruptOutput(peers.remove(replica), stage, 1);
+    for (int nodeId : peers) {
+      cluster.setOutputFilter(
+          nodeId,
+          (rowStage, row) -> {
+            if (rowStage == stage) {
+              throw new IllegalStateException("planted failure");
+            }
+            return List.of(row);
+          });
+    }
+    cluster.addEvents(0, 10);
+    simulation.runFor(Duration.ofSeconds(60));
+    cluster.setOutputFilter(peers.getFirst(), FakePipeline.OutputFilter.IDENTITY);
+    SimulatedNode rebuilt = simulation.getNode(peers.getFirst());
+    rebuilt.crash();
+    rebuilt.getDisk().wipe();
+    rebuilt.restart();
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.getRows(stage)).isNotEmpty().allMatch(row -> row.id() >= 0);
+  }
+
   @Test
   void restartedReplicaNeverJoinsAMinorityAgainstItsEarlierVote() {
     int stage = FakePipeline.RESEALED;

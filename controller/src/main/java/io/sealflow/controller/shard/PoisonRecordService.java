@@ -56,11 +56,10 @@ public final class PoisonRecordService {
     boolean isReported = false;
     boolean isSkipped = false;
     for (ShardPlacement placement : metadata.getActivePlacements()) {
-      if (getDecisions(placement).stream()
-          .anyMatch(old -> old.correction() == null && old.record().getId().equals(id))) {
-        isSkipped = true;
-        continue;
-      }
+      // The id has no component, so a skipped one can stop the shard again in another component.
+      isSkipped |=
+          getDecisions(placement).stream()
+              .anyMatch(old -> old.correction() == null && old.record().getId().equals(id));
       Map<Integer, PoisonStop> stops = getStops(placement);
       PoisonRecord record =
           stops.values().stream()
@@ -68,7 +67,7 @@ public final class PoisonRecordService {
               .filter(candidate -> candidate.getId().equals(id))
               .findFirst()
               .orElse(null);
-      List<Integer> nodes = record == null ? List.of() : findStoppedNodes(placement, record, stops);
+      List<Integer> nodes = record == null ? List.of() : findNodesAtRecord(record, stops);
       isReported |= record != null;
       if (record != null && nodes.size() >= QUORUM) {
         addDecision(placement, new Decision(record, nodes, null), transaction);
@@ -81,7 +80,7 @@ public final class PoisonRecordService {
     throw isReported
         ? new ControlException(
             Code.CONFLICT,
-            "only one replica has stopped at the record '%s', so the others may have processed it"
+            "only one replica has stopped at the record '%s', so the others may have processed it. Deploy a corrected jar, or change the setting callback_timeout and restart the workers, which then try again"
                 .formatted(id))
         : new ControlException(
             Code.NOT_FOUND,
@@ -156,7 +155,8 @@ public final class PoisonRecordService {
 
   /**
    * Replicas that take rows in the order of arrival may each stop at another record. If all three
-   * have, no two agree on one, and all count as stopped.
+   * have, no two agree on one, and all count as stopped for a correction. They do not for a skip,
+   * because two may have delivered the record of the third.
    */
   private List<Integer> findStoppedNodes(
       ShardPlacement placement, PoisonRecord record, Map<Integer, PoisonStop> stops) {
@@ -164,8 +164,13 @@ public final class PoisonRecordService {
         !getStage(placement).mode().isOrdered()
             && stops.values().stream().map(PoisonStop::record).distinct().count()
                 == placement.nodes().size();
+    return areAllDifferent ? List.copyOf(stops.keySet()) : findNodesAtRecord(record, stops);
+  }
+
+  private static List<Integer> findNodesAtRecord(
+      PoisonRecord record, Map<Integer, PoisonStop> stops) {
     return stops.entrySet().stream()
-        .filter(entry -> areAllDifferent || record.equals(entry.getValue().record()))
+        .filter(entry -> record.equals(entry.getValue().record()))
         .map(Map.Entry::getKey)
         .toList();
   }

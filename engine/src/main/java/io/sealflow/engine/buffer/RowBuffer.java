@@ -31,7 +31,6 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
   private record Chunk(Run.Range open, long[] minimums, long byteCount) {}
 
   private final RowOrder order;
-  private final boolean keepsTies;
   private final RadixSorter sorter = new RadixSorter();
   private final ArrayPool pool = new ArrayPool();
 
@@ -51,14 +50,10 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
   /**
    * Creates an empty buffer.
    *
-   * @param keepsTies whether rows that tie in {@code order} are released in one slice, however many
-   *     they are
    * @param region what is already closed
    */
-  public RowBuffer(
-      RowOrder order, boolean keepsTies, ClosedRegion region, Disk directory, MemoryBudget budget) {
+  public RowBuffer(RowOrder order, ClosedRegion region, Disk directory, MemoryBudget budget) {
     this.order = order;
-    this.keepsTies = keepsTies;
     this.region = region;
     this.directory = directory;
     this.budget = budget;
@@ -121,7 +116,7 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
         runs.add(new Run(run.release(directory, previous, newRegion)));
       }
     }
-    return new SortedRows(order, keepsTies, runs, this::recycleBatches);
+    return new SortedRows(order, runs, this::recycleBatches);
   }
 
   public boolean isEmpty() {
@@ -276,7 +271,7 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
       addMemory(-chunk.byteCount());
     }
     chunks.subList(0, oldest.size()).clear();
-    SortedRows sorted = new SortedRows(order, keepsTies, oldest, () -> {});
+    SortedRows sorted = new SortedRows(order, oldest, () -> {});
     spilledRuns.add(SpilledRun.write(directory, chooseFileName(), sorted, region, groupColumn));
   }
 

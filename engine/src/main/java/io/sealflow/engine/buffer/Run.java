@@ -66,12 +66,12 @@ final class Run {
   }
 
   /**
-   * Takes the rows of the current block that are not above {@code boundRow} of {@code bound}.
-   * Unless it {@code keepsTies}, it takes at most {@code stride} rows; any others equal the bound.
+   * Takes the rows of the current block that are not above {@code boundRow} of {@code bound}. It
+   * takes at most {@code stride} rows; any others equal the bound.
    */
-  Range takeUpTo(RowOrder order, Batch bound, int boundRow, int stride, boolean keepsTies) {
+  Range takeUpTo(RowOrder order, Batch bound, int boundRow, int stride) {
     int low = position;
-    int high = keepsTies ? end : Math.min(end, position + stride);
+    int high = Math.min(end, position + stride);
     // Most runs have either nothing or less than a stride below the bound. Probing there first
     // keeps the search within the rows that are about to be read.
     for (int probe = low; low < high; ) {
@@ -85,8 +85,8 @@ final class Run {
     return takeUntil(low);
   }
 
-  boolean isBlockExhausted() {
-    return position == end;
+  int getPosition() {
+    return position;
   }
 
   private Range takeUntil(int row) {

@@ -33,7 +33,6 @@ public final class SortedRows {
   }
 
   private final RowOrder order;
-  private final boolean keepsTies;
   private final List<Run> runs;
   private final SliceSorter sorter = new SliceSorter();
   private final Runnable onEnd;
@@ -41,10 +40,9 @@ public final class SortedRows {
   private int stride;
 
   /** Creates a merge that calls {@code onEnd} when it no longer reads the runs. */
-  SortedRows(RowOrder order, boolean keepsTies, List<Run> runs, Runnable onEnd) {
+  SortedRows(RowOrder order, List<Run> runs, Runnable onEnd) {
     this.onEnd = onEnd;
     this.order = order;
-    this.keepsTies = keepsTies;
     this.runs = runs;
     stride = getTargetRowCount() / Math.max(1, runs.size());
   }
@@ -71,15 +69,27 @@ public final class SortedRows {
     return parts.remove();
   }
 
+  /**
+   * Returns whether the next slice starts with a row that ties with {@code lastRow} of {@code
+   * batch}.
+   */
+  public boolean isNextRowTied(Batch batch, int lastRow) {
+    Slice part = parts.peek();
+    return part != null
+        ? order.compare(part.batch(), 0, batch, lastRow) == 0
+        : runs.stream()
+            .anyMatch(
+                run ->
+                    run.loadRows()
+                        && order.compare(run.getBlock(), run.getPosition(), batch, lastRow) == 0);
+  }
+
   /** Divides a slice with long strings into {@link #parts}. */
   private void splitSlice(Slice slice) {
     Batch sorted = slice.toBatch();
     int rowCount = sorted.rowCount();
     for (int from = 0, to; from < rowCount; from = to) {
       to = BatchSizes.findEnd(sorted, from, rowCount, BatchSizes.MAX_BYTES);
-      while (keepsTies && to < rowCount && order.compare(sorted, to - 1, sorted, to) == 0) {
-        to++;
-      }
       Batch part = BatchSizes.trimDictionaries(sorted.slice(from, to));
       parts.add(new Slice(part, Batches.getRange(0, to - from), slice.hasTies()));
     }
@@ -102,15 +112,11 @@ public final class SortedRows {
     }
     List<Run.Range> ranges = new ArrayList<>();
     for (Run run : runs) {
-      do {
-        Run.Range range =
-            bound == null
-                ? run.takeBlock()
-                : run.takeUpTo(order, bound, boundRow, stride, keepsTies);
-        if (range.getRowCount() > 0) {
-          ranges.add(range);
-        }
-      } while (keepsTies && run.isBlockExhausted() && run.loadRows());
+      Run.Range range =
+          bound == null ? run.takeBlock() : run.takeUpTo(order, bound, boundRow, stride);
+      if (range.getRowCount() > 0) {
+        ranges.add(range);
+      }
     }
     return ranges;
   }

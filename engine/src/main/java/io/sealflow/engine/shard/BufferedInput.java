@@ -5,6 +5,7 @@ import io.sealflow.engine.batch.Batches;
 import io.sealflow.engine.buffer.LaneBuffer;
 import io.sealflow.engine.buffer.RowBuffer;
 import io.sealflow.engine.buffer.SortedRows;
+import io.sealflow.engine.progress.ClosedRegion;
 import io.sealflow.engine.progress.ClosingCondition;
 import io.sealflow.engine.snapshot.Section;
 import io.sealflow.engine.snapshot.SnapshotFormat;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class BufferedInput {
 
   /** A member's port, and its complete order. */
-  private record Reader(InputPort port, RowOrder order) {}
+  record Reader(InputPort port, RowOrder order) {}
 
   /** Readers take turns after this many rows, so that they find shared slots in the cache. */
   private static final int PART_ROW_COUNT = 3 * Slots.CHUNK_ROW_COUNT;
@@ -49,6 +50,8 @@ final class BufferedInput {
   private final RowBuffer buffer;
   private final Map<String, SealMap> sources;
   private final @Nullable PreSortBuffer preSortBuffer;
+  private final StageEngine.Context context;
+  private @Nullable TieSorter tieSorter;
 
   BufferedInput(
       List<Member> members,
@@ -56,6 +59,7 @@ final class BufferedInput {
       Map<String, SealMap> sources,
       StageEngine.Context context) {
     this.members = members;
+    this.context = context;
     this.sources = sources;
     first = members.getFirst();
     columns = new SharedColumns(members, shuffleLayout);
@@ -86,11 +90,7 @@ final class BufferedInput {
     RowOrder order = isShared ? sharedOrder : readers.getFirst().order();
     buffer =
         new RowBuffer(
-            order,
-            isShared,
-            condition.resolve(sources),
-            context.spillDirectory(),
-            context.memoryBudget());
+            order, condition.resolve(sources), context.spillDirectory(), context.memoryBudget());
     MemoryBudget.Account budget = context.memoryBudget().openAccount();
     if (speculation != null) {
       preSortBuffer =
@@ -189,7 +189,21 @@ final class BufferedInput {
 
   /** Returns the work of delivering the rows that {@code sources} close. */
   SlicedTask deliverClosedRows(Map<String, SealMap> sources) {
-    return SlicedTask.forEachSlice(release(sources), this::deliver);
+    if (readers.size() == 1) {
+      return SlicedTask.forEachSlice(release(sources), this::deliver);
+    }
+    ClosedRegion previous = buffer.getRegion();
+    SortedRows rows = release(sources);
+    tieSorter =
+        new TieSorter(
+            rows,
+            buffer.getOrder(),
+            buffer.getRegion(),
+            readers,
+            order ->
+                new RowBuffer(order, previous, context.spillDirectory(), context.memoryBudget()),
+            this::deliver);
+    return tieSorter;
   }
 
   private void deliver(SortedRows.Slice slice) {
@@ -278,7 +292,11 @@ final class BufferedInput {
     }
   }
 
-  void closePreSortBuffer() {
+  /** Closes all buffers but that of {@link #getBuffer}. */
+  void closeAuxiliaryBuffers() {
+    if (tieSorter != null) {
+      tieSorter.close();
+    }
     if (preSortBuffer != null) {
       preSortBuffer.close();
     }

@@ -72,7 +72,6 @@ final class HeldErrors {
     buffer =
         new RowBuffer(
             order,
-            false,
             condition == null ? closePanesBefore(SealMap.OPEN) : condition.resolve(sources),
             context.spillDirectory(),
             context.memoryBudget());

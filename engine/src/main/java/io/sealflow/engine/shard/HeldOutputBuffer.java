@@ -47,7 +47,6 @@ final class HeldOutputBuffer {
     buffer =
         new RowBuffer(
             new RowOrder(keys),
-            false,
             condition.resolve(sources),
             context.spillDirectory(),
             context.memoryBudget());

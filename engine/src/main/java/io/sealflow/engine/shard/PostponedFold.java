@@ -104,8 +104,7 @@ final class PostponedFold {
                 .distinct()
                 .mapToObj(column -> new RowOrder.Key(column, false))
                 .toList());
-    buffer =
-        new RowBuffer(order, false, condition.resolve(sources), context.spillDirectory(), budget);
+    buffer = new RowBuffer(order, condition.resolve(sources), context.spillDirectory(), budget);
   }
 
   /**

@@ -93,7 +93,7 @@ final class StageInputs {
   }
 
   void closeUnspillableRows() {
-    bufferedInputs.forEach(BufferedInput::closePreSortBuffer);
+    bufferedInputs.forEach(BufferedInput::closeAuxiliaryBuffers);
     foldedLanes.forEach(FoldedLanes::close);
   }
 

@@ -103,7 +103,7 @@ class RowBufferTest {
   }
 
   @Test
-  void keepsTiesInOneSliceAcrossSpilledRuns() {
+  void reportsTiesThatContinueInTheNextSlice() {
     RowOrder byTime = new RowOrder(List.of(new RowOrder.Key(0, false)));
     RowBuffer buffer = createBuffer(byTime, new MemoryBudget(300_000));
     Random random = new Random(1);
@@ -111,12 +111,26 @@ class RowBufferTest {
       buffer.add(RandomBatches.createBatch(random, 1000, 0, 4));
     }
 
-    List<Batch> slices = readSlices(buffer.release(closeBefore(4)));
+    SortedRows rows = buffer.release(closeBefore(4));
 
-    assertThat(slices)
-        .extracting(slice -> slice.getRow(0).getFirst())
-        .containsExactly(0L, 1L, 2L, 3L);
-    assertThat(slices.stream().mapToInt(Batch::rowCount).sum()).isEqualTo(100_000);
+    List<Object> completedTimes = new ArrayList<>();
+    int rowCount = 0;
+    for (SortedRows.Slice slice; (slice = rows.nextSlice()) != null; ) {
+      assertThat(slice.rows()).hasSizeLessThan(20_000);
+      rowCount += slice.rows().length;
+      int lastRow = slice.rows()[slice.rows().length - 1];
+      for (int row : slice.rows()) {
+        Object time = slice.batch().getRow(row).getFirst();
+        if (row == slice.rows()[0] || !time.equals(completedTimes.getLast())) {
+          completedTimes.add(time);
+        }
+      }
+      if (rows.isNextRowTied(slice.batch(), lastRow)) {
+        completedTimes.removeLast();
+      }
+    }
+    assertThat(completedTimes).containsExactly(0L, 1L, 2L, 3L);
+    assertThat(rowCount).isEqualTo(100_000);
   }
 
   @ParameterizedTest
@@ -161,7 +175,6 @@ class RowBufferTest {
     RowBuffer buffer =
         new RowBuffer(
             byLaneAndTime,
-            false,
             closeBefore(SealMap.OPEN),
             countingDisk,
             new MemoryBudget(Long.MAX_VALUE));
@@ -250,12 +263,7 @@ class RowBufferTest {
   }
 
   private RowBuffer createBuffer(RowOrder order, MemoryBudget budget) {
-    return new RowBuffer(
-        order,
-        order.keys().size() == 1,
-        closeBefore(SealMap.OPEN),
-        node.getContext().disk(),
-        budget);
+    return new RowBuffer(order, closeBefore(SealMap.OPEN), node.getContext().disk(), budget);
   }
 
   private static ClosedRegion closeBefore(long time) {

@@ -6,12 +6,12 @@ import io.sealflow.model.Signature;
 import io.sealflow.operators.ErrorReporter;
 import io.sealflow.operators.guard.CallbackMonitor;
 import io.sealflow.operators.guard.GuardedCode;
-import io.sealflow.operators.row.Rows;
 import io.sealflow.protocol.engine.CallbackPolicy;
 import io.sealflow.protocol.engine.PoisonRecordException;
 import io.sealflow.protocol.id.PoisonRecord;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +28,9 @@ final class CallbackGuard implements GuardedCode {
   /** The sorted hashes of the component's skipped and known records. */
   private final long[] listedHashes;
 
+  private final long[] listedPrefixes;
+  private final LongSupplier stateHash;
+
   private CallbackMonitor monitor = CallbackMonitor.getCurrent();
 
   CallbackGuard(
@@ -35,7 +38,9 @@ final class CallbackGuard implements GuardedCode {
       Signature signature,
       Schema keySchema,
       Invocation invocation,
-      RuleVersion rules) {
+      RuleVersion rules,
+      LongSupplier stateHash) {
+    this.stateHash = stateHash;
     this.rules = rules;
     this.policy = policy;
     this.signature = signature;
@@ -47,6 +52,7 @@ final class CallbackGuard implements GuardedCode {
             .mapToLong(PoisonRecord::hash)
             .sorted()
             .toArray();
+    listedPrefixes = Arrays.stream(listedHashes).map(CallbackHashes::getPrefix).toArray();
   }
 
   /**
@@ -55,7 +61,11 @@ final class CallbackGuard implements GuardedCode {
    * @throws PoisonRecordException if it is known to exceed the limits
    */
   boolean beginCallback() {
-    if (listedHashes.length > 0 && Arrays.binarySearch(listedHashes, computeHash()) >= 0) {
+    if (listedHashes.length > 0
+        && Arrays.binarySearch(
+                listedPrefixes, CallbackHashes.getPrefix(CallbackHashes.hashArguments(invocation)))
+            >= 0
+        && Arrays.binarySearch(listedHashes, computeHash()) >= 0) {
       PoisonRecord known = policy.knownRecord();
       if (known != null && known.equals(describeCallback())) {
         throw new PoisonRecordException(known, "has exceeded its limits before");
@@ -136,11 +146,6 @@ final class CallbackGuard implements GuardedCode {
   }
 
   private long computeHash() {
-    Rows rows = getView().getRows();
-    return switch (invocation.callback) {
-      case RECORD -> CallbackHashes.hashRecord(invocation.input, rows, invocation.row);
-      case TIMER -> CallbackHashes.hashTimer(invocation.timeMillis, rows, invocation.row);
-      case CLOSE, NONE -> CallbackHashes.hashClose(rows, invocation.row);
-    };
+    return CallbackHashes.addState(CallbackHashes.hashArguments(invocation), stateHash.getAsLong());
   }
 }

@@ -7,6 +7,8 @@ import io.sealflow.protocol.engine.Hashes;
 
 /** Identifies callbacks. The metadata stores these hashes, so they are part of that format. */
 public final class CallbackHashes {
+  private static final int PREFIX_BITS = 16;
+
   private CallbackHashes() {}
 
   /** Returns the hash of a record; {@code rows} has only the columns that the component reads. */
@@ -14,12 +16,23 @@ public final class CallbackHashes {
     return addRow(Hashes.combine(1, input), rows, row);
   }
 
-  static long hashTimer(long timeMillis, Rows keys, int row) {
-    return addRow(Hashes.combine(2, timeMillis), keys, row);
+  static long hashArguments(Invocation invocation) {
+    return switch (invocation.callback) {
+      case RECORD -> hashRecord(invocation.input, invocation.record.getRows(), invocation.row);
+      case TIMER ->
+          addRow(
+              Hashes.combine(2, invocation.timeMillis), invocation.key.getRows(), invocation.row);
+      case CLOSE, NONE -> addRow(3, invocation.key.getRows(), invocation.row);
+    };
   }
 
-  static long hashClose(Rows keys, int row) {
-    return addRow(3, keys, row);
+  /** Keeps the {@link #getPrefix prefix}, so that most callbacks need no hash of their state. */
+  static long addState(long argumentHash, long stateHash) {
+    return argumentHash ^ (stateHash >>> PREFIX_BITS);
+  }
+
+  static long getPrefix(long hash) {
+    return hash >> (Long.SIZE - PREFIX_BITS);
   }
 
   private static long addRow(long seed, Rows rows, int row) {

@@ -47,6 +47,7 @@ final class CustomLogic implements OperatorLogic {
   private final StateLayout.Flag hasState;
   private final TimeState time;
   private final @Nullable ObjectBackup objectBackup;
+  private final @Nullable StateDigest digest;
   private final StateView state;
   private final PartitionTable table;
   private final boolean isBorrower;
@@ -72,16 +73,25 @@ final class CustomLogic implements OperatorLogic {
     this.instances = instances;
     invocation.definitionIndex = instances.endVersions().size();
     Signature signature = context.getSignature();
-    guard =
-        new CallbackGuard(
-            policy, signature, context.getGate().getSchema(), invocation, binding.getRules());
     isWriter = new boolean[signature.inputs().size()];
     signature.getWriters().forEach(input -> isWriter[signature.inputs().indexOf(input)] = true);
     hasState = binding.layout.addFlag("written");
     time = new TimeState(binding, context.getOptions().timerRules().maxChainLength());
     objectBackup =
         binding.mutableObjects.isEmpty() ? null : new ObjectBackup(binding, scratchStore);
+    digest =
+        StateDigest.isApplicable(signature, binding.getRules())
+            ? new StateDigest(binding, hasState)
+            : null;
     state = new StateView(binding, hasState, time);
+    guard =
+        new CallbackGuard(
+            policy,
+            signature,
+            context.getGate().getSchema(),
+            invocation,
+            binding.getRules(),
+            this::hashState);
     boolean hasFinalPath = signature.paths().stream().anyMatch(ComponentPath::isFinal);
     binding.layout.setPresenceFlag(hasState);
     SharedTable sharedTable = context.getOptions().sharedTable();
@@ -349,6 +359,10 @@ final class CustomLogic implements OperatorLogic {
           : ErrorCode.COMPONENT_EXCEPTION;
     }
     guard.endCallback(null);
+    state.commitChanges();
+    if (digest != null) {
+      digest.recordCallback(state);
+    }
     endCallback(true);
     if (backup != null) {
       backup.commitCallback();
@@ -364,7 +378,10 @@ final class CustomLogic implements OperatorLogic {
     } else {
       component.onClose(state);
     }
-    state.commitChanges();
+  }
+
+  private long hashState() {
+    return digest == null ? 0 : digest.computeHash(state);
   }
 
   private void undoCallback(@Nullable ObjectBackup backup) {
@@ -376,6 +393,7 @@ final class CustomLogic implements OperatorLogic {
           state,
           () -> {
             guard.replayCallback(failedCallback, this::callComponent);
+            state.commitChanges();
             endCallback(false);
           });
     }

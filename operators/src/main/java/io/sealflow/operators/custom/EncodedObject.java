@@ -25,6 +25,7 @@ record EncodedObject(List<Supplier<byte[]>> blocks, long byteCount) {
     return byteCount > MAX_SMALL_BYTES;
   }
 
+  @SuppressWarnings("JdkObsolete") // SequenceInputStream takes an Enumeration.
   Object decodeObject(Codec<Object> codec) throws IOException {
     Iterator<Supplier<byte[]>> remaining = blocks.iterator();
     Enumeration<InputStream> streams =

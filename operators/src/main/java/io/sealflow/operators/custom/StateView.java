@@ -149,6 +149,37 @@ final class StateView implements State {
     return Arrays.copyOfRange(words, offset, offset + layout.getWordCount());
   }
 
+  /** The words and the objects of a slot. */
+  record Contents(long[] words, @Nullable Object[] objects) {}
+
+  /** Returns a copy of the slot without the assignments of the running callback. */
+  Contents getCommittedContents() {
+    long[] committedWords = copyWords();
+    @Nullable Object[] objects = new Object[layout.getObjectCount()];
+    for (int index = 0; index < objects.length; index++) {
+      objects[index] = copyIfArray(index, getStoredObject(index));
+    }
+    int objectCount = previousObjects.size();
+    for (int entry = undoLogSize - UNDO_ENTRY_SIZE; entry >= 0; entry -= UNDO_ENTRY_SIZE) {
+      int kind = (int) undoLog[entry];
+      int index = (int) undoLog[entry + 1];
+      long value = undoLog[entry + 2];
+      if (kind == WORD_CHANGE) {
+        committedWords[index] = value;
+      } else if (kind == OBJECT_CHANGE && value < objectCount) {
+        // A stack overflow can leave an entry whose object was neither saved nor replaced.
+        objects[index] = copyIfArray(index, previousObjects.get((int) value));
+      } else if (kind >= 0 && objects[kind] instanceof long[] array) {
+        array[index] = value;
+      }
+    }
+    return new Contents(committedWords, objects);
+  }
+
+  private @Nullable Object copyIfArray(int index, @Nullable Object value) {
+    return value instanceof long[] array && !mutableObjects.get(index) ? array.clone() : value;
+  }
+
   /** Sets all words of the slot to a result of {@link #copyWords}, outside any callback. */
   void putWords(long[] values) {
     System.arraycopy(values, 0, words, offset, values.length);
@@ -308,7 +339,7 @@ final class StateView implements State {
   }
 
   private void replaceObject(int index, @Nullable Object value) {
-    logChange(OBJECT_CHANGE, index, 0);
+    logChange(OBJECT_CHANGE, index, previousObjects.size());
     hasPreviousObjects = true;
     previousObjects.add(getStoredObject(index));
     slots.setObject(row, index, value);

@@ -11,6 +11,7 @@ import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.worker.arrival.ArrivalMessages.Confirmation;
 import io.sealflow.worker.arrival.ArrivalMessages.ConfirmationRequest;
 import io.sealflow.worker.arrival.ArrivalMessages.CycleFull;
+import io.sealflow.worker.arrival.ArrivalMessages.Digest;
 import io.sealflow.worker.arrival.ArrivalMessages.MarkerQuery;
 import io.sealflow.worker.arrival.ArrivalMessages.RowMissing;
 import io.sealflow.worker.arrival.ArrivalMessages.RowQuery;
@@ -29,8 +30,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -43,9 +46,6 @@ import org.jspecify.annotations.Nullable;
 final class ArrivalLog implements OutputLog, WriterElection.Listener {
   private static final int NO_NODE = -1;
   private static final Duration COMMIT_BARRIER_TIMEOUT = Duration.ofSeconds(2);
-
-  /** Ends waits for a live peer that has stopped its input until a truncation. */
-  private static final Duration STALLED_PEER_TIMEOUT = Duration.ofSeconds(30);
 
   /** Pending output may take this much memory for each row of its limit. */
   private static final long PENDING_BYTES_PER_ROW = 64;
@@ -66,6 +66,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   private final LogId log;
   private final InputDriver driver;
   private final BacklogOrder backlogOrder;
+  private final SlowWriterDetector slowWriter;
   private final int maxPendingRows;
   private final OutputDifference difference;
   private final ConfirmedRows confirmedRows;
@@ -82,12 +83,16 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   private int writerNode = NO_NODE;
   private @Nullable Frontier requiredFrontier;
   private long producedStep;
-  private long lastBlockedNanos = Long.MIN_VALUE;
-  private long lastWithoutPeerNanos = Long.MIN_VALUE;
   private boolean isStopped;
   private long lastSettledCount;
   private int stalledTickCount;
   private int cycleFullTickCount;
+
+  // The batches and markers of this run, and how many of them a peer is known to have computed too.
+  private long appendedCount;
+  private long comparedCount;
+  private BooleanSupplier isComparisonDue = () -> false;
+  private final Set<Integer> peersWithOtherDigest = new HashSet<>();
 
   /**
    * The pending rows up to which spilled output is loaded without credit, to confirm the writer's.
@@ -108,7 +113,8 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
     this.context = context;
     this.log = log;
     this.driver = driver;
-    backlogOrder = new BacklogOrder(context, log, driver);
+    backlogOrder = new BacklogOrder(context, log, driver, this::hasCredit);
+    slowWriter = new SlowWriterDetector(context.node().loop(), owner::getBusyNanos);
     maxPendingRows = owner.getMaxPendingRows();
     difference = new OutputDifference(offset);
     confirmedRows = new ConfirmedRows(maxPendingRows, offset);
@@ -124,6 +130,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   }
 
   private void appendOutput(PendingOutput output) {
+    appendedCount++;
     if (spilled.isEmpty()
         && (isPendingBelow(Math.max(searchRowCount, (long) SPILL_FACTOR * maxPendingRows))
             || !spilled.hasDiskSpace())) {
@@ -141,7 +148,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
     }
     advanceLog();
     if (writer != null && !output.isMarker()) {
-      backlogOrder.onOutput(hasCredit());
+      backlogOrder.onOutput();
     }
   }
 
@@ -238,28 +245,45 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   }
 
   /**
-   * A checkpoint holds the uncommitted rows, and waits for them only so that a row that no peer
-   * produces is not copied to one. Under backpressure the wait must end, because space is freed
-   * only after the checkpoint. A replica without a live peer frees no input, so it keeps waiting.
+   * A checkpoint holds the uncommitted rows, and a peer that copies it confirms them. So each must
+   * be committed, or covered by an {@link OutputComparison}. The latter ends the wait under
+   * backpressure, where space is freed only after the checkpoint.
    */
   @Override
   public BooleanSupplier createCheckpointBarrier() {
     BooleanSupplier isCommitted = createCommitBarrier();
+    long requiredCount = appendedCount;
+    BooleanSupplier barrier = () -> comparedCount >= requiredCount || isCommitted.getAsBoolean();
     EventLoop loop = context.node().loop();
     long deadlineNanos = loop.getMonotonicNanos() + COMMIT_BARRIER_TIMEOUT.toNanos();
-    return () -> {
-      long nowNanos = loop.getMonotonicNanos();
-      boolean hasTimedOut =
-          owner.hasBackpressureSince(context, deadlineNanos)
-              || nowNanos - Math.max(deadlineNanos, lastWithoutPeerNanos)
-                  > STALLED_PEER_TIMEOUT.toNanos();
-      return isCommitted.getAsBoolean()
-          || (nowNanos > deadlineNanos && hasTimedOut && !hasUnresolvedMismatch());
-    };
+    isComparisonDue = () -> loop.getMonotonicNanos() > deadlineNanos && !barrier.getAsBoolean();
+    return barrier;
   }
 
-  boolean hasBackpressureSince(long sinceNanos) {
-    return lastBlockedNanos > sinceNanos || isCycleFull() || !spilled.hasDiskSpace();
+  boolean awaitsComparison() {
+    return isComparisonDue.getAsBoolean();
+  }
+
+  Digest getDigest() {
+    return new Digest(difference.getOffset(), difference.getHashSum() + spilled.getHashSum());
+  }
+
+  /** Compares the digest of a peer whose frontier equals this replica's. */
+  void compareDigest(int nodeId, Digest digest) {
+    if (digest.equals(getDigest())) {
+      comparedCount = appendedCount;
+      peersWithOtherDigest.clear();
+    } else if (digest.logOffset() == difference.getOffset()
+        && peersWithOtherDigest.add(nodeId)
+        && peersWithOtherDigest.containsAll(context.getPeerNodes())) {
+      owner.recordMismatch();
+      context.listener().onDiverged(log, "neither other replica produces the same records");
+    }
+  }
+
+  @Override
+  public boolean canExceedCredit() {
+    return spilled.isEmpty() || spilled.hasDiskSpace();
   }
 
   @Override
@@ -290,7 +314,8 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
 
   @Override
   public boolean hasUnresolvedMismatch() {
-    return !audit.getDisagreeingPeers().isEmpty();
+    return !audit.getDisagreeingPeers().isEmpty()
+        || (!peersWithOtherDigest.isEmpty() && awaitsComparison());
   }
 
   /** A stopped replica still answers queries, so that the others learn that no two agree. */
@@ -347,6 +372,11 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
     return difference.getUnmatchedLogRowCount() >= maxPendingRows;
   }
 
+  @Override
+  public boolean isFollowingWriter() {
+    return backlogOrder.isFollowing();
+  }
+
   boolean isLeading() {
     return !isStopped && backlogOrder.isLeading();
   }
@@ -354,7 +384,13 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   /** The writers of two outputs of a shard would otherwise wait for each other. */
   void onWriterFrontier(WriterFrontier message) {
     if (!isStopped && writer == null && !owner.isLeading(context)) {
-      backlogOrder.followWriter(message.frontier());
+      Frontier frontier = message.frontier();
+      if (frontier == null || !message.hasCredit() || !backlogOrder.isFollowing()) {
+        slowWriter.reset();
+      } else if (slowWriter.addSample(frontier, driver::getCompletedFrontier)) {
+        election.takeOver();
+      }
+      backlogOrder.followWriter(frontier);
     }
   }
 
@@ -403,9 +439,6 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   }
 
   private void updateBackpressure() {
-    if (context.getPeerNodes().stream().noneMatch(context.metadata()::isLive)) {
-      lastWithoutPeerNanos = context.node().loop().getMonotonicNanos();
-    }
     boolean isStalled = !hasCredit() && difference.getSettledCount() == lastSettledCount;
     lastSettledCount = difference.getSettledCount();
     stalledTickCount = isStalled ? Math.min(STALL_TICKS, stalledTickCount + 1) : 0;
@@ -430,10 +463,6 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
     }
   }
 
-  void onWriterBlocked() {
-    lastBlockedNanos = context.node().loop().getMonotonicNanos();
-  }
-
   void onRowMissing(int nodeId, RowMissing reply) {
     audit.onRowMissing(nodeId, reply);
   }
@@ -448,10 +477,6 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
     boolean isWriting = writer != null && subscription == null;
     if (isWriting && !canAppend(Objects.requireNonNull(writer))) {
       audit.reset();
-      onWriterBlocked();
-      context
-          .getPeerNodes()
-          .forEach(id -> context.sendMessage(id, new ArrivalMessages.WriterBlocked(log)));
     }
     audit.onTick(isWriting);
     List<Integer> disagreeingPeers = audit.getDisagreeingPeers();

@@ -20,11 +20,15 @@ import io.sealflow.worker.input.InputDriver;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.OutputLog;
 import io.sealflow.worker.shard.ShardContext;
+import io.sealflow.worker.shard.ShardId;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** The outputs of mode ARRIVAL on one node. */
@@ -32,22 +36,33 @@ public final class ArrivalLogs {
   private final Network network;
   private final WriterElections elections;
   private final int maxPendingRows;
+  private final LongSupplier busyNanos;
   private final Map<LogId, ArrivalLog> logs = new LinkedHashMap<>();
   private final Set<LogId> inheritingLogs = new HashSet<>();
+  private final Map<ShardId, OutputComparison> comparisons = new HashMap<>();
   private long mismatchCount;
 
   public ArrivalLogs(
-      NodeContext node, ClusterMetadata metadata, LogWriter.Factory writers, int maxPendingRows) {
+      NodeContext node,
+      ClusterMetadata metadata,
+      LogWriter.Factory writers,
+      int maxPendingRows,
+      LongSupplier busyNanos) {
+    this.busyNanos = busyNanos;
     this.maxPendingRows = maxPendingRows;
     network = node.network();
     elections = new WriterElections(node, metadata, writers, WriterHeartbeat::new);
     network.setHandler(
         WriterHeartbeat.class, (peer, heartbeat) -> elections.onHeartbeat(peer, heartbeat.logs()));
     setHandler(Confirmation.class, Confirmation::log, ArrivalLog::onConfirmation);
-    setHandler(
-        ArrivalMessages.WriterBlocked.class,
-        ArrivalMessages.WriterBlocked::log,
-        (log, _, _) -> log.onWriterBlocked());
+    network.setHandler(
+        ArrivalMessages.OutputDigests.class,
+        (peer, message) -> {
+          OutputComparison comparison = comparisons.get(message.shard());
+          if (comparison != null) {
+            comparison.onDigests(peer.getNodeId(), message);
+          }
+        });
     setHandler(
         ConfirmationRequest.class,
         ConfirmationRequest::log,
@@ -103,12 +118,32 @@ public final class ArrivalLogs {
     }
   }
 
+  /** Follows {@link #openLog} for each output of the shard. It has no work in other modes. */
+  public OutputComparison openComparison(ShardContext shard, OutputComparison.Replica replica) {
+    OutputComparison comparison =
+        new OutputComparison(
+            shard,
+            shard.getOutputLogs().stream().map(logs::get).filter(Objects::nonNull).toList(),
+            replica);
+    comparisons.put(shard.id(), comparison);
+    return comparison;
+  }
+
+  public void closeComparison(ShardId shard) {
+    comparisons.remove(shard);
+  }
+
   public long getMismatchCount() {
     return mismatchCount;
   }
 
   public WriterElections getElections() {
     return elections;
+  }
+
+  /** Returns the time for which the shards of this node have run. */
+  long getBusyNanos() {
+    return busyNanos.getAsLong();
   }
 
   int getMaxPendingRows() {
@@ -120,13 +155,6 @@ public final class ArrivalLogs {
     return shard.getOutputLogs().stream()
         .map(logs::get)
         .anyMatch(log -> log != null && log.isLeading());
-  }
-
-  /** One output without space stops the input of its shard, and so the confirmations of all. */
-  boolean hasBackpressureSince(ShardContext shard, long sinceNanos) {
-    return shard.getOutputLogs().stream()
-        .map(logs::get)
-        .anyMatch(log -> log != null && log.hasBackpressureSince(sinceNanos));
   }
 
   void recordMismatch() {

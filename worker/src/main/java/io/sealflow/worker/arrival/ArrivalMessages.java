@@ -5,6 +5,7 @@ import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCatalog;
 import io.sealflow.protocol.wire.MessageType;
 import io.sealflow.worker.shard.Frontier;
+import io.sealflow.worker.shard.ShardId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,9 +34,19 @@ public final class ArrivalMessages implements MessageCatalog {
    */
   public record StreamStart(long logOffset, long[] loggedHashes, long[] counts) {}
 
-  /** States that the sender writes {@code log}, and that the log accepts no entry. */
+  /**
+   * Describes the sender's output of the input up to {@code frontier}.
+   *
+   * @param digests in the order of the stage's outputs
+   * @param isRequest asks for the receiver's digests, once it has reached {@code frontier}
+   */
   @MessageType(id = 419)
-  public record WriterBlocked(LogId log) implements Message {}
+  public record OutputDigests(
+      ShardId shard, Frontier frontier, List<Digest> digests, boolean isRequest)
+      implements Message {}
+
+  /** The sum of the hashes of a replica's rows, less that of the log below {@code logOffset}. */
+  public record Digest(long logOffset, long hashSum) {}
 
   /** Asks for confirmations of all pending and future rows; sent by a new writer. */
   @MessageType(id = 412)
@@ -63,9 +74,11 @@ public final class ArrivalMessages implements MessageCatalog {
    * Tells a standby the order in which the writer reads a backlog.
    *
    * @param frontier the input that the writer has processed; null when the backlog has ended
+   * @param hasCredit false if the writer waits for its log or for confirmations
    */
   @MessageType(id = 416)
-  public record WriterFrontier(LogId log, @Nullable Frontier frontier) implements Message {}
+  public record WriterFrontier(LogId log, @Nullable Frontier frontier, boolean hasCredit)
+      implements Message {}
 
   /** Asks about a step marker that the sender has produced and that does not reach the log. */
   @MessageType(id = 417)

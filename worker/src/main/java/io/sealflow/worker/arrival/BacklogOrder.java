@@ -5,6 +5,7 @@ import io.sealflow.worker.arrival.ArrivalMessages.WriterFrontier;
 import io.sealflow.worker.input.InputDriver;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.ShardContext;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,11 +23,13 @@ final class BacklogOrder {
   private final ShardContext context;
   private final LogId log;
   private final InputDriver driver;
+  private final BooleanSupplier hasCredit;
   private int leadingTickCount;
   private int followingTickCount;
   private boolean isAnnouncementScheduled;
 
-  BacklogOrder(ShardContext context, LogId log, InputDriver driver) {
+  BacklogOrder(ShardContext context, LogId log, InputDriver driver, BooleanSupplier hasCredit) {
+    this.hasCredit = hasCredit;
     this.context = context;
     this.log = log;
     this.driver = driver;
@@ -41,8 +44,8 @@ final class BacklogOrder {
   }
 
   /** Called on the writer after it has produced rows. */
-  void onOutput(boolean hasCredit) {
-    if (!hasCredit) {
+  void onOutput() {
+    if (!hasCredit.getAsBoolean()) {
       if (!isLeading()) {
         driver.followWriter(null);
       }
@@ -83,7 +86,9 @@ final class BacklogOrder {
   }
 
   private void announceFrontier() {
-    WriterFrontier message = new WriterFrontier(log, isLeading() ? driver.getFrontier() : null);
+    WriterFrontier message =
+        new WriterFrontier(
+            log, isLeading() ? driver.getFrontier() : null, hasCredit.getAsBoolean());
     context.getPeerNodes().forEach(nodeId -> context.sendMessage(nodeId, message));
   }
 }

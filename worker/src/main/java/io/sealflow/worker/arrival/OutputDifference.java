@@ -85,6 +85,13 @@ public final class OutputDifference {
     return count;
   }
 
+  /** Returns the sum of the hashes of the own rows, less that of the log's. */
+  long getHashSum() {
+    long[] sum = {getPending().stream().mapToLong(PendingOutput::getHashSum).sum()};
+    loggedCounts.forEach((hash, count) -> sum[0] -= hash * count);
+    return sum[0];
+  }
+
   void addOutput(PendingOutput output) {
     unwritten.add(output);
     producedCount += output.getCount();

@@ -6,6 +6,7 @@ import io.sealflow.protocol.batch.BatchSizes;
 import io.sealflow.protocol.engine.Hashes;
 import io.sealflow.protocol.log.LogEntry;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * Output that is not known to be committed: the rows {@code from} to {@code to - 1} of a batch, or
@@ -42,6 +43,10 @@ record PendingOutput(Batch batch, long[] hashes, int from, int to, long step, lo
 
   long getBytes() {
     return rowBytes * (to - from);
+  }
+
+  long getHashSum() {
+    return Arrays.stream(hashes, from, to).sum();
   }
 
   PendingOutput getRange(int newFrom, int newTo) {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * is stored in numbered, immutable files, which a checkpoint lists as spill files.
  *
  * <pre>
- * file: checksum(4) Segment
+ * file: checksum(4) hashSum(8) Segment
  * </pre>
  */
 public final class SpilledOutput {
@@ -29,6 +29,8 @@ public final class SpilledOutput {
   public record Segment(List<LogEntry> entries) {}
 
   private static final RecordCodec<Segment> CODEC = RecordCodec.of(Segment.class);
+
+  private static final int HEADER_BYTES = Integer.BYTES + Long.BYTES;
 
   private final Disk directory;
   private final String prefix;
@@ -42,6 +44,7 @@ public final class SpilledOutput {
   private long tailBytes;
   private long nextFileNumber;
   private long removalCount;
+  private long hashSum;
 
   public SpilledOutput(Disk directory, LogId log, BooleanSupplier hasSpillSpace) {
     this.directory = directory;
@@ -53,6 +56,10 @@ public final class SpilledOutput {
     return fileNames.isEmpty() && tail.isEmpty();
   }
 
+  long getHashSum() {
+    return hashSum;
+  }
+
   boolean hasDiskSpace() {
     return hasSpillSpace.getAsBoolean();
   }
@@ -60,6 +67,7 @@ public final class SpilledOutput {
   /** Appends {@code output}, and ends a file at {@code fileRowCount} rows or {@code fileBytes}. */
   void addOutput(PendingOutput output, long fileRowCount, long fileBytes) {
     tail.add(output);
+    hashSum += output.getHashSum();
     tailRowCount += output.getCount();
     tailBytes += output.getBytes();
     if (tailRowCount >= fileRowCount || tailBytes >= fileBytes) {
@@ -71,12 +79,12 @@ public final class SpilledOutput {
   List<PendingOutput> removeOldest() {
     removalCount++;
     String name = fileNames.peek();
-    if (name == null) {
-      return removeTail();
-    }
     List<PendingOutput> outputs =
-        readFile(name).entries.stream().map(PendingOutput::ofEntry).toList();
-    fileNames.remove();
+        name == null
+            ? removeTail()
+            : readFile(name).entries.stream().map(PendingOutput::ofEntry).toList();
+    fileNames.poll();
+    hashSum -= sumHashes(outputs);
     return outputs;
   }
 
@@ -104,12 +112,18 @@ public final class SpilledOutput {
     if (tail.isEmpty()) {
       return;
     }
+    long tailHashSum = sumHashes(tail);
     byte[] bytes =
         CODEC.encode(new Segment(removeTail().stream().map(PendingOutput::toEntry).toList()));
     String name = prefix + nextFileNumber++;
     try (DiskFile file = directory.openFile(name)) {
-      file.write(0, ByteBuffer.allocate(Integer.BYTES).putInt(0, Checksums.computeCrc32c(bytes)));
-      file.write(Integer.BYTES, ByteBuffer.wrap(bytes));
+      file.write(
+          0,
+          ByteBuffer.allocate(HEADER_BYTES)
+              .putInt(Checksums.computeCrc32c(bytes))
+              .putLong(tailHashSum)
+              .flip());
+      file.write(HEADER_BYTES, ByteBuffer.wrap(bytes));
     }
     fileNames.add(name);
   }
@@ -127,6 +141,9 @@ public final class SpilledOutput {
         .forEach(
             number -> {
               fileNames.add(prefix + number);
+              try (DiskFile file = directory.openFile(prefix + number)) {
+                hashSum += readHeader(file).getLong(Integer.BYTES);
+              }
               nextFileNumber = number + 1;
             });
   }
@@ -139,13 +156,21 @@ public final class SpilledOutput {
     return outputs;
   }
 
+  private static long sumHashes(List<PendingOutput> outputs) {
+    return outputs.stream().mapToLong(PendingOutput::getHashSum).sum();
+  }
+
+  private static ByteBuffer readHeader(DiskFile file) {
+    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+    file.read(0, header);
+    return header;
+  }
+
   private Segment readFile(String name) {
     try (DiskFile file = directory.openFile(name)) {
-      ByteBuffer checksum = ByteBuffer.allocate(Integer.BYTES);
-      byte[] bytes = new byte[Math.toIntExact(Math.max(0, file.getSize() - Integer.BYTES))];
-      file.read(0, checksum);
-      file.read(Integer.BYTES, ByteBuffer.wrap(bytes));
-      if (bytes.length == 0 || checksum.getInt(0) != Checksums.computeCrc32c(bytes)) {
+      byte[] bytes = new byte[Math.toIntExact(Math.max(0, file.getSize() - HEADER_BYTES))];
+      file.read(HEADER_BYTES, ByteBuffer.wrap(bytes));
+      if (bytes.length == 0 || readHeader(file).getInt(0) != Checksums.computeCrc32c(bytes)) {
         throw new CorruptFileException(name, 0);
       }
       return CODEC.decode(bytes);

@@ -8,6 +8,7 @@ import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.storage.journal.Journal;
 import io.sealflow.worker.computed.ComputedLogMessages.RepairReply;
 import io.sealflow.worker.computed.ComputedLogMessages.Vote;
+import io.sealflow.worker.shard.Cycles;
 import io.sealflow.worker.shard.OutputLog;
 import io.sealflow.worker.shard.OutputPosition;
 import io.sealflow.worker.shard.ShardContext;
@@ -37,6 +38,7 @@ final class ComputedLog implements OutputLog {
   private final OutputPosition start;
   private final long storedOffsetAtStart;
   private final LogRepair repair;
+  private final boolean isOnOrderedCycle;
   private final Map<Integer, PeerVotes> votesByPeer = new TreeMap<>();
   private OutputPosition end;
   private OutputPosition durableEnd;
@@ -56,6 +58,9 @@ final class ComputedLog implements OutputLog {
     storedOffsetAtStart =
         Math.max(journal.getEndOffset(log), context.metadata().getTruncationOffset(log));
     repair = new LogRepair(context, journal, log);
+    isOnOrderedCycle =
+        context.getStage().mode().isOrdered()
+            && Cycles.containsOutput(context.topology(), log.group());
     end = start;
     durableEnd = start;
     committedOffset = start.offset();
@@ -74,14 +79,22 @@ final class ComputedLog implements OutputLog {
     appendEntry(new LogEntry.StepComplete(step), -step);
   }
 
+  /** Only a cycle itself can free its log, and to do that it must write. */
   @Override
   public boolean hasCredit() {
-    return journal.hasCredit(log, end.offset()) || (isRecomputing() && hasReserve());
+    return journal.hasCredit(log, end.offset())
+        || ((isOnOrderedCycle || isRecomputing()) && !journal.isFull(log, end.offset()));
+  }
+
+  /** A log on a cycle is truncated only after a checkpoint, which needs the end of the cut. */
+  @Override
+  public boolean hasReserve() {
+    return isOnOrderedCycle || !journal.isFull(log, end.offset());
   }
 
   @Override
-  public boolean hasReserve() {
-    return !journal.isFull(log, end.offset());
+  public boolean isCycleFull() {
+    return isOnOrderedCycle && !journal.hasCredit(log, end.offset());
   }
 
   /** Stored entries are replaced, and may be committed only once they are computed again. */

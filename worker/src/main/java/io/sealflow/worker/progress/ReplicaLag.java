@@ -212,7 +212,8 @@ public final class ReplicaLag {
                     .min()
                     .orElse(0)
             / 1e9;
-    double gapAfterCopy = freshCopySeconds * quorumRate;
+    // A replica without input replays nothing after the copy.
+    double gapAfterCopy = (replayRate == 0 ? estimateCopySeconds() : freshCopySeconds) * quorumRate;
     double replayedMeanwhile = (waitSeconds + freshCopySeconds) * (replayRate - quorumRate);
     isSuspended =
         hasPeer(peer -> peer.last.isCurrent())

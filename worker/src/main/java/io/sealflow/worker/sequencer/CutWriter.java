@@ -19,10 +19,13 @@ import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
 import io.sealflow.worker.input.FeedInput;
 import io.sealflow.worker.input.InputTracker;
+import io.sealflow.worker.shard.Cycles;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +47,11 @@ final class CutWriter {
   private final int stageId;
   private final Stage stage;
   private final LogWriter writer;
+  private final CycleWindow cycleWindow;
+
+  /** The inputs through which records enter the stage's cycle; empty if it is on none. */
+  private final Set<LogGroup> enteringGroups = new HashSet<>();
+
   private final List<FeedInput> inputs = new ArrayList<>();
   private final List<InputTracker> awaitedInputs = new ArrayList<>();
   private Feeds.@Nullable Subscription lastCutSubscription;
@@ -62,6 +70,12 @@ final class CutWriter {
     topology = Objects.requireNonNull(metadata.getTopology());
     stageId = stage;
     this.stage = topology.stages().get(stage);
+    cycleWindow = new CycleWindow(metadata, stage, this.stage.shardCount());
+    if (getFeeds().anyMatch(feed -> Cycles.containsFeed(topology, feed))) {
+      getFeeds()
+          .filter(feed -> !Cycles.containsFeed(topology, feed))
+          .forEach(feed -> enteringGroups.add(feed.origin()));
+    }
     lastCutNanos = loop.getMonotonicNanos() - CUT_INTERVAL_NANOS;
     if (writer.getNextOffset() == 0) {
       continueFrom(createInitialCut());
@@ -106,6 +120,11 @@ final class CutWriter {
     if (isActive && (hasAdvanced || findCoveredStep() > lastStep)) {
       scheduleCut();
     }
+  }
+
+  void onCycleCredit(int nodeId, SequencerMessages.CycleCredit credit) {
+    cycleWindow.addCredit(nodeId, credit);
+    readInputs();
   }
 
   /** Pauses the sources, reads them to the barrier or resumes them, as the replacement requires. */
@@ -185,7 +204,8 @@ final class CutWriter {
     FeedInput input = inputs.get(inputIndex);
     input.requestSteps(metadata, lastStep);
     input.setReadAhead(true);
-    FeedChunk chunk = input.pollChunk();
+    boolean isEntering = enteringGroups.contains(lastPositions.get(inputIndex).group());
+    FeedChunk chunk = isEntering && cycleWindow.isFull() ? null : input.pollChunk();
     if (chunk == null) {
       return false;
     }
@@ -193,6 +213,9 @@ final class CutWriter {
     if (chunk.ranges().stream()
         .anyMatch(range -> range.fromOffset() > last.getOffset(range.logIndex()))) {
       appendCut();
+    }
+    if (isEntering) {
+      cycleWindow.addChunk(writer.getNextOffset());
     }
     input.getTracker().advance(chunk);
     hasAdvanced = true;

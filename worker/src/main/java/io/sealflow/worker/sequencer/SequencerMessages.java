@@ -4,11 +4,19 @@ import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCatalog;
 import io.sealflow.protocol.wire.MessageType;
+import io.sealflow.worker.shard.ShardId;
 import java.util.List;
 
-/** The messages between sequencers. */
+/** The messages to sequencers. */
 public final class SequencerMessages implements MessageCatalog {
   /** States that the sender writes the cut logs {@code logs}. */
   @MessageType(id = 430)
   public record SequencerHeartbeat(List<LogId> logs) implements Message {}
+
+  /**
+   * States that a replica of {@code shard}, which is on a cycle, has applied the cuts below {@code
+   * cutOffset} and has journal space for further records.
+   */
+  @MessageType(id = 431)
+  public record CycleCredit(ShardId shard, long cutOffset) implements Message {}
 }

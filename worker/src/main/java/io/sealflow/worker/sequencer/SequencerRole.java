@@ -49,6 +49,15 @@ public final class SequencerRole {
         .setHandler(
             SequencerHeartbeat.class,
             (peer, heartbeat) -> elections.onHeartbeat(peer, heartbeat.logs()));
+    node.network()
+        .setHandler(
+            SequencerMessages.CycleCredit.class,
+            (peer, credit) -> {
+              CutWriter writer = activeWriters.get(credit.shard().stage());
+              if (writer != null) {
+                writer.onCycleCredit(peer.getNodeId(), credit);
+              }
+            });
     node.metrics().addCollector(this::collectMetrics);
     node.loop().scheduleRepeating(CONNECT_PERIOD, this::connectToNextServer);
     metadata.addListener(this::onMetadataChange);

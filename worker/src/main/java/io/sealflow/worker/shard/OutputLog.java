@@ -25,9 +25,19 @@ public interface OutputLog {
   /** Returns whether the replica may continue a cut or step that it has started. */
   boolean hasReserve();
 
+  /** Returns whether the log has space for output beyond its credit. */
+  default boolean canExceedCredit() {
+    return false;
+  }
+
   /** Returns input that the replica must process even without credit, or null. */
   default @Nullable Frontier getRequiredFrontier() {
     return null;
+  }
+
+  /** Returns whether the replica reads only the input that the log's writer has read. */
+  default boolean isFollowingWriter() {
+    return false;
   }
 
   /** Returns whether the log is on a cycle that must drain before further records enter it. */

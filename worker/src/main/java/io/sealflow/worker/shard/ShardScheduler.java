@@ -158,6 +158,7 @@ public final class ShardScheduler {
 
   private long nextSequence;
   private boolean isScheduled;
+  private long totalBusyNanos;
 
   public ShardScheduler(EventLoop loop) {
     this.loop = loop;
@@ -197,6 +198,7 @@ public final class ShardScheduler {
     long quantumNanos = endNanos - startNanos;
     task.virtualNanos += quantumNanos / task.weight;
     task.busyNanos += quantumNanos;
+    totalBusyNanos += quantumNanos;
     if (isContended) {
       backgroundCreditNanos +=
           Math.max(1, quantumNanos) * (isBackgroundNext ? -FOREGROUND_WEIGHT : 1);
@@ -207,5 +209,10 @@ public final class ShardScheduler {
       task.schedule();
     }
     return endNanos;
+  }
+
+  /** Returns the time for which all tasks have run. */
+  public long getTotalBusyNanos() {
+    return totalBusyNanos;
   }
 }

@@ -1,0 +1,64 @@
+package io.sealflow.worker.sequencer;
+
+import static io.sealflow.protocol.id.Replication.QUORUM;
+
+import io.sealflow.protocol.metadata.ClusterMetadata;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.stream.IntStream;
+
+/**
+ * Limits the chunks that enter a cycle ahead of its shards. A shard must apply every cut in order
+ * to drain the cycle, so only the sequencer can keep further records out while the journals are
+ * full.
+ */
+final class CycleWindow {
+  /** A chunk has about 1 MiB at most, so these fit the reserve of a journal. */
+  private static final int MAX_CHUNK_COUNT = 32;
+
+  private record Replica(int shard, int nodeId) {}
+
+  private final ClusterMetadata metadata;
+  private final int stage;
+  private final int shardCount;
+
+  /** For each outstanding chunk, the offset of its cut. */
+  private final Queue<Long> cutOffsets = new ArrayDeque<>();
+
+  private final Map<Replica, Long> creditOffsets = new HashMap<>();
+
+  CycleWindow(ClusterMetadata metadata, int stage, int shardCount) {
+    this.metadata = metadata;
+    this.stage = stage;
+    this.shardCount = shardCount;
+  }
+
+  boolean isFull() {
+    return cutOffsets.size() >= MAX_CHUNK_COUNT;
+  }
+
+  void addChunk(long cutOffset) {
+    cutOffsets.add(cutOffset);
+  }
+
+  void addCredit(int nodeId, SequencerMessages.CycleCredit credit) {
+    creditOffsets.merge(new Replica(credit.shard().shard(), nodeId), credit.cutOffset(), Math::max);
+    while (!cutOffsets.isEmpty() && isApplied(cutOffsets.element())) {
+      cutOffsets.remove();
+    }
+  }
+
+  private boolean isApplied(long cutOffset) {
+    return IntStream.range(0, shardCount)
+        .allMatch(
+            shard ->
+                metadata.getShardNodes(stage, shard).stream()
+                        .filter(
+                            id ->
+                                creditOffsets.getOrDefault(new Replica(shard, id), 0L) > cutOffset)
+                        .count()
+                    >= QUORUM);
+  }
+}
