@@ -27,3 +27,9 @@ harmless edit was refused (`guarded-constant-change-refused`). A guard's constan
 results of an upstream aggregate or threshold (`failing-compute-field-drops-rows`). `FailingOperations` now describes each operation
 by the conditions that precede it and by the operands that restrict it, such as a divisor without its constant factors. Their constants are compared through
 upstream fields. `PartialResultsTest.constantIsRefusedOnlyIfItDecidesWhichRowsFail` tests both directions.
+
+**Repeated operations and custom components.** A second operation that differed from an existing one only in constants was not counted
+(`second-failing-cast-not-refused`), so each occurrence counts now. A stateless custom component hid the changes of its input
+(`changed-field-behind-custom-not-refused`). Its rows and the fields that it reads are now compared for each stateful component downstream
+(`PartialResultsTest.fieldThatAStatelessCustomComponentReadsIsCompared`). `RandomChangeTest` had missed all of these, because it skipped every
+component behind a changed one. It now compares a kept component with the new pipeline however the stateless components before it change.

@@ -261,6 +261,9 @@ public final class ChangeAnalyzer {
     after.findUpstream(name, upstream -> !after.hasState(upstream)).stream()
         .filter(this::losesState)
         .forEach(upstream -> reasons.add("'" + upstream + "' loses its state and pending output"));
+    after.findUpstream(name, _ -> true).stream()
+        .filter(upstream -> before.hasOtherCustomInput(after, upstream))
+        .forEach(upstream -> reasons.add("'" + upstream + "' reads other rows or fields"));
     if (reasons.isEmpty()) {
       after.findUpstream(name, _ -> true).stream()
           .filter(upstream -> !upstream.equals(name) && hasPartialResults(upstream))

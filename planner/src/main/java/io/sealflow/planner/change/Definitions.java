@@ -74,16 +74,16 @@ final class Definitions {
   }
 
   /**
-   * Returns, with their rows and how many components have them, the operations from the nearest
-   * sources or stateful components to {@code stream} that can fail, and so remove a row. Those that
-   * yield timestamps fail only at the limits of that type, and are left out.
+   * Returns, with their rows and how often they occur, the operations from the nearest sources or
+   * stateful components to {@code stream} that can fail, and so remove a row. Those that yield
+   * timestamps fail only at the limits of that type, and are left out.
    */
   Map<Object, Integer> countFailures(String stream) {
     Map<Object, Integer> counts = new HashMap<>();
     Set<String> visited = new HashSet<>(Set.of(stream));
     for (Deque<String> pending = new ArrayDeque<>(visited); !pending.isEmpty(); ) {
       String current = pending.remove();
-      Set<Object> failures = new HashSet<>();
+      List<Object> failures = new ArrayList<>();
       Component component = findStatelessProducer(current);
       String producerName = analysis.getStream(current).component();
       if (producerName == null) {
@@ -111,7 +111,7 @@ final class Definitions {
     return counts;
   }
 
-  private void addFailures(Expression expression, String input, Set<Object> failures) {
+  private void addFailures(Expression expression, String input, List<Object> failures) {
     failures.addAll(
         new FailingOperations(
                 (value, constants) ->

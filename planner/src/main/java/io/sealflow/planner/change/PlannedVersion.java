@@ -9,6 +9,7 @@ import io.sealflow.plan.StagePlan;
 import io.sealflow.plan.StoredPlans;
 import io.sealflow.plan.Task;
 import io.sealflow.planner.Bundles;
+import io.sealflow.planner.change.Definitions.Constants;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.protocol.topology.Stage;
 import java.util.ArrayDeque;
@@ -42,6 +43,49 @@ record PlannedVersion(Bundle bundle, Analysis analysis, Plan plan, Definitions d
         && !Arrays.equals(
             bundle.tables().get(first.table().file()),
             other.bundle.tables().get(second.table().file()));
+  }
+
+  /**
+   * Returns whether a stateless custom component gets other rows at an input in {@code next}, or
+   * reads a field that is computed differently. Any part of its output may depend on those.
+   */
+  boolean hasOtherCustomInput(PlannedVersion next, String name) {
+    if (!hasComponent(name)
+        || !next.hasComponent(name)
+        || next.hasState(name)
+        || !(next.getComponent(name) instanceof Component.Custom custom)) {
+      return false;
+    }
+    return getComponent(name).getInputs().stream()
+        .anyMatch(
+            input ->
+                custom.getInputs().stream()
+                    .anyMatch(
+                        nextInput ->
+                            input.name().equals(nextInput.name())
+                                && !hasEqualInput(name, input, next, nextInput)));
+  }
+
+  private boolean hasEqualInput(
+      String name, Signature.Input input, PlannedVersion next, Signature.Input nextInput) {
+    return definitions
+            .describeRows(input.stream())
+            .equals(next.definitions.describeRows(nextInput.stream()))
+        && getReadFields(name, input).stream()
+            .filter(next.getReadFields(name, nextInput)::contains)
+            .filter(input.schema().getNames()::contains)
+            .allMatch(
+                field ->
+                    definitions
+                        .describeField(input.stream(), field, Constants.IGNORED)
+                        .equals(
+                            next.definitions.describeField(
+                                nextInput.stream(), field, Constants.IGNORED)));
+  }
+
+  private List<String> getReadFields(String name, Signature.Input input) {
+    Component component = getComponent(name);
+    return plan.catalog().getShippedFields(component, component.getInputs().indexOf(input));
   }
 
   boolean hasComponent(String name) {

@@ -61,6 +61,7 @@ class PartialResultsTest {
           * 100 | * 1000 | buckets | 'bucket' is computed differently
           code: value, amount: value | code: value, amount: -value | balances | 'amount' is computed differently
           compute: {bucket: | compute: {ratio: 7 / sum(cents), bucket: | buckets | a new expression fails
+          add: { | add: {nanos: value * 1000000000, | hours | a new expression fails
           value > 0 | value > 1 | balances | keeps the state as it is
           add: { | add: {price: value / key, | hours | a new expression fails
           day: "window | price: value / key, day: "window | hours | a new expression fails
@@ -324,6 +325,23 @@ class PartialResultsTest {
         .singleElement()
         .asString()
         .contains("delayed: ", "previous table");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"value * 100, key * 100, 1", "value * 100, value * 1000, 0"})
+  void fieldThatAStatelessCustomComponentReadsIsCompared(String from, String to, int refusalCount) {
+    String text =
+        PIPELINE.replace(
+            "# more",
+            """
+      own: {type: custom, class: '%s', parameters: {slots: 0}, inputs: {in: scaled}, outputs: {out: {key: int64, cents: int64, hour: timestamp}}, paths: [{from: in, to: out, label: CR, preserves: [cents, hour]}]}
+        counts: {type: aggregate, input: own.out, by: [key, hour], compute: {row_count: count(*)}}
+      """
+                .formatted(ChangeAnalyzerTest.Slots.class.getName()));
+
+    assertThat(analyzeVersions(text, text.replace(from, to)).getRefusals())
+        .filteredOn(refusal -> refusal.startsWith("counts: "))
+        .hasSize(refusalCount);
   }
 
   @Test

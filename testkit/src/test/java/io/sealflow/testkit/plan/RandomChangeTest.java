@@ -65,6 +65,9 @@ class RandomChangeTest {
       >= \\d+ -> >= 5
       v > 0 -> v > 3
       limit: 2 -> limit: 3
+      add: \\{ -> add: {ratio: 100 / v,\s
+      v: v, ts -> v: k, ts
+      k: k, v -> k: id, v
       '30ms' -> '60ms'
       """
           .lines()
@@ -162,7 +165,9 @@ class RandomChangeTest {
     reference.finish();
     assertThat(replaced.findDivergentOutputs()).isEmpty();
     assertThat(replaced.getMemoryBudget().getUsedBytes()).isZero();
-    Expectations expectations = new Expectations(before.analysis, after.analysis, report);
+    Expectations expectations =
+        new Expectations(
+            before.analysis, after.analysis, report, earlierRowCounts.get("errors") > 0);
     for (String stream : after.analysis.streams().keySet()) {
       expectations.checkRows(
           stream,
@@ -224,7 +229,8 @@ class RandomChangeTest {
   }
 
   /** What the report promises about each stream whose rows do not depend on an arrival order. */
-  private record Expectations(Analysis before, Analysis after, ChangeReport report) {
+  private record Expectations(
+      Analysis before, Analysis after, ChangeReport report, boolean hasEarlierErrors) {
     void checkRows(
         String stream,
         List<List<Object>> actual,
@@ -249,7 +255,23 @@ class RandomChangeTest {
           || (getChange(name).kind() == ComponentChange.Kind.KEPT
               && before.getStream(stream).schema().equals(after.getStream(stream).schema())
               && before.getStream(stream).enforcedLabel() == StreamLabel.ASYNC
-              && getInputs(name).allMatch(this::isKept));
+              && getInputs(name)
+                  .allMatch(
+                      after.getComponent(name).isStateless()
+                          ? this::isKept
+                          : this::isJudgedByReader));
+    }
+
+    /**
+     * A reader that is kept vouches for the stateless components before it, however they change.
+     * Only the removal of a failing field is accepted although it adds rows.
+     */
+    private boolean isJudgedByReader(String stream) {
+      String name = after.getStream(stream).component();
+      return isKept(stream)
+          || (!hasEarlierErrors
+              && after.getComponent(name).isStateless()
+              && getInputs(name).allMatch(this::isJudgedByReader));
     }
 
     private boolean hasOnlyCompleteResults(String stream) {
