@@ -241,6 +241,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [One step or chunk of an ARRIVAL stage had unbounded output](bug-unbounded-arrival-output.md)
 - [All windows before a step had to fit the heap at once](bug-unbounded-input-before-step.md)
 - [Seal keys and batch rows of the wrong type were accepted](bug-unchecked-value-types.md)
+- [Retries were judged by the source's present definition](bug-retry-after-changed-source.md)
 - [A retry that was not compared counted as saved](bug-uncompared-retries.md)
 - [Unordered outputs delivered rows that one replica had computed](bug-unconfirmed-arrival-rows.md)
 - [A restore changed a string that was cut within an emoji](bug-unpaired-surrogate-in-state.md)

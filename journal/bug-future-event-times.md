@@ -1,26 +1,26 @@
 # A source whose clock was ahead never sealed
 
-**Case.** `kafka-import-never-seals-with-clock-skew`, found by an independent, model-run test of the connectors.
+**Cases.** `kafka-import-never-seals-with-clock-skew` and `future-timestamp-seals-delayed-feed`, each found by an independent, model-run test of the connectors.
 
 **Symptom.** With timestamps 1 s ahead of the importer's clock, every record was saved and no window closed.
 
 **Cause.** Automatic seals discarded each time that was in the future when its event was saved. An import that keeps up saw no other.
 
-**Fix.** `EventTimeTracker` keeps future times, the highest of each 100 ms and at most the earliest 4,096, until the clock has passed them. A time then counts unless its seal would make the latest saved event late.
+## What failed
 
-**Rejected.** Clamping to the clock lets one wrong timestamp close the windows of a backlog. Counting every time that the clock has passed does the same, only later.
+The first fix counted a future time once the clock had passed it, unless the latest event contradicted it. An outlier before a pause of a delayed feed was itself the latest event, so it
+sealed the next hour of that feed. That broke promise 28 of the earlier releases. A review suspected this, and it was wrongly dismissed, because the same record would seal at once if it were sent later.
 
-**Cost.** None in formats.
+A second change let `produce` wait at its end until the clock had passed such a time (`future-times-lost-at-exit`). That case has old events, one future event and silence, exactly like the regression, and
+requires the seal that promise 28 forbids. So it is no bug, and the change was removed again.
 
-**Test.** `EventTimeSealTest`.
+## Fix
 
-## Pending times at the end of `produce`
+A future time never counts by the clock alone. `EventTimeTracker` keeps the future times since the last event that was not in the future. Once 16 further future events have each found that the clock has passed
+more of them, the source's clock is ahead, and each event counts the times that the clock has passed. A burst of outliers of any size, or several with ordinary events between them, advance nothing.
 
-The pending times were lost at the exit (`future-times-lost-at-exit`), and files ignored all times after the command's start. `FutureTimeSealer` now applies the same rule to both at the end of the input: it waits for the clock, and seals.
-Sealing at once would pass the clock. The cost is that wait. It is limited to 5 minutes, because one timestamp in 2099 would block the command forever; such a time advances no seal, as promise 28 says, and the command names it.
-The test is `ProduceCommandTest.sealsBehindALastTimeThatIsSlightlyAheadOfTheClock`.
+A feed that sends only future times while the clock passes them is by definition the first case, so this one limit of promise 28 is necessary.
 
-## Refuted: a last future timestamp later seals a backlog
+**Cost.** Such a source first seals after 16 events over at least 1.6 s, plus its skew. Its last times seal only with later events. `produce` on files ignores all times after its start.
 
-It does, as `EventTimeSealTest.futureTimesCountOneByOneAsTheClockPassesThem` shows, but only once the clock has passed it. The same record would have that effect at once if it were sent then, and that is the definition of an event-time seal.
-Old events, one future event and silence are also exactly the input of `future-times-lost-at-exit`, which requires the seal.
+**Tests.** `EventTimeSealTest.futureTimesBeforeAPauseOfADelayedFeedNeverCount` and `.sourceWhoseClockIsAheadSealsBehindTheTimesThatTheClockHasPassed`. They replace a test that required the regression.

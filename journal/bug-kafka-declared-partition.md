@@ -14,4 +14,4 @@
 
 **Test.** `UnopenedMemberTest`.
 
-**Still open,** with an expected failure in `system-tests/known-bugs`: `partition-expires-beside-producers`.
+**Still open,** with an expected failure in `system-tests/known-bugs`: `partition-expires-beside-producers`. No fix keeps both promises. Take `producers: [web, east-0]`, where only `web` has connected after `session_timeout`. If `east-0` is a dead server, failure scenario 3 requires that the windows close. If it is a partition whose import starts later, promise 8 requires that they stay open. Until then the cluster receives the same messages in both runs, and a closed window cannot reopen. Only the pipeline file could tell them apart, as `session_timeout: never` does.

@@ -14,4 +14,4 @@
 
 **Test.** `KafkaTest.nameOfAPartitionIsReservedUntilItsProducerIsRemoved`.
 
-**Still open,** with an expected failure in `system-tests/known-bugs`: `old-prefix-holds-windows`.
+**Still open,** with an expected failure in `system-tests/known-bugs`: `old-prefix-holds-windows`. No fix keeps promise 8. An import that has ended for good, beside one under another prefix, sends the same messages as the documented import of two topics, one of which is down. Removing the silent names would make that topic's backlog late. For a recreated topic of the same name, the new import could know that the old one has ended; that was not built, because a producer's credential may not remove producers.

@@ -1,6 +1,6 @@
 # A cursor of 0.1.0 can skip records after a restore
 
-This known issue of release `b34eadf1` is open. It has no script.
+This known issue of release `b34eadf1` is open. Its expected failure is `released-cursor-skips-after-restore`.
 
 A cursor of 0.1.0 holds a sink id, offsets and row counts. Take two cursors with equal offsets: one was read before a backup,
 and the other after it, in a history that a restore abandoned and that the log has since grown past. Their bytes are equal, and

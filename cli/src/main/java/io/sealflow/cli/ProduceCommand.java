@@ -1,6 +1,5 @@
 package io.sealflow.cli;
 
-import io.sealflow.cli.run.FutureTimeSealer;
 import io.sealflow.cli.run.InputFiles;
 import io.sealflow.cli.run.InputNumbering;
 import io.sealflow.cli.run.InputSelection;
@@ -91,7 +90,7 @@ final class ProduceCommand implements Callable<Integer> {
   private Path rejectedPath = Path.of("rejected.jsonl");
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  public Integer call() throws IOException {
     if (isNewInput && firstSequence != null) {
       throw new CommandException(ExitStatus.USAGE, "--new-input excludes --first-sequence");
     }
@@ -241,7 +240,7 @@ final class ProduceCommand implements Callable<Integer> {
 
   private InputSender sendInput(
       InputSelection selection, Producer producer, Input input, RejectionFile rejections)
-      throws IOException, InterruptedException {
+      throws IOException {
     InputSender sender = new InputSender(rejections, spec.commandLine().getErr());
     sender.allowEmptySurplusCells(
         input.files() != null && input.files().isFromEarlierRelease()
@@ -250,25 +249,12 @@ final class ProduceCommand implements Callable<Integer> {
     RepeatableSender repeatable = new RepeatableSender(producer, input, getMaxLatenessMillis());
     RecordSender.BatchSender target =
         input.fingerprint() == null ? producer::sendParsedBatch : repeatable;
-    FutureTimeSealer sealer = null;
-    if (maxLateness != null && !sealsAll) {
-      sealer =
-          new FutureTimeSealer(
-              producer,
-              target,
-              maxLateness.toMillis(),
-              input.fingerprint() == null ? System::currentTimeMillis : input::startMillis);
-      target = sealer;
-    }
     long sequence = input.firstSequence();
     if (selection.paths().isEmpty()) {
       sender.sendInput("standard input", System.in, producer, target, sequence);
     }
     sender.sendFiles(selection.getSentPaths(), producer, target, sequence);
     (input.fingerprint() == null ? producer.flushAutoSeal() : repeatable.sealSentLines()).join();
-    if (sealer != null) {
-      sealer.sealFinalTime(spec.commandLine().getErr());
-    }
     return sender;
   }
 }

@@ -59,6 +59,11 @@ final class BufferedProducer implements Producer {
   }
 
   @Override
+  public @Nullable EarlierDefinition findEarlierDefinition(long sequence) {
+    return session.findEarlierDefinition(sequence);
+  }
+
+  @Override
   public SealMap getSealedRegion() {
     return session.getCommittedState().marks();
   }

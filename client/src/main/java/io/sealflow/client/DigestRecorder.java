@@ -1,6 +1,7 @@
 package io.sealflow.client;
 
 import io.sealflow.protocol.log.EntryDigests;
+import io.sealflow.protocol.topology.Source;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.stream.LongStream;
@@ -35,7 +36,7 @@ final class DigestRecorder {
   }
 
   /** Ends the recording. */
-  EntryDigests buildDigests(int fieldCount, long acknowledgedSequence) {
+  EntryDigests buildDigests(Source source, long acknowledgedSequence) {
     if (hashes.position() > 0) {
       savedRanges.add(lastSequence);
     }
@@ -43,7 +44,8 @@ final class DigestRecorder {
         savedRanges.build().toArray(),
         Arrays.copyOf(hashes.array(), hashes.position()),
         requestStarts.build().toArray(),
-        fieldCount,
+        source.schema().size(),
+        source.earlierInputs().size(),
         acknowledgedSequence);
   }
 }

@@ -153,7 +153,7 @@ final class EntryAssembler {
             toArray(refusedSequences),
             toArray(skippedRanges),
             batch,
-            digests.buildDigests(source.schema().size(), acknowledgedSequence)));
+            digests.buildDigests(source, acknowledgedSequence)));
     digests = new DigestRecorder();
     parts.clear();
     refusedSequences.clear();

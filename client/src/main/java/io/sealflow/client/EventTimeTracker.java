@@ -7,28 +7,27 @@ import java.util.List;
 import java.util.TreeMap;
 
 /**
- * The event time from which a producer seals. A time in the future waits until the clock has passed
- * it. It then counts unless the latest event would be late, which marks it as a wrong timestamp
- * among older ones rather than a clock that is ahead.
+ * The event time from which a producer seals. A time in the future is ignored, unless the source's
+ * clock is ahead, so that there are no others: all its events stay in the future while the clock
+ * passes their predecessors. Only a later event makes such a time count, never the clock alone.
  */
-public final class EventTimeTracker {
+final class EventTimeTracker {
   private static final long BUCKET_MILLIS = 100;
   private static final int MAX_BUCKET_COUNT = 4096;
 
-  private final long latenessMillis;
+  /** A burst of wrong timestamps of any size gives at most one confirmation for each bucket. */
+  private static final int MIN_CONFIRMATION_COUNT = 16;
 
-  /** The highest future time of each bucket; only the earliest buckets are kept. */
+  /** The highest time of each bucket since the last event that was not in the future. */
   private final TreeMap<Long, Long> futureTimes = new TreeMap<>();
 
-  private long maxTime = SealMap.OPEN;
-  private long latestEventTime = SealMap.OPEN;
+  /** How many of those events have found that the clock had passed more of {@link #futureTimes}. */
+  private long confirmationCount;
 
-  public EventTimeTracker(long latenessMillis) {
-    this.latenessMillis = latenessMillis;
-  }
+  private long maxTime = SealMap.OPEN;
 
   /** Adds the first {@code rowCount} of {@code times}, apart from those of {@code refusals}. */
-  public void addSavedTimes(
+  void addSavedTimes(
       Column times, int rowCount, List<SendResult.Refusal> refusals, long nowMillis) {
     BitSet refusedRows = new BitSet();
     refusals.forEach(refusal -> refusedRows.set(refusal.row()));
@@ -39,46 +38,32 @@ public final class EventTimeTracker {
     }
   }
 
+  /** Returns the highest time that counts at {@code nowMillis}, or {@link SealMap#OPEN}. */
+  long getSealTime(long nowMillis) {
+    if (maxTime > nowMillis) {
+      // The clock has been set back.
+      maxTime = SealMap.OPEN;
+    }
+    return maxTime;
+  }
+
   private void addSavedTime(long time, long nowMillis) {
-    latestEventTime = time;
     if (time <= nowMillis) {
       maxTime = Math.max(maxTime, time);
+      futureTimes.clear();
+      confirmationCount = 0;
       return;
     }
-    addFutureTime(time);
-  }
-
-  /** Returns the highest time that will count without further events, or {@link SealMap#OPEN}. */
-  public long getFinalTime() {
-    return futureTimes.values().stream()
-        .filter(this::keepsLatestEventTimely)
-        .reduce(maxTime, Math::max);
-  }
-
-  private boolean keepsLatestEventTimely(long time) {
-    return latestEventTime >= SealMap.subtractLateness(time, latenessMillis);
-  }
-
-  private void addFutureTime(long time) {
+    long passedTime = SealMap.OPEN;
+    while (!futureTimes.isEmpty() && futureTimes.firstEntry().getValue() <= nowMillis) {
+      passedTime = futureTimes.pollFirstEntry().getValue();
+    }
+    if (passedTime != SealMap.OPEN && ++confirmationCount >= MIN_CONFIRMATION_COUNT) {
+      maxTime = Math.max(maxTime, passedTime);
+    }
     futureTimes.merge(Math.floorDiv(time, BUCKET_MILLIS), time, Math::max);
     if (futureTimes.size() > MAX_BUCKET_COUNT) {
       futureTimes.pollLastEntry();
     }
-  }
-
-  /** Returns the highest time that counts at {@code nowMillis}, or {@link SealMap#OPEN}. */
-  public long advanceClock(long nowMillis) {
-    if (maxTime > nowMillis) {
-      // The clock has been set back.
-      addFutureTime(maxTime);
-      maxTime = SealMap.OPEN;
-    }
-    while (!futureTimes.isEmpty() && futureTimes.firstEntry().getValue() <= nowMillis) {
-      long time = futureTimes.pollFirstEntry().getValue();
-      if (keepsLatestEventTimely(time)) {
-        maxTime = Math.max(maxTime, time);
-      }
-    }
-    return maxTime;
   }
 }

@@ -40,6 +40,12 @@ public interface Producer extends AutoCloseable {
   /** Returns the first sequence number after those that clients of earlier releases have used. */
   long getLegacySequenceCount();
 
+  /**
+   * Returns null unless the source's fields or formats have changed since {@code sequence} was
+   * used.
+   */
+  @Nullable EarlierDefinition findEarlierDefinition(long sequence);
+
   /** Returns the committed region in which this producer's events are refused. */
   SealMap getSealedRegion();
 

@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -63,7 +64,7 @@ final class ProducerSession {
     this.replayMemory = replayMemory;
     source = writer.getSource();
     lastOutcomeNanos = loop.getMonotonicNanos();
-    eventTimes = new EventTimeTracker(options.allowedLateness().toMillis());
+    eventTimes = new EventTimeTracker();
     admission = new SealAdmission(loop, writer, options.timeout());
     ProducerState state = writer.getCommittedState();
     committedState = state;
@@ -85,6 +86,12 @@ final class ProducerSession {
   /** May be called from any thread. */
   ProducerState getCommittedState() {
     return committedState;
+  }
+
+  /** May be called from any thread. */
+  @Nullable EarlierDefinition findEarlierDefinition(long sequence) {
+    return EarlierDefinition.findDefinition(
+        source, committedState, sequence, options.isInputImmutable());
   }
 
   /** Returns whether an acknowledgement would shrink the state. May be called from any thread. */
@@ -386,7 +393,7 @@ final class ProducerSession {
         switch (options.autoSeal()) {
           case NONE -> SealMap.OPEN;
           case WALL_CLOCK -> loop.getWallClockMillis();
-          case EVENT_TIME -> eventTimes.advanceClock(loop.getWallClockMillis());
+          case EVENT_TIME -> eventTimes.getSealTime(loop.getWallClockMillis());
         };
     return SealMap.subtractLateness(time, options.allowedLateness().toMillis());
   }

@@ -20,8 +20,14 @@ final class RetryComparison {
    * A retry that is not known to have been refused.
    *
    * @param lateMessage the message of a forgotten WINDOW_SEALED that it may have got, or null
+   * @param knownOutcome null unless a timestamp format has changed, so that an equal retry may have
+   *     other values
    */
-  record Retry(EventsRequest request, int row, @Nullable String lateMessage) {
+  record Retry(
+      EventsRequest request,
+      int row,
+      @Nullable String lateMessage,
+      EarlierDefinition.@Nullable Outcome knownOutcome) {
     long getSequence() {
       return request.getSequence(row);
     }
@@ -37,7 +43,7 @@ final class RetryComparison {
     }
 
     Retry getRetry(int index) {
-      return new Retry(first.request, first.row + index, first.lateMessage);
+      return new Retry(first.request, first.row + index, first.lateMessage, first.knownOutcome);
     }
   }
 
@@ -48,6 +54,7 @@ final class RetryComparison {
   private final List<Run> pendingRuns = new ArrayList<>();
   private long nextSequence;
   private boolean isAbandoned;
+  private boolean hasOtherFormats;
 
   /** The sums of the retries' digests, for each alternative of {@link #addRetry}. */
   private long[] sums = new long[1];
@@ -84,6 +91,7 @@ final class RetryComparison {
       return;
     }
     addDigests(digests);
+    hasOtherFormats |= retry.knownOutcome != null;
     timelySum += retry.lateMessage == null ? digests[0] : 0;
     addPending(retry);
     if (sequence == lastSequence) {
@@ -126,7 +134,8 @@ final class RetryComparison {
     }
     long count = getEventCount(expectedSum);
     boolean isDifferent =
-        count == getEventCount(sums[0])
+        !hasOtherFormats
+            && count == getEventCount(sums[0])
             && (count == 1 || timelySum == sums[0])
             && Arrays.stream(sums).noneMatch(sum -> sum == expectedSum);
     return isDifferent ? this::refuseAsDifferent : this::resolveUncompared;
@@ -145,7 +154,11 @@ final class RetryComparison {
     // A message for each row of a long range would take more memory than the rows.
     Retry pending =
         retry.lateMessage != null && hasDigest() && getEventCount(expectedSum) > MAX_DESCRIBED_COUNT
-            ? new Retry(retry.request, retry.row, "its window was sealed when it was first sent")
+            ? new Retry(
+                retry.request,
+                retry.row,
+                "its window was sealed when it was first sent",
+                retry.knownOutcome)
             : retry;
     Run last = pendingRuns.isEmpty() ? null : pendingRuns.get(pendingRuns.size() - 1);
     if (last != null && last.getRetry(last.rowCount).equals(pending)) {
@@ -182,6 +195,8 @@ final class RetryComparison {
   private void resolveUncompared(Retry retry) {
     if (retry.lateMessage != null) {
       refuseAsUnknown(retry, "it is no longer known whether it was saved or late");
+    } else if (retry.knownOutcome == EarlierDefinition.Outcome.UNKNOWN) {
+      refuseAsUnknown(retry, "the unit or the time zone of a field has changed since");
     } else if (!isInputImmutable) {
       refuseAsUnknown(
           retry,

@@ -69,9 +69,18 @@ final class RetryResolver {
 
   private void addRetry(ProducerState state, EventsRequest request, int row) {
     long sequence = request.getSequence(row);
-    String violation = EventRules.findViolation(source.schema(), request.batch, row);
+    EarlierDefinition earlier =
+        EarlierDefinition.findDefinition(source, state, sequence, isInputImmutable);
+    String violation =
+        EventRules.findViolation(
+            earlier == null ? source.schema() : earlier.schema(), request.batch, row);
     if (violation != null) {
-      request.refuseRow(row, Code.INVALID_EVENT, violation);
+      request.refuseRow(
+          row,
+          Code.INVALID_EVENT,
+          earlier == null
+              ? violation
+              : violation + ", by the source's definition when this sequence number was used");
     } else if (state.skipped().contains(sequence)) {
       request.refuseRow(
           row,
@@ -85,7 +94,13 @@ final class RetryResolver {
               ? findLateMessage(state, request, row)
               : null;
       if (!isRefused) {
-        compareRetry(state, new RetryComparison.Retry(request, row, lateMessage));
+        compareRetry(
+            state,
+            new RetryComparison.Retry(
+                request,
+                row,
+                lateMessage,
+                earlier != null && earlier.hasOtherFormats() ? earlier.outcome() : null));
       } else if (lateMessage != null) {
         request.refuseRow(row, Code.WINDOW_SEALED, lateMessage);
       } else {

@@ -1,6 +1,8 @@
 package io.sealflow.gateway;
 
+import io.sealflow.client.EarlierDefinition;
 import io.sealflow.client.Producer;
+import io.sealflow.client.ProducerException;
 import io.sealflow.client.SendResult;
 import io.sealflow.gateway.format.ParsedRows;
 import io.sealflow.gateway.format.ParsedRows.Rejection;
@@ -68,7 +70,7 @@ public final class RecordSender implements Consumer<ParsedRows> {
   @Override
   public void accept(ParsedRows parsed) {
     ParsedRows rows = parsed.rejectSurplusRowsAfter(legacySequenceCount - firstSequence);
-    rows.rejections().forEach(rejection -> reportRejection(rejection, null));
+    rows.rejections().forEach(this::handleMalformedRecord);
     if (rows.batch().rowCount() > 0) {
       long[] sequences = Arrays.stream(rows.lines()).map(this::getSequence).toArray();
       lastLine = Math.max(lastLine, rows.lines()[sequences.length - 1]);
@@ -144,6 +146,28 @@ public final class RecordSender implements Consumer<ParsedRows> {
       reportRejection(
           new Rejection(lines[refusal.row()], refusal.code().name(), refusal.message()),
           pending.rows.batch().getRow(refusal.row()));
+    }
+  }
+
+  /** A retry that is malformed by the present definition may have been saved by an earlier one. */
+  private void handleMalformedRecord(Rejection rejection) {
+    long sequence = getSequence(rejection.line());
+    EarlierDefinition earlier =
+        sequence <= previousLastSequence ? producer.findEarlierDefinition(sequence) : null;
+    if (earlier == null
+        || earlier.outcome() == EarlierDefinition.Outcome.NOT_SAVED
+        || (!earlier.hasOtherFormats() && earlier.schema().size() == producer.getSchema().size())) {
+      reportRejection(rejection, null);
+    } else if (earlier.outcome() == EarlierDefinition.Outcome.SAVED) {
+      lastLine = Math.max(lastLine, rejection.line());
+      duplicateCount++;
+    } else {
+      String reason =
+          "sequence number %d was used under an earlier definition of the source, and repeating cannot tell whether this record was saved. Now it is malformed: %s"
+              .formatted(sequence, rejection.reason());
+      reportRejection(
+          new Rejection(rejection.line(), ProducerException.Code.OUTCOME_UNKNOWN.name(), reason),
+          null);
     }
   }
 

@@ -39,8 +39,7 @@ class ProduceCommandTest {
           fields: {time: timestamp}
           seal: [time]
           session_timeout: never
-        skewed: {fields: {time: timestamp}, seal: [time], session_timeout: never}
-      sinks: [skewed, growing, rejecting, conflicting, upgraded, globbed, mixed, timed]
+      sinks: [growing, rejecting, conflicting, upgraded, globbed, mixed, timed]
       """;
   private static final long START_MILLIS = 1_600_000_000_000L;
 
@@ -198,25 +197,6 @@ class ProduceCommandTest {
       }
 
       try (Producer producer = openProducer("0")) {
-        assertThat(producer.getSealedRegion().getMinTime()).isEqualTo(time - 1000);
-      }
-    }
-  }
-
-  @Test
-  void sealsBehindALastTimeThatIsSlightlyAheadOfTheClock() throws Exception {
-    Path pipe = createPipe();
-    for (boolean isStream : List.of(false, true)) {
-      long time = System.currentTimeMillis() + 3000;
-      Path file = writeFile("times.csv", "time\n%d\n%d\n".formatted(time + 3_600_000, time));
-      try (var _ =
-          new ChildProcess(directory, new ProcessBuilder("cp", file.toString(), pipe.toString()))) {
-        assertThat(runProduce("skewed", isStream ? pipe : file, "--max-lateness=1s").output())
-            .startsWith("2 saved");
-      }
-
-      assertThat(System.currentTimeMillis()).isGreaterThanOrEqualTo(time);
-      try (Producer producer = pipeline.openProducers("skewed", 1).getFirst()) {
         assertThat(producer.getSealedRegion().getMinTime()).isEqualTo(time - 1000);
       }
     }

@@ -1,5 +1,6 @@
 package io.sealflow.cli.run;
 
+import io.sealflow.client.EarlierDefinition;
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerException.Code;
 import io.sealflow.client.SendResult;
@@ -33,6 +34,10 @@ public final class RepeatableSender implements RecordSender.BatchSender {
   private final Input input;
   private final @Nullable Long maxLatenessMillis;
   private long block;
+
+  /** Whether the lines may have had other times and outcomes than they are parsed to now. */
+  private volatile boolean hasOtherFormats;
+
   private long maxTime = SealMap.OPEN;
 
   /** The highest event time before the present block, apart from those in the future. */
@@ -67,6 +72,10 @@ public final class RepeatableSender implements RecordSender.BatchSender {
               batch.slice(nextBlockRow, rowCount)),
           (first, second) -> joinResults(first, second, nextBlockRow));
     }
+    EarlierDefinition earlier = producer.findEarlierDefinition(sequences[0]);
+    if (earlier != null && earlier.hasOtherFormats()) {
+      hasOtherFormats = true;
+    }
     observeTimes(sequences, batch);
     long baseTime = maxTimeBeforeBlock;
     return producer
@@ -97,7 +106,10 @@ public final class RepeatableSender implements RecordSender.BatchSender {
               input.startMillis(),
               row -> {
                 Attempt attempt = findAttempt(sequences[row]);
-                return EventRules.findViolation(producer.getSchema(), batch, row) == null
+                EarlierDefinition earlier = producer.findEarlierDefinition(sequences[row]);
+                return EventRules.findViolation(
+                            earlier == null ? producer.getSchema() : earlier.schema(), batch, row)
+                        == null
                     && (attempt == null
                         ? input.attempts().isEmpty()
                         : EventRules.findSealedRow(
@@ -121,7 +133,7 @@ public final class RepeatableSender implements RecordSender.BatchSender {
     List<Refusal> refusals = new ArrayList<>();
     for (Refusal refusal : result.refusals()) {
       Refusal resolved =
-          refusal.code() == Code.OUTCOME_UNKNOWN && !refusal.isConflict()
+          refusal.code() == Code.OUTCOME_UNKNOWN && !refusal.isConflict() && !hasOtherFormats
               ? resolveOutcome(refusal, batch, baseTime)
               : refusal;
       if (resolved != null) {

@@ -6,6 +6,7 @@ import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.ProducerOptions.AutoSeal;
 import io.sealflow.protocol.seal.SealMap;
+import io.sealflow.simulator.SimulatedClient;
 import io.sealflow.simulator.Simulation;
 import java.time.Duration;
 import java.util.List;
@@ -15,21 +16,35 @@ class EventTimeSealTest {
   private static final long FUTURE_MILLIS = Simulation.START_WALL_CLOCK_MILLIS + 60_000;
 
   private final LogCluster cluster = new LogCluster(3, 3);
+  private final SimulatedClient process = cluster.simulation.addClient();
   private final Producer producer =
       openProducer(
           ProducerOptions.of(LogCluster.SOURCE, "first")
               .withAutoSeal(AutoSeal.EVENT_TIME, Duration.ofSeconds(1)));
 
   @Test
-  void futureTimesCountOneByOneAsTheClockPassesThem() {
-    producer.send(List.of(0, FUTURE_MILLIS, 1));
-    producer.send(List.of(1, FUTURE_MILLIS + 60_000, 1));
-    cluster.runFor(1000);
-    assertThat(producer.getSealedRegion()).isEqualTo(SealMap.EMPTY);
-    cluster.runFor(60_000);
-    assertThat(producer.getSealedRegion()).isEqualTo(SealMap.ofAllKeys(FUTURE_MILLIS - 1000));
-    cluster.runFor(60_000);
-    assertThat(producer.getSealedRegion()).isEqualTo(SealMap.ofAllKeys(FUTURE_MILLIS + 59_000));
+  void futureTimesBeforeAPauseOfADelayedFeedNeverCount() {
+    for (int round = 0; round < 20; round++) {
+      cluster.await(producer.send(List.of(0, 5000, 1)));
+      for (int burst = 0; burst < 2; burst++) {
+        for (int index = 0; index < 50; index++) {
+          producer.send(List.of(1, getClockMillis() + 1000 + 40 * index, 1));
+        }
+        cluster.runFor(4000);
+      }
+      assertThat(producer.getSealedRegion()).isEqualTo(SealMap.ofAllKeys(4000));
+    }
+  }
+
+  @Test
+  void sourceWhoseClockIsAheadSealsBehindTheTimesThatTheClockHasPassed() {
+    for (int index = 0; index < 200; index++) {
+      cluster.await(producer.send(List.of(index, getClockMillis() + 5000, 1)));
+      cluster.runFor(100);
+      long sealedTime = producer.getSealedRegion().getMinTime();
+      assertThat(sealedTime)
+          .isBetween(index < 80 ? SealMap.OPEN : getClockMillis() - 1600, getClockMillis() - 1000);
+    }
   }
 
   @Test
@@ -50,6 +65,10 @@ class EventTimeSealTest {
   }
 
   private Producer openProducer(ProducerOptions options) {
-    return cluster.openProducer(cluster.simulation.addClient(), options);
+    return cluster.openProducer(process, options);
+  }
+
+  private long getClockMillis() {
+    return process.getLoop().getWallClockMillis();
   }
 }

@@ -96,6 +96,7 @@ public final class DirectCodecs implements CodecOverrides {
       writer.writeBytes(digests.hashes());
       ScalarCodecs.writeLongs(digests.requestStarts(), writer);
       writer.writeSigned(digests.fieldCount());
+      writer.writeSigned(digests.inputRevision());
       writer.writeSigned(digests.acknowledgedSequence());
     }
   }
@@ -115,6 +116,7 @@ public final class DirectCodecs implements CodecOverrides {
         ScalarCodecs.readLongs(reader),
         reader.readBytes(),
         ScalarCodecs.readLongs(reader),
+        ScalarCodecs.readInt(reader),
         ScalarCodecs.readInt(reader),
         reader.readSigned());
   }

@@ -10,6 +10,7 @@ import java.util.Arrays;
  * @param hashes four bytes for each event
  * @param requestStarts the first new sequence number of each request that starts in the entry
  * @param fieldCount the number of fields that the source had, all of which the hashes cover
+ * @param inputRevision the number of earlier input definitions that the source had
  * @param acknowledgedSequence the caller had the outcomes up to this sequence number
  */
 public record EntryDigests(
@@ -17,6 +18,7 @@ public record EntryDigests(
     byte[] hashes,
     long[] requestStarts,
     int fieldCount,
+    int inputRevision,
     long acknowledgedSequence) {
   public int getEventCount() {
     return hashes.length / Integer.BYTES;
@@ -66,6 +68,7 @@ public record EntryDigests(
         && Arrays.equals(hashes, digests.hashes)
         && Arrays.equals(requestStarts, digests.requestStarts)
         && fieldCount == digests.fieldCount
+        && inputRevision == digests.inputRevision
         && acknowledgedSequence == digests.acknowledgedSequence;
   }
 

@@ -28,18 +28,33 @@ public record RecentDigests(
   public static final int UNKNOWN_FIELD_COUNT = -1;
   private static final int MAX_SCHEMA_CHANGE_COUNT = 64;
 
-  /** The digests from {@code firstSequence} on cover the first {@code fieldCount} fields. */
-  public record SchemaChange(long firstSequence, int fieldCount) {}
+  /**
+   * The digests from {@code firstSequence} on cover the first {@code fieldCount} fields, which were
+   * read and checked by the definition {@code inputRevision}.
+   */
+  public record SchemaChange(long firstSequence, int fieldCount, int inputRevision) {}
 
   /** Returns how many fields the digest of {@code sequence} covers, or UNKNOWN_FIELD_COUNT. */
   public int getFieldCount(long sequence) {
+    return findSchemaChange(sequence).fieldCount;
+  }
+
+  public int getInputRevision(long sequence) {
+    return findSchemaChange(sequence).inputRevision;
+  }
+
+  private SchemaChange findSchemaChange(long sequence) {
     for (int index = schemaChanges.size() - 1; index >= 0; index--) {
       SchemaChange change = schemaChanges.get(index);
       if (change.firstSequence <= sequence) {
-        return change.fieldCount;
+        return change;
       }
     }
-    return UNKNOWN_FIELD_COUNT;
+    // A later definition accepts the events that were saved under a forgotten one.
+    return new SchemaChange(
+        0,
+        UNKNOWN_FIELD_COUNT,
+        schemaChanges.size() < MAX_SCHEMA_CHANGE_COUNT ? 0 : schemaChanges.get(0).inputRevision);
   }
 
   /**
@@ -65,7 +80,9 @@ public record RecentDigests(
   }
 
   RecentDigests addEntry(long firstSequence, EntryDigests entry) {
-    boolean isSchemaKnown = getFieldCount(firstSequence) == entry.fieldCount();
+    boolean isSchemaKnown =
+        getFieldCount(firstSequence) == entry.fieldCount()
+            && getInputRevision(firstSequence) == entry.inputRevision();
     return new RecentDigests(
         appendBounded(entries, List.of(entry), Integer.MAX_VALUE),
         eventCount + getWeight(entry),
@@ -74,7 +91,7 @@ public record RecentDigests(
             ? schemaChanges
             : appendBounded(
                 schemaChanges,
-                List.of(new SchemaChange(firstSequence, entry.fieldCount())),
+                List.of(new SchemaChange(firstSequence, entry.fieldCount(), entry.inputRevision())),
                 MAX_SCHEMA_CHANGE_COUNT));
   }
 

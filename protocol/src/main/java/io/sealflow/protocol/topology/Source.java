@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param timestampFormats by field name, for the fields that declare a unit or a time zone
  * @param maxSealLeadMillis how far a finite seal may be ahead of the cluster's clock; 0 selects the
  *     default
+ * @param earlierInputs the definitions that replacements have changed, by input revision
  */
 public record Source(
     String name,
@@ -27,13 +29,37 @@ public record Source(
     List<String> initialProducers,
     long sessionTimeoutMillis,
     @SinceRevision(2) Map<String, TimestampFormat> timestampFormats,
-    @SinceRevision(2) long maxSealLeadMillis) {
+    @SinceRevision(2) long maxSealLeadMillis,
+    @SinceRevision(3) List<InputDefinition> earlierInputs) {
+  /** What determines the values of a producer's record, and whether it is valid. */
+  public record InputDefinition(Schema schema, Map<String, TimestampFormat> timestampFormats) {}
+
   public static final long NO_TIMEOUT = -1;
   private static final Duration DEFAULT_MAX_SEAL_LEAD = Duration.ofDays(31);
 
   public Source {
     maxSealLeadMillis =
         maxSealLeadMillis == 0 ? DEFAULT_MAX_SEAL_LEAD.toMillis() : maxSealLeadMillis;
+    earlierInputs = Objects.requireNonNullElse(earlierInputs, List.of());
+  }
+
+  public Source(
+      String name,
+      Schema schema,
+      @Nullable SealSpec seal,
+      List<String> initialProducers,
+      long sessionTimeoutMillis,
+      Map<String, TimestampFormat> timestampFormats,
+      long maxSealLeadMillis) {
+    this(
+        name,
+        schema,
+        seal,
+        initialProducers,
+        sessionTimeoutMillis,
+        timestampFormats,
+        maxSealLeadMillis,
+        List.of());
   }
 
   /** Returns why {@code region} is too far ahead of {@code wallClockMillis}, or null. */

@@ -38,6 +38,11 @@ public final class SourceEvolution {
         fields.add(field);
       }
     }
+    List<Source.InputDefinition> earlierInputs = new ArrayList<>(stored.earlierInputs());
+    if (!fields.equals(stored.schema().fields())
+        || !declared.timestampFormats().equals(stored.timestampFormats())) {
+      earlierInputs.add(new Source.InputDefinition(stored.schema(), stored.timestampFormats()));
+    }
     return new Source(
         declared.name(),
         new Schema(fields),
@@ -45,7 +50,8 @@ public final class SourceEvolution {
         stored.initialProducers(),
         declared.sessionTimeoutMillis(),
         declared.timestampFormats(),
-        declared.maxSealLeadMillis());
+        declared.maxSealLeadMillis(),
+        earlierInputs);
   }
 
   private static void checkField(Source source, Field previous, Field field) {

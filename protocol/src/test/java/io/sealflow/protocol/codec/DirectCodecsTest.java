@@ -40,7 +40,12 @@ class DirectCodecsTest {
               round % 2 == 0
                   ? null
                   : new EntryDigests(
-                      drawLongs(), batch, drawLongs(), (int) drawLong(), drawLong()));
+                      drawLongs(),
+                      batch,
+                      drawLongs(),
+                      (int) drawLong(),
+                      (int) drawLong(),
+                      drawLong()));
       List<LogEntry> entries =
           List.of(events, new LogEntry.Mark(SealMap.FULL), events).subList(0, random.nextInt(4));
       assertEqualEncodings(log);

@@ -1,0 +1,57 @@
+package io.sealflow.client;
+
+import io.sealflow.api.Schema;
+import io.sealflow.protocol.log.ProducerState;
+import io.sealflow.protocol.topology.Source;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The definition of a source under which a sequence number was used, and that a replacement has
+ * changed since.
+ *
+ * @param hasOtherFormats whether a field of {@code schema} had another unit or time zone
+ * @param outcome what is known of the event without its values
+ */
+public record EarlierDefinition(Schema schema, boolean hasOtherFormats, Outcome outcome) {
+  /** Whether an event is in the log. */
+  public enum Outcome {
+    SAVED,
+    NOT_SAVED,
+    UNKNOWN
+  }
+
+  /** Returns null if {@code sequence} is unused, or was used under the present definition. */
+  static @Nullable EarlierDefinition findDefinition(
+      Source source, ProducerState state, long sequence, boolean isInputImmutable) {
+    if (source.earlierInputs().isEmpty() || sequence > state.lastSequence()) {
+      return null;
+    }
+    int revision = state.recentDigests().getInputRevision(sequence);
+    if (revision < 0 || revision >= source.earlierInputs().size()) {
+      return null;
+    }
+    Source.InputDefinition earlier = source.earlierInputs().get(revision);
+    boolean hasOtherFormats =
+        !earlier.timestampFormats().equals(source.timestampFormats())
+            && earlier.schema().getNames().stream()
+                .anyMatch(
+                    name ->
+                        !Objects.equals(
+                            earlier.timestampFormats().get(name),
+                            source.timestampFormats().get(name)));
+    return new EarlierDefinition(
+        earlier.schema(), hasOtherFormats, getOutcome(state, sequence, isInputImmutable));
+  }
+
+  private static Outcome getOutcome(ProducerState state, long sequence, boolean isInputImmutable) {
+    if (state.skipped().contains(sequence) || state.refused().contains(sequence)) {
+      return Outcome.NOT_SAVED;
+    }
+    return isInputImmutable
+            && !state.skipped().isForgotten(sequence)
+            && !state.refused().isForgotten(sequence)
+        ? Outcome.SAVED
+        : Outcome.UNKNOWN;
+  }
+}

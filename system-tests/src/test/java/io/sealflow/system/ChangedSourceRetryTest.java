@@ -1,0 +1,98 @@
+package io.sealflow.system;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealflow.node.ClusterLayout;
+import io.sealflow.node.LocalCluster;
+import io.sealflow.protocol.env.NodeRole;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Unchanged input is repeated after a replacement has changed how its source reads it. */
+class ChangedSourceRetryTest {
+  private static final String PIPELINE =
+      """
+      pipeline: changes
+      sources:
+        widened: {fields: {amount: {type: int64, max: %d}}}
+        extended: {fields: {id: int64%s}}
+        shifted: {fields: {time: {type: timestamp, time_zone: %s}}}
+      components:
+        positive: {type: filter, input: widened, where: "amount > 0"}
+      sinks: [positive, extended, shifted]
+      """;
+  private static final Map<String, String> INPUTS =
+      Map.of(
+          "widened",
+          IntStream.range(0, 30_000)
+              .mapToObj(row -> row % 10 == 0 ? "50\n" : "1\n")
+              .collect(joining("", "amount\n", "")),
+          "extended",
+          "id,score\nx,1\n1,n/a\n2,7\n",
+          "shifted",
+          "time\n2026-01-01 12:00:00\n");
+
+  @TempDir Path directory;
+
+  @Test
+  void retriesKeepTheirOutcomesOrGetUnknownOnes() throws Exception {
+    LocalCluster cluster =
+        LocalCluster.start(directory, new ClusterLayout(1, 3, 3, 1, Map.of("memory", "512MiB")));
+    try (var _ = new DeployedPipeline(cluster, PIPELINE.formatted(10, "", "UTC"), 1)) {
+      GatewayClient gateway =
+          new GatewayClient(
+              cluster.getNodes(NodeRole.GATEWAY).getFirst(),
+              directory.resolve("credentials/admin.pem"));
+      assertThat(produceFile("widened")).startsWith("27000 saved");
+      assertThat(produceFile("extended")).startsWith("2 saved");
+      assertThat(produceFile("shifted")).startsWith("1 saved");
+      assertThat(postInput(gateway, "extended")).containsExactly("INVALID_EVENT");
+      assertThat(postInput(gateway, "shifted")).isEmpty();
+
+      Path file =
+          Files.writeString(
+              directory.resolve("changed.yaml"),
+              PIPELINE.formatted(100, ", score: {type: int64, optional: true}", "Europe/Paris"));
+      CommandResult result =
+          CommandResult.execute("deploy", file, "--replace", "--cluster", directory);
+      assertThat(result.status()).as(result.error()).isZero();
+
+      assertThat(produceFile("widened")).startsWith("0 saved, 27000 already saved, 3000 rejected");
+      assertThat(produceFile("extended")).startsWith("0 saved, 2 already saved, 1 rejected");
+      assertThat(produceFile("shifted")).startsWith("0 saved, 1 already saved, 0 rejected");
+      assertThat(postInput(gateway, "extended"))
+          .containsExactly("INVALID_EVENT", "OUTCOME_UNKNOWN");
+      assertThat(postInput(gateway, "shifted")).containsExactly("OUTCOME_UNKNOWN");
+    }
+  }
+
+  private String produceFile(String source) throws Exception {
+    Path file = Files.writeString(directory.resolve(source + ".csv"), INPUTS.get(source));
+    return CommandResult.execute(
+            "produce",
+            source,
+            file,
+            "--cluster",
+            directory,
+            "--rejected",
+            directory.resolve("rejected.jsonl"))
+        .output();
+  }
+
+  /** Sends in a new session, and returns the codes of the rejections. */
+  private static List<String> postInput(GatewayClient gateway, String source) throws Exception {
+    String path = "/v1/sources/" + source + "/producers/http";
+    assertThat(gateway.send("PUT", path, "").status()).isEqualTo(200);
+    return gateway
+        .post(path + "/events?first_sequence=0", INPUTS.get(source))
+        .parseBody()
+        .required("rejected")
+        .findValuesAsText("code");
+  }
+}
