@@ -273,7 +273,11 @@ public final class BarrierCoordinator {
     String awaited = drain.findAwaited(BarrierStatus.State.CHECKPOINTED);
     awaited = awaited == null ? findUnreportedLog(replacement.barrier()) : awaited;
     if (awaited == null && !shouldAwaitThirdCheckpoints(drain)) {
-
+      String cancelReason = activator.findOutdatedCheck(replacement);
+      if (cancelReason != null) {
+        cancelReplacement(replacement, cancelReason, transaction);
+        return null;
+      }
       writtenLogs.forEach(log -> transaction.require(RecordKey.ofWrittenLog(log)));
       activator.activateVersion(replacement, transaction);
     }

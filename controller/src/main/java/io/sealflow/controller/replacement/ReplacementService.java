@@ -82,6 +82,7 @@ public final class ReplacementService {
         activator.getLastEventTimes(),
         activator.getPresentTimes(),
         activator.getUnboundedSources(),
+        activator.getSourcesSealedAhead(),
         !PoisonDecisions.getCorrectionFingerprints(metadata).isEmpty());
   }
 

@@ -8,6 +8,7 @@ import io.sealflow.controller.store.BundleStore;
 import io.sealflow.controller.store.Transaction;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.ComponentStart;
 import io.sealflow.protocol.metadata.Handover;
 import io.sealflow.protocol.metadata.PipelineVersion;
 import io.sealflow.protocol.metadata.PipelineVersions;
@@ -21,7 +22,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the metadata changes by which a {@link Replacement} takes effect. */
 public final class VersionActivator {
@@ -115,6 +119,42 @@ public final class VersionActivator {
     List<Source> sources = metadata.getVersions().topology().sources();
     return IntStream.range(0, sources.size())
         .filter(progress::hasUnknownEventTimes)
+        .mapToObj(source -> sources.get(source).name())
+        .toList();
+  }
+
+  /** Returns the sources whose seals may have fired timers beyond {@link #getLastEventTimes}. */
+  List<String> getSourcesSealedAhead() {
+    Map<String, Long> eventTimes = getLastEventTimes();
+    return findSourcesBySeal(
+        (name, time) ->
+            time != SealMap.OPEN && time - 1 > eventTimes.getOrDefault(name, Long.MIN_VALUE));
+  }
+
+  /** Returns why the first windows would not be those that the operator has seen, or null. */
+  @Nullable String findOutdatedCheck(Replacement replacement) {
+    if (!replacement.components().containsValue(ComponentStart.COMPLETE_WINDOWS)) {
+      return null;
+    }
+    return Stream.concat(
+            getPresentTimes().keySet().stream(),
+            findSourcesBySeal((_, time) -> time == SealMap.CLOSED).stream())
+        .filter(source -> !replacement.futureDatedSources().contains(source))
+        .map(
+            "the source '%s' has ended or got a future-dated event since the change was checked; repeat the command"
+                ::formatted)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** {@code filter} gets the name of each source, and the greatest closed time of any key. */
+  private List<String> findSourcesBySeal(BiPredicate<String, Long> filter) {
+    List<Source> sources = metadata.getVersions().topology().sources();
+    return IntStream.range(0, sources.size())
+        .filter(
+            source ->
+                filter.test(
+                    sources.get(source).name(), metadata.getClosure(source).region().getMaxTime()))
         .mapToObj(source -> sources.get(source).name())
         .toList();
   }

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The comparison of a bundle with a cluster's active pipeline version.
@@ -61,7 +62,8 @@ public record CheckedChange(
                 active.lastEventTimes(),
                 futureEventTimes,
                 versions.topology().sources().stream().map(Source::name).toList(),
-                status.unboundedSources()),
+                status.unboundedSources(),
+                status.sourcesSealedAhead()),
             bundle,
             overrides.accepted,
             overrides.reset);
@@ -88,7 +90,10 @@ public record CheckedChange(
             report.bundle(),
             topology,
             findStarts(report, pipeline, status),
-            report.futureDatedSources(),
+            Stream.concat(
+                    status.presentTimes().keySet().stream(), status.sourcesSealedAhead().stream())
+                .distinct()
+                .toList(),
             JarCompatibility.findIncompatibilities(
                 ReleasedBundles.addMissingPlan(activeBundle), report, status.hasCorrectedShards())),
         refusals,

@@ -2,9 +2,11 @@ package io.sealflow.planner.change;
 
 import io.sealflow.analyzer.ComponentAnalysis;
 import io.sealflow.analyzer.SealTerms;
+import io.sealflow.model.Component;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
 import io.sealflow.model.Source;
+import io.sealflow.operators.custom.CustomFactory;
 import io.sealflow.plan.Plan;
 import io.sealflow.plan.StoredPlans;
 import io.sealflow.plan.StreamGraph;
@@ -41,17 +43,19 @@ public final class ChangeAnalyzer {
    * @param futureEventTimes the last event time of each source that has an event far in the future
    * @param earlierSources those of earlier versions, which a source of the same name continues
    * @param unboundedSources those with events whose times were not recorded
+   * @param sourcesSealedAhead those whose seals may have fired timers beyond their last event time
    */
   public record Running(
       Bundle bundle,
       Map<String, Long> lastEventTimes,
       Map<String, Long> futureEventTimes,
       List<String> earlierSources,
-      List<String> unboundedSources) {
+      List<String> unboundedSources,
+      List<String> sourcesSealedAhead) {
     /** Creates a version that has all sources of its cluster, and knows their event times. */
     public Running(
         Bundle bundle, Map<String, Long> lastEventTimes, Map<String, Long> futureEventTimes) {
-      this(bundle, lastEventTimes, futureEventTimes, List.of(), List.of());
+      this(bundle, lastEventTimes, futureEventTimes, List.of(), List.of(), List.of());
     }
   }
 
@@ -61,6 +65,7 @@ public final class ChangeAnalyzer {
   private final Map<String, Long> futureEventTimes;
   private final List<String> earlierSources;
   private final List<String> unboundedSources;
+  private final List<String> sourcesSealedAhead;
   private final Set<String> acceptedNames;
   private final Set<String> resetNames;
   private final ChangeDetails details;
@@ -71,6 +76,7 @@ public final class ChangeAnalyzer {
     futureEventTimes = running.futureEventTimes();
     earlierSources = running.earlierSources();
     unboundedSources = running.unboundedSources();
+    sourcesSealedAhead = running.sourcesSealedAhead();
     this.acceptedNames = acceptedNames;
     this.resetNames = resetNames;
     Map<Object, Integer> definitionIds = new HashMap<>();
@@ -104,9 +110,8 @@ public final class ChangeAnalyzer {
     for (String name : after.analysis().components().keySet()) {
       changes.put(name, before.hasComponent(name) ? analyzeExisting(name) : analyzeNew(name));
     }
-    List<String> futureDatedSources =
-        changes.values().stream().flatMap(this::findFutureDatedSources).distinct().toList();
-    changes.replaceAll((_, change) -> addUnknownTimeRisk(addFutureEventRisk(change)));
+    changes.replaceAll(
+        (_, change) -> addFiredTimerRisk(addUnknownTimeRisk(addFutureEventRisk(change))));
     for (String name : before.analysis().components().keySet()) {
       changes.computeIfAbsent(name, this::analyzeDropped);
     }
@@ -138,7 +143,6 @@ public final class ChangeAnalyzer {
         List.copyOf(changes.values()),
         StoredPlans.attach(after.bundle(), plan),
         plan.graph(),
-        futureDatedSources,
         restoredNames.stream().filter(name -> !details.hasEqualLogic(name)).toList());
   }
 
@@ -194,6 +198,30 @@ public final class ChangeAnalyzer {
                 "--accept "
                     + change.name()
                     + " emits the windows after the present, without such events"));
+  }
+
+  private ComponentChange addFiredTimerRisk(ComponentChange change) {
+    List<String> sources = findWindowSources(change).filter(sourcesSealedAhead::contains).toList();
+    List<String> components =
+        after.findUpstream(change.name(), _ -> true).stream()
+            .filter(name -> !sources.isEmpty() && hasRunningTimers(name))
+            .filter(
+                name -> before.findUpstream(name, _ -> true).stream().anyMatch(sources::contains))
+            .toList();
+    return components.isEmpty()
+        ? change
+        : change.addRisk(
+            new Risk(
+                "a later window would lack the output of the timers of %s that the seals of %s have fired"
+                    .formatted(components, sources),
+                "--accept " + change.name() + " emits such windows without that output"));
+  }
+
+  private boolean hasRunningTimers(String name) {
+    return before.hasComponent(name)
+        && before.getComponent(name) instanceof Component.Custom custom
+        && before.plan().catalog().createFactory(custom) instanceof CustomFactory factory
+        && factory.describeState().hasTimers();
   }
 
   private boolean keepsSharding(ComponentChange change) {

@@ -18,14 +18,12 @@ import java.util.TreeMap;
  * @param components those of the new pipeline in the order of its file, then the dropped ones
  * @param bundle the bundle to deploy if nothing is refused; its plan enforces the first windows
  * @param graph that of the bundle's plan
- * @param futureDatedSources the sources whose future events the first windows disregard
  * @param settledComponents the restored components whose logic changes
  */
 public record ChangeReport(
     List<ComponentChange> components,
     Bundle bundle,
     StreamGraph graph,
-    List<String> futureDatedSources,
     List<String> settledComponents) {
   /** Returns a sentence for each refused component, with the reason and the remedy. */
   public List<String> getRefusals() {

@@ -373,7 +373,8 @@ class PartialResultsTest {
                 "# more",
                 "added: {type: aggregate, input: returned, by: [hour], compute: {row_count: count(*)}}");
     var running =
-        new ChangeAnalyzer.Running(BUNDLE, Map.of(), Map.of(), List.of("returned"), List.of());
+        new ChangeAnalyzer.Running(
+            BUNDLE, Map.of(), Map.of(), List.of("returned"), List.of(), List.of());
 
     assertThat(analyze(running, text).getStarts())
         .containsEntry("added", ComponentStart.COMPLETE_WINDOWS);
@@ -382,7 +383,8 @@ class PartialResultsTest {
   @Test
   void addedComponentIsRefusedIfEventTimesAreUnknown() {
     var running =
-        new ChangeAnalyzer.Running(BUNDLE, Map.of(), Map.of(), List.of(), List.of("events"));
+        new ChangeAnalyzer.Running(
+            BUNDLE, Map.of(), Map.of(), List.of(), List.of("events"), List.of());
 
     assertThat(analyze(running, PIPELINE.replace("# more", JOIN)).getRefusals())
         .singleElement()

@@ -68,6 +68,7 @@ public final class ReplacementMessages implements MessageCatalog {
    * @param presentTimes for each source with an event far in the future, the time that would
    *     replace its last event time if it is one of {@link Replacement#futureDatedSources}
    * @param unboundedSources those whose last event time is only assumed
+   * @param sourcesSealedAhead those with a seal beyond their last event time, as at their end
    * @param hasCorrectedShards whether shards of the active version have got other jars than its own
    */
   public record VersionStatus(
@@ -77,6 +78,7 @@ public final class ReplacementMessages implements MessageCatalog {
       Map<String, Long> lastEventTimes,
       Map<String, Long> presentTimes,
       List<String> unboundedSources,
+      List<String> sourcesSealedAhead,
       boolean hasCorrectedShards) {
     public PipelineVersions getVersions() {
       return new PipelineVersions(deployment.topology(), versions);

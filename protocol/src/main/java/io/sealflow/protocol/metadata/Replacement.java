@@ -10,8 +10,8 @@ import java.util.Map;
  * @param deployment the cluster's deployment after the activation
  * @param version the version to activate
  * @param components by name, how the components of {@code version} start
- * @param futureDatedSources the sources whose events of the far future do not delay the first
- *     complete windows, as the operator has accepted
+ * @param futureDatedSources the sources whose events or seals of the far future the check of the
+ *     change has seen. These do not delay the first complete windows
  * @param barrier {@link Barrier#ORIGIN} before the phase DRAINING
  * @param outputEnds the end of each output log of the active version; empty before the phase
  *     CHECKPOINTING
