@@ -139,16 +139,15 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [A gateway ran a fenced request again](bug-fenced-request-runs-again.md)
 - [A fenced session answered requests that append nothing](bug-fenced-session-answers.md)
 - [The first complete window missed some earlier input](bug-first-complete-window.md)
+- [A new component's first window ignored the timers of an ended source](bug-first-window-after-timers.md)
 - [One flapping node blocked all moves in its zone](bug-flapping-node.md)
 - [The size limit of the object rollback made a fold's replicas diverge](bug-fold-object-rollback.md)
-- [A skip also applied to equal records that the component could process](bug-skip-of-equal-records.md)
-- [A record could be skipped in only one component of a stage](bug-skip-in-second-component.md)
-- [A slow writer was not replaced while its standbys followed it](bug-slow-leading-writer.md)
 - [Disks of another cluster or of an abandoned history were used](bug-forked-histories.md)
 - [A founder that restarted blocked its only partner](bug-founder-restarts.md)
 - [Free journal files kept a full disk full](bug-free-journal-files.md)
 - [Many or frequent replacements](bug-frequent-replacements.md)
 - [A function of a large sum stopped all replicas of a shard](bug-function-of-large-sum.md)
+- [A future-dated event during a switch silenced a new component](bug-future-event-during-switch.md)
 - [A source whose clock was ahead never sealed](bug-future-event-times.md)
 - [Valid requests exhausted the gateway's heap](bug-gateway-heap.md)
 - [The gateway let live producers expire](bug-gateway-session-timeout.md)
@@ -219,10 +218,13 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [A worker read the checkpoint of a shard that it had deleted](bug-served-deleted-checkpoint.md)
 - [Moving a shard deleted its last copies](bug-shard-moves.md)
 - [Producers expired while most members were silent](bug-silent-majority.md)
+- [A record could be skipped in only one component of a stage](bug-skip-in-second-component.md)
 - [A delivered record could be skipped](bug-skip-of-delivered-record.md)
+- [A skip also applied to equal records that the component could process](bug-skip-of-equal-records.md)
 - [A key-range seal releases no sliding window or interval join](bug-sliding-key-seal.md)
 - [A sliding aggregate lost its open windows when its aggregates changed](bug-sliding-state-layout.md)
 - [Slow or stalled disks left the controllers without a leader](bug-slow-controller-disks.md)
+- [A slow writer was not replaced while its standbys followed it](bug-slow-leading-writer.md)
 - [Slow commits starved membership changes](bug-slow-membership-changes.md)
 - [A producer on a slow link counted as silent, and timed out while it progressed](bug-slow-producer-link.md)
 - [A checkpoint omitted the newest spilled output](bug-spilled-output-tail.md)
