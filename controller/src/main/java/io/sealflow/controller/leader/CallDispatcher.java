@@ -1,5 +1,6 @@
 package io.sealflow.controller.leader;
 
+import io.sealflow.controller.agent.TimeSlicedExecutor;
 import io.sealflow.controller.consensus.Consensus;
 import io.sealflow.controller.leader.LeaderContext.IncomingCall;
 import io.sealflow.protocol.bytes.WireFormatException;
@@ -12,6 +13,7 @@ import io.sealflow.protocol.control.CallMessages.CallReply;
 import io.sealflow.protocol.control.CallMessages.CallStamp;
 import io.sealflow.protocol.control.CallMessages.StaleStamp;
 import io.sealflow.protocol.control.ControlException;
+import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.RecordKey;
@@ -38,11 +40,13 @@ final class CallDispatcher {
   private final Map<Class<?>, BiConsumer<Message, ActiveCall>> handlers = new HashMap<>();
   private final LinkedHashMap<CallKey, ActiveCall> calls = new LinkedHashMap<>();
   private final long termId;
+  private final TimeSlicedExecutor executor;
   private final ClusterMetadata metadata;
   private long cachedBytes;
   private long evictedCount;
 
-  CallDispatcher(long termId, ClusterMetadata metadata) {
+  CallDispatcher(long termId, ClusterMetadata metadata, EventLoop loop) {
+    executor = new TimeSlicedExecutor(loop);
     this.termId = termId;
     this.metadata = metadata;
   }
@@ -77,8 +81,12 @@ final class CallDispatcher {
       evictedCount++;
       cachedBytes -= oldest.answer instanceof CallReply reply ? reply.reply().length : 0;
     }
-    call = new ActiveCall(peer, key, message.earlierStamp());
-    calls.put(key, call);
+    ActiveCall added = new ActiveCall(peer, key, message.earlierStamp());
+    calls.put(key, added);
+    executor.execute(() -> runCall(message, added));
+  }
+
+  private void runCall(Call message, ActiveCall call) {
     try {
       dispatchRequest(decodeRequest(message), call);
     } catch (ControlException failure) {

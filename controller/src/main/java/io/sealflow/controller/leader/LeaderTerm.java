@@ -48,7 +48,7 @@ public final class LeaderTerm implements LeaderContext, MetadataStore {
     this.metadata = metadata;
     this.network = network;
     this.loop = new TermEventLoop(loop);
-    dispatcher = new CallDispatcher(loop.getRandom().nextLong() | 1, metadata);
+    dispatcher = new CallDispatcher(loop.getRandom().nextLong() | 1, metadata, this.loop);
     loads = new NodeLoads(loop);
     outages = new NodeOutages(loop);
     outages.updateNodes(metadata.getNodes());

@@ -1,5 +1,6 @@
 package io.sealflow.controller.ratis;
 
+import io.sealflow.controller.agent.TimeSlicedExecutor;
 import io.sealflow.controller.consensus.Consensus;
 import io.sealflow.protocol.env.EventLoop;
 import java.util.Optional;
@@ -15,11 +16,13 @@ final class CommandDelivery {
   private final EventLoop loop;
   private final Consensus.Listener listener;
   private final Queue<Runnable> deliveries = new ConcurrentLinkedQueue<>();
+  private final TimeSlicedExecutor executor;
   private long deliveredCount;
 
   CommandDelivery(EventLoop loop, Consensus.Listener listener) {
     this.loop = loop;
     this.listener = listener;
+    executor = new TimeSlicedExecutor(loop);
   }
 
   /** Delivers the command that makes the total {@code commandCount}. */
@@ -72,6 +75,13 @@ final class CommandDelivery {
 
   private void addDelivery(Runnable delivery) {
     deliveries.add(delivery);
-    loop.execute(this::runDeliveries);
+    loop.execute(() -> executor.execute(this::runNextDelivery));
+  }
+
+  private void runNextDelivery() {
+    Runnable delivery = deliveries.poll();
+    if (delivery != null) {
+      delivery.run();
+    }
   }
 }
