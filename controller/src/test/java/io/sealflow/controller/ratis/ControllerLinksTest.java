@@ -57,11 +57,11 @@ class ControllerLinksTest {
   }
 
   @Test
-  void givesASilentControllerTenSeconds() {
+  void givesASilentControllerTwoSeconds() {
     simulation.getNetwork().isolate(1);
-    simulation.runFor(Duration.ofSeconds(9));
+    simulation.runFor(Duration.ofMillis(1700));
     assertThat(links.get(0).isGone(1)).isFalse();
-    simulation.runFor(Duration.ofSeconds(2));
+    simulation.runFor(Duration.ofMillis(600));
     assertThat(links.get(0).isGone(1)).isTrue();
     assertThat(links.get(0).isGone(2)).isFalse();
   }
