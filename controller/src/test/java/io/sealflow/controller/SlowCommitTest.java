@@ -4,10 +4,16 @@ import static io.sealflow.controller.SimulatedControlPlane.SOURCE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.client.Producer;
+import io.sealflow.protocol.control.AdminRequests.SealSource;
 import io.sealflow.protocol.metadata.ProducerRecord;
+import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.Source;
+import io.sealflow.protocol.topology.Topology;
+import io.sealflow.protocol.wire.Principal;
 import io.sealflow.simulator.SimulatedClient;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -32,15 +38,7 @@ class SlowCommitTest {
   void producersJoinAndLeaveBetweenContinuousSteps(long commitMillis) {
     SimulatedControlPlane cluster = new SimulatedControlPlane(1, 3, 3);
     cluster.deploy(1, Source.NO_TIMEOUT);
-    SimulatedClient process = cluster.simulation.addClient();
-    Producer producer = cluster.openProducer(process, "0");
-    process
-        .getLoop()
-        .scheduleRepeating(
-            Duration.ofMillis(50),
-            () -> {
-              var _ = producer.seal(process.getLoop().getWallClockMillis());
-            });
+    startSealing(cluster);
     cluster.consensus.setCommitDelay(Duration.ofMillis(commitMillis));
     cluster.runForSeconds(5);
 
@@ -64,5 +62,49 @@ class SlowCommitTest {
     cluster.waitFor(cluster.admin.removeProducer(SOURCE, "0"));
 
     assertThat(cluster.getMetadata().getProducers(0)).noneMatch(ProducerRecord::isMember);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {150, 600, 1500})
+  void operatorSealsASourceBetweenContinuousStepsOfAnother(long commitMillis) {
+    SimulatedControlPlane cluster = new SimulatedControlPlane(1, 3, 3);
+    Topology topology =
+        SimulatedControlPlane.createTopology(
+            SimulatedControlPlane.TIMED_SEAL, 1, Source.NO_TIMEOUT, 1, 0);
+    Source busy = topology.sources().getFirst();
+    Source idle =
+        new Source("idle", busy.schema(), busy.seal(), List.of(), Source.NO_TIMEOUT, Map.of(), 0);
+    cluster.deploy(
+        new Topology(
+            topology.name(),
+            List.of(busy, idle),
+            topology.stages(),
+            topology.feeds(),
+            topology.outputs(),
+            topology.sinks()));
+    startSealing(cluster);
+    cluster.consensus.setCommitDelay(Duration.ofMillis(commitMillis));
+    cluster.runForSeconds(5);
+
+    long firstStep = cluster.getMetadata().getLastStep();
+    cluster.call(Principal.Role.ADMIN, new SealSource("idle", SealMap.ofAllKeys(1000)));
+    long lastStep = cluster.getMetadata().getLastStep();
+    cluster.runForSeconds(5);
+
+    assertThat(lastStep - firstStep).isLessThanOrEqualTo(3);
+    assertThat(cluster.getMetadata().getClosure(1).region().getMinTime()).isEqualTo(1000);
+    assertThat(cluster.getMetadata().getLastStep()).isGreaterThan(lastStep);
+  }
+
+  private static void startSealing(SimulatedControlPlane cluster) {
+    SimulatedClient process = cluster.simulation.addClient();
+    Producer producer = cluster.openProducer(process, "0");
+    process
+        .getLoop()
+        .scheduleRepeating(
+            Duration.ofMillis(50),
+            () -> {
+              var _ = producer.seal(process.getLoop().getWallClockMillis());
+            });
   }
 }

@@ -3,6 +3,7 @@ package io.sealflow.controller.seal;
 import io.sealflow.controller.agent.Throttle;
 import io.sealflow.controller.leader.CallTransactions;
 import io.sealflow.controller.leader.LeaderContext;
+import io.sealflow.controller.leader.LeaderContext.IncomingCall;
 import io.sealflow.controller.store.Transaction;
 import io.sealflow.protocol.call.Done;
 import io.sealflow.protocol.control.AdminRequests.SealSource;
@@ -51,6 +52,7 @@ public final class StepCommitter {
   private long lastStepNanos;
   private long commitNanos;
   private int firstSourceIndex;
+  private int pendingSealCount;
   private boolean hasUnexaminedChange = true;
 
   public StepCommitter(
@@ -69,11 +71,19 @@ public final class StepCommitter {
         });
     membership.setCommitListener(this::proposeDeferredStep);
     context.getLoop().scheduleRepeating(CLOCK_PERIOD, this::checkClock);
-    context.setCallHandler(
-        SealSource.class,
-        (request, call) ->
-            CallTransactions.commitAndReply(
-                context.getStore(), call, transaction -> sealByOperator(request, transaction)));
+    context.setCallHandler(SealSource.class, this::handleSealCall);
+  }
+
+  private void handleSealCall(SealSource request, IncomingCall<Done> call) {
+    pendingSealCount++;
+    CallTransactions.commitAndReply(
+        context.getStore(),
+        call,
+        transaction -> sealByOperator(request, transaction),
+        () -> {
+          pendingSealCount--;
+          proposeDeferredStep();
+        });
   }
 
   private void requestStep() {
@@ -95,8 +105,9 @@ public final class StepCommitter {
   }
 
   private void proposeStep() {
-    isDeferred = membership.isCommitting();
-    // A membership change conflicts with a step, and would starve if steps did not wait for it.
+    isDeferred = membership.isCommitting() || pendingSealCount > 0;
+    // A membership change or an operator's seal conflicts with a step, and would starve if steps
+    // did not wait for it.
     if (isCommitting || isDeferred || isSlowedDown() || context.getMetadata().isSwitching()) {
       return;
     }
