@@ -1,11 +1,17 @@
-# The status is healthy while the only producer never seals
+# The status was healthy while the only producer never sealed
 
 Found by an independent, model-run test of the status page. Case: `N3`.
 
-**Open.** No fix was attempted.
+**Symptom.** A producer sent for 108 s without a seal, and no window closed.
 
-**Symptom.** A producer sent for 108 s without a seal, and no window closed. After a leader change, an existing alarm also vanishes for 30 s.
+**Cause.** The alarm only compared members with each other.
 
-**Cause.** The alarm compares members with each other, and no source declares how often it seals. So a producer that never seals looks like one that seals daily. The start of a stall is only in the leader's memory. `sealflow_producer_seal_lag_seconds` does show the first case.
+**Fix.** `UnsealedEvents` also compares them with their own events. Once those have reached a later window, a seal is due after a minute for a member that
+has never sealed, and after twice its period for one that has stopped. The usual 30 s follow. No source declares how often it seals, so these limits are a choice: an alarm
+at the first passed window would have blamed producers that [seal every 45 s](bug-false-stall-alarms.md).
 
-**Test.** `system-tests/known-bugs/unsealed-source-looks-healthy`, which is expected to fail.
+**Not changed.** A new leader restarts the wait, as the manual says. A member that `producers add` has added expires if it does not connect within `session_timeout`; promise 8 requires that, and the manual now says so.
+
+**Cost.** A producer whose first seal comes after 90 s is named until then.
+
+**Test.** `StallAlarmTest.onlyProducerIsNamedWhileItSendsWithoutSealing`, `.onlyProducerIsNotNamedWhileItSealsRarely`.

@@ -4,15 +4,18 @@ import static io.sealflow.controller.SimulatedControlPlane.SOURCE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.client.Producer;
+import io.sealflow.protocol.control.AdminRequests.SealSource;
 import io.sealflow.protocol.control.StallRequests.Stall;
 import io.sealflow.protocol.seal.KeyRange;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.Source;
+import io.sealflow.protocol.wire.Principal;
 import io.sealflow.simulator.SimulatedClient;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The alarms of windows and stages that make no progress. Workers here never apply a step. */
@@ -75,6 +78,25 @@ class StallAlarmTest {
     cluster.runForSeconds(35);
 
     assertThat(getStalls()).singleElement().asString().contains("sealflow seal events");
+  }
+
+  @Test
+  void openEventBeforeTheLastMarkOfARemovedProducerNeedsAnOperator() {
+    cluster.deploy(1, 10_000);
+    Producer producer = cluster.openProducer("0");
+    cluster.waitFor(producer.send(List.of(1L, 200L)));
+    cluster.waitFor(producer.seal(100));
+    cluster.runForSeconds(2);
+    cluster.waitFor(producer.seal(150));
+    cluster.runForSeconds(2);
+    cluster.waitFor(cluster.admin.removeProducer(SOURCE, "0"));
+
+    cluster.runForSeconds(35);
+    assertThat(getStalls().toString()).contains("sealflow seal events");
+
+    cluster.call(Principal.Role.ADMIN, new SealSource(SOURCE, SealMap.ofAllKeys(201)));
+    cluster.runForSeconds(35);
+    assertThat(getStalls()).noneMatch(stall -> stall.subject().equals(SOURCE));
   }
 
   @Test
@@ -169,6 +191,44 @@ class StallAlarmTest {
     cluster.consensus.deposeLeader();
     cluster.runForSeconds(145);
     assertThat(getStalls().toString()).contains("have not sealed what the others have");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1000, 95", "0, 3600000, 40", "5, 1000, 95"})
+  void onlyProducerIsNamedWhileItSendsWithoutSealing(
+      int sealCount, long millisPerEvent, int eventCount) {
+    cluster.deploy(1, 10_000);
+    Producer producer = cluster.openProducer("0");
+    for (int time = 1; time <= sealCount; time++) {
+      producer.seal(time);
+      cluster.runForSeconds(1);
+    }
+    for (int second = 1; second <= eventCount; second++) {
+      producer.send(List.of(1L, second * millisPerEvent));
+      cluster.runForSeconds(1);
+    }
+    assertThat(getStalls().toString()).contains("1 of its 1 producers do not seal");
+
+    producer.seal(eventCount * millisPerEvent);
+    cluster.runForSeconds(3);
+    assertThat(getStalls()).noneMatch(stall -> stall.subject().equals(SOURCE));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"45, 45", "1, 200"})
+  void onlyProducerIsNotNamedWhileItSealsRarely(int firstSealSecond, int periodSeconds) {
+    cluster.deploy(1, 10_000);
+    Producer producer = cluster.openProducer("0");
+    for (int second = 1; second < 4 * periodSeconds; second++) {
+      producer.send(List.of(1L, second * 1000L));
+      if (second % periodSeconds == firstSealSecond % periodSeconds) {
+        producer.seal(second * 1000L);
+      }
+      cluster.runForSeconds(1);
+      assertThat(getStalls())
+          .as("at %d s", second)
+          .noneMatch(stall -> stall.subject().equals(SOURCE));
+    }
   }
 
   private List<Stall> getStalls() {

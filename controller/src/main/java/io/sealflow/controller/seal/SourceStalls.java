@@ -30,6 +30,7 @@ public final class SourceStalls {
   private final LeaderContext context;
   private final SealProgress progress;
   private final Map<Integer, Suspicion> suspicions = new HashMap<>();
+  private final Map<Integer, UnsealedEvents> unsealedEvents = new HashMap<>();
 
   public SourceStalls(LeaderContext context, SealProgress progress) {
     this.context = context;
@@ -85,7 +86,7 @@ public final class SourceStalls {
               .anyMatch(
                   producer ->
                       producer.committedOffset > closure.getOffset(producer.record.index()));
-      return hasLaterEntries
+      return hasLaterEntries || hasUnreleasedEvents(source, closure.region())
           ? new Stall(
               name,
               "No window of source '%s' closes, because it has no producer.".formatted(name),
@@ -101,9 +102,32 @@ public final class SourceStalls {
       return describeWait(source, silent, "are silent", "Restart them");
     }
     lagging.addAll(findLaggingMembers(source, active, closure.region()));
+    if (!lagging.isEmpty()) {
+      return describeWait(source, lagging, "have not sealed what the others have", "Let them seal");
+    }
+    lagging.addAll(
+        unsealedEvents
+            .computeIfAbsent(source.getIndex(), _ -> new UnsealedEvents())
+            .findOverdueMembers(source, active, closure, context.getLoop().getMonotonicNanos()));
     return lagging.isEmpty()
         ? null
-        : describeWait(source, lagging, "have not sealed what the others have", "Let them seal");
+        : describeWait(
+            source,
+            lagging,
+            "do not seal, although its events have reached later windows",
+            "Let them seal");
+  }
+
+  /** Returns whether {@code closed} ends before the window of the source's latest event does. */
+  private static boolean hasUnreleasedEvents(SourceProgress source, SealMap closed) {
+    long maxTime =
+        source.getProducers().stream()
+            .mapToLong(producer -> producer.eventTimes.maxTime())
+            .max()
+            .orElse(Long.MIN_VALUE);
+    return maxTime != Long.MIN_VALUE
+        && !source.mayReleaseOutput(
+            SealMap.ofAllKeys(closed.getMinTime()), SealMap.ofAllKeys(maxTime));
   }
 
   /** Returns those of {@code active} that are behind in time or, if none is, in keys. */
