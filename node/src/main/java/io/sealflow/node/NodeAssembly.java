@@ -204,6 +204,7 @@ public final class NodeAssembly {
             settings,
             configuration.backgroundExecutor());
     agent.setWorkerStatusSource(role);
+    journal.setCheckpointBytes(role::getMaxStateBytes);
     return role;
   }
 

@@ -20,8 +20,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sink that nobody reads fills the journals. */
 class UnreadSinkTest {
@@ -36,27 +38,69 @@ class UnreadSinkTest {
     """;
 
   private final Simulation simulation = new Simulation(1);
-  private final SealflowClient client =
-      new AssembledCluster(
-              simulation,
-              ClusterLayout.DEFAULT.createNodes(),
-              WorkerSettings.DEFAULT,
-              JournalSettings.SMALL.withBudgetBytes(256 << 10))
-          .connect(simulation.addClient());
+  private SealflowClient client;
 
   @ParameterizedTest
   @CsvSource({"ratios, 1", "errors, 0"})
   void errorNamesTheSinkAndItsRemedyLosesNothing(String sink, long divisor)
       throws InterruptedException {
+    startCluster(ClusterLayout.DEFAULT);
+    fillAndDrainSink(sink, divisor);
+    assertThat(await(client.getAdminClient().getStorageAlarms())).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-32, 64})
+  void fullDisksDrainOnceTheSinkIsRead(int kibibytesAboveReserve) throws InterruptedException {
+    startCluster(ClusterLayout.DEFAULT);
+    long capacityBytes = JournalSettings.SMALL.reserveBytes() + kibibytesAboveReserve * 1024L;
+    simulation.getNodes().forEach(node -> node.getDisk().setCapacityBytes(capacityBytes));
+
+    fillAndDrainSink("ratios", 1);
+  }
+
+  @Test
+  void drainedNodeRaisesNoAlarmForEntriesThatHaveMoved() {
+    startCluster(new ClusterLayout(3, 6, 3, 0, Map.of()));
+    assertThat(sendUntilFailure(deployAndOpenProducer(), 1)).hasMessageContaining("is full");
+    String alarm = await(client.getAdminClient().getStorageAlarms()).getFirst();
+    String nodeName =
+        simulation.getNodes().stream()
+            .map(node -> node.getSpec().name())
+            .filter(alarm::contains)
+            .findFirst()
+            .orElseThrow();
+
+    await(client.getAdminClient().setDraining(nodeName, true));
+    simulation.runFor(Duration.ofSeconds(60));
+
+    assertThat(await(client.getAdminClient().getStorageAlarms()))
+        .isNotEmpty()
+        .noneMatch(message -> message.contains(nodeName));
+  }
+
+  private void startCluster(ClusterLayout layout) {
+    client =
+        new AssembledCluster(
+                simulation,
+                layout.createNodes(),
+                WorkerSettings.DEFAULT,
+                JournalSettings.SMALL.withBudgetBytes(256 << 10))
+            .connect(simulation.addClient());
+  }
+
+  private Producer deployAndOpenProducer() {
     Bundle bundle = Bundles.create(PIPELINE, Map.of());
     await(
         client
             .getAdminClient()
             .deploy(bundle, new PipelineCompiler().compile(bundle).getTopology()));
-    Producer producer =
-        await(
-            client.openProducer(
-                ProducerOptions.of("events", "0").withTimeout(Duration.ofSeconds(20))));
+    return await(
+        client.openProducer(ProducerOptions.of("events", "0").withTimeout(Duration.ofSeconds(20))));
+  }
+
+  private void fillAndDrainSink(String sink, long divisor) throws InterruptedException {
+    Producer producer = deployAndOpenProducer();
 
     assertThat(sendUntilFailure(producer, divisor))
         .hasMessageContainingAll("sink '" + sink + "'", "consume " + sink + " --subscription");
@@ -75,7 +119,6 @@ class UnreadSinkTest {
     assertThat(recordCount).isEqualTo(producer.getLastSavedSequence() + 1);
     simulation.runFor(Duration.ofSeconds(15));
     assertThat(readAvailable(consumer)).isZero();
-    assertThat(await(client.getAdminClient().getStorageAlarms())).isEmpty();
   }
 
   private Throwable sendUntilFailure(Producer producer, long divisor) {

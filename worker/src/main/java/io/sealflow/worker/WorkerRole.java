@@ -176,10 +176,16 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
     return shards.getHosts().stream().map(ShardHost::getBarrier).filter(Objects::nonNull);
   }
 
+  /** Returns the size of the largest checkpoint, without its spill files. */
+  public long getMaxStateBytes() {
+    return getReports().mapToLong(ShardReport::getStateBytes).max().orElse(0);
+  }
+
   /** Leaves room for a checkpoint, without which no spill file can be deleted. */
   private long getSpillSpaceBytes() {
-    long stateBytes = getReports().mapToLong(ShardReport::getStateBytes).max().orElse(0);
-    return shardsDirectory.getFreeBytes() - resources.settings().diskReserveBytes() - stateBytes;
+    return shardsDirectory.getFreeBytes()
+        - resources.settings().diskReserveBytes()
+        - getMaxStateBytes();
   }
 
   private void updateShards() {

@@ -44,6 +44,10 @@ public final class StorageAlarmService {
     context.setCallHandler(
         ReportFullJournal.class,
         (report, call) -> {
+          if (isDrained(report.nodeId())) {
+            call.reply(new StorageAlarms(List.of()));
+            return;
+          }
           Alarm alarm = createAlarm(report);
           alarms.put(report.nodeId(), alarm);
           call.reply(new StorageAlarms(List.of(alarm.message())));
@@ -52,6 +56,20 @@ public final class StorageAlarmService {
     context
         .getProblems()
         .addFinder(Problem.Kind.JOURNAL_FULL, () -> collectAlarms().messages().stream());
+  }
+
+  /**
+   * A drained node keeps its former entries until they are truncated, but no writer waits for it.
+   */
+  private boolean isDrained(int nodeId) {
+    NodeRecord node = metadata.getNode(nodeId);
+    return node != null
+        && node.draining()
+        && metadata.getShardPlacements().stream()
+            .noneMatch(placement -> placement.nodes().contains(nodeId))
+        && metadata.getWrittenLogs().stream()
+            .flatMap(log -> log.segments().stream())
+            .allMatch(segment -> segment.indexOfNode(nodeId) < 0);
   }
 
   private StorageAlarms collectAlarms() {

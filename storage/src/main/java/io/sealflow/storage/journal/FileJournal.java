@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -202,6 +203,11 @@ public final class FileJournal implements Journal {
   @Override
   public boolean isFull(LogId log, long offset) {
     return space.isFull(log, offset);
+  }
+
+  /** Makes the budget leave disk space for a checkpoint, without which no log is truncated. */
+  public void setCheckpointBytes(LongSupplier supplier) {
+    space.setCheckpointBytes(supplier);
   }
 
   /** Replaces the budget of the settings. */

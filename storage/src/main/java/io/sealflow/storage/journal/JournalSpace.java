@@ -2,6 +2,7 @@ package io.sealflow.storage.journal;
 
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogMap;
+import java.util.function.LongSupplier;
 
 /** Measures the space that a journal uses, and applies the {@link CreditPolicy} to it. */
 final class JournalSpace {
@@ -15,7 +16,9 @@ final class JournalSpace {
   private final LogMap<LogIndex> indexes;
   private final CreditPolicy creditPolicy;
   private final int fileBytes;
+  private final long reserveBytes;
   private long budgetBytes;
+  private LongSupplier checkpointBytes = () -> 0;
   private long measuredWrittenBytes = -1;
   private long garbageBytes;
   private long liveBytes;
@@ -30,6 +33,7 @@ final class JournalSpace {
     this.indexes = indexes;
     creditPolicy = new CreditPolicy(settings.reserveBytes());
     fileBytes = settings.fileBytes();
+    reserveBytes = settings.reserveBytes();
     budgetBytes = settings.budgetBytes();
   }
 
@@ -40,6 +44,10 @@ final class JournalSpace {
   void setBudgetBytes(long newBudgetBytes) {
     budgetBytes = newBudgetBytes;
     measureUsage();
+  }
+
+  void setCheckpointBytes(LongSupplier supplier) {
+    checkpointBytes = supplier;
   }
 
   boolean hasCredit() {
@@ -87,10 +95,14 @@ final class JournalSpace {
       garbageBytes += files.getOccupiedBytes(file) - file.liveBytes;
     }
     measuredWrittenBytes = committer.getWrittenBytes();
-    long unusedBytes = budgetBytes - files.getUsedBytes();
+    long availableBytes = files.getAvailableBytes();
+    long unusedBytes =
+        Math.min(
+            budgetBytes - files.getUsedBytes(),
+            availableBytes - reserveBytes - checkpointBytes.getAsLong());
     creditPolicy.updateSpace(
         recordCount > MAX_RECORD_COUNT ? Math.min(unusedBytes, 0) : unusedBytes,
-        files.getAvailableBytes(),
+        availableBytes,
         indexes.getValues());
   }
 

@@ -1,0 +1,17 @@
+# A journal took the disk space of the checkpoint that would truncate it
+
+Suspected in [cluster-simulation.md](cluster-simulation.md) (`KB10`), and reproduced in a simulation.
+
+**Symptom.** On nodes with both the ingest and the worker role, a burst of input filled the disks, and no event was ever acknowledged again.
+
+**Cause.** A journal grew until 512 MiB were free, and a checkpoint leaves 288 MiB. State above 224 MiB could then never be written, so the input was never truncated.
+
+**Fix.** The journal's budget ends earlier by the size of the node's largest checkpoint. Each log keeps its share beyond it.
+
+**Wrong guess.** That the logs starve each other. Three real nodes on file systems of 800 MiB passed 600 MB of events, which the pipeline multiplied, through an unread sink and a crash at the full disk. All arrived once the sink was read.
+
+**Limit.** State that outgrows the free space between two checkpoints, or other programs' files, still stop the pipeline until space is added.
+
+**Cost.** Backpressure starts earlier on such a disk.
+
+**Test.** `SharedDiskTest`, `UnreadSinkTest.fullDisksDrainOnceTheSinkIsRead`.
