@@ -1,17 +1,20 @@
 package io.sealflow.cli;
 
 import io.sealflow.node.security.CertificateAuthority;
+import io.sealflow.node.security.IssueTimes;
 import io.sealflow.protocol.metadata.Revocations;
 import io.sealflow.protocol.wire.Principal;
 import io.sealflow.transport.ClusterFile;
 import io.sealflow.transport.Credential;
 import io.sealflow.transport.CredentialPolicy;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateParsingException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -47,10 +50,14 @@ final class CredentialsRevokeCommand implements Callable<Integer> {
   private @Nullable String name;
 
   @Override
-  public Integer call() throws InterruptedException, CertificateParsingException {
+  public Integer call() throws IOException, InterruptedException, CertificateParsingException {
+    if (file == null ? role == null || name == null : role != null || name != null) {
+      throw new CommandException(ExitStatus.USAGE, "pass either FILE, or --role and --name");
+    }
+    ClusterFile cluster = ClusterFile.read(clusterOptions.getClusterPath());
     Principal principal;
     Revocations revocations;
-    if (file != null && role == null && name == null) {
+    if (file != null) {
       Credential credential = Credential.read(file);
       principal = credential.getPrincipal();
       revocations =
@@ -58,27 +65,38 @@ final class CredentialsRevokeCommand implements Callable<Integer> {
               CredentialPolicy.getSerialNumberHistory(credential.getChain().getFirst()),
               Set.of(),
               Set.of());
-    } else if (file == null && role != null && name != null) {
-      principal = new Principal(role, name);
+    } else {
+      principal = new Principal(Objects.requireNonNull(role), Objects.requireNonNull(name));
+      long issuedBeforeMillis =
+          IssueTimes.findRevocationTime(cluster, Instant.now()).toEpochMilli();
+      waitForNextSecond();
       revocations =
           new Revocations(
-              Set.of(), Set.of(new Revocations.Holder(principal, waitForNextSecond())), Set.of());
-    } else {
-      throw new CommandException(ExitStatus.USAGE, "pass either FILE, or --role and --name");
+              Set.of(), Set.of(new Revocations.Holder(principal, issuedBeforeMillis)), Set.of());
     }
-    ClusterFile cluster = ClusterFile.read(clusterOptions.getClusterPath());
+
     SafeRevocation.revoke(
         cluster, clusterOptions.readCredential(cluster), revocations, principal.role());
     spec.commandLine().getOut().println("Revoked " + principal + ".");
+    if (file == null && !hasAuthority(cluster)) {
+      spec.commandLine()
+          .getOut()
+          .println(
+              "If the clock of the machine that has authority.pem is ahead of this one, its latest credentials stay valid. Run this command there to cover them.");
+    }
     if (principal.role() == Principal.Role.NODE) {
       spec.commandLine().getOut().println(updateTrustFile(cluster));
     }
     return ExitStatus.SUCCESS;
   }
 
+  private static boolean hasAuthority(ClusterFile cluster) {
+    return Files.exists(cluster.getCredentialFile(CertificateAuthority.AUTHORITY));
+  }
+
   /** Returns what the operator must do for HTTP clients. */
   private static String updateTrustFile(ClusterFile cluster) {
-    if (!Files.exists(cluster.getCredentialFile(CertificateAuthority.AUTHORITY))) {
+    if (!hasAuthority(cluster)) {
       return "HTTP clients still trust it. Repeat this command on the machine that has authority.pem, to get a new ca.pem for them.";
     }
     CertificateAuthority.updateTrustFile(cluster);
@@ -87,9 +105,8 @@ final class CredentialsRevokeCommand implements Callable<Integer> {
   }
 
   /** Certificates hold whole seconds, and one that is issued after this command must be valid. */
-  private static long waitForNextSecond() throws InterruptedException {
+  private static void waitForNextSecond() throws InterruptedException {
     Instant next = Instant.now().truncatedTo(ChronoUnit.SECONDS).plusSeconds(1);
     Thread.sleep(Duration.between(Instant.now(), next));
-    return next.toEpochMilli();
   }
 }

@@ -163,6 +163,7 @@ public final class CertificateAuthority {
                         createSerialNumber(),
                         next.certificate.getSubject(),
                         next.certificate.getSubjectPublicKeyInfo(),
+                        Instant.now(),
                         VALIDITY,
                         true),
                     previous.key);
@@ -215,6 +216,7 @@ public final class CertificateAuthority {
                   serialNumber,
                   subject,
                   getPublicKey(keys),
+                  IssueTimes.allocateIssueTime(cluster, principal, Instant.now()),
                   validity,
                   false);
           builder.addExtension(
@@ -256,7 +258,8 @@ public final class CertificateAuthority {
     KeyPair keys = generateKeys();
     return new Authority(
         signCertificate(
-            startCertificate(name, serialNumber, name, getPublicKey(keys), VALIDITY, true),
+            startCertificate(
+                name, serialNumber, name, getPublicKey(keys), Instant.now(), VALIDITY, true),
             keys.getPrivate()),
         keys.getPrivate(),
         List.of());
@@ -355,15 +358,16 @@ public final class CertificateAuthority {
       BigInteger serialNumber,
       X500Name subject,
       SubjectPublicKeyInfo key,
+      Instant issueTime,
       Duration validity,
       boolean isAuthority)
       throws IOException, GeneralSecurityException {
-    Instant now = Instant.now();
+
     return new X509v3CertificateBuilder(
             issuer,
             serialNumber,
-            Date.from(now.minus(Credential.MAX_CLOCK_SKEW)),
-            Date.from(now.plus(validity)),
+            Date.from(issueTime.minus(Credential.MAX_CLOCK_SKEW)),
+            Date.from(Instant.now().plus(validity)),
             subject,
             key)
         .addExtension(Extension.basicConstraints, true, new BasicConstraints(isAuthority))

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.metadata.Revocations;
+import io.sealflow.protocol.wire.Principal;
 import io.sealflow.transport.ClusterFile;
 import io.sealflow.transport.Credential;
 import io.sealflow.transport.CredentialPolicy;
@@ -13,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509CertSelector;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -95,6 +97,29 @@ class IssuedCertificatesTest {
 
     assertThat(versions)
         .allSatisfy(old -> assertThat(policy.findRefusal(old.getChain())).contains("revoked"));
+  }
+
+  @Test
+  void revocationByNameFollowsAnIssueWithALaterClockAndPrecedesTheNext() throws Exception {
+    ClusterFile cluster = createCluster("127.0.0.1");
+    CertificateAuthority.createClusterCredentials(cluster);
+    Principal principal = new Principal(Principal.Role.CONSUMER, "reader");
+    Instant issueTime =
+        IssueTimes.allocateIssueTime(cluster, principal, Instant.now().plusSeconds(3600));
+
+    Instant revocationTime = IssueTimes.findRevocationTime(cluster, Instant.now());
+    Revocations revocations =
+        new Revocations(
+            Set.of(),
+            Set.of(new Revocations.Holder(principal, revocationTime.toEpochMilli())),
+            Set.of());
+    RevocationFiles.addBesideCredentials(cluster, revocations);
+    CertificateAuthority.issueCredential(cluster, principal, cluster.getCredentialFile("next"));
+
+    Credential next = Credential.read(cluster.getCredentialFile("next"));
+    assertThat(revocationTime).isAfter(issueTime);
+    assertThat(CredentialPolicy.of(next, revocations).findRefusal(next.getChain())).isNull();
+    next.getChain().getFirst().checkValidity();
   }
 
   @Test

@@ -1,0 +1,63 @@
+package io.sealflow.node.security;
+
+import io.sealflow.protocol.env.DurableFiles;
+import io.sealflow.protocol.wire.Principal;
+import io.sealflow.transport.ClusterFile;
+import io.sealflow.transport.Credential;
+import io.sealflow.transport.RevocationFiles;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import java.time.temporal.ChronoUnit;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * Orders the credentials and the revocations by name of one credentials directory, even if the
+ * clocks of the commands differ by up to {@link Credential#MAX_CLOCK_SKEW}.
+ */
+public final class IssueTimes {
+  private IssueTimes() {}
+
+  /** Returns a whole second after {@code now} and after every recorded issue. */
+  public static Instant findRevocationTime(ClusterFile cluster, Instant now) throws IOException {
+    // A later time would keep the name's next credential from being valid at once.
+    Instant latest =
+        Collections.min(List.of(readLatestTime(cluster), now.plus(Credential.MAX_CLOCK_SKEW)));
+    return Collections.max(List.of(now, latest)).truncatedTo(ChronoUnit.SECONDS).plusSeconds(1);
+  }
+
+  /** Records and returns an issue time that no known revocation of {@code principal} covers. */
+  static Instant allocateIssueTime(ClusterFile cluster, Principal principal, Instant now)
+      throws IOException {
+    Instant issueTime =
+        Instant.ofEpochMilli(
+            RevocationFiles.readFile(RevocationFiles.getFileBesideCredentials(cluster))
+                .holders()
+                .stream()
+                .filter(holder -> holder.principal().equals(principal))
+                .mapToLong(holder -> holder.issuedBeforeMillis())
+                .reduce(now.toEpochMilli(), Math::max));
+    if (issueTime.isAfter(readLatestTime(cluster))) {
+      DurableFiles.replaceFile(
+          getFile(cluster), issueTime.toString().getBytes(StandardCharsets.UTF_8));
+    }
+    return issueTime;
+  }
+
+  private static Instant readLatestTime(ClusterFile cluster) throws IOException {
+    Path file = getFile(cluster);
+    try {
+      return Files.exists(file) ? Instant.parse(Files.readString(file)) : Instant.EPOCH;
+    } catch (DateTimeParseException malformed) {
+      throw new IOException(file + " does not hold a time; delete it", malformed);
+    }
+  }
+
+  private static Path getFile(ClusterFile cluster) {
+    return cluster.getCredentialFile("node").resolveSibling("latest-issue-time");
+  }
+}
