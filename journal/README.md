@@ -98,9 +98,11 @@ The [known issues](../README.md#known-issues) are those that are open.
 
 - [An added `avg` used a kept sum](bug-added-average.md)
 - [A node on an added host served a certificate for other hosts](bug-added-host-certificate.md)
+- [No alarm for an open window without producers](bug-alarm-without-members.md)
 - [With `order_by`, an `anti` or `left` join missed later matches](bug-anti-join-by-prefix.md)
 - [An automatic seal beyond `max_seal_lead` ended the session](bug-automatic-seal-ends-session.md)
 - [`--baseline` accepted an order key that had lost its fields](bug-baseline-lost-key.md)
+- [Thousands of opening producers unseated the leader](bug-call-bursts.md)
 - [Calls of a closed or revoked client did not end](bug-calls-of-ended-client.md)
 - [The manual did not say that `CAST` truncates](bug-cast-truncation.md)
 - [`hasCaughtUp` was true too early, or never](bug-caught-up.md)
@@ -127,7 +129,9 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [The default order took a window instead of the event time](bug-default-order.md)
 - [A delayed copy of a call took effect again](bug-delayed-calls.md)
 - [A deposed leader could hide saved events from `consume`](bug-deposed-leader-status.md)
+- [Replicas accepted different entries from one producer](bug-differing-entries.md)
 - [Partial results were not passed downstream](bug-distant-partial-results.md)
+- [A drained node kept the cluster unhealthy](bug-drained-journal-alarm.md)
 - [A new `when` was applied to records from before the switch](bug-earlier-condition.md)
 - [Going back to the earlier jar stopped the other shards](bug-earlier-jar.md)
 - [Rows with one timestamp were released as one slice](bug-equal-timestamps.md)
@@ -142,6 +146,13 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [A new component's first window ignored the timers of an ended source](bug-first-window-after-timers.md)
 - [One flapping node blocked all moves in its zone](bug-flapping-node.md)
 - [The size limit of the object rollback made a fold's replicas diverge](bug-fold-object-rollback.md)
+- [A journal took the disk space of the checkpoint that would truncate it](bug-journal-takes-checkpoint-space.md)
+- [Losing an ingest replica while another lags](bug-lagging-ingest-replica.md)
+- [A revocation by name depended on two clocks](bug-revocation-clocks.md)
+- [No leader after a restart beside a silent controller](bug-silent-controller.md)
+- [A skip also applied to equal records that the component could process](bug-skip-of-equal-records.md)
+- [A record could be skipped in only one component of a stage](bug-skip-in-second-component.md)
+- [A slow writer was not replaced while its standbys followed it](bug-slow-leading-writer.md)
 - [Disks of another cluster or of an abandoned history were used](bug-forked-histories.md)
 - [A founder that restarted blocked its only partner](bug-founder-restarts.md)
 - [Free journal files kept a full disk full](bug-free-journal-files.md)
@@ -218,13 +229,10 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [A worker read the checkpoint of a shard that it had deleted](bug-served-deleted-checkpoint.md)
 - [Moving a shard deleted its last copies](bug-shard-moves.md)
 - [Producers expired while most members were silent](bug-silent-majority.md)
-- [A record could be skipped in only one component of a stage](bug-skip-in-second-component.md)
 - [A delivered record could be skipped](bug-skip-of-delivered-record.md)
-- [A skip also applied to equal records that the component could process](bug-skip-of-equal-records.md)
 - [A key-range seal releases no sliding window or interval join](bug-sliding-key-seal.md)
 - [A sliding aggregate lost its open windows when its aggregates changed](bug-sliding-state-layout.md)
 - [Slow or stalled disks left the controllers without a leader](bug-slow-controller-disks.md)
-- [A slow writer was not replaced while its standbys followed it](bug-slow-leading-writer.md)
 - [Slow commits starved membership changes](bug-slow-membership-changes.md)
 - [A producer on a slow link counted as silent, and timed out while it progressed](bug-slow-producer-link.md)
 - [A checkpoint omitted the newest spilled output](bug-spilled-output-tail.md)
@@ -236,6 +244,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [The status page showed old values as current](bug-stale-status-page.md)
 - [Stalled HTTP clients held permits and locks for good](bug-stalled-http-clients.md)
 - [A leader with a stalled disk stopped all seal steps](bug-stalled-leader-disk.md)
+- [Steps starved an operator's seal](bug-starved-operator-seal.md)
 - [The planner crashed on a stream without fields](bug-stream-without-fields.md)
 - [Records within one millisecond are ordered by value](bug-sub-millisecond-order.md)
 - [A commit did not name the state that it replaced](bug-subscription-commits.md)
@@ -249,7 +258,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [A restore changed a string that was cut within an emoji](bug-unpaired-surrogate-in-state.md)
 - [One unreadable block ended its node at every start](bug-unreadable-block.md)
 - [A corrected jar that did not reproduce delivered output was not replaceable](bug-unreproduced-output.md)
-- [The status is healthy while the only producer never seals](bug-unsealed-source-status.md)
+- [The status was healthy while the only producer never sealed](bug-unsealed-source-status.md)
 - [Changed logic saw work that replicas had postponed differently](bug-unsettled-state.md)
 - [After an upgrade, the first producer that returned made the others expire](bug-upgraded-silent-majority.md)
 - [`verify` missed clock reads through `Calendar` and method references](bug-verify-clock-reads.md)

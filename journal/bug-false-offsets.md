@@ -20,16 +20,15 @@ walked the missing offsets. A small lie did harm too: steps and cuts awaited ent
 
 The review also noted that no node checks `max_seal_lead`. That grants nothing: every member may seal all times.
 
-Not fixed: while too few replicas answer to determine the end, the writer's offset is still accepted, because otherwise its log would wait for an
-absent node. A client that sends different entries to different replicas is not detected either; replicas would have to compare entries before serving them.
-Both repeat on real processes: the first blocks the log and its source's windows, and the second stops all three replicas of the reading shard.
+At first the writer's offset was still accepted while too few replicas answered, so that its log would not wait for an absent node. A false one
+then blocked the log and its source (`false-roll-with-absent-replicas`). The offset now only permits a recovery from any two replicas, of which one must
+reach it; they determine the end and the state. [Different entries on different replicas](bug-differing-entries.md) needed a fix of their own.
 
 ## Cost
 
 A roll under a producer's credential pauses its acknowledgements for three commits of the controllers and two round trips to the replicas. Gateways, workers and administrators roll as before.
+Such a roll waits until two of its former replicas answer.
 
 ## Test
 
-`FalseOffsetTest`
-
-**Still open,** with an expected failure in `system-tests/known-bugs`: `false-roll-with-absent-replicas`, `replicas-accept-differing-entries`.
+`FalseOffsetTest`, and `IGNORE_CLAIMED_END` in `written_log.pml`.

@@ -322,19 +322,25 @@ final class LogController {
     return getClosure().pruneState(endState).addMarks(getClosure().getCopiedRegion());
   }
 
-  /** A live writer knows what it has committed, so its log need not wait for absent replicas. */
+  /**
+   * A live writer knows what it has committed, so its log need not wait for absent replicas. The
+   * replicas must hold the entries that a restricted one names.
+   */
   private LogRecovery.@Nullable Result findEndOfWriter(WrittenLog log, LogRecovery blocked) {
     LogRecovery.Blockage blockage = blocked.getBlockage();
     if (blockage == null || blockage.absentNodes().isEmpty()) {
       return null;
     }
-    return waitingCalls.stream()
-        .filter(waiting -> waiting.hasFinalOffset(log, getAwaitedOffset()))
-        .filter(waiting -> waiting.isTrusted() || !blocked.hasFoundTarget())
-        .map(waiting -> requireNonNull(waiting.roll()))
-        .map(roll -> new LogRecovery.Result(roll.endOffset(), getEndState(log, roll)))
-        .findFirst()
-        .orElse(null);
+    for (OpenCall waiting : waitingCalls) {
+      if (waiting.hasFinalOffset(log, getAwaitedOffset())) {
+        RollLog roll = requireNonNull(waiting.roll());
+        if (waiting.isTrusted()) {
+          return new LogRecovery.Result(roll.endOffset(), getEndState(log, roll));
+        }
+        blocked.setClaimedEndOffset(roll.endOffset());
+      }
+    }
+    return null;
   }
 
   private void advanceRecovery(WrittenLog log) {

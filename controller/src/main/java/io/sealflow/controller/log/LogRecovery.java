@@ -67,7 +67,7 @@ final class LogRecovery {
   private @Nullable ProducerState targetState;
   private long lastProgressNanos;
   private int attemptCount;
-  private boolean hasFoundTarget;
+  private long claimedEndOffset = Long.MAX_VALUE;
   private @Nullable Blockage blockage;
 
   /** Starts the recovery of {@code log}, which is committed up to {@code minEndOffset} at least. */
@@ -85,9 +85,12 @@ final class LogRecovery {
     return log.epoch();
   }
 
-  /** Returns whether enough replicas have answered in some attempt to determine the end. */
-  boolean hasFoundTarget() {
-    return hasFoundTarget;
+  /**
+   * Takes note that a restricted writer says it has committed nothing beyond {@code offset}. Any
+   * two tails then suffice, provided that one of them reaches it.
+   */
+  void setClaimedEndOffset(long offset) {
+    claimedEndOffset = offset;
   }
 
   /** Returns why the last attempt has failed, or null if none has. */
@@ -118,12 +121,14 @@ final class LogRecovery {
       return;
     }
     TailReport previous = reports.put(nodeId, report);
-    if (previous == null || previous.tailOffset() < report.tailOffset()) {
+    if (previous == null
+        || previous.tailOffset() < report.tailOffset()
+        || previous.comparedOffset() < report.comparedOffset()) {
       lastProgressNanos = loop.getMonotonicNanos();
     }
     boolean isNewTarget = targetOffset == NO_TARGET && hasEnoughReports();
     if (isNewTarget) {
-      hasFoundTarget = true;
+
       targetOffset = minEndOffset;
       for (TailReport other : reports.values()) {
         targetOffset =
@@ -131,7 +136,10 @@ final class LogRecovery {
       }
     }
     for (TailReport other : reports.values()) {
-      targetState = other.tailOffset() == targetOffset ? other.state() : targetState;
+      targetState =
+          other.tailOffset() == targetOffset && other.comparedOffset() == targetOffset
+              ? other.state()
+              : targetState;
     }
     if (isNewTarget && getResult() == null) {
       sendUpdates();
@@ -140,10 +148,16 @@ final class LogRecovery {
 
   /** Returns the end once it is durable on two replicas, or null. */
   @Nullable Result getResult() {
-    long copyCount = reports.values().stream().filter(r -> r.tailOffset() >= targetOffset).count();
+    long copyCount =
+        reports.values().stream().filter(r -> r.comparedOffset() >= targetOffset).count();
     return targetState != null && copyCount >= QUORUM
         ? new Result(targetOffset, targetState)
         : null;
+  }
+
+  private boolean hasClaimedEntries() {
+    return reports.size() >= QUORUM
+        && reports.values().stream().anyMatch(report -> report.tailOffset() >= claimedEndOffset);
   }
 
   private boolean hasEnoughReports() {
@@ -158,7 +172,8 @@ final class LogRecovery {
       }
     }
     return trustedCount > voters.size() - QUORUM
-        || voters.stream().map(Replica::nodeId).allMatch(reports::containsKey);
+        || voters.stream().map(Replica::nodeId).allMatch(reports::containsKey)
+        || hasClaimedEntries();
   }
 
   private void sendUpdates() {

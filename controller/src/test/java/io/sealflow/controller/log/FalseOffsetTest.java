@@ -3,6 +3,7 @@ package io.sealflow.controller.log;
 import static io.sealflow.controller.log.LogCluster.FIRST_LOG;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealflow.client.Producer;
 import io.sealflow.protocol.log.LogMessages;
 import io.sealflow.protocol.log.LogRequests.OpenedSegment;
 import io.sealflow.protocol.log.LogRequests.RollLog;
@@ -12,9 +13,13 @@ import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.wire.Principal;
 import io.sealflow.protocol.wire.Principal.Role;
 import io.sealflow.simulator.SimulatedClient;
+import io.sealflow.simulator.SimulatedNode;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A writer with a producer's credential names offsets and marks that its log does not have. */
@@ -24,12 +29,13 @@ class FalseOffsetTest {
       cluster.simulation.addClient(new Principal(Role.PRODUCER, "events/first"));
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 1L << 62})
-  void replicasDetermineTheEndAndTheStateOfARoll(long endOffset) {
+  @CsvSource({"1, 0", "2, 0", (1L << 62) + ", 0", "1, 2", "1000, 2", "1000, 3"})
+  void replicasDetermineTheEndAndTheStateOfARoll(long endOffset, int pausedNodeCount) {
     cluster.await(cluster.openProducer().send(List.of(0, 100, 1)));
     WrittenLog log = cluster.getRecord(FIRST_LOG);
     long expectedOffset = cluster.getRole(0).getProducerProgress().getFirst().storedOffset();
     Session session = new Session(FIRST_LOG, log.writerId(), log.getOpenSegment().number());
+    cluster.ingestNodes.subList(0, pausedNodeCount).forEach(SimulatedNode::pause);
     CompletableFuture<OpenedSegment> reply = new CompletableFuture<>();
 
     cluster
@@ -41,9 +47,26 @@ class FalseOffsetTest {
             reply::complete,
             reply::completeExceptionally);
 
+    cluster.simulation.schedule(
+        Duration.ofSeconds(8), () -> cluster.ingestNodes.forEach(SimulatedNode::resume));
     OpenedSegment opened = cluster.await(reply);
     assertThat(opened.segment().startOffset()).isEqualTo(expectedOffset);
     assertThat(opened.startState().lastSequence()).isZero();
+  }
+
+  @Test
+  void trueOffsetEndsASegmentWhoseRecoveryWouldNeedAllReplicas() {
+    Producer producer = cluster.openProducer(process);
+    cluster.await(producer.send(List.of(0, 100, 1)));
+    cluster.runFor(100);
+
+    cluster.ingestNodes.get(2).crash();
+    cluster.ingestNodes.get(1).getDisk().wipe();
+    cluster.ingestNodes.get(1).restart();
+    cluster.await(producer.send(List.of(1, 100, 1)));
+    cluster.runFor(1000);
+
+    assertThat(cluster.getServedIds(FIRST_LOG)).containsExactly(0L, 1L);
   }
 
   @ParameterizedTest

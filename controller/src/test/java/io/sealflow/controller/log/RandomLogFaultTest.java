@@ -47,6 +47,16 @@ class RandomLogFaultTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("getSeeds")
   void keepsEveryAcknowledgedEntryAndRestoresThreeCopies(long seed) {
+    runFaults(seed, false);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("getSeeds")
+  void keepsEveryAcknowledgedEntryOfRestrictedCredentials(long seed) {
+    runFaults(seed, true);
+  }
+
+  private void runFaults(long seed, boolean isRestricted) {
     cluster = new LogCluster(seed, 3 + (int) (seed % 3));
     simulation = cluster.simulation;
     random = simulation.getRandom();
@@ -54,7 +64,7 @@ class RandomLogFaultTest {
     lossyNode = pickIngestNode();
     snapshot = lossyNode.getDisk().takeSnapshot();
     for (int index = 0; index < PRODUCER_COUNT; index++) {
-      producers.add(new ReplayingProducer(cluster, "producer-" + index));
+      producers.add(new ReplayingProducer(cluster, "producer-" + index, isRestricted));
     }
     startWriter();
     cluster.runUntil(() -> producers.stream().allMatch(producer -> producer.getOutcomeCount() > 0));

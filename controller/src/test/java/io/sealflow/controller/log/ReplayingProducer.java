@@ -9,6 +9,7 @@ import io.sealflow.client.SendResult;
 import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.seal.KeyRange;
+import io.sealflow.protocol.wire.Principal;
 import io.sealflow.simulator.SimulatedClient;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ import java.util.random.RandomGenerator;
 final class ReplayingProducer {
   private final LogCluster cluster;
   private final String name;
+  private final boolean isRestricted;
   private final RandomGenerator random;
 
   /** By sequence number, whether the event was reported as saved. */
@@ -38,6 +40,11 @@ final class ReplayingProducer {
   private boolean stopped;
 
   ReplayingProducer(LogCluster cluster, String name) {
+    this(cluster, name, false);
+  }
+
+  ReplayingProducer(LogCluster cluster, String name, boolean isRestricted) {
+    this.isRestricted = isRestricted;
     this.cluster = cluster;
     this.name = name;
     random = cluster.simulation.getRandom();
@@ -46,7 +53,10 @@ final class ReplayingProducer {
 
   /** Starts another session; the previous process keeps running unless the caller kills it. */
   void startSuccessor() {
-    SimulatedClient client = cluster.simulation.addClient();
+    SimulatedClient client =
+        isRestricted
+            ? cluster.simulation.addClient(new Principal(Principal.Role.PRODUCER, "*"))
+            : cluster.simulation.addClient();
     process = client;
     producer = null;
     ProducerOptions options =

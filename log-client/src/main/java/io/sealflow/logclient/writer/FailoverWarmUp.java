@@ -34,7 +34,10 @@ public final class FailoverWarmUp {
       copyRecord(
           LogMessages.FetchedEntries.class,
           new LogMessages.FetchedEntries(
-              fetch, List.of(), new LogMessages.Checkpoint(0, 0, state)));
+              fetch,
+              List.of(),
+              new LogMessages.Checkpoint(0, 0, state),
+              LogMessages.CopyStatus.NONE));
       copyRecord(LogRequests.CheckRoll.class, new LogRequests.CheckRoll(session, List.of(0)));
       copyRecord(LogRequests.RollAdvice.class, LogRequests.RollAdvice.NONE);
       copyRecord(

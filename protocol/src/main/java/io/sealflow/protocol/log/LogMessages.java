@@ -77,8 +77,33 @@ public final class LogMessages implements MessageCatalog {
    */
   @MessageType(id = 103)
   public record FetchedEntries(
-      FetchEntries request, List<LogEntry> entries, @Nullable Checkpoint checkpoint)
+      FetchEntries request,
+      List<LogEntry> entries,
+      @Nullable Checkpoint checkpoint,
+      CopyStatus status)
       implements Message {}
+
+  /**
+   * What a replica knows of its entries of one epoch.
+   *
+   * @param comparedOffset the entries below it are a trusted writer's, or equal on two replicas
+   * @param tailOffset the end of the validated entries if the epoch's segment is open, or else 0
+   * @param isIntact whether a recovery would trust the replica's tail
+   * @param isFenced whether the replica knows of a later epoch
+   */
+  public record CopyStatus(
+      long comparedOffset, long tailOffset, boolean isIntact, boolean isFenced) {
+    public static final CopyStatus NONE = new CopyStatus(0, 0, false, false);
+  }
+
+  /** The hashes of all logs from one replica node to another. */
+  @MessageType(id = 109)
+  public record EntryHashes(List<EntryHash> hashes) implements Message {}
+
+  /**
+   * The SHA-256 hash of an entry that an intact replica has accepted before any fence, and synced.
+   */
+  public record EntryHash(LogId log, long epoch, long offset, byte[] hash) {}
 
   /** The state after the entries below {@code offset}, which are committed. */
   public record Checkpoint(long epoch, long offset, ProducerState state) {}
@@ -102,6 +127,7 @@ public final class LogMessages implements MessageCatalog {
    * @param epoch the epoch of the recovery
    * @param isShortened whether corruption has removed entries that the replica may have
    *     acknowledged
+   * @param comparedOffset the end of the tail's entries that no replica will replace
    * @param state the state at {@code tailOffset}
    */
   @MessageType(id = 105)
@@ -111,6 +137,7 @@ public final class LogMessages implements MessageCatalog {
       long incarnation,
       boolean isShortened,
       long tailOffset,
+      long comparedOffset,
       long committedOffset,
       ProducerState state)
       implements Message {}

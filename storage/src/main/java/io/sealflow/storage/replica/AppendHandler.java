@@ -80,6 +80,7 @@ final class AppendHandler {
   private final NodeContext context;
   private final ClusterMetadata metadata;
   private final Journal journal;
+  private final EntryComparator comparator;
   private final PeerOutbox<Acknowledgement> outbox;
   private final LogMap<WriterSession> sessions = new LogMap<>();
   private final ArrayDeque<DeferredAppend> deferredAppends = new ArrayDeque<>();
@@ -93,7 +94,9 @@ final class AppendHandler {
   private long reportedAcknowledgementCount;
   private long reportedAcknowledgementNanos;
 
-  AppendHandler(NodeContext context, ClusterMetadata metadata, Journal journal) {
+  AppendHandler(
+      NodeContext context, ClusterMetadata metadata, Journal journal, EntryComparator comparator) {
+    this.comparator = comparator;
     this.context = context;
     this.metadata = metadata;
     syncWaitHistogram =
@@ -310,16 +313,20 @@ final class AppendHandler {
 
   /**
    * Cuts and recoveries rely on the committed offset. So the one that a restricted credential names
-   * counts only up to the tail, and beyond it only makes the replica ask its peers.
+   * counts only for compared entries, and beyond the tail only makes the replica ask its peers.
    */
   private static void commitEntries(
       Peer peer, LogReplica replica, SegmentTail tail, Append append) {
     long offset = append.committedOffset();
-    if (offset > tail.getOffset() && !peer.getPrincipal().hasRole(Principal.Role.ADMIN)) {
-      replica.setRecoveryTarget(offset);
-      offset = tail.getOffset();
+    if (peer.getPrincipal().hasRole(Principal.Role.ADMIN)) {
+      replica.commitEntries(offset);
+      return;
     }
-    replica.commitEntries(offset);
+    if (offset > tail.getOffset()) {
+      replica.setRecoveryTarget(offset);
+    }
+    replica.requireComparison(tail.epoch, tail.getCheckpointOffset());
+    replica.claimCommit(offset);
   }
 
   private static boolean isSegmentUnknown(LogReplica replica, long segmentNumber) {
@@ -377,6 +384,7 @@ final class AppendHandler {
       SegmentTail tail = session.replica.getTail();
       if (tail != null && !isFenced(session) && !hasRestarted(tail)) {
         pending.add(new PendingAcknowledgement(session, tail.segmentNumber, tail.getOffset()));
+        comparator.sendHashes(session.replica, tail);
       }
     }
     unacknowledgedSessions.clear();

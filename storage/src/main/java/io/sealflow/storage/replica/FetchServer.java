@@ -5,8 +5,10 @@ import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.id.LogMap;
+import io.sealflow.protocol.log.LogMessages.CopyStatus;
 import io.sealflow.protocol.log.LogMessages.FetchEntries;
 import io.sealflow.protocol.log.LogMessages.FetchedEntries;
+import io.sealflow.storage.journal.Journal;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -31,6 +33,8 @@ final class FetchServer {
   private static final int MIN_REPAIR_FETCHES_PER_PERIOD = 2;
 
   private final EventLoop loop;
+  private final long incarnation;
+  private final Journal journal;
   private final LogMap<LogReplica> replicas;
 
   /** A set, because a peer repeats a fetch that has timed out. */
@@ -43,7 +47,9 @@ final class FetchServer {
   private long readStartNanos;
   private int remainingRepairFetchCount = Integer.MAX_VALUE;
 
-  FetchServer(NodeContext context, LogMap<LogReplica> replicas) {
+  FetchServer(NodeContext context, Journal journal, LogMap<LogReplica> replicas) {
+    incarnation = context.incarnation();
+    this.journal = journal;
     loop = context.loop();
     this.replicas = replicas;
     context.network().setHandler(FetchEntries.class, this::handleFetch);
@@ -73,10 +79,17 @@ final class FetchServer {
     FetchEntries request = fetch.getValue();
     LogReplica replica = replicas.get(request.log());
     readStartNanos = loop.getMonotonicNanos();
-    peer.send(
+    FetchedEntries reply =
         replica == null || !peer.isWritable() || !admitFetch(replica, request)
-            ? new FetchedEntries(request, List.of(), null)
-            : replica.serveFetch(request, hasReadTime));
+            ? new FetchedEntries(request, List.of(), null, CopyStatus.NONE)
+            : replica.serveFetch(request, incarnation, hasReadTime);
+    if (!reply.entries().isEmpty()
+        && request.fromOffset() + reply.entries().size() > reply.status().comparedOffset()) {
+      // The peer counts an uncompared entry as a durable copy.
+      journal.sync(() -> peer.send(reply));
+    } else {
+      peer.send(reply);
+    }
   }
 
   private boolean admitFetch(LogReplica replica, FetchEntries request) {

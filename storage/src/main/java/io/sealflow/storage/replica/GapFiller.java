@@ -1,6 +1,7 @@
 package io.sealflow.storage.replica;
 
 import io.sealflow.protocol.env.NodeContext;
+import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogMap;
 import io.sealflow.protocol.log.EntrySizes;
@@ -35,6 +36,7 @@ final class GapFiller {
   private final ClusterMetadata metadata;
   private final Journal journal;
   private final LogMap<LogReplica> replicas;
+  private final EntryComparator comparator;
   private final Consumer<LogReplica> onFilled;
   private final Set<LogReplica> waitingReplicas = new LinkedHashSet<>();
   private final Map<LogId, Fetch> fetches = new LinkedHashMap<>();
@@ -50,13 +52,15 @@ final class GapFiller {
       ClusterMetadata metadata,
       Journal journal,
       LogMap<LogReplica> replicas,
+      EntryComparator comparator,
       Consumer<LogReplica> onFilled) {
+    this.comparator = comparator;
     this.context = context;
     this.metadata = metadata;
     this.journal = journal;
     this.replicas = replicas;
     this.onFilled = onFilled;
-    context.network().setHandler(FetchedEntries.class, (_, reply) -> handleReply(reply));
+    context.network().setHandler(FetchedEntries.class, this::handleReply);
   }
 
   /** Starts to fill the gaps of {@code replica}, if it has any. */
@@ -117,7 +121,7 @@ final class GapFiller {
         || (replica.isOpen() && tail != null && tail.incarnation != context.incarnation());
   }
 
-  private void handleReply(FetchedEntries reply) {
+  private void handleReply(Peer peer, FetchedEntries reply) {
     // A reply counts even after its fetch has expired. Otherwise a peer that is slower than
     // FETCH_TIMEOUT_NANOS would fill no gap, and writers that need this replica would stall.
     LogReplica replica = replicas.get(reply.request().log());
@@ -129,7 +133,9 @@ final class GapFiller {
       long byteCount = reply.entries().stream().mapToLong(EntrySizes::estimateBytes).sum();
       backgroundBudgetBytes += LogReplica.MAX_FETCH_BYTES - byteCount;
     }
-    if (replica.storeFetched(reply)) {
+    boolean hasProgressed = replica.storeFetched(reply);
+    comparator.handleFetched(replica, peer, reply);
+    if (hasProgressed) {
       fetchedEntryCount += reply.entries().size();
       fetches.remove(replica.log);
       onFilled.accept(replica);

@@ -53,6 +53,7 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
   private final Journal journal;
   private final AppendHandler appendHandler;
   private final GapFiller gapFiller;
+  private final EntryComparator comparator;
   private final LogMap<LogReplica> replicas = new LogMap<>();
   private final List<LogReplica> sortedReplicas = new ArrayList<>();
 
@@ -68,9 +69,11 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
     this.metadata = metadata;
     this.controller = controller;
     this.journal = journal;
-    appendHandler = new AppendHandler(context, metadata, journal);
-    gapFiller = new GapFiller(context, metadata, journal, replicas, this::handleFilledGap);
-    new FetchServer(context, replicas);
+    comparator = new EntryComparator(context, journal, replicas, this::handleFilledGap);
+    appendHandler = new AppendHandler(context, metadata, journal, comparator);
+    gapFiller =
+        new GapFiller(context, metadata, journal, replicas, comparator, this::handleFilledGap);
+    new FetchServer(context, journal, replicas);
     Network network = context.network();
     network.setHandler(LogUpdate.class, this::handleLogUpdate);
     network.setHandler(LogMessages.CheckSegments.class, this::handleCheckSegments);
@@ -232,6 +235,7 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
             context.incarnation(),
             replica.hasShortenedTail(),
             tail.getOffset(),
+            Math.min(replica.getComparedOffset(tail.epoch), tail.getOffset()),
             replica.getCommittedOffset(),
             tail.getState());
     journal.sync(() -> peer.send(report));
@@ -271,6 +275,7 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
     appendHandler.retryDeferredAppends();
     gapFiller.beginPeriod();
     sortedReplicas.forEach(gapFiller::checkReplica);
+    sortedReplicas.forEach(comparator::checkReplica);
   }
 
   private void reportSilentWriters() {

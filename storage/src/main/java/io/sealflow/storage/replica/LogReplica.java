@@ -2,25 +2,24 @@ package io.sealflow.storage.replica;
 
 import static java.util.Objects.requireNonNull;
 
-import io.sealflow.protocol.bytes.WireReader;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.EntrySizes;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.log.LogMessages;
 import io.sealflow.protocol.log.LogMessages.Checkpoint;
+import io.sealflow.protocol.log.LogMessages.CopyStatus;
 import io.sealflow.protocol.log.LogMessages.FetchEntries;
 import io.sealflow.protocol.log.LogMessages.FetchedEntries;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.log.WrittenLog.Segment;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.seal.SealMap;
-import io.sealflow.protocol.wire.RecordCodec;
-import io.sealflow.protocol.wire.SinceRevision;
 import io.sealflow.storage.journal.Journal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,11 +29,13 @@ import org.slf4j.LoggerFactory;
  * One node's part of one written log. The journal tags each entry with its writer's epoch, and an
  * entry belongs to the log only if the segment at its offset has that epoch. Commitment is learned
  * only from the writer and from the controllers' record, never from the tails of peers.
+ *
+ * <p>An entry of a restricted writer also has to be compared before it is served; see {@link
+ * EntryComparator}.
  */
 final class LogReplica {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogReplica.class);
-  private static final int CHECKPOINT_REVISION = 3;
-  private static final RecordCodec<Checkpoint> CHECKPOINT_CODEC = RecordCodec.of(Checkpoint.class);
+
   private static final LogEntry LOST_ENTRY = new LogEntry.Mark(SealMap.EMPTY);
   static final long MAX_FETCH_BYTES = 256 << 10;
   private static final int MAX_FETCH_ENTRY_COUNT = 4096;
@@ -53,6 +54,13 @@ final class LogReplica {
   /** By segment number, the offset below which none of the segment's entries is missing. */
   private final Map<Long, Long> verifiedOffsets = new HashMap<>();
 
+  /** By epoch of a restricted writer, the first offset that has not been compared. */
+  private final Map<Long, Long> comparedOffsets;
+
+  /** The highest committed offset that a restricted writer has named in this epoch. */
+  private long claimedOffset;
+
+  private long truncationOffset;
   private WrittenLog record;
   private boolean isOpen;
 
@@ -76,6 +84,8 @@ final class LogReplica {
     this.journal = journal;
 
     record = WrittenLog.createEmpty(log);
+    comparedOffsets =
+        new TreeMap<>(ReplicaAttachment.decode(journal.getAttachment(log)).comparedOffsets());
   }
 
   WrittenLog getRecord() {
@@ -104,6 +114,7 @@ final class LogReplica {
     resumeVerification();
     if (newRecord.epoch() != record.epoch()) {
       recoveryTarget = 0;
+      claimedOffset = 0;
     }
     record = newRecord;
     isOpen = record.status() == WrittenLog.Status.OPEN;
@@ -134,23 +145,133 @@ final class LogReplica {
   void commitEntries(long offset) {
     committedOffset = Math.max(committedOffset, offset);
     if (tail != null) {
-      tail.commitEntries(committedOffset);
+      long comparedOffset = Math.min(getComparedOffset(tail.epoch), tail.getOffset());
+      committedOffset = Math.max(committedOffset, Math.min(claimedOffset, comparedOffset));
+      tail.commitEntries(Math.min(committedOffset, comparedOffset));
       if (tail.getCheckpointOffset() >= savedCheckpointOffset + checkpointIntervalEntries) {
-        saveCheckpoint(tail);
+        saveAttachment();
       }
+    }
+  }
+
+  /** Commits the entries below {@code offset} as they are stored and compared. */
+  void claimCommit(long offset) {
+    claimedOffset = Math.max(claimedOffset, offset);
+    commitEntries(committedOffset);
+  }
+
+  /** Returns {@link Long#MAX_VALUE} if the entries of {@code epoch} need no comparison. */
+  long getComparedOffset(long epoch) {
+    Long offset = needsComparison() ? comparedOffsets.get(epoch) : null;
+    return offset == null ? Long.MAX_VALUE : Math.max(offset, journal.getStartOffset(log));
+  }
+
+  boolean needsComparison() {
+    return !comparedOffsets.isEmpty();
+  }
+
+  /** Called before an uncompared entry of {@code epoch} is stored at or after {@code offset}. */
+  void requireComparison(long epoch, long offset) {
+    if (comparedOffsets.putIfAbsent(epoch, offset) == null) {
+      saveAttachment();
+    }
+  }
+
+  void setComparedOffset(long epoch, long offset) {
+    comparedOffsets.put(epoch, offset);
+    commitEntries(committedOffset);
+  }
+
+  /**
+   * Returns the first run of stored, uncompared entries of each epoch, and forgets finished epochs.
+   */
+  List<FetchEntries> findUncomparedEntries() {
+    List<FetchEntries> runs = new ArrayList<>();
+    for (long epoch : List.copyOf(comparedOffsets.keySet())) {
+      List<Segment> segments =
+          record.segments().stream()
+              .filter(segment -> segment.epoch() == epoch && !isCompared(segment))
+              .toList();
+      Segment local =
+          segments.stream()
+              .filter(segment -> segment.indexOfNode(nodeId) >= 0)
+              .findFirst()
+              .orElse(null);
+      if (segments.isEmpty()) {
+        comparedOffsets.remove(epoch);
+        saveAttachment();
+      } else if (local != null) {
+        long fromOffset = Math.max(getComparedOffset(epoch), local.startOffset());
+        comparedOffsets.put(epoch, fromOffset);
+        long limit = Math.min(getRequiredEnd(local), fromOffset + MAX_FETCH_ENTRY_COUNT);
+        long toOffset = fromOffset;
+        while (toOffset < limit && isStored(epoch, toOffset)) {
+          toOffset++;
+        }
+        if (toOffset > fromOffset) {
+          runs.add(new FetchEntries(log, epoch, fromOffset, toOffset));
+        }
+      }
+    }
+    return runs;
+  }
+
+  /**
+   * Returns the entry of {@code epoch} at {@code offset}, unless it lies beyond the tail or the
+   * segment.
+   */
+  @Nullable LogEntry readUncompared(long epoch, long offset) {
+    Segment segment = record.findSegment(offset);
+    return segment == null
+            || segment.epoch() != epoch
+            || (tail != null && offset >= tail.getOffset())
+        ? null
+        : readEntry(epoch, offset);
+  }
+
+  /** Overwrites an uncompared entry with the different one that a peer has compared. */
+  void replaceEntry(long epoch, long offset, LogEntry entry) {
+    journal.append(log, offset, epoch, entry);
+    if (tail != null && offset >= tail.getCheckpointOffset()) {
+      rebuildTail(tail, tail.getCheckpoint());
+    }
+  }
+
+  /**
+   * Ends the comparison of truncated entries, which the peer that has sent {@code checkpoint} no
+   * longer holds. Its state replaces the one that they imply here.
+   */
+  void skipTruncatedEntries(Checkpoint checkpoint) {
+    if (tail != null
+        && tail.epoch == checkpoint.epoch()
+        && getComparedOffset(tail.epoch) < truncationOffset) {
+      if (checkpoint.offset() > tail.getCheckpointOffset()) {
+        rebuildTail(tail, checkpoint);
+        commitEntries(checkpoint.offset());
+      }
+      setComparedOffset(checkpoint.epoch(), truncationOffset);
     }
   }
 
   /** Deletes the entries below {@code offset}, after saving the state that they imply. */
   void truncate(long offset) {
+    truncationOffset = offset;
     if (offset <= journal.getStartOffset(log)) {
       return;
     }
     commitEntries(offset);
+    if (tail != null && getComparedOffset(tail.epoch) < Math.min(offset, tail.getOffset())) {
+      // The checkpoint lacks these entries. They are deleted by resumeTruncation.
+      return;
+    }
     if (tail != null && savedCheckpointOffset < Math.min(offset, tail.getCheckpointOffset())) {
-      saveCheckpoint(tail);
+      saveAttachment();
     }
     journal.dropPrefix(log, offset);
+  }
+
+  void resumeTruncation() {
+    truncate(truncationOffset);
   }
 
   void setRecoveryTarget(long offset) {
@@ -162,10 +283,14 @@ final class LogReplica {
       return null;
     }
     if (tail != null && offset >= tail.startOffset) {
-      return readEntry(tail.epoch, offset);
+      return readCompared(tail.epoch, offset);
     }
     Segment segment = record.findSegment(offset);
-    return segment == null ? null : readEntry(segment.epoch(), offset);
+    return segment == null ? null : readCompared(segment.epoch(), offset);
+  }
+
+  private @Nullable LogEntry readCompared(long epoch, long offset) {
+    return offset < getComparedOffset(epoch) ? readEntry(epoch, offset) : null;
   }
 
   /** Returns false if {@link #findGap} is sure to find nothing. */
@@ -176,7 +301,9 @@ final class LogReplica {
   /** Returns the next entries that this node should hold but lacks, the open segment's first. */
   @Nullable FetchEntries findGap() {
     long targetOffset = getTargetOffset();
-    if (tail != null && tail.getOffset() < targetOffset && tail.getViolation() == null) {
+    if (tail != null
+        && tail.getOffset() < targetOffset
+        && (tail.getViolation() == null || hasRejectedEntry(tail))) {
       return createFetch(tail.segment, tail.getOffset(), targetOffset);
     }
     if (isComplete) {
@@ -202,7 +329,11 @@ final class LogReplica {
   boolean isRepaired(long incarnation) {
     return (tail == null || hasIntactTail(incarnation))
         && unsyncedFetchCount == 0
-        && findGap() == null;
+        && findGap() == null
+        && record.segments().stream()
+            .allMatch(
+                segment ->
+                    !segment.hasEnd() || segment.indexOfNode(nodeId) < 0 || isCompared(segment));
   }
 
   /** Returns the first run of entries that this node lacks in a closed segment, or null. */
@@ -229,7 +360,7 @@ final class LogReplica {
         .anyMatch(
             segment ->
                 segment.number() == segmentNumber
-                    && segment.hasEnd()
+                    && isCompared(segment)
                     && findMissingOffset(segment) >= segment.endOffset());
   }
 
@@ -241,12 +372,25 @@ final class LogReplica {
     isComplete = false;
     verifiedOffsets.clear();
     if (tail != null && offset >= tail.getCheckpointOffset() && offset < tail.getOffset()) {
-      longestTailOffset = Math.max(longestTailOffset, tail.getOffset());
-      Checkpoint checkpoint = tail.getCheckpoint();
-      tail = new SegmentTail(log, tail.segment, nodeId, record.baseState(), journal, metadata);
-      tail.restoreCheckpoint(checkpoint);
-      tail.advanceOverStoredEntries();
+      rebuildTail(tail, tail.getCheckpoint());
     }
+  }
+
+  private void rebuildTail(SegmentTail previous, Checkpoint checkpoint) {
+    longestTailOffset = Math.max(longestTailOffset, previous.getOffset());
+    tail = new SegmentTail(log, previous.segment, nodeId, record.baseState(), journal, metadata);
+    tail.restoreCheckpoint(checkpoint);
+    tail.advanceOverStoredEntries();
+  }
+
+  private boolean isCompared(Segment segment) {
+    return segment.hasEnd() && getComparedOffset(segment.epoch()) >= segment.endOffset();
+  }
+
+  /** Returns whether the entry at the tail is invalid after entries that will not be replaced. */
+  private boolean hasRejectedEntry(SegmentTail openTail) {
+    return openTail.getViolation() != null
+        && getComparedOffset(openTail.epoch) >= openTail.getOffset();
   }
 
   /**
@@ -262,7 +406,7 @@ final class LogReplica {
   }
 
   /** Reads the first requested entry, and further ones while {@code hasReadTime} is true. */
-  FetchedEntries serveFetch(FetchEntries request, BooleanSupplier hasReadTime) {
+  FetchedEntries serveFetch(FetchEntries request, long incarnation, BooleanSupplier hasReadTime) {
     List<LogEntry> entries = new ArrayList<>();
     long byteCount = 0;
     for (long offset = request.fromOffset();
@@ -278,8 +422,14 @@ final class LogReplica {
       byteCount += EntrySizes.estimateBytes(entry);
     }
     boolean truncated = request.fromOffset() < journal.getStartOffset(log);
+    CopyStatus status =
+        new CopyStatus(
+            getComparedOffset(request.epoch()),
+            tail != null && tail.epoch == request.epoch() ? tail.getOffset() : 0,
+            hasIntactTail(incarnation),
+            record.epoch() > request.epoch());
     return new FetchedEntries(
-        request, entries, truncated && tail != null ? tail.getCheckpoint() : null);
+        request, entries, truncated && tail != null ? tail.getCheckpoint() : null, status);
   }
 
   /** Stores a peer's entries; returns whether any of them was missing. */
@@ -291,7 +441,7 @@ final class LogReplica {
       long previousOffset = tail.getOffset();
       tail.restoreCheckpoint(checkpoint);
       if (tail.getOffset() > previousOffset) {
-        saveCheckpoint(tail);
+        saveAttachment();
         commitEntries(checkpoint.offset());
         tail.advanceOverStoredEntries();
         progressed = true;
@@ -299,7 +449,11 @@ final class LogReplica {
     }
     long offset = reply.request().fromOffset();
     for (LogEntry entry : reply.entries()) {
-      progressed |= storeFetchedEntry(reply.request().epoch(), offset++, entry);
+      long epoch = reply.request().epoch();
+      if (offset >= reply.status().comparedOffset() && !isStored(epoch, offset)) {
+        requireComparison(epoch, offset);
+      }
+      progressed |= storeFetchedEntry(epoch, offset++, entry);
     }
     commitEntries(committedOffset);
     if (progressed) {
@@ -315,7 +469,11 @@ final class LogReplica {
       return false;
     }
     if (tail != null && offset >= tail.getOffset()) {
-      tail.storeEntry(offset, entry);
+      if (offset == tail.getOffset() && hasRejectedEntry(tail)) {
+        tail.replaceRejectedEntry(entry);
+      } else {
+        tail.storeEntry(offset, entry);
+      }
       return offset < tail.getOffset();
     }
     if (offset < journal.getStartOffset(log) || isStored(epoch, offset)) {
@@ -336,31 +494,17 @@ final class LogReplica {
   private SegmentTail loadTail(Segment segment) {
     SegmentTail loaded =
         new SegmentTail(log, segment, nodeId, record.baseState(), journal, metadata);
-    byte[] attachment = journal.getAttachment(log);
-    if (attachment != null) {
-      loaded.restoreCheckpoint(decodeCheckpoint(attachment));
-    }
+    loaded.restoreCheckpoint(ReplicaAttachment.decode(journal.getAttachment(log)).checkpoint());
     savedCheckpointOffset = loaded.getCheckpointOffset();
     committedOffset = Math.max(committedOffset, savedCheckpointOffset);
     loaded.advanceOverStoredEntries();
     return loaded;
   }
 
-  /** A checkpoint has no version. Each revision is a prefix of the next one. */
-  private static Checkpoint decodeCheckpoint(byte[] attachment) {
-    for (int revision = SinceRevision.FIRST; revision < CHECKPOINT_REVISION; revision++) {
-      WireReader reader = new WireReader(attachment);
-      Checkpoint prefix = CHECKPOINT_CODEC.decode(reader, revision);
-      if (!reader.hasRemaining()) {
-        return prefix;
-      }
-    }
-    return CHECKPOINT_CODEC.decode(attachment);
-  }
-
-  private void saveCheckpoint(SegmentTail openTail) {
-    savedCheckpointOffset = openTail.getCheckpointOffset();
-    byte[] attachment = CHECKPOINT_CODEC.encode(openTail.getCheckpoint());
+  private void saveAttachment() {
+    Checkpoint checkpoint = tail == null ? ReplicaAttachment.NO_CHECKPOINT : tail.getCheckpoint();
+    savedCheckpointOffset = checkpoint.offset();
+    byte[] attachment = new ReplicaAttachment(checkpoint, comparedOffsets).encode();
     journal.setAttachment(log, attachment);
     checkpointIntervalEntries =
         Math.clamp(

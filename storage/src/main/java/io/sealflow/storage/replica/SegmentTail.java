@@ -107,6 +107,15 @@ final class SegmentTail {
     advanceOverStoredEntries();
   }
 
+  /** Stores a peer's entry instead of the one that was rejected at the tail, if it is valid. */
+  void replaceRejectedEntry(LogEntry entry) {
+    long offset = tailOffset;
+    if (acceptEntry(entry)) {
+      journal.append(log, offset, epoch, entry);
+      advanceOverStoredEntries();
+    }
+  }
+
   void advanceOverStoredEntries() {
     while (violation == null && isStored(getOffset())) {
       LogEntry entry = journal.read(log, getOffset());

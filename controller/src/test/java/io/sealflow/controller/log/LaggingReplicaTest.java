@@ -1,0 +1,38 @@
+package io.sealflow.controller.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealflow.client.Producer;
+import io.sealflow.protocol.log.LogMessages;
+import io.sealflow.protocol.wire.Principal;
+import io.sealflow.simulator.SimulatedClient;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class LaggingReplicaTest {
+  private final LogCluster cluster = new LogCluster(1, 3);
+
+  @ParameterizedTest
+  @EnumSource(names = {"ADMIN", "PRODUCER"})
+  void rollOffADeadReplicaSkipsTheGapOfAnother(Principal.Role role) {
+    SimulatedClient process = cluster.simulation.addClient(new Principal(role, "*"));
+    Producer producer = cluster.openProducer(process);
+    cluster
+        .simulation
+        .getNetwork()
+        .setFilter((_, _, message) -> !(message instanceof LogMessages.FetchEntries));
+    cluster.simulation.getNetwork().cut(process.getAddress(), 2);
+    cluster.await(producer.send(List.of(0, 100, 1)));
+    cluster.runFor(100);
+    cluster.simulation.getNetwork().heal();
+
+    cluster.ingestNodes.get(1).crash();
+    var acknowledgement = producer.send(List.of(1, 100, 1));
+    cluster.runFor(500);
+    assertThat(acknowledgement).isNotDone();
+
+    cluster.runFor(5000);
+    assertThat(acknowledgement).isCompleted();
+  }
+}

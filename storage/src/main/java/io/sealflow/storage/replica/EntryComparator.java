@@ -1,0 +1,292 @@
+package io.sealflow.storage.replica;
+
+import static java.util.Objects.requireNonNull;
+
+import io.sealflow.logclient.writer.PeerOutbox;
+import io.sealflow.protocol.env.NodeContext;
+import io.sealflow.protocol.env.Peer;
+import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.id.LogMap;
+import io.sealflow.protocol.log.LogEntry;
+import io.sealflow.protocol.log.LogMessages.CopyStatus;
+import io.sealflow.protocol.log.LogMessages.EntryHash;
+import io.sealflow.protocol.log.LogMessages.EntryHashes;
+import io.sealflow.protocol.log.LogMessages.FetchEntries;
+import io.sealflow.protocol.log.LogMessages.FetchedEntries;
+import io.sealflow.protocol.wire.RecordCodec;
+import io.sealflow.storage.journal.Journal;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Makes the replicas agree on the entries of a writer with a restricted credential, which may have
+ * sent different ones to each. A replica accepts one entry for each offset, so at most one can be
+ * on two of the three. That one is <i>compared</i>, and replaces the third. Replicas compare in
+ * offset order, so each entry has been validated against its final predecessors.
+ *
+ * <p>Replicas send each other hashes along with their acknowledgements. One that makes no progress
+ * from those fetches the entries themselves.
+ */
+final class EntryComparator {
+  private static final RecordCodec<LogEntry> ENTRY_CODEC = RecordCodec.of(LogEntry.class);
+
+  /** A writer's window. */
+  private static final int MAX_HASHED_ENTRY_COUNT = 1024;
+
+  private static final int ENCODED_HASH_BYTES = 48;
+
+  /** The hashes of the uncompared entries in the open segment of one log. */
+  private static final class TailHashes {
+    final long epoch;
+
+    /** By offset, and then by node id. */
+    final TreeMap<Long, Map<Integer, ByteBuffer>> hashes = new TreeMap<>();
+
+    long sentOffset;
+
+    TailHashes(long epoch) {
+      this.epoch = epoch;
+    }
+
+    void addHash(long offset, int nodeId, ByteBuffer hash) {
+      Map<Integer, ByteBuffer> hashesByNode = hashes.computeIfAbsent(offset, _ -> new HashMap<>());
+      hashesByNode.put(nodeId, hash);
+      if (hashes.size() > MAX_HASHED_ENTRY_COUNT) {
+        hashes.pollFirstEntry();
+      }
+    }
+
+    boolean hasEqualCopy(long offset, int nodeId) {
+      Map<Integer, ByteBuffer> hashesByNode = hashes.getOrDefault(offset, Map.of());
+      return Collections.frequency(hashesByNode.values(), hashesByNode.get(nodeId)) > 1;
+    }
+  }
+
+  private final NodeContext context;
+  private final int nodeId;
+  private final Journal journal;
+  private final LogMap<LogReplica> replicas;
+  private final Consumer<LogReplica> onCompared;
+  private final PeerOutbox<EntryHash> outbox;
+  private final MessageDigest digest;
+  private final Map<LogId, TailHashes> tailHashes = new HashMap<>();
+
+  /** By log, the first uncompared offsets at the previous check. */
+  private final Map<LogId, List<Long>> pendingOffsets = new HashMap<>();
+
+  EntryComparator(
+      NodeContext context,
+      Journal journal,
+      LogMap<LogReplica> replicas,
+      Consumer<LogReplica> onCompared) {
+    this.context = context;
+    this.journal = journal;
+    this.replicas = replicas;
+    this.onCompared = onCompared;
+    nodeId = context.node().id();
+    outbox = new PeerOutbox<>(context.loop(), EntryHashes::new);
+    try {
+      digest = MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException exception) {
+      throw new IllegalStateException(exception);
+    }
+    context
+        .network()
+        .setHandler(
+            EntryHashes.class,
+            (peer, message) ->
+                message.hashes().forEach(hash -> handleHash(peer.getNodeId(), hash)));
+  }
+
+  /** Sends the hashes of the new entries of {@code tail}, once they are durable. */
+  void sendHashes(LogReplica replica, SegmentTail tail) {
+    long comparedOffset = replica.getComparedOffset(tail.epoch);
+    if (comparedOffset >= tail.getOffset() || !isVoting(replica, tail.epoch)) {
+      return;
+    }
+    TailHashes known = getTailHashes(replica.log, tail.epoch);
+    long fromOffset =
+        Math.max(
+            Math.max(comparedOffset, known.sentOffset), tail.getOffset() - MAX_HASHED_ENTRY_COUNT);
+    known.sentOffset = tail.getOffset();
+    List<EntryHash> hashes = new ArrayList<>();
+    for (long offset = fromOffset; offset < known.sentOffset; offset++) {
+      LogEntry entry = replica.readUncompared(tail.epoch, offset);
+      if (entry != null) {
+        hashes.add(new EntryHash(replica.log, tail.epoch, offset, computeHash(entry).array()));
+      }
+    }
+    journal.sync(
+        () -> {
+          for (Peer peer : getPeers(tail.segment.getNodeIds())) {
+            hashes.forEach(hash -> outbox.add(peer, hash, ENCODED_HASH_BYTES));
+          }
+          hashes.forEach(hash -> handleHash(nodeId, hash));
+        });
+  }
+
+  /** Fetches the entries whose comparison has not advanced since the previous call. */
+  void checkReplica(LogReplica replica) {
+    if (!replica.needsComparison()) {
+      return;
+    }
+    replica.resumeTruncation();
+    List<FetchEntries> runs = replica.findUncomparedEntries();
+    List<Long> previousOffsets =
+        pendingOffsets.put(replica.log, runs.stream().map(FetchEntries::fromOffset).toList());
+    for (FetchEntries run : runs) {
+      if (!isVoting(replica, run.epoch())
+          || (previousOffsets != null && previousOffsets.contains(run.fromOffset()))) {
+        getPeers(replica.getRecord().getReplicaNodes(run.fromOffset()))
+            .forEach(peer -> peer.send(run));
+      }
+    }
+  }
+
+  /** Compares the entries of {@code reply} with the local ones, once those are durable. */
+  void handleFetched(LogReplica replica, Peer peer, FetchedEntries reply) {
+    if (!replica.needsComparison()) {
+      return;
+    }
+    long epoch = reply.request().epoch();
+    journal.sync(
+        () -> {
+          long previousOffset = replica.getComparedOffset(epoch);
+          compareEntries(replica, peer.getNodeId(), reply);
+          if (replica.getComparedOffset(epoch) > previousOffset) {
+            boolean hasUsedHashes = compareHashes(replica, epoch);
+            onCompared.accept(replica);
+            if (!hasUsedHashes) {
+              replica.findUncomparedEntries().stream()
+                  .filter(run -> run.epoch() == epoch)
+                  .forEach(peer::send);
+            }
+          }
+        });
+  }
+
+  private void handleHash(int senderId, EntryHash hash) {
+    LogReplica replica = replicas.get(hash.log());
+    if (replica != null && isVoting(replica, hash.epoch())) {
+      getTailHashes(hash.log(), hash.epoch())
+          .addHash(hash.offset(), senderId, ByteBuffer.wrap(hash.hash()));
+      compareHashes(replica, hash.epoch());
+    }
+  }
+
+  /** Returns whether the known hashes have advanced the compared offset. */
+  private boolean compareHashes(LogReplica replica, long epoch) {
+    if (!isVoting(replica, epoch)) {
+      return false;
+    }
+    TailHashes known = getTailHashes(replica.log, epoch);
+    long tailOffset = requireNonNull(replica.getTail()).getOffset();
+    long startOffset = Math.min(replica.getComparedOffset(epoch), tailOffset);
+    long offset = startOffset;
+    while (offset < tailOffset && known.hasEqualCopy(offset, nodeId)) {
+      replica.setComparedOffset(epoch, ++offset);
+    }
+    known.hashes.headMap(offset).clear();
+    return offset > startOffset;
+  }
+
+  private void compareEntries(LogReplica replica, int peerId, FetchedEntries reply) {
+    long epoch = reply.request().epoch();
+    CopyStatus status = reply.status();
+    if (isOpen(replica, epoch) && status.isFenced()) {
+      // The peer may have got the entries after it has reported its tail to a recovery.
+      return;
+    }
+    if (reply.checkpoint() != null) {
+      replica.skipTruncatedEntries(reply.checkpoint());
+    }
+    long fromOffset = reply.request().fromOffset();
+    long offset = replica.getComparedOffset(epoch);
+    while (offset >= fromOffset && offset - fromOffset < reply.entries().size()) {
+      LogEntry local = replica.readUncompared(epoch, offset);
+      if (local == null) {
+        return;
+      }
+      LogEntry remote = reply.entries().get((int) (offset - fromOffset));
+      Map<Integer, ByteBuffer> hashes =
+          Map.of(nodeId, computeHash(local), peerId, computeHash(remote));
+      boolean isEqual = countDistinct(hashes) == 1;
+      if (offset < status.comparedOffset()) {
+        if (!isEqual) {
+          replica.replaceEntry(epoch, offset, remote);
+        }
+      } else if (!(isEqual
+          ? isQuorum(replica, epoch, offset, status)
+          : winsTie(replica, epoch, offset, status, hashes))) {
+        return;
+      }
+      replica.setComparedOffset(epoch, ++offset);
+    }
+  }
+
+  /**
+   * Returns whether equal copies here and on the peer decide an entry. Before a fence it may then
+   * be served at once, so both must be in tails that a recovery would find.
+   */
+  private boolean isQuorum(LogReplica replica, long epoch, long offset, CopyStatus peerStatus) {
+    return !isOpen(replica, epoch)
+        || (isVoting(replica, epoch) && peerStatus.isIntact() && offset < peerStatus.tailOffset());
+  }
+
+  /** If a recovery finds three different valid entries, that of the first replica prevails. */
+  private boolean winsTie(
+      LogReplica replica,
+      long epoch,
+      long offset,
+      CopyStatus peerStatus,
+      Map<Integer, ByteBuffer> hashes) {
+    SegmentTail tail = replica.getTail();
+    if (replica.isOpen()
+        || tail == null
+        || tail.epoch != epoch
+        || tail.segment.indexOfNode(nodeId) != 0
+        || offset != peerStatus.comparedOffset()
+        || offset >= peerStatus.tailOffset()) {
+      return false;
+    }
+    // A hash from before the fence may be that of an entry that has since turned out to be invalid.
+    TailHashes known = getTailHashes(replica.log, replica.getRecord().epoch());
+    hashes.forEach((holderId, hash) -> known.addHash(offset, holderId, hash));
+    return countDistinct(known.hashes.getOrDefault(offset, hashes))
+        == tail.segment.replicas().size();
+  }
+
+  private static int countDistinct(Map<Integer, ByteBuffer> hashes) {
+    return Set.copyOf(hashes.values()).size();
+  }
+
+  private static boolean isOpen(LogReplica replica, long epoch) {
+    return replica.isOpen() && replica.getRecord().epoch() == epoch;
+  }
+
+  private boolean isVoting(LogReplica replica, long epoch) {
+    return isOpen(replica, epoch) && replica.hasIntactTail(context.incarnation());
+  }
+
+  private TailHashes getTailHashes(LogId log, long epoch) {
+    return tailHashes.compute(
+        log, (_, known) -> known != null && known.epoch == epoch ? known : new TailHashes(epoch));
+  }
+
+  private List<Peer> getPeers(List<Integer> replicaIds) {
+    return replicaIds.stream().filter(id -> id != nodeId).map(context.network()::getPeer).toList();
+  }
+
+  private ByteBuffer computeHash(LogEntry entry) {
+    return ByteBuffer.wrap(digest.digest(ENTRY_CODEC.encode(entry)));
+  }
+}
