@@ -123,6 +123,21 @@ public final class SealTerms {
             .noneMatch(schema -> schema.getField(schema.requireIndex(field)).optional());
   }
 
+  /**
+   * Returns {@code term} with only its time field {@code field}, and with its key if {@code gate}
+   * has that. Earlier rules dropped the key.
+   */
+  public static SealTerm restrictToTime(
+      SealTerm term, String field, List<String> gate, RuleVersion rules) {
+    List<List<String>> keyCopies =
+        term.keyCopies().stream()
+            .map(copies -> copies.stream().filter(gate::contains).toList())
+            .toList();
+    boolean hasKey = rules.isAtLeast(RuleVersion.V3) && keyCopies.stream().noneMatch(List::isEmpty);
+    return new SealTerm(
+        term.source(), hasKey ? keyCopies : List.of(), List.of(term.getTimeField(field)));
+  }
+
   /** Returns the names that are time fields of every one of {@code terms}. */
   public static List<String> getCommonTimeFields(List<SealTerm> terms) {
     return terms.stream()

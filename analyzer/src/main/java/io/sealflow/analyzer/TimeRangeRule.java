@@ -17,7 +17,8 @@ import java.util.stream.Stream;
 /**
  * Derives what sliding aggregates and interval joins wait for. Their records interact only within a
  * bounded distance in time, so the sealed time completes their results and frees their state,
- * although their gate has no window. Each term here has one time field and no key.
+ * although their gate has no window. Each term here has one time field, and its key if the gate has
+ * that.
  *
  * <p>Counterexample: a decline of 10:00 that is reported as unanswered when the approvals are
  * sealed before 10:10 misses an approval of exactly 10:10 on the replicas that have not received it
@@ -144,7 +145,8 @@ record TimeRangeRule(
             terms.stream()
                 .map(
                     term ->
-                        new SealTerm(term.source(), List.of(), List.of(term.getTimeField(field))))
+                        SealTerms.restrictToTime(
+                            term, field, component.signature().getEffectiveGate(), rules))
                 .toList(),
             rules)
         : List.of();
@@ -160,7 +162,7 @@ record TimeRangeRule(
         .map(
             term ->
                 new SealTerm(
-                    term.source(), List.of(), function.apply(term.timeFields().getFirst())))
+                    term.source(), term.keyCopies(), function.apply(term.timeFields().getFirst())))
         .distinct()
         .toList();
   }

@@ -14,6 +14,7 @@ import io.sealflow.model.RuleVersion;
 import io.sealflow.model.load.PipelineFiles;
 import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.control.HealthRequests.Problem;
+import io.sealflow.protocol.seal.KeyRange;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.Simulation;
@@ -95,6 +96,32 @@ class RuleUpgradeTest {
   }
 
   @Test
+  void firstStepOfAnySourceReleasesTheWindowsOfSealedKeys() {
+    Producer payments =
+        deployPipeline(
+            """
+            pipeline: upgraded
+            sources:
+              payments: {fields: {time: timestamp, key: int64}, seal: [key, time], session_timeout: never}
+              outages: {fields: {window_start: timestamp}, seal: [window_start], session_timeout: never}
+            components:
+              counts: {type: aggregate, input: payments, by: [key], sliding: {time: time, size: 2m, every: 1m}, compute: {total: count(*)}}
+              result: {type: join, kind: anti, inputs: {left: counts, right: outages}, on: [window_start]}
+            sinks: [result]
+            """,
+            RuleVersion.V2);
+    waitFor(payments.send(List.of(0L, 7L)));
+    waitFor(payments.send(List.of(0L, 100L)));
+    waitFor(payments.seal(List.of(KeyRange.of(0, 99)), DAY));
+    simulation.runFor(Duration.ofSeconds(5));
+    restartNodes();
+
+    waitFor(waitFor(client.openProducer(ProducerOptions.of("outages", "0"))).seal(DAY));
+
+    assertThat(readTotals()).containsExactly(1L, 1L);
+  }
+
+  @Test
   void deploymentWithRightResultsStays() {
     deployPipeline(TOTALS.replace("entries", "payments"));
 
@@ -118,12 +145,13 @@ class RuleUpgradeTest {
   }
 
   private Producer deployPipeline(String component) {
+    return deployPipeline(PIPELINE.formatted(component), RuleVersion.V1);
+  }
+
+  private Producer deployPipeline(String text, RuleVersion rules) {
     Bundle bundle =
         Bundles.create(
-            new PipelineFiles(
-                "pipeline.yaml", PIPELINE.formatted(component), Map.of(), RuleVersion.V1),
-            List.of(),
-            Map.of());
+            new PipelineFiles("pipeline.yaml", text, Map.of(), rules), List.of(), Map.of());
     waitFor(admin.deploy(bundle, new PipelineCompiler().compile(bundle).getTopology()));
     return waitFor(client.openProducer(ProducerOptions.of("payments", "0")));
   }

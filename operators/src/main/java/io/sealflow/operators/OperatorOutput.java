@@ -3,6 +3,7 @@ package io.sealflow.operators;
 import io.sealflow.operators.row.ErrorSink;
 import io.sealflow.protocol.batch.Batch;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongUnaryOperator;
 
 /** Receives the output of a {@link StatefulOperator}. */
 public interface OperatorOutput extends ErrorSink {
@@ -19,10 +20,11 @@ public interface OperatorOutput extends ErrorSink {
   }
 
   /**
-   * Returns the work of emitting the held errors of a sliding aggregate's panes before {@code
-   * pane}.
+   * Returns the work of emitting the held errors of a sliding aggregate's closed panes.
+   *
+   * @param firstOpenPane maps a time of the input to the first pane that it leaves open
    */
-  default BooleanSupplier releaseErrorsBefore(long pane) {
+  default BooleanSupplier releaseErrorsBefore(LongUnaryOperator firstOpenPane) {
     return () -> true;
   }
 }

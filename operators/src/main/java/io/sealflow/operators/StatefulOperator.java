@@ -67,13 +67,14 @@ public interface StatefulOperator {
   }
 
   /**
-   * No further row of {@code input} has a time below {@code timeMillis}; at the previous step, that
-   * was {@code previousMillis}. Emits the results that this completes, and frees state.
+   * No further row of {@code input} has a time below that of its key in {@code times}; at the
+   * previous step, those were {@code previous}. Emits the results that this completes, and frees
+   * state.
    *
    * @return does a few milliseconds of that work, and returns true when it is complete. Nothing
    *     else may be called until then
    */
-  default BooleanSupplier advanceInput(int input, long previousMillis, long timeMillis) {
+  default BooleanSupplier advanceInput(int input, InputTimes previous, InputTimes times) {
     return () -> true;
   }
 

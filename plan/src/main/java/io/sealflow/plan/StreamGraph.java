@@ -4,6 +4,7 @@ import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.model.Component;
 import io.sealflow.model.Pipeline;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
 import io.sealflow.model.SlidingWindow;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -241,6 +243,25 @@ public final class StreamGraph {
       ancestors.add(filter.getInputs().getFirst().stream());
     }
     return ancestors;
+  }
+
+  /**
+   * Returns whether {@code task} waits for terms of a sliding aggregate or an interval join that
+   * keep their keys, which the rules before V3 dropped. A task that continues one of those rules
+   * may inherit rows and state that a seal of a key range has already closed.
+   */
+  public boolean awaitsKeyedTimeRange(Task task) {
+    Stream<Component> upstream =
+        task.inputs().stream()
+            .filter(input -> input.handling() != Task.Handling.UNSEALED_READ)
+            .flatMap(
+                input ->
+                    findUpstreamComponents(task.component().getInputs().get(input.index()).stream())
+                        .stream())
+            .map(pipeline::getComponent);
+    return pipeline.rules().isAtLeast(RuleVersion.V3)
+        && Stream.concat(Stream.of(task.component()), upstream)
+            .anyMatch(each -> each.sliding() != null || each.interval() != null);
   }
 
   /** Returns the names of all components of the pipeline upstream of {@code stream}. */

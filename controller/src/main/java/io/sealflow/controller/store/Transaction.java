@@ -3,6 +3,7 @@ package io.sealflow.controller.store;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.MetadataDelta;
 import io.sealflow.protocol.metadata.MetadataRecord;
+import io.sealflow.protocol.metadata.PipelineVersion;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.Replacement;
 import io.sealflow.protocol.seal.SealStep;
@@ -51,9 +52,23 @@ public final class Transaction {
     return require(key);
   }
 
-  /** Adds the next seal step, unless a replacement pauses the steps meanwhile. */
+  /**
+   * Adds the next seal step, unless a replacement pauses the steps meanwhile. The first step after
+   * a replacement includes every source that has a closed region: the new rules may close inherited
+   * rows, and a stage must emit those before a later one applies a step.
+   */
   public Transaction addStep(List<SealStep.SourceAdvance> advances) {
-    step = new SealStep(metadata.getLastStep() + 1, advances);
+    SealStep next = new SealStep(metadata.getLastStep() + 1, advances);
+    if (metadata.getLastStep() > 0) {
+      PipelineVersion active = metadata.getVersions().getActive();
+      for (int source : active.sources()) {
+        if (metadata.getLastStep() == active.start().step()
+            && !metadata.getClosure(source).region().isEmpty()) {
+          next = next.includeSource(source, metadata.getProducerSet(source).membershipVersion());
+        }
+      }
+    }
+    step = next;
     return require(Replacement.KEY).requireLastStep();
   }
 

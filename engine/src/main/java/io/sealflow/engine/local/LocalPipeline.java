@@ -114,7 +114,14 @@ public final class LocalPipeline {
     List<LogPosition> positions = List.of(new LogPosition(log, logs.getEntries(log).size()));
     SealStep.SourceAdvance advance =
         new SealStep.SourceAdvance(log.group().index(), region, 0, positions);
-    logs.getSteps().add(new SealStep(logs.getSteps().size() + 1L, List.of(advance)));
+    SealStep step = new SealStep(logs.getSteps().size() + 1L, List.of(advance));
+    // As in a cluster, all stages run the first step after a replacement.
+    for (int index = 0; step.number() == 1 && index < topology.sources().size(); index++) {
+      if (closedSources.containsKey(topology.sources().get(index).name())) {
+        step = step.includeSource(index, 0);
+      }
+    }
+    logs.getSteps().add(step);
   }
 
   /** Processes all events and steps. */

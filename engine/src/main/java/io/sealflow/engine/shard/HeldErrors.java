@@ -16,6 +16,7 @@ import io.sealflow.protocol.seal.SealMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,8 @@ final class HeldErrors {
   private final Section.Owner owner;
   private final List<Field> fields = new ArrayList<>();
   private final int gateSize;
-  private final @Nullable ClosingCondition condition;
+  private final ClosingCondition condition;
+  private final boolean hasPanes;
   private final RowBuffer buffer;
   private final Rebatcher pending;
   private final ErrorSink target;
@@ -39,14 +41,14 @@ final class HeldErrors {
   /**
    * Creates an empty buffer.
    *
-   * @param condition has the layout of {@code gate}; null for a sliding aggregate, whose keys end
-   *     with a pane
+   * @param windowFields null for a sliding aggregate, whose keys end with a pane
+   * @param condition its layout starts with {@code gate}
    */
   HeldErrors(
       Section.Owner owner,
       List<Field> gate,
-      List<String> windowFields,
-      @Nullable ClosingCondition condition,
+      @Nullable List<String> windowFields,
+      ClosingCondition condition,
       Map<String, SealMap> sources,
       StageEngine.Context context,
       ErrorSink target) {
@@ -54,13 +56,14 @@ final class HeldErrors {
     this.condition = condition;
     this.target = target;
     fields.addAll(gate);
-    if (condition == null) {
+    hasPanes = windowFields == null;
+    if (hasPanes) {
       fields.add(Field.of("$pane", FieldType.TIMESTAMP));
     }
     gateSize = fields.size();
     ErrorSink.SCHEMA.fields().forEach(field -> fields.add(field.withName("$" + field.name())));
     IntStream windowColumns =
-        condition == null
+        windowFields == null
             ? IntStream.of(gateSize - 1)
             : windowFields.stream().mapToInt(getFieldNames()::indexOf);
     RowOrder order =
@@ -72,7 +75,7 @@ final class HeldErrors {
     buffer =
         new RowBuffer(
             order,
-            condition == null ? closePanesBefore(SealMap.OPEN) : condition.resolve(sources),
+            hasPanes ? findClosedPanes(sources, _ -> SealMap.OPEN) : condition.resolve(sources),
             context.spillDirectory(),
             context.memoryBudget());
     pending = new Rebatcher(buffer::add);
@@ -86,11 +89,11 @@ final class HeldErrors {
   }
 
   SlicedTask releaseErrors(Map<String, SealMap> sources) {
-    return condition == null ? SlicedTask.DONE : releaseRegion(condition.resolve(sources));
+    return hasPanes ? SlicedTask.DONE : releaseRegion(condition.resolve(sources));
   }
 
-  SlicedTask releasePanesBefore(long pane) {
-    return releaseRegion(closePanesBefore(pane));
+  SlicedTask releasePanes(Map<String, SealMap> sources, LongUnaryOperator firstOpenPane) {
+    return releaseRegion(findClosedPanes(sources, firstOpenPane));
   }
 
   private SlicedTask releaseRegion(ClosedRegion region) {
@@ -100,9 +103,18 @@ final class HeldErrors {
         buffer.release(region), slice -> target.emitErrors(slice.toBatch().project(errorColumns)));
   }
 
-  private ClosedRegion closePanesBefore(long pane) {
-    ClosedRegion.Bound bound = new ClosedRegion.Bound(gateSize - 1, SealMap.ofAllKeys(pane));
-    return new ClosedRegion(List.of(new ClosedRegion.Part(List.of(), false, List.of(bound))));
+  private ClosedRegion findClosedPanes(
+      Map<String, SealMap> sources, LongUnaryOperator firstOpenPane) {
+    List<ClosedRegion.Part> parts = new ArrayList<>();
+    for (ClosedRegion.Part part : condition.resolve(sources).parts()) {
+      SealMap panes = part.bounds().getFirst().times().mapTimes(firstOpenPane);
+      parts.add(
+          new ClosedRegion.Part(
+              part.keyColumns(),
+              part.hasOptionalKeys(),
+              List.of(new ClosedRegion.Bound(gateSize - 1, panes))));
+    }
+    return new ClosedRegion(parts);
   }
 
   RowBuffer getBuffer() {

@@ -1,30 +1,39 @@
 package io.sealflow.engine.shard;
 
+import io.sealflow.engine.progress.ClosingCondition;
 import io.sealflow.model.SealTerm;
+import io.sealflow.operators.InputTimes;
 import io.sealflow.operators.StatefulOperator;
 import io.sealflow.plan.Task;
 import io.sealflow.protocol.seal.SealMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
- * The least time that an input can still deliver, as of the last step. It never decreases, although
- * the terms of a replacement may give an earlier time.
+ * For each key, the least time that an input can still deliver, as of the last step. It never
+ * decreases, although the terms of a replacement may give an earlier time.
  */
 final class InputProgress {
   private final Task.Input input;
-  private long timeMillis = SealMap.OPEN;
+  private final ClosingCondition condition;
+  private InputTimes times = InputTimes.OPEN;
 
-  private InputProgress(Task.Input input) {
+  private InputProgress(Task task, Task.Input input) {
     this.input = input;
+    List<SealTerm> terms = input.progressTerms();
+    condition =
+        ClosingCondition.of(
+            terms,
+            Stream.concat(task.gate().stream(), SealTerm.getFields(terms).stream()).toList(),
+            List.of(task.component().getInputs().get(input.index()).schema()));
   }
 
   /** Returns the progress of each input of {@code task} that its operator needs to know. */
   static List<InputProgress> of(Task task) {
     return task.inputs().stream()
         .filter(input -> !input.progressTerms().isEmpty())
-        .map(InputProgress::new)
+        .map(input -> new InputProgress(task, input))
         .toList();
   }
 
@@ -32,45 +41,48 @@ final class InputProgress {
     return input;
   }
 
-  long getTimeMillis() {
-    return timeMillis;
+  /** Returns the terms, in a layout that starts with the gate. */
+  ClosingCondition getCondition() {
+    return condition;
+  }
+
+  InputTimes getTimes() {
+    return times;
   }
 
   boolean canAdvance(Map<String, SealMap> sources) {
-    return computeTime(sources) > timeMillis;
+    return computeTimes(sources).findMaxAdvancedMillis(times) != SealMap.OPEN;
   }
 
   /**
    * Returns the work of telling {@code operator} how far {@code sources} have advanced the input.
    */
   SlicedTask advance(StatefulOperator operator, Map<String, SealMap> sources) {
-    long previousMillis = timeMillis;
-    timeMillis = Math.max(timeMillis, computeTime(sources));
-    return operator.advanceInput(input.index(), previousMillis, timeMillis)::getAsBoolean;
+    InputTimes previous = times;
+    times = times.union(computeTimes(sources));
+    return operator.advanceInput(input.index(), previous, times)::getAsBoolean;
   }
 
   /** Takes over restored sources. The operator learns the time, without any work to do. */
   void restore(StatefulOperator operator, Map<String, SealMap> sources) {
-    raiseTime(operator, computeTime(sources));
+    raiseTime(operator, computeTimes(sources));
   }
 
-  /** As {@link #restore}, for a time up to which the restored state has been processed. */
-  void raiseTime(StatefulOperator operator, long restoredMillis) {
-    timeMillis = Math.max(timeMillis, restoredMillis);
-    operator.advanceInput(input.index(), timeMillis, timeMillis);
+  /** As {@link #restore}, for times up to which the restored state has been processed. */
+  void raiseTime(StatefulOperator operator, InputTimes restored) {
+    times = times.union(restored);
+    operator.advanceInput(input.index(), times, times);
   }
 
-  private long computeTime(Map<String, SealMap> sources) {
-    long least = SealMap.CLOSED;
-    for (SealTerm term : input.progressTerms()) {
-      long sealedTime = Objects.requireNonNull(sources.get(term.source())).getMinTime();
-      least =
-          Math.min(
-              least,
-              term.isTimed()
-                  ? term.timeFields().getFirst().closing().apply(sealedTime)
-                  : sealedTime);
-    }
-    return least;
+  private InputTimes computeTimes(Map<String, SealMap> sources) {
+    return InputTimes.of(
+        condition.resolve(sources).parts().stream()
+            .map(
+                part ->
+                    new InputTimes.Term(
+                        part.keyColumns(),
+                        part.hasOptionalKeys(),
+                        part.bounds().getFirst().times()))
+            .toList());
   }
 }

@@ -87,6 +87,7 @@ public final class ShardEngine implements StageEngine {
     inputs = new StageInputs(stagePlan.shuffles(), runners, outputs, sources, context);
     snapshots =
         new ShardSnapshots(
+            plan.graph(),
             stagePlan,
             new ShardRange(shard, stage.shardCount()),
             sources,

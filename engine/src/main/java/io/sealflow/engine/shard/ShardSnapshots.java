@@ -4,10 +4,12 @@ import io.sealflow.engine.snapshot.OlderSnapshots;
 import io.sealflow.engine.snapshot.Section;
 import io.sealflow.engine.snapshot.SnapshotEncoder;
 import io.sealflow.engine.snapshot.SnapshotFormat;
+import io.sealflow.model.Source;
 import io.sealflow.operators.state.NamedTable;
 import io.sealflow.operators.state.PartitionTable;
 import io.sealflow.operators.state.ZeroKeyMerger;
 import io.sealflow.plan.StagePlan;
+import io.sealflow.plan.StreamGraph;
 import io.sealflow.plan.Task;
 import io.sealflow.protocol.engine.InheritedState;
 import io.sealflow.protocol.engine.ShardRange;
@@ -30,6 +32,7 @@ import java.util.function.UnaryOperator;
 
 /** Writes the sections of one engine, and restores it from sections. */
 final class ShardSnapshots {
+  private final StreamGraph graph;
   private final StagePlan plan;
   private final ShardRange keys;
   private final Map<String, SealMap> sources;
@@ -40,12 +43,14 @@ final class ShardSnapshots {
 
   /** Creates the snapshots of an engine; a restore updates its {@code sources}. */
   ShardSnapshots(
+      StreamGraph graph,
       StagePlan plan,
       ShardRange keys,
       Map<String, SealMap> sources,
       List<TaskRunner> runners,
       StageInputs inputs,
       Disk spillDirectory) {
+    this.graph = graph;
     this.plan = plan;
     this.keys = keys;
     this.sources = sources;
@@ -169,9 +174,29 @@ final class ShardSnapshots {
     }
     for (BufferedInput input : inputs.getBufferedInputs()) {
       input.restoreRegion(
-          input.getFirstMember().input().handling() == Task.Handling.SORT ? released : sources);
+          input.getFirstMember().input().handling() == Task.Handling.SORT
+              ? released
+              : getProcessedSources(
+                  input.getColumns().getMembers().stream().map(Member::runner).toList()));
     }
-    runners.forEach(TaskRunner::restoreRegions);
+    runners.forEach(runner -> runner.restoreRegions(getProcessedSources(List.of(runner))));
+  }
+
+  /** Returns the regions that {@code readers} have processed; the first step closes the rest. */
+  private Map<String, SealMap> getProcessedSources(List<TaskRunner> readers) {
+    Map<String, SealMap> processed = new TreeMap<>(sources);
+    if (awaitsFirstStep
+        && !sources.values().stream().allMatch(SealMap::isUniform)
+        && readers.stream().map(TaskRunner::getTask).anyMatch(graph::awaitsKeyedTimeRange)) {
+      processed.replaceAll(
+          (source, closed) -> isTimed(source) ? SealMap.ofAllKeys(closed.getMinTime()) : closed);
+    }
+    return processed;
+  }
+
+  private boolean isTimed(String source) {
+    Source.Seal seal = graph.getPipeline().getSource(source).seal();
+    return seal != null && seal.time() != null;
   }
 
   private void restoreInputTimes(SnapshotFormat.Header header, Predicate<String> isRestored) {

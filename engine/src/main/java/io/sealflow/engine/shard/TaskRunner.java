@@ -36,6 +36,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -180,8 +181,10 @@ final class TaskRunner {
     return new HeldErrors(
         Section.Owner.of(task),
         Gate.of(component.signature()).fields(),
-        windowFields,
-        isSliding ? null : ClosingCondition.of(terms, factory.getGateFields(), schemas),
+        isSliding ? null : windowFields,
+        isSliding
+            ? inputProgress.getFirst().getCondition()
+            : ClosingCondition.of(terms, factory.getGateFields(), schemas),
         sources,
         context,
         new Router());
@@ -432,12 +435,12 @@ final class TaskRunner {
   }
 
   /** Takes over the regions that the engine has restored, without closing anything. */
-  void restoreRegions() {
+  void restoreRegions(Map<String, SealMap> processed) {
     Stream.concat(Stream.ofNullable(finisher), Stream.ofNullable(deleter))
-        .forEach(closer -> closer.advance(sources));
-    heldOutputs.values().forEach(held -> held.restoreRegion(sources));
-    inputProgress.forEach(progress -> progress.restore(operator, sources));
-    postponedFolds.values().forEach(fold -> fold.restoreRegion(sources));
+        .forEach(closer -> closer.advance(processed));
+    heldOutputs.values().forEach(held -> held.restoreRegion(processed));
+    inputProgress.forEach(progress -> progress.restore(operator, processed));
+    postponedFolds.values().forEach(fold -> fold.restoreRegion(processed));
   }
 
   List<SnapshotFormat.InputTime> getInputTimes() {
@@ -445,7 +448,7 @@ final class TaskRunner {
         .map(
             progress ->
                 new SnapshotFormat.InputTime(
-                    new Member(this, progress.getInput()).describe(0), progress.getTimeMillis()))
+                    new Member(this, progress.getInput()).describe(0), progress.getTimes()))
         .toList();
   }
 
@@ -453,7 +456,7 @@ final class TaskRunner {
   void restoreInputTime(SnapshotFormat.InputTime stored) {
     inputProgress.stream()
         .filter(progress -> new Member(this, progress.getInput()).continues(stored.input()))
-        .forEach(progress -> progress.raiseTime(operator, stored.timeMillis()));
+        .forEach(progress -> progress.raiseTime(operator, stored.times()));
   }
 
   SlicedIo finishRestore() {
@@ -484,8 +487,11 @@ final class TaskRunner {
     }
 
     @Override
-    public BooleanSupplier releaseErrorsBefore(long pane) {
-      return (heldErrors == null ? SlicedTask.DONE : heldErrors.releasePanesBefore(pane))::proceed;
+    public BooleanSupplier releaseErrorsBefore(LongUnaryOperator firstOpenPane) {
+      return (heldErrors == null
+              ? SlicedTask.DONE
+              : heldErrors.releasePanes(sources, firstOpenPane))
+          ::proceed;
     }
 
     @Override

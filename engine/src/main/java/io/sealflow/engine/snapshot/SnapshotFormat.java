@@ -1,6 +1,7 @@
 package io.sealflow.engine.snapshot;
 
 import io.sealflow.engine.batch.Batches;
+import io.sealflow.operators.InputTimes;
 import io.sealflow.operators.state.TableSnapshot;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchCodec;
@@ -63,8 +64,8 @@ public final class SnapshotFormat {
       @SinceRevision(3) List<InputTime> inputTimes,
       @SinceRevision(3) boolean awaitsFirstStep) {}
 
-  /** The least time that an operator still expects of an input. */
-  public record InputTime(Section.Reader input, long timeMillis) {}
+  /** The least times that an operator still expects of an input. */
+  public record InputTime(Section.Reader input, InputTimes times) {}
 
   /** A section, and a supplier of its blocks and then of null. */
   public record Contents(Section section, Supplier<byte @Nullable []> blocks) {

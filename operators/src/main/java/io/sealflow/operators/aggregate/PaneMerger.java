@@ -62,13 +62,32 @@ final class PaneMerger {
     totals = new PartitionTable(keySchema.fields(), new int[0], layout);
   }
 
+  PartitionTable getPaneTable() {
+    return paneTable;
+  }
+
+  PartitionTable getInheritedWindows() {
+    return inheritedWindows;
+  }
+
+  AggregateState getPaneAggregates() {
+    return paneAggregates;
+  }
+
+  /** Must be called if merged panes change, or the next window does not follow the last. */
+  void clearTotals() {
+    totals.clear();
+    mergedEnd = Long.MIN_VALUE;
+  }
+
   /**
-   * Returns the work of emitting the windows from {@code fromWindow} to before {@code toWindow}.
+   * Returns the work of emitting the windows from {@code fromWindow} to before {@code toWindow},
+   * for the groups for which {@code advance} closes them.
    */
-  BooleanSupplier emitWindows(long fromWindow, long toWindow) {
+  BooleanSupplier emitWindows(long fromWindow, long toWindow, WindowAdvance advance) {
     nextWindow = fromWindow;
     return () -> {
-      if (slices.isEmpty() && !planNextWindow(toWindow)) {
+      if (slices.isEmpty() && !planNextWindow(toWindow, advance)) {
         return true;
       }
       slices.remove().run();
@@ -77,7 +96,7 @@ final class PaneMerger {
   }
 
   /** Returns false if no window before {@code toWindow} has a record. */
-  private boolean planNextWindow(long toWindow) {
+  private boolean planNextWindow(long toWindow, WindowAdvance advance) {
     long inheritedWindow = findNumberFrom(inheritedWindows, nextWindow);
     long firstPane = findPaneFrom(nextWindow);
     long window =
@@ -96,7 +115,7 @@ final class PaneMerger {
     }
     planMerge(inheritedWindows, window, 1);
     // The scan can be planned only when the totals have their final size.
-    slices.add(() -> planScan(window));
+    slices.add(() -> planScan(window, advance));
     mergedEnd = aggregates.isInvertible() ? end : Long.MIN_VALUE;
     nextWindow = window + 1;
     return true;
@@ -140,14 +159,15 @@ final class PaneMerger {
    * Only the groups that pass {@code having} are sorted, which a risk rule's few results make
    * cheap.
    */
-  private void planScan(long window) {
+  private void planScan(long window, WindowAdvance advance) {
     BatchBuilder visibleKeys = new BatchBuilder(keySchema);
     slices.addAll(
         totals.planVisit(
             NO_WINDOW,
             (slots, keySupplier) -> {
               Batch keys = keySupplier.get();
-              for (int row : results.findVisibleRows(window, keys, aggregates.readValues(slots))) {
+              int[] visible = results.findVisibleRows(window, keys, aggregates.readValues(slots));
+              for (int row : advance.selectClosingRows(window, keys, visible)) {
                 visibleKeys.addRange(keys, row, row + 1);
               }
             }));

@@ -2,10 +2,10 @@ package io.sealflow.operators.aggregate;
 
 import io.sealflow.api.FieldType;
 import io.sealflow.model.Component;
+import io.sealflow.operators.InputTimes;
 import io.sealflow.operators.expression.Failures;
 import io.sealflow.operators.keyed.OperatorContext;
 import io.sealflow.operators.keyed.OperatorLogic;
-import io.sealflow.operators.row.PartitionSelector;
 import io.sealflow.operators.row.Rows;
 import io.sealflow.operators.state.PartitionTable;
 import io.sealflow.operators.state.Slots;
@@ -13,9 +13,11 @@ import io.sealflow.operators.state.StateLayout;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.engine.SlicedIo;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +40,8 @@ final class SlidingLogic implements OperatorLogic {
   private final PartitionTable inheritedTable;
 
   private final @Nullable PaneMerger merger;
-  private long firstOpenWindow = Long.MIN_VALUE;
+  private final @Nullable KeyRangeMerger rangeMerger;
+  private WindowAdvance advance;
 
   /** Creates the logic; {@code context} has the signature of {@link Panes#extendSignature}. */
   SlidingLogic(
@@ -59,6 +62,9 @@ final class SlidingLogic implements OperatorLogic {
         list.isMergeable()
             ? new PaneMerger(component, list, panes, table, inheritedTable, aggregates, results)
             : null;
+    rangeMerger =
+        merger == null ? null : new KeyRangeMerger(component, list, panes, merger, results);
+    advance = new WindowAdvance(panes, InputTimes.OPEN, InputTimes.OPEN);
   }
 
   @Override
@@ -104,17 +110,24 @@ final class SlidingLogic implements OperatorLogic {
   }
 
   @Override
-  public BooleanSupplier advanceInput(int input, long previousMillis, long timeMillis) {
-    long fromWindow = panes.getFirstOpenWindow(previousMillis);
-    long toWindow = panes.getFirstOpenWindow(timeMillis);
-    firstOpenWindow = toWindow;
-    if (fromWindow == toWindow) {
+  public BooleanSupplier advanceInput(int input, InputTimes previous, InputTimes times) {
+    advance = new WindowAdvance(panes, previous, times);
+    if (advance.getCommonStart() == advance.getMaxEnd()) {
       return () -> true;
     }
-    BooleanSupplier merge = merger == null ? () -> true : merger.emitWindows(fromWindow, toWindow);
-    BooleanSupplier close = context.closePartitions(new EarlierWindows(toWindow), false);
-    BooleanSupplier errors = context.releaseErrorsBefore(toWindow);
-    return () -> merge.getAsBoolean() && errors.getAsBoolean() && close.getAsBoolean();
+    Queue<BooleanSupplier> phases = new ArrayDeque<>();
+    if (merger != null && rangeMerger != null) {
+      phases.add(merger.emitWindows(advance.getCommonStart(), advance.getCommonEnd(), advance));
+      phases.add(rangeMerger.emitWindows(advance));
+    }
+    phases.add(context.releaseErrorsBefore(panes::getFirstOpenWindow));
+    phases.add(context.closePartitions(advance, false));
+    return () -> {
+      while (!phases.isEmpty() && phases.element().getAsBoolean()) {
+        phases.remove();
+      }
+      return phases.isEmpty();
+    };
   }
 
   @Override
@@ -136,13 +149,20 @@ final class SlidingLogic implements OperatorLogic {
     List<Column> columns = new ArrayList<>(keySupplier.get().columns());
     long pane = columns.getLast().values()[0];
     for (int offset = 0;
-        offset < panes.sliding().getPaneCount() && pane - offset >= firstOpenWindow;
+        offset < panes.sliding().getPaneCount() && pane - offset >= advance.getCommonEnd();
         offset++) {
       long[] windows = new long[paneSlots.getCount()];
       Arrays.fill(windows, pane - offset);
       columns.set(columns.size() - 1, Column.of(FieldType.TIMESTAMP, windows));
-      aggregates.mergeSlots(
-          table.findOrInsert(new Batch(windows.length, List.copyOf(columns))), paneSlots);
+      Batch keys = new Batch(windows.length, List.copyOf(columns));
+      Slots slots = table.findOrInsert(keys);
+      aggregates.mergeSlots(slots, paneSlots);
+      long[] firstOpenWindows = advance.getEnds(keys);
+      for (int row = 0; row < windows.length; row++) {
+        if (windows[row] < firstOpenWindows[row]) {
+          slots.removePartition(row);
+        }
+      }
     }
   }
 
@@ -152,18 +172,5 @@ final class SlidingLogic implements OperatorLogic {
         columns.getLast().values()[0],
         new Batch(keys.rowCount(), columns.subList(0, columns.size() - 1)),
         aggregates.readValues(slots));
-  }
-
-  /** Selects the windows before {@code end}, and their first panes, which no later window has. */
-  private record EarlierWindows(long end) implements PartitionSelector {
-    @Override
-    public Match matchWindow(Batch window) {
-      return window.getColumn(0).values()[0] < end ? Match.ALL : Match.NONE;
-    }
-
-    @Override
-    public void matchPartitions(Batch gateValues, boolean[] isMatch) {
-      throw new UnsupportedOperationException("a window closes for all groups at once");
-    }
   }
 }

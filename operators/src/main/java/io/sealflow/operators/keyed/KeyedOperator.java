@@ -1,5 +1,6 @@
 package io.sealflow.operators.keyed;
 
+import io.sealflow.operators.InputTimes;
 import io.sealflow.operators.Speculation;
 import io.sealflow.operators.StatefulOperator;
 import io.sealflow.operators.row.PartitionSelector;
@@ -85,8 +86,8 @@ public class KeyedOperator implements StatefulOperator {
   }
 
   @Override
-  public BooleanSupplier advanceInput(int input, long previousMillis, long timeMillis) {
-    return logic.advanceInput(input, previousMillis, timeMillis);
+  public BooleanSupplier advanceInput(int input, InputTimes previous, InputTimes times) {
+    return logic.advanceInput(input, previous, times);
   }
 
   @Override

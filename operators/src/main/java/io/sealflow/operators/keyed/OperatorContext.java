@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -172,8 +173,8 @@ public final class OperatorContext {
   }
 
   /** See {@link OperatorOutput#releaseErrorsBefore}. */
-  public BooleanSupplier releaseErrorsBefore(long pane) {
-    return output.releaseErrorsBefore(pane);
+  public BooleanSupplier releaseErrorsBefore(LongUnaryOperator firstOpenPane) {
+    return output.releaseErrorsBefore(firstOpenPane);
   }
 
   void onRestore() {

@@ -1,5 +1,6 @@
 package io.sealflow.operators.keyed;
 
+import io.sealflow.operators.InputTimes;
 import io.sealflow.operators.Speculation;
 import io.sealflow.operators.row.Rows;
 import io.sealflow.operators.state.NamedTable;
@@ -39,7 +40,7 @@ public interface OperatorLogic {
   }
 
   /** See {@link io.sealflow.operators.StatefulOperator#advanceInput}. */
-  default BooleanSupplier advanceInput(int input, long previousMillis, long timeMillis) {
+  default BooleanSupplier advanceInput(int input, InputTimes previous, InputTimes times) {
     return () -> true;
   }
 

@@ -5,6 +5,7 @@ import static io.sealflow.operators.relational.JoinOutput.RIGHT;
 
 import io.sealflow.model.Component.JoinKind;
 import io.sealflow.model.JoinInterval;
+import io.sealflow.operators.InputTimes;
 import io.sealflow.operators.keyed.OperatorContext;
 import io.sealflow.operators.keyed.OperatorLogic;
 import io.sealflow.operators.row.Rows;
@@ -69,17 +70,13 @@ final class IntervalJoinLogic implements OperatorLogic {
   }
 
   @Override
-  public BooleanSupplier advanceInput(int input, long previousMillis, long timeMillis) {
+  public BooleanSupplier advanceInput(int input, InputTimes previous, InputTimes times) {
     IntervalSide other = sides.get(1 - input);
-    hasEnded[input] = timeMillis == Long.MAX_VALUE;
+    hasEnded[input] = times.getMinMillis() == Long.MAX_VALUE;
     if (hasEnded[input]) {
       other.clear();
     }
-    return timeMillis == previousMillis
-        ? () -> true
-        : other.freeRows(
-            IntervalSide.addSaturated(timeMillis, getLeastDistance(input)),
-            (double) timeMillis - (double) previousMillis);
+    return other.freeRows(previous, times, getLeastDistance(input));
   }
 
   /** The matches of some rows of one input. */

@@ -4,6 +4,7 @@ import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.model.JoinInterval;
+import io.sealflow.operators.InputTimes;
 import io.sealflow.operators.keyed.OperatorContext;
 import io.sealflow.operators.row.Rows;
 import io.sealflow.operators.state.PartitionTable;
@@ -16,6 +17,7 @@ import io.sealflow.protocol.batch.Column;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -150,10 +152,19 @@ final class IntervalSide {
   }
 
   /**
-   * Returns the work of freeing a share of the rows before {@code minTime}, which no later row can
-   * match.
+   * Returns the work of freeing a share of the rows that no later row can match, now that the other
+   * input has advanced from {@code previous} to {@code times}.
+   *
+   * @param offsetMillis the least time from a row of the other input to its match
    */
-  BooleanSupplier freeRows(long minTime, double elapsedMillis) {
+  BooleanSupplier freeRows(InputTimes previous, InputTimes times, long offsetMillis) {
+    long maxAdvancedMillis = times.findMaxAdvancedMillis(previous);
+    if (maxAdvancedMillis == Long.MIN_VALUE) {
+      return () -> true;
+    }
+    long minMillis = times.getMinMillis();
+    boolean isUniform = minMillis == times.getMaxMillis();
+    double elapsedMillis = (double) minMillis - (double) previous.getMinMillis();
     double share =
         Math.max(
             (double) SWEPT_ROWS_PER_ROW
@@ -161,19 +172,25 @@ final class IntervalSide {
                 / (double) Math.max(1, Math.max(rowCount, table.getPartitionCount())),
             elapsedMillis / (double) Math.max(intervalMillis, MIN_ROUND_MILLIS));
     unsweptRowCount = 0;
-    long lastBucket = Math.floorDiv(minTime, bucketMillis);
+    long lastBucket = Math.floorDiv(addSaturated(maxAdvancedMillis, offsetMillis), bucketMillis);
     return sweep.advance(
         share,
         window ->
             bucketMillis < MIN_WINDOW_MILLIS
                 || window.columns().getLast().values()[0] <= lastBucket,
-        slots -> removeRowsBelow(slots, minTime));
+        (slots, keys) -> {
+          long[] keyTimes = isUniform ? null : times.getTimes(keys.get());
+          removeRowsBelow(
+              slots,
+              row -> addSaturated(keyTimes == null ? minMillis : keyTimes[row], offsetMillis));
+        });
   }
 
   /** An expired row in a slot stays as long as the slot does. */
-  private void removeRowsBelow(Slots slots, long minTime) {
+  private void removeRowsBelow(Slots slots, IntToLongFunction minTimes) {
     long[] inlineTimes = readInlineTimes(slots);
     for (int row = 0; row < slots.getCount(); row++) {
+      long minTime = minTimes.applyAsLong(row);
       RowList list = rows.findList(slots, row);
       if (list != null) {
         rowCount -= list.size();

@@ -9,6 +9,7 @@ import io.sealflow.model.Component;
 import io.sealflow.model.Component.JoinKind;
 import io.sealflow.model.JoinInterval;
 import io.sealflow.model.Signature;
+import io.sealflow.operators.InputTimes;
 import io.sealflow.operators.OperatorFactory;
 import io.sealflow.operators.keyed.BuiltInFactory;
 import io.sealflow.operators.keyed.Gate;
@@ -127,9 +128,9 @@ public final class JoinLogic implements OperatorLogic {
 
   /** Only an inner join stores a side that the end of the other makes useless. */
   @Override
-  public BooleanSupplier advanceInput(int input, long previousMillis, long timeMillis) {
-    hasEnded[input] = kind == JoinKind.INNER && timeMillis == Long.MAX_VALUE;
-    if (!hasEnded[input] || previousMillis == timeMillis) {
+  public BooleanSupplier advanceInput(int input, InputTimes previous, InputTimes times) {
+    hasEnded[input] = kind == JoinKind.INNER && times.getMinMillis() == Long.MAX_VALUE;
+    if (!hasEnded[input] || previous.getMinMillis() == Long.MAX_VALUE) {
       return () -> true;
     }
     return new TableSweep(table)

@@ -1,9 +1,11 @@
 package io.sealflow.operators.state;
 
 import io.sealflow.protocol.batch.Batch;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * Visits the partitions of a table in rounds, each time a share of them, to free what has expired.
@@ -23,14 +25,14 @@ public final class TableSweep {
    * It does a few milliseconds of that in each call, and returns true when it is complete.
    */
   public BooleanSupplier advance(double share, Consumer<Slots> visitor) {
-    return advance(share, _ -> true, visitor);
+    return advance(share, _ -> true, (slots, _) -> visitor.accept(slots));
   }
 
   /**
    * As {@link #advance(double, Consumer)}, in the windows whose values pass {@code windowFilter}.
    */
   public BooleanSupplier advance(
-      double share, Predicate<Batch> windowFilter, Consumer<Slots> visitor) {
+      double share, Predicate<Batch> windowFilter, BiConsumer<Slots, Supplier<Batch>> visitor) {
     double sliceShare = PartitionTable.SLOTS_PER_SLICE / (table.getPartitionCount() + 1.0);
     position = share >= 1 ? 0 : position;
     return new BooleanSupplier() {
@@ -40,7 +42,7 @@ public final class TableSweep {
       public boolean getAsBoolean() {
         double from = position;
         double to = Math.min(1, from + Math.min(remaining, sliceShare));
-        table.visitPartitions(from, to, windowFilter, (slots, _) -> visitor.accept(slots));
+        table.visitPartitions(from, to, windowFilter, visitor);
         position = to % 1;
         remaining -= to == 1 ? 1 - from : sliceShare;
         return remaining <= 0 || (to == 1 && share >= 1);

@@ -10,6 +10,7 @@ import io.sealflow.model.Signature;
 import io.sealflow.model.TimerRules;
 import io.sealflow.model.load.AnnotationResolver;
 import io.sealflow.model.load.PipelineLoader;
+import io.sealflow.operators.InputTimes;
 import io.sealflow.operators.OperatorFactory;
 import io.sealflow.operators.OperatorOptions;
 import io.sealflow.operators.OperatorOutput;
@@ -105,7 +106,7 @@ public final class ComponentHarness {
   /** Ends the stream: runs each chain of timers to its end and closes all partitions. */
   public ComponentHarness closePartitions() {
     for (int input = 0; input < signature.inputs().size(); input++) {
-      BooleanSupplier work = operator.advanceInput(input, Long.MIN_VALUE, Long.MAX_VALUE);
+      BooleanSupplier work = operator.advanceInput(input, InputTimes.OPEN, InputTimes.CLOSED);
       for (boolean isComplete = false; !isComplete; ) {
         isComplete = work.getAsBoolean();
       }

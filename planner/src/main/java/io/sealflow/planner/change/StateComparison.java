@@ -5,6 +5,7 @@ import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.model.Component;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
 import io.sealflow.model.expression.Expression;
@@ -222,9 +223,21 @@ final class StateComparison {
   private void compareWaits(List<SealTerm> previousTerms, List<SealTerm> nextTerms) {
     if (!previousTerms.stream()
         .allMatch(
-            previous -> nextTerms.stream().anyMatch(next -> closesNoEarlier(next, previous)))) {
+            previous ->
+                nextTerms.stream()
+                    .anyMatch(next -> closesNoEarlier(removeAddedKey(next, previous), previous)))) {
       conflicts.add("its wait becomes shorter, and it has rows or output that wait for a seal");
     }
+  }
+
+  /** Omits a key that earlier rules dropped, because the first step releases what it has closed. */
+  private SealTerm removeAddedKey(SealTerm next, SealTerm previous) {
+    return next.isTimed()
+            && previous.keyCopies().isEmpty()
+            && !before.analysis().pipeline().rules().isAtLeast(RuleVersion.V3)
+            && after.plan().graph().awaitsKeyedTimeRange(after.getTask(name))
+        ? new SealTerm(next.source(), List.of(), next.timeFields())
+        : next;
   }
 
   private static boolean closesNoEarlier(SealTerm next, SealTerm previous) {

@@ -2,6 +2,7 @@ package io.sealflow.planner.plan;
 
 import io.sealflow.analyzer.ComponentAnalysis;
 import io.sealflow.analyzer.Coordination;
+import io.sealflow.analyzer.SealTerms;
 import io.sealflow.model.Component;
 import io.sealflow.model.ComponentPath;
 import io.sealflow.model.JoinInterval;
@@ -135,9 +136,11 @@ final class TaskPlanner {
           graph.getTerms(input.stream()).stream()
               .map(
                   term ->
-                      Objects.requireNonNull(
-                          term.convertToTimed(time, TimeMapping.IDENTITY)
-                              .restrictTo(List.of(time))))
+                      SealTerms.restrictToTime(
+                          term.convertToTimed(time, TimeMapping.IDENTITY),
+                          time,
+                          analysis.gate(),
+                          rules))
               .distinct()
               .toList());
     }

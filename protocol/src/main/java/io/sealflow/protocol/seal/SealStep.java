@@ -1,6 +1,8 @@
 package io.sealflow.protocol.seal;
 
 import io.sealflow.protocol.id.LogPosition;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -8,6 +10,20 @@ import java.util.List;
  * without gaps, covers all sources.
  */
 public record SealStep(long number, List<SourceAdvance> advances) {
+  /**
+   * Returns this step with an advance of {@code source}, which closes nothing if it had none. Every
+   * stage that reads the source then runs the step.
+   */
+  public SealStep includeSource(int source, long membershipVersion) {
+    if (advances.stream().anyMatch(advance -> advance.source() == source)) {
+      return this;
+    }
+    List<SourceAdvance> extended = new ArrayList<>(advances);
+    extended.add(new SourceAdvance(source, SealMap.EMPTY, membershipVersion, List.of()));
+    extended.sort(Comparator.comparingInt(SourceAdvance::source));
+    return new SealStep(number, List.copyOf(extended));
+  }
+
   /** Returns by log index the offsets that the step names in {@code source}; 0 for other logs. */
   public long[] getOffsets(int source) {
     for (SourceAdvance advance : advances) {

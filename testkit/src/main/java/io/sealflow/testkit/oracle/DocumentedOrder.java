@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 record DocumentedOrder(Component component, SealedTimes times) {
   List<SortKey> getSortKeys(@Nullable Release release) {
     Signature signature = component.signature();
-    if (component.sliding() instanceof SlidingWindow sliding) {
+    SlidingWindow sliding = component.sliding();
+    if (sliding != null) {
       return List.of(new SortKey(sliding.timeField(), false));
     }
     if (!signature.orderBy().isEmpty()) {
@@ -56,7 +57,8 @@ record DocumentedOrder(Component component, SealedTimes times) {
   }
 
   private boolean isFinerThanGate(String name, Map<String, TimeMapping> derivation) {
-    return derivation.get(name) instanceof TimeMapping mapping
+    TimeMapping mapping = derivation.get(name);
+    return mapping != null
         && component.signature().getEffectiveGate().stream()
             .flatMapToLong(field -> getWindowSizes(field, List.of(derivation)))
             .allMatch(size -> size > mapping.getGranularityMillis());

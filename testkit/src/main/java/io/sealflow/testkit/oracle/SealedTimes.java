@@ -99,7 +99,8 @@ public final class SealedTimes {
       Map<String, TimeMapping> output) {
     for (NamedExpression field : fields) {
       Expressions.Lineage lineage = Expressions.findLineage(field.expression());
-      if (lineage != null && input.get(lineage.field()) instanceof TimeMapping original) {
+      TimeMapping original = lineage == null ? null : input.get(lineage.field());
+      if (lineage != null && original != null) {
         output.put(field.name(), original.append(lineage.mapping()));
       }
     }

@@ -66,6 +66,13 @@ class PlannedExecutionTest {
 
   @ParameterizedTest
   @MethodSource("getSeeds")
+  void timeRangesWithKeySealsMatchOracle(long seed) {
+    Random random = new Random(new Random(seed).nextLong());
+    checkSeed(seed, RandomPipelines.generateTimeRangeChain(random), random);
+  }
+
+  @ParameterizedTest
+  @MethodSource("getSeeds")
   void speculativeThresholdsMatchOracle(long seed) {
     Random random = new Random(new Random(seed).nextLong());
     checkSeed(

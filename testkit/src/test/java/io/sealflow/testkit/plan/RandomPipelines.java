@@ -72,6 +72,28 @@ final class RandomPipelines {
     return pipelines.generate(0);
   }
 
+  /**
+   * Returns the text of a pipeline with a chain of components behind a sliding aggregate or an
+   * interval join that seals of key ranges release.
+   */
+  static String generateTimeRangeChain(Random random) {
+    RandomPipelines pipelines = new RandomPipelines(random);
+    pipelines.addSources(
+        RandomSources.formatSource("a", pipelines.choose(List.of("[k, ts]", "[k, w10]"))),
+        RandomSources.formatSource(
+            "b", pipelines.choose(List.of("[k, ts]", "[k, w10]", "[ts]", "[s, w100]"))));
+    String definition;
+    do {
+      StreamAnalysis input = pipelines.chooseStream();
+      definition =
+          random.nextBoolean()
+              ? "input: " + input.name() + ", type: " + pipelines.createSliding(input, "v")
+              : pipelines.createIntervalJoin(input, pipelines.chooseStream());
+    } while (!definition.matches(".*\\bk\\b.*") || !pipelines.tryAdd("ranged", definition));
+    pipelines.addChain("ranged", random.nextInt(4));
+    return pipelines.generate(0);
+  }
+
   private boolean tryAddWindowJoin() {
     String window = choose(List.of("w10", "w100", "w100"));
     tryAdd(

@@ -127,7 +127,8 @@ final class WaitCheck {
   private boolean hasOwnSeal(ComponentAnalysis placement, Signature.Input input) {
     List<SealTerm> terms = analysis.getStream(input.stream()).terms();
     Component component = placement.component();
-    if (component.interval() instanceof JoinInterval interval) {
+    JoinInterval interval = component.interval();
+    if (interval != null) {
       String time = interval.getTimeField(component.getInputs().indexOf(input));
       return !terms.isEmpty()
           && terms.stream().allMatch(term -> term.restrictTo(List.of(time)) != null);

@@ -46,7 +46,8 @@ final class WaitLimits {
   private long getAddedMillis(ComponentAnalysis placement) {
     Component component = placement.component();
     List<Signature.Input> inputs = component.getInputs();
-    if (component.interval() instanceof JoinInterval interval) {
+    JoinInterval interval = component.interval();
+    if (interval != null) {
       return Math.abs(interval.toMillis())
           + getSpread(
               LongStream.concat(
