@@ -183,6 +183,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [The last automatic seal was lost](bug-last-automatic-seal.md)
 - [A late append could make a follower forget the third voter](bug-late-raft-append.md)
 - [A latest join matched the greatest value of a day](bug-latest-join-within-window.md)
+- [The report understated the waits of sliding windows and shifted local days](bug-understated-waits.md)
 - [A latest join with reference data matched the greatest value](bug-latest-join-without-order.md)
 - [A seal in the middle of a local day refused events of that day](bug-local-window-seal.md)
 - [A longer wait repeated output, or was refused](bug-longer-wait.md)
@@ -230,7 +231,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [Moving a shard deleted its last copies](bug-shard-moves.md)
 - [Producers expired while most members were silent](bug-silent-majority.md)
 - [A delivered record could be skipped](bug-skip-of-delivered-record.md)
-- [A key-range seal releases no sliding window or interval join](bug-sliding-key-seal.md)
+- [A key-range seal released no sliding window or interval join](bug-sliding-key-seal.md)
 - [A sliding aggregate lost its open windows when its aggregates changed](bug-sliding-state-layout.md)
 - [Slow or stalled disks left the controllers without a leader](bug-slow-controller-disks.md)
 - [Slow commits starved membership changes](bug-slow-membership-changes.md)

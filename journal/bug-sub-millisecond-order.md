@@ -8,15 +8,20 @@ Found by an independent, model-run test of suspected losses. Case: `sub-millisec
 
 **Cause.** A `timestamp` is a 64-bit count of milliseconds, and input is rounded down to that. The canonical order breaks ties by the other fields.
 
-**Why no fix remains.** The two files in which the trades exchange their microseconds are saved as the same bytes, and need different answers. So a fix must store more, or refuse more:
+**Why no fix remains.** Two constraints were set: no new type, and no refusal of microsecond times, because the manual's example sends `Instant.now()`. Programs that follow a released manual must also keep their results.
 
-| Option | Objection |
+An earlier version of this argument had a gap. It called a hidden column with the remainder "a new type in all but name". Such a column needs no type that users see, so that objection was only one of cost. The argument without the gap:
+
+1. Take two inputs in which two records exchange their microseconds. The records come from different producers, so no sequence number or arrival order relates them. Both inputs must be accepted, and need different answers. A fix must therefore store the remainder and order by it.
+2. Both released manuals define a `timestamp` as UTC milliseconds, and that of b34eadf1 says that input is rounded down. So `order_by: [event_time, trade_id]` orders the trades of one millisecond by `trade_id`, and a trade matches a quote of its own millisecond. Ordering by the remainder changes both results for an unchanged file and input. For the join, the case and the manual demand different rows for the same input.
+3. So the file must choose, for each field, between times that are rounded and times that are not. The two differ in their values, their order and their equality: that choice is a second type.
+4. Even with the old results given up, a hidden column is incomplete. A custom component reads, stores and emits a time as one `long` of milliseconds, and `sendBatch` sends one. The remainder cannot pass through them without a wider type in their API.
+
+| Partial remedy | Why it is none |
 |---|---|
-| A finer `timestamp` | Every stored time, mark, window and custom component counts milliseconds, as does `hour + 3600000` in users' files |
-| A second time type, or a hidden column with the remainder | A new type in all but name, through every client, operator and format |
-| Refusing finer times | The manual's own example sends `Instant.now()`, which has microseconds |
-| Refusing only ties that lost a remainder | The records may come from different producers and sources, so nothing at ingest sees both |
-| Breaking ties by sequence number | Orders only one producer's records, and only if it sends them in time order |
+| Refusing only ties that lost a remainder | It refuses ordinary `Instant.now()` input, and nothing at ingest sees the records of two sources |
+| Breaking ties by sequence number | Orders only one producer's records, and makes results depend on how input is divided among producers |
+| Ordering by the remainder only after `order_by` and the input | The join still matches the newer quote, and step 4 applies |
 
 A pipeline that needs the finer order can send it as an `int64` field, and name that second in `order_by`.
 
