@@ -65,13 +65,22 @@ class RandomChangeTest {
       >= \\d+ -> >= 5
       v > 0 -> v > 3
       limit: 2 -> limit: 3
-      add: \\{ -> add: {ratio: 100 / v,\s
-      v: v, ts -> v: k, ts
-      k: k, v -> k: id, v
       '30ms' -> '60ms'
       """
           .lines()
           .toList();
+
+  /** No two differ only in a constant, which a replacement may change. */
+  private static final List<String> EXPRESSIONS =
+      List.of(
+          "k", "v", "id % 3", "100 / v", "k / (id % 3)", "CASE WHEN v > 0 THEN 100 / v ELSE 0 END");
+
+  private static final List<String> STATELESS_DEFINITIONS =
+      List.of(
+          "type: filter, input: parsed, where: extra > 0",
+          "type: filter, input: parsed, where: v > 0, force_order: true",
+          "type: map, input: parsed, select: {k: v, v: extra, w100: w100}",
+          "type: union, inputs: [parsed, others]");
 
   private record Version(String text, Analysis analysis, Bundle bundle) {}
 
@@ -93,6 +102,40 @@ class RandomChangeTest {
           "seed %d fails from\n%s\nto\n%s"
               .formatted(seed, versions.getFirst().text, versions.getLast().text),
           failure);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("io.sealflow.testkit.plan.PlannedExecutionTest#getSeeds")
+  void keptAggregateIsUnaffectedByAnEditedExpressionUpstream(long seed) throws IOException {
+    Random random = new Random(new Random(seed).nextLong());
+    Object[] parts = random.ints(5, 0, EXPRESSIONS.size()).mapToObj(EXPRESSIONS::get).toArray();
+    parts[4] = STATELESS_DEFINITIONS.get(random.nextInt(STATELESS_DEFINITIONS.size()));
+    String components =
+        """
+          parsed: {type: map, input: a, select: {k: %s, v: %s, extra: %s, w100: w100}}
+          others: {type: map, input: positive, select: {k: k, v: %s, extra: k, w100: w100}}
+          rows: {%s}
+          totals: {type: aggregate, input: rows, by: [k, w100], compute: {total: sum(v)}}
+        sinks: [a, b, positive, parsed, others, rows, totals]
+        """;
+    Object[] edited = parts.clone();
+    edited[random.nextInt(4)] = EXPRESSIONS.get(random.nextInt(EXPRESSIONS.size()));
+    while (true) {
+      String head =
+          "pipeline: random\nsources:\n"
+              + RandomSources.generateSource(random, "a")
+              + RandomSources.generateSource(random, "b")
+              + "components:\n  positive: {type: filter, input: a, where: v > 0}\n";
+      try {
+        checkReplacement(
+            createVersion(head + components.formatted(parts), random),
+            createVersion(head + components.formatted(edited), random),
+            random);
+        return;
+      } catch (InvalidPipelineException unsealed) {
+        // The next sources have other seals.
+      }
     }
   }
 
