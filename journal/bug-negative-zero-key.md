@@ -19,5 +19,5 @@ help computed keys.
 
 **Test.** `NegativeZeroKeyTest`; `RuleUpgradeTest.producerOfFloatKeysJoinsAfterTheSwitch`.
 
-**Still open,** with an expected failure in `system-tests/known-bugs`: `upgrade-splits-join-key-of-both-zeros`. A group that 0.1.0 had already
-split stays split in a custom component, whose states have no general merge, and in a join other than `anti`. Merging the rows of a join was not attempted.
+**Still open,** with an expected failure in `system-tests/known-bugs`: `upgrade-leaves-both-zeros-split`. A group that 0.1.0 had already
+split stays split in a custom component, whose states have no general merge, and in a `latest` or interval join. Merging those two by time was not attempted.

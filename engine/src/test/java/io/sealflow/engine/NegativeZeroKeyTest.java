@@ -16,6 +16,7 @@ class NegativeZeroKeyTest {
       """
       components:
         rows: {type: map, input: events, add: {zero: value * 0.0}}
+        later: {type: filter, input: rows, where: value < -20}
         subject: {%s}
       sinks: [%s]
       """;
@@ -45,6 +46,15 @@ class NegativeZeroKeyTest {
             .formatted(ChangedLogicTest.Fees.class.getName(), isCommutative),
         "subject.out",
         -1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"inner", "left"})
+  void laterRecordsMatchTheRowsOfBothZeros(String kind) throws IOException {
+    checkResults(
+        "type: join, kind: " + kind + ", inputs: {left: later, right: rows}, on: [zero, hour]",
+        "subject",
+        1);
   }
 
   /** With a negative {@code sign}, no record before the switch has the key 0.0. */

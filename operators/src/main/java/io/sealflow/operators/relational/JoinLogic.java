@@ -22,8 +22,10 @@ import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;
 import io.sealflow.operators.state.TableSweep;
 import io.sealflow.protocol.batch.Batch;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -60,8 +62,13 @@ public final class JoinLogic implements OperatorLogic {
       }
       sides[RIGHT] = new JoinSide(layout, "right", getOutputFields(RIGHT), key, rightList);
       outputs[LEFT] = new JoinOutput(context, outputColumns, LEFT, sides[RIGHT]);
-    } else {
-      layout.setMerger((_, _, _) -> {});
+    }
+    if (kind != JoinKind.LATEST) {
+      layout.setMerger(
+          (target, source, key) ->
+              Arrays.stream(sides)
+                  .filter(Objects::nonNull)
+                  .forEach(side -> side.mergeRows(target, source, key)));
     }
     table = context.createTable(layout, null);
   }

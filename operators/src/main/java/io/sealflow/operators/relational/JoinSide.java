@@ -67,6 +67,15 @@ final class JoinSide {
     inlineRow.writeRows(slots, rows.project(inlineColumns), inlinedRows, inlinedCount);
   }
 
+  /** Appends the rows of the one partition of {@code source} to that of {@code target}. */
+  void mergeRows(Slots target, Slots source, Batch targetKey) {
+    RowList list = findList(source, 0);
+    int end = list == null ? 0 : list.size();
+    for (int position = hasInlineRow(source, 0) ? INLINE : 0; position < end; position++) {
+      appendRows(target, new Batch(1, readRows(source, Rows.of(targetKey), new int[] {position})));
+    }
+  }
+
   /** Keeps only the last row of each key. */
   void replaceRows(Slots slots, Batch rows) {
     for (int row = 0; row < rows.rowCount(); row++) {
