@@ -91,6 +91,7 @@ class WorkerBackpressureTest {
   private SinkConsumer consumer;
   private Producer events;
   private Producer queries;
+  private boolean isCombining;
 
   /** The sum of the first column of the sink. */
   private long deliveredSum;
@@ -139,6 +140,41 @@ class WorkerBackpressureTest {
     getWorkers().forEach(SimulatedNode::restart);
     await(events.seal(200_000));
     assertDeliveredSum(200_000);
+  }
+
+  @Test
+  void partialResultsThatAreSortedByWindowCountOnce() {
+    isCombining = true;
+    startCluster(
+        1L << 30,
+        """
+        counts: {type: aggregate, input: events, by: [key, second], compute: {total: count(*), largest: max(value)}}
+        results: {type: map, input: counts, select: {total: total, largest: largest}}
+        """);
+    sendRows(events, 1_000_000, row -> row / 1000, row -> row / 10 % 100 * 1000);
+    await(events.seal(100_000));
+    assertDeliveredSum(1_000_000);
+  }
+
+  @Test
+  void backfillWhoseBatchesSpanAllWindowsSpills() {
+    startCluster(
+        1L << 30,
+        """
+        counts: {type: threshold, input: events, by: [key, second], when: count(*) >= 2}
+        results: {type: map, input: counts, select: {total: 2, key: key}}
+        """);
+    sendRows(events, 400_000, row -> row / 200, row -> row / 2 % 100 * 1000);
+    await(events.seal(100_000));
+    simulation.runUntil(
+        () ->
+            getWorkers().getFirst().getDisk().getFileSizes().keySet().stream()
+                .anyMatch(path -> path.contains("/scratch-")),
+        TIMEOUT);
+
+    // Windows spill before all 200,000 partitions are in memory.
+    assertThat(getWorkers().getFirst().getMetric("sealflow_shard_partitions")).isLessThan(120_000);
+    assertDeliveredSum(400_000);
   }
 
   @Test
@@ -296,7 +332,8 @@ class WorkerBackpressureTest {
             .connect(simulation.addClient());
     Bundle bundle =
         Bundles.create(
-            PIPELINE.formatted(components.indent(2)), Map.of(PlannerOptions.COMBINE, "false"));
+            PIPELINE.formatted(components.indent(2)),
+            Map.of(PlannerOptions.COMBINE, String.valueOf(isCombining)));
     await(client.getAdminClient().deploy(bundle, compiler.compile(bundle).getTopology()));
     consumer = await(client.openConsumer(ConsumerOptions.of("results").withSubscription("reader")));
     events = openProducer("events", "0");

@@ -25,6 +25,12 @@ public record ClosedRegion(List<Part> parts) {
   /** For each key, the least value of {@code timeColumn} that is still open. */
   public record Bound(int timeColumn, SealMap times) {}
 
+  /** Returns the region of all rows or of none. Both have the same condition. */
+  public static ClosedRegion ofAllRows(boolean isClosed) {
+    Bound bound = new Bound(NO_COLUMN, SealMap.ofAllKeys(isClosed ? SealMap.CLOSED : SealMap.OPEN));
+    return new ClosedRegion(List.of(new Part(List.of(), false, List.of(bound))));
+  }
+
   /** Returns the time before which {@code timeColumn}, a bound of every part, is closed. */
   public long getClosedTime(int timeColumn) {
     return parts.stream()

@@ -118,6 +118,23 @@ public interface StageEngine extends AutoCloseable {
    */
   long getWindowStateBytes();
 
+  /**
+   * In an unordered mode, may keep {@code rows} instead of {@link #acceptRows}, to apply them with
+   * fewer windows in memory. Returns whether it has. No step or snapshot may start until they are
+   * applied.
+   */
+  default boolean postponeRows(int feed, Batch rows) {
+    return false;
+  }
+
+  /**
+   * Applies a slice of the postponed rows, as {@link #acceptRows} would. Returns true when none
+   * remains; no further row may be postponed until then.
+   */
+  default boolean applyPostponedRows() {
+    return true;
+  }
+
   /** Returns whether one row of {@link #acceptRows} can cause any number of output rows. */
   default boolean hasUnboundedFanOut() {
     return false;

@@ -13,6 +13,7 @@ import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.ShardContext;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ public final class UnorderedDriver implements InputDriver {
   private final ShardContext context;
   private final StageEngine engine;
   private final StepRunner steps;
+  private final PostponedInput postponed;
   private final BooleanSupplier hasSpillSpace;
   private final MemoryBudget memoryBudget;
   private final boolean isSealed;
@@ -69,6 +71,7 @@ public final class UnorderedDriver implements InputDriver {
     this.context = context;
     this.engine = engine;
     this.steps = steps;
+    postponed = new PostponedInput(context.node().loop(), engine);
     this.hasSpillSpace = hasSpillSpace;
     isSealed = context.getStage().mode().emitsOnlyAtSteps();
     hasUnboundedFanOut = !isSealed && engine.hasUnboundedFanOut();
@@ -88,7 +91,7 @@ public final class UnorderedDriver implements InputDriver {
   public boolean beginReadyStep(@Nullable Frontier limit) {
     SealStep step = steps.getNextStep();
     return step != null
-        && openChunk == null
+        && isAtBoundary()
         && (limit == null || step.number() <= limit.step())
         && isReady(step)
         && steps.beginNextStep();
@@ -98,6 +101,9 @@ public final class UnorderedDriver implements InputDriver {
   public boolean processInput(@Nullable Frontier limit) {
     if (openChunk != null) {
       continueChunk(openChunk);
+      return true;
+    }
+    if (applyPostponedRows()) {
       return true;
     }
     updateMemoryState(limit != null);
@@ -181,12 +187,12 @@ public final class UnorderedDriver implements InputDriver {
 
   @Override
   public boolean isAtBoundary() {
-    return openChunk == null;
+    return openChunk == null && postponed.getStart() == null;
   }
 
   @Override
   public boolean hasPendingInput() {
-    return openChunk != null
+    return !isAtBoundary()
         || steps.getNextStep() != null
         || inputs.stream().anyMatch(in -> in.chunks.hasChunk());
   }
@@ -201,7 +207,9 @@ public final class UnorderedDriver implements InputDriver {
 
   @Override
   public Frontier getCompletedFrontier() {
-    return openChunk == null ? getFrontier() : openChunk.start;
+    return openChunk == null
+        ? Objects.requireNonNullElseGet(postponed.getStart(), this::getFrontier)
+        : openChunk.start;
   }
 
   @Override
@@ -329,13 +337,32 @@ public final class UnorderedDriver implements InputDriver {
     } else if (rows != null && hasUnboundedFanOut) {
       openChunk = new OpenChunk(new SlicedRows(input.feed, rows), getFrontier());
       continueChunk(openChunk);
-    } else if (rows != null) {
+    } else if (rows != null && !postponeRows(input, rows)) {
       engine.acceptRows(input.feed, rows);
       if (!isSealed) {
         engine.flush();
       }
     }
     merged.getChunks().forEach(input.getTracker()::advance);
+  }
+
+  private boolean postponeRows(Input input, Batch rows) {
+    return memoryBudget.isWindowStateExhausted(engine.getWindowStateBytes())
+        && hasSpillSpace.getAsBoolean()
+        && postponed.addRows(input.feed, rows, this::getFrontier);
+  }
+
+  private boolean applyPostponedRows() {
+    if (postponed.getStart() == null) {
+      return false;
+    }
+    SealStep step = steps.getNextStep();
+    boolean hasApplied =
+        postponed.applyDueRows(!hasSpillSpace.getAsBoolean() || (step != null && isReady(step)));
+    if (hasApplied && !isSealed) {
+      engine.flush();
+    }
+    return hasApplied;
   }
 
   private void continueChunk(OpenChunk chunk) {

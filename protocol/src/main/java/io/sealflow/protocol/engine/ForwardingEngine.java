@@ -1,0 +1,99 @@
+package io.sealflow.protocol.engine;
+
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.seal.SealStep;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongPredicate;
+
+/** Forwards every call to another engine. */
+public abstract class ForwardingEngine implements StageEngine {
+  protected final StageEngine engine;
+
+  protected ForwardingEngine(StageEngine engine) {
+    this.engine = engine;
+  }
+
+  @Override
+  public void acceptRows(int feed, Batch rows) {
+    engine.acceptRows(feed, rows);
+  }
+
+  @Override
+  public void beginStep(SealStep step) {
+    engine.beginStep(step);
+  }
+
+  @Override
+  public void flush() {
+    engine.flush();
+  }
+
+  @Override
+  public boolean continueStep() {
+    return engine.continueStep();
+  }
+
+  @Override
+  public Settlement settleState(Set<String> components, LongPredicate isMemoryFull) {
+    return engine.settleState(components, isMemoryFull);
+  }
+
+  @Override
+  public SnapshotWriter writeSnapshot(DataOutput output) throws IOException {
+    return engine.writeSnapshot(output);
+  }
+
+  @Override
+  public SlicedIo readSnapshot(DataInput input) throws IOException {
+    return engine.readSnapshot(input);
+  }
+
+  @Override
+  public SlicedIo restoreSections(InheritedState inherited) throws IOException {
+    return engine.restoreSections(inherited);
+  }
+
+  @Override
+  public boolean postponeRows(int feed, Batch rows) {
+    return engine.postponeRows(feed, rows);
+  }
+
+  @Override
+  public boolean applyPostponedRows() {
+    return engine.applyPostponedRows();
+  }
+
+  @Override
+  public boolean hasUnboundedFanOut() {
+    return engine.hasUnboundedFanOut();
+  }
+
+  @Override
+  public long getWindowStateBytes() {
+    return engine.getWindowStateBytes();
+  }
+
+  @Override
+  public SlicedIo decodeState(DataInput input, Set<String> components) throws IOException {
+    return engine.decodeState(input, components);
+  }
+
+  @Override
+  public List<String> getSpillFiles() {
+    return engine.getSpillFiles();
+  }
+
+  @Override
+  public long getPartitionCount() {
+    return engine.getPartitionCount();
+  }
+
+  @Override
+  public void close() {
+    engine.close();
+  }
+}
