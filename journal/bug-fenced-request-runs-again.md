@@ -15,7 +15,7 @@ The test is `GatewayLimitsTest.doesNotRepeatARequestThatWasFencedWhileItWaited`.
 That only narrowed the race (`delayed-http-request-takes-effect`). The wrong guess was that such a request looks like a new one unless the API has a session token.
 A client sends a request after the gateway's handshake, and after the previous answer on that connection. `ConnectionTimes` records that time, and no delay in the network or the gateway changes it.
 
-The leader notes when a name is opened by anything but a gateway's `POST`, and returns the age of that opening with the log's last writer. A new leader returns the age of its term. The gateway refuses a
+The leader notes when a name is opened by anything but a gateway's `POST` or `GET`, and returns the age of that opening with the log's last writer. A new leader returns the age of its term. The gateway refuses a
 request that may be older, before it fences anything. A later opening changes the last writer, so the gateway's opening fails, or it fences the gateway's session. Only durations cross machines.
 
 | Option | Why it was not built |
@@ -29,4 +29,6 @@ A request that the client itself sends after the opening, or pipelines behind an
 
 **Tests.** `GatewayLimitsTest.refusesRequestsThatWereSentBeforeTheNameWasOpenedElsewhere` and `.refusesARequestThatWasSentBeforeAPutAtTheSameGateway`.
 
-`GatewayTest.savesARetryOnceAtAnyGatewayAndAfterAKill` had required that a request on a connection that was idle during a `GET` is saved. No gateway can tell that request from a delayed one. The test now requires the 503, and the same counts for the repetition.
+**What failed.** A `GET` at first counted as an opening too. That refused plain use: `GatewayTest` and the case `seal-returns-stale-next-sequence` both send a `GET` and then a `POST` on another, idle connection, which no gateway
+can tell from a request that the network has delayed. A `GET`, or a `POST` at another gateway, now excludes only a request that has been in the gateway for 2 s, or whose connection was idle during a pause of 0.5 s
+(`.refusesARequestThatAPauseMayHaveDelayedBeyondAGet`). A client that renumbers must send a `PUT`.

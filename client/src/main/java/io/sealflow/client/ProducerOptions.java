@@ -1,7 +1,7 @@
 package io.sealflow.client;
 
 import java.time.Duration;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +29,7 @@ public record ProducerOptions(
     boolean isInputImmutable,
     @Nullable String owner,
     boolean hasCreditTimeout,
-    @Nullable Predicate<Duration> continuationCheck) {
+    @Nullable BiPredicate<Duration, Duration> continuationCheck) {
 
   /** What drives automatic seals. */
   public enum AutoSeal {
@@ -185,10 +185,11 @@ public record ProducerOptions(
 
   /**
    * For a gateway, which starts a session to continue the work of a client that has opened the name
-   * elsewhere. The session fails to open, and fences nothing, unless {@code check} accepts a lower
-   * bound of the time since the name was last opened without this option.
+   * elsewhere. The session fails to open, and fences nothing, unless {@code check} accepts two
+   * lower bounds: of the time since the name was last opened without this option, and since it was
+   * last opened at all.
    */
-  public ProducerOptions withContinuationCheck(Predicate<Duration> check) {
+  public ProducerOptions withContinuationCheck(BiPredicate<Duration, Duration> check) {
     return new ProducerOptions(
         source,
         name,

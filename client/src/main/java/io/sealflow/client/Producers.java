@@ -19,7 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -168,8 +168,11 @@ public final class Producers {
 
     @Override
     public @Nullable String findOpeningViolation(LogRequests.LogDescription description) {
-      Predicate<Duration> check = options.continuationCheck();
-      return check == null || check.test(Duration.ofNanos(description.openingAgeNanos()))
+      BiPredicate<Duration, Duration> check = options.continuationCheck();
+      return check == null
+              || check.test(
+                  Duration.ofNanos(description.openingAgeNanos()),
+                  Duration.ofNanos(description.joinAgeNanos()))
           ? null
           : "the request may have been sent before the name was last opened; repeat the request";
     }

@@ -392,6 +392,20 @@ class GatewayLimitsTest {
   }
 
   @Test
+  void refusesARequestThatAPauseMayHaveDelayedBeyondAGet() throws Exception {
+    String body = createRecord("first", 1);
+    GatewayClient idle = new GatewayClient(gateway, adminFile);
+    assertThat(idle.post(EVENTS + 0, body).status()).isEqualTo(200);
+    pipeline.cluster.pause(gateway.id());
+    Thread.sleep(1000);
+    pipeline.cluster.resume(gateway.id());
+    assertThat(admin.get(PRODUCER).body()).contains("\"next_sequence\":1");
+
+    assertThat(idle.post(EVENTS + 1, body).status()).isEqualTo(503);
+    assertThat(idle.post(EVENTS + 1, body).body()).contains("\"saved\":1");
+  }
+
+  @Test
   void repeatsCsvRowsWithEmptySurplusCellsThatAnEarlierReleaseHasSaved() throws Exception {
     saveLegacyEvent();
     String grown = "id\n1,\n2,\n3\n";

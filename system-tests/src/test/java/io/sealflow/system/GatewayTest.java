@@ -141,8 +141,6 @@ class GatewayTest {
     assertThat(admin.get(getPath("retries", "")).parseBody().path("next_sequence").asInt())
         .as("the progress at a gateway that holds a fenced session")
         .isEqualTo(20);
-    // On a connection that was idle during the GET, the request could be a delayed one.
-    checkFailure(other.post(events + 10, createEvents(10, 30)), 503, "OPEN_FAILED");
     checkCounts(other.post(events + 10, createEvents(10, 30)), 10, 10);
     pipeline.cluster.restart(second.id());
     pipeline.cluster.waitUntilReady();

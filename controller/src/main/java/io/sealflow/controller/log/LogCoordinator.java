@@ -47,6 +47,7 @@ public final class LogCoordinator implements LogCloser {
   private final LogBalancer balancer;
   private final Map<LogId, LogController> controllers = new LinkedHashMap<>();
   private final Map<LogId, Long> lastOpeningNanos = new HashMap<>();
+  private final Map<LogId, Long> lastJoinNanos = new HashMap<>();
   private final long termStartNanos;
   private long nextOptionalRollNanos = Long.MIN_VALUE;
 
@@ -187,6 +188,7 @@ public final class LogCoordinator implements LogCloser {
             lastOpeningNanos.put(producer.getLog(), context.getLoop().getMonotonicNanos());
           }
           call.reply(describeLog(producer.getLog()));
+          lastJoinNanos.put(producer.getLog(), context.getLoop().getMonotonicNanos());
         });
   }
 
@@ -217,7 +219,8 @@ public final class LogCoordinator implements LogCloser {
             description.lastWriterId(),
             source,
             description.wallClockMillis(),
-            description.openingAgeNanos()));
+            description.openingAgeNanos(),
+            description.joinAgeNanos()));
   }
 
   private BlockedLogs findBlockedLogs() {
@@ -256,7 +259,8 @@ public final class LogCoordinator implements LogCloser {
             ? topology.sources().get(log.group().index())
             : null,
         context.getLoop().getWallClockMillis(),
-        context.getLoop().getMonotonicNanos() - lastOpeningNanos.getOrDefault(log, termStartNanos));
+        context.getLoop().getMonotonicNanos() - lastOpeningNanos.getOrDefault(log, termStartNanos),
+        context.getLoop().getMonotonicNanos() - lastJoinNanos.getOrDefault(log, termStartNanos));
   }
 
   private LogController getWritableLog(LogId log, IncomingCall<?> call) {

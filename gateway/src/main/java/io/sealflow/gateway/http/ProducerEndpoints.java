@@ -56,7 +56,9 @@ final class ProducerEndpoints {
     if (description.isMember()) {
       ProducerOptions options = ProducerSessions.createOptions(sourceName, name);
       sendProgress(
-          request, description.hasSessionTimeout() ? options : options.withoutSessionTimeout());
+          request,
+          description.hasSessionTimeout() ? options : options.withoutSessionTimeout(),
+          Mode.NEW_SESSION);
     } else {
       Map<String, Object> body =
           describeProgress(description.lastSequence(), description.sealedBefore());
@@ -67,15 +69,13 @@ final class ProducerEndpoints {
 
   void openSession(Request request, String sourceName, String name) throws IOException {
     authorizeProducer(request, sourceName, name);
-    sendProgress(request, ProducerSessions.createOptions(sourceName, name));
+    sendProgress(request, ProducerSessions.createOptions(sourceName, name), Mode.OPENING);
   }
 
-  private void sendProgress(Request request, ProducerOptions options) throws IOException {
+  private void sendProgress(Request request, ProducerOptions options, Mode mode)
+      throws IOException {
     sessions.runTask(
-        request,
-        options,
-        Mode.NEW_SESSION,
-        producer -> request.sendJson(200, describeProgress(producer)));
+        request, options, mode, producer -> request.sendJson(200, describeProgress(producer)));
   }
 
   void saveMark(Request request, String sourceName, String name) throws IOException {

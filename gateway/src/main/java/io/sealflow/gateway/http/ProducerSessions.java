@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
@@ -41,9 +41,14 @@ final class ProducerSessions {
   enum Mode {
     /** Replaces the session, because a fenced one reports outdated progress. */
     NEW_SESSION,
+    /** As {@link #NEW_SESSION}, and no request that was sent earlier takes effect afterwards. */
+    OPENING,
     /** Runs again in a new session, if the held one was fenced before the request. */
     IDEMPOTENT
   }
+
+  /** Upper bounds of the times at which a name was last opened, and last got any new session. */
+  private record OpeningTimes(long openingNanos, long sessionNanos) {}
 
   private static final class Session {
     final ReentrantLock lock = new ReentrantLock(true);
@@ -52,8 +57,7 @@ final class ProducerSessions {
     int requestCount;
     long lastUseNanos;
 
-    /** A request that was sent before this time may precede the latest opening of the name. */
-    long openingNanos;
+    @Nullable OpeningTimes times;
 
     void end() {
       if (producer != null) {
@@ -64,13 +68,18 @@ final class ProducerSessions {
   }
 
   private final SealflowClient client;
+  private final PauseDetector pauses = new PauseDetector();
   private final Map<ProducerOptions, Session> sessions = new HashMap<>();
 
   ProducerSessions(SealflowClient client) {
     this.client = client;
-    var unused =
-        Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory())
-            .scheduleWithFixedDelay(this::endIdleSessions, 1, 1, TimeUnit.SECONDS);
+    var scheduler =
+        Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("producer-sessions").daemon().factory());
+    var _ = scheduler.scheduleWithFixedDelay(this::endIdleSessions, 1, 1, TimeUnit.SECONDS);
+    var _ =
+        scheduler.scheduleWithFixedDelay(
+            pauses::pollClock, 0, PauseDetector.POLL_PERIOD.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   /** Ends a held session that was opened before a replacement changed the source's fields. */
@@ -103,7 +112,7 @@ final class ProducerSessions {
     session.lock.lock();
     try {
       request.checkCredential();
-      if (mode == Mode.NEW_SESSION || !options.equals(session.options)) {
+      if (mode != Mode.IDEMPOTENT || !options.equals(session.options)) {
         session.end();
       }
       session.options = options;
@@ -144,23 +153,40 @@ final class ProducerSessions {
    */
   private Producer prepareProducer(
       Request request, Session session, ProducerOptions options, Mode mode) {
-    if (session.producer != null && request.isSentAfter(session.openingNanos)) {
+    if (session.producer != null && session.times != null && mayRun(request, session.times)) {
       return session.producer;
     }
-    AtomicLong openingNanos = new AtomicLong(System.nanoTime());
+    long startNanos = System.nanoTime();
+    var times = new AtomicReference<>(new OpeningTimes(startNanos, startNanos));
     ProducerOptions checkedOptions =
-        mode == Mode.NEW_SESSION
+        mode == Mode.OPENING
             ? options
             : options.withContinuationCheck(
-                age -> {
-                  openingNanos.set(System.nanoTime() - age.toNanos());
-                  return request.isSentAfter(openingNanos.get());
+                (openingAge, sessionAge) -> {
+                  long nowNanos = System.nanoTime();
+                  OpeningTimes reported =
+                      new OpeningTimes(
+                          nowNanos - openingAge.toNanos(),
+                          mode == Mode.NEW_SESSION ? nowNanos : nowNanos - sessionAge.toNanos());
+                  times.set(reported);
+                  return mode == Mode.NEW_SESSION || mayRun(request, reported);
                 });
     Producer producer = client.openProducer(checkedOptions).join();
     session.end();
     session.producer = producer;
-    session.openingNanos = openingNanos.get();
+    session.times = times.get();
     return producer;
+  }
+
+  /**
+   * Clients mix GETs and gateways freely across idle connections, so the sessions that those start
+   * exclude only a request that is known to be delayed.
+   */
+  private boolean mayRun(Request request, OpeningTimes times) {
+    return request.isSentAfter(times.openingNanos)
+        && (request.isSentAfter(times.sessionNanos)
+            || (request.getAge().compareTo(MAX_RERUN_DELAY) <= 0
+                && !pauses.mayHaveDelayed(request)));
   }
 
   private void runInSession(Request request, Session session, Producer producer, Task task)

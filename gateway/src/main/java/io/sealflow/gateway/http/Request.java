@@ -43,6 +43,7 @@ final class Request {
   private final Principal principal;
   private final Supplier<@Nullable String> refusalFinder;
   private final long minSendNanos;
+  private final long arrivalNanos = System.nanoTime();
   private final Map<String, String> parameters = new HashMap<>();
   private final List<MemoryPool.Reservation> reservations = new ArrayList<>();
   private byte[] requestBody = {};
@@ -64,6 +65,11 @@ final class Request {
   /** Returns whether the client has certainly sent this request after the time {@code nanos}. */
   boolean isSentAfter(long nanos) {
     return minSendNanos - nanos >= 0;
+  }
+
+  /** Returns the time since the headers arrived. */
+  Duration getAge() {
+    return Duration.ofNanos(System.nanoTime() - arrivalNanos);
   }
 
   Principal getPrincipal() {

@@ -57,13 +57,15 @@ public final class LogRequests implements MessageCatalog {
    * @param source present for a producer's log
    * @param wallClockMillis the leader's time
    * @param openingAgeNanos for at least this long, only continuations have joined
+   * @param joinAgeNanos for at least this long, no other call has joined
    */
   public record LogDescription(
       LogId log,
       long lastWriterId,
       @Nullable Source source,
       long wallClockMillis,
-      long openingAgeNanos) {}
+      long openingAgeNanos,
+      long joinAgeNanos) {}
 
   /**
    * Identifies the caller.
