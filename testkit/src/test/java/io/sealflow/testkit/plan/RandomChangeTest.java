@@ -6,8 +6,10 @@ import io.sealflow.analyzer.Analysis;
 import io.sealflow.analyzer.StreamLabel;
 import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.engine.local.LocalPipeline;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.model.Signature;
 import io.sealflow.model.load.InvalidPipelineException;
+import io.sealflow.model.load.PipelineFiles;
 import io.sealflow.model.load.PipelineLoader;
 import io.sealflow.operators.InvalidComponentException;
 import io.sealflow.planner.Bundles;
@@ -95,6 +97,27 @@ class RandomChangeTest {
     List<Version> versions = new ArrayList<>(List.of(createVersion(text, random)));
     versions.add(editPipeline(text, random));
     Collections.shuffle(versions, random);
+    checkSeed(seed, versions, random);
+  }
+
+  @ParameterizedTest
+  @MethodSource("io.sealflow.testkit.plan.PlannedExecutionTest#getSeeds")
+  void upgradeKeepsWindowsThatKeySealsHaveClosed(long seed) {
+    Random random = new Random(new Random(seed).nextLong());
+    String text = RandomPipelines.generateTimeRangeChain(random);
+    Bundle released =
+        Bundles.create(
+            new PipelineFiles("pipeline.yaml", text, Map.of(), RuleVersion.V2),
+            List.of(),
+            Map.of("shards", "2"));
+    checkSeed(
+        seed,
+        List.of(
+            new Version(text, Bundles.analyze(released), released), createVersion(text, random)),
+        random);
+  }
+
+  private static void checkSeed(long seed, List<Version> versions, Random random) {
     try {
       checkReplacement(versions.getFirst(), versions.getLast(), random);
     } catch (IOException | RuntimeException | AssertionError failure) {
