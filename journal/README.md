@@ -153,6 +153,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [A skip also applied to equal records that the component could process](bug-skip-of-equal-records.md)
 - [A record could be skipped in only one component of a stage](bug-skip-in-second-component.md)
 - [A slow writer was not replaced while its standbys followed it](bug-slow-leading-writer.md)
+- [A restarted replica waited for entries that would never be committed](bug-endless-log-recovery.md)
 - [Disks of another cluster or of an abandoned history were used](bug-forked-histories.md)
 - [A founder that restarted blocked its only partner](bug-founder-restarts.md)
 - [Free journal files kept a full disk full](bug-free-journal-files.md)

@@ -15,19 +15,21 @@ final class PeerVotes {
 
   private long matchedOffset;
   private long mismatchOffset;
-  private OptionalLong firstStoredOffset = OptionalLong.empty();
+  private OptionalLong minStoredOffset = OptionalLong.empty();
 
-  /** Returns the end of the peer's entries in its first vote, if one has arrived. */
+  /**
+   * Returns the least end of the peer's entries since this replica started, if a vote has arrived.
+   * Each such end is a valid bound, and a greater one may include entries that will never be
+   * committed.
+   */
   OptionalLong getFirstStoredOffset() {
-    return firstStoredOffset;
+    return minStoredOffset;
   }
 
   void recordStoredOffset(Vote vote) {
-    if (firstStoredOffset.isEmpty()) {
-      // The uncommitted entries of a stopped replica may be wrong, and so never be committed.
-      firstStoredOffset =
-          OptionalLong.of(vote.isStopped() ? vote.committedOffset() : vote.storedOffset());
-    }
+    // The uncommitted entries of a stopped replica may be wrong, and so never be committed.
+    long offset = vote.isStopped() ? vote.committedOffset() : vote.storedOffset();
+    minStoredOffset = OptionalLong.of(Math.min(offset, minStoredOffset.orElse(Long.MAX_VALUE)));
   }
 
   /** Returns the offset below which the peer durably holds the same entries. */
