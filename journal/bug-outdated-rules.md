@@ -17,7 +17,7 @@ close of its partition as a condition; the first step releases inherited rows th
 whose results are right.
 
 **Cost.** One pause after the upgrade. A `latest` join changes from arrival order to event time without a command, so
-the setting `rule_upgrade: manual` leaves time to edit the file. Corrections that change no wait or order still need
-`deploy --replace`.
+the setting `rule_upgrade: manual` leaves time to edit the file. Corrections that change no wait or order were
+[added later](bug-upgrade-compares-only-timing.md).
 
 **Test.** `RuleUpgradeTest`. `ReleasedDataTest` compares with the old results, and therefore uses `manual`.

@@ -10,12 +10,15 @@ import io.sealflow.operators.state.PartitionTable;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;
 import io.sealflow.operators.state.TableSnapshot;
+import io.sealflow.operators.state.TableSweep;
 import io.sealflow.operators.state.WindowSpiller;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.engine.MemoryBudget;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
 class SpilledWindowRestoreTest {
@@ -54,6 +57,33 @@ class SpilledWindowRestoreTest {
         Slots slots = restored.table().find(createKey(key));
         assertThat(slots.getWords(0)[slots.getOffset(0) + valueWord]).isEqualTo(key + 1);
       }
+    }
+  }
+
+  /** For this size, the shares of the slices add up to less than 1. */
+  @Test
+  void completeSweepVisitsSpilledWindows() {
+    int keyCount = 49_153;
+    NamedTable named = createTable(1);
+    for (long key = 0; key < keyCount; key++) {
+      named.table().findOrInsert(createKey(key));
+    }
+    MemoryBudget budget = new MemoryBudget(1);
+    budget.addWindowState(MemoryBudget.MAX_SPILL_BYTES);
+    try (WindowSpiller spiller =
+        new WindowSpiller(List.of(named), TestDisks.createDisk(), budget)) {
+      named.table().find(createKey(-1).gather(new int[KEY_COUNT], 0, KEY_COUNT));
+      spiller.spillExcess();
+      assertThat(named.table().getSpilledBytes()).isPositive();
+
+      AtomicInteger visitedCount = new AtomicInteger();
+      BooleanSupplier sweep =
+          new TableSweep(named.table())
+              .advance(1, slots -> visitedCount.addAndGet(slots.getCount()));
+      for (boolean isComplete = false; !isComplete; ) {
+        isComplete = sweep.getAsBoolean();
+      }
+      assertThat(visitedCount).hasValue(keyCount);
     }
   }
 

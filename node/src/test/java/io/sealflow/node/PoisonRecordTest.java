@@ -22,6 +22,7 @@ import io.sealflow.client.SealflowClient;
 import io.sealflow.client.SinkBatch;
 import io.sealflow.client.SinkConsumer;
 import io.sealflow.engine.PipelineCompiler;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.model.load.PipelineFiles;
 import io.sealflow.node.pipeline.CheckedChange;
 import io.sealflow.planner.Bundles;
@@ -105,6 +106,7 @@ class PoisonRecordTest {
   private AdminClient admin;
   private int producerCount = 1;
   private Map<String, String> options = Map.of();
+  private RuleVersion rules = RuleVersion.CURRENT;
   private Producer producer;
 
   @ParameterizedTest
@@ -309,16 +311,7 @@ class PoisonRecordTest {
     startPipeline(Placement.SEAL, Integer.MAX_VALUE);
     simulation.runFor(Duration.ofSeconds(10));
     assertThat(checkChange(Placement.SEAL, 1).isIdentical()).isTrue();
-    ReplacementClient.Change correction = checkChange(Placement.SEAL, CORRECTED_RELEASE).change();
-    simulation
-        .getNetwork()
-        .setFilter(
-            (_, _, message) ->
-                !(message instanceof BarrierReport report && !report.shards().isEmpty()));
-    assertThatThrownBy(
-            () -> await(new ReplacementClient(client).replace(correction, Duration.ofSeconds(10))))
-        .hasMessageContaining("cancelled");
-    simulation.getNetwork().setFilter((_, _, _) -> true);
+    correctShardWithoutSwitch();
 
     assertThat(checkChange(Placement.SEAL, 1).isIdentical()).isFalse();
     replacePipeline(Placement.SEAL, 1);
@@ -329,6 +322,50 @@ class PoisonRecordTest {
         .contains((long) CORRECTED_RELEASE)
         .endsWith(1L);
     assertThat(checkChange(Placement.SEAL, 1).isIdentical()).isTrue();
+  }
+
+  @Test
+  void ruleUpgradeKeepsACorrectedJar() {
+    rules = RuleVersion.V2;
+    startPipeline(Placement.SEAL, Integer.MAX_VALUE);
+    simulation.runFor(Duration.ofSeconds(10));
+    correctShardWithoutSwitch();
+
+    simulation.getNodes().forEach(SimulatedNode::restart);
+    simulation.runFor(Duration.ofSeconds(30));
+    sendHour(2);
+
+    assertThat(readColumn("subject.out", "release")).hasSize(30).endsWith((long) CORRECTED_RELEASE);
+    assertThat(await(admin.getProblems(Duration.ofSeconds(10))))
+        .singleElement()
+        .asString()
+        .contains("OUTDATED_RULES", "corrected jar");
+  }
+
+  @Test
+  void customComponentSwitchesToTheCurrentRulesWithItsState() {
+    rules = RuleVersion.V2;
+    startPipeline(Placement.ORDER, 0);
+
+    simulation.getNodes().forEach(SimulatedNode::restart);
+    simulation.runFor(Duration.ofSeconds(30));
+    sendHour(2);
+
+    assertThat(await(admin.getStatus()).pipelineVersion()).isEqualTo(2);
+    assertResults(Placement.ORDER, false);
+  }
+
+  private void correctShardWithoutSwitch() {
+    ReplacementClient.Change correction = checkChange(Placement.SEAL, CORRECTED_RELEASE).change();
+    simulation
+        .getNetwork()
+        .setFilter(
+            (_, _, message) ->
+                !(message instanceof BarrierReport report && !report.shards().isEmpty()));
+    assertThatThrownBy(
+            () -> await(new ReplacementClient(client).replace(correction, Duration.ofSeconds(10))))
+        .hasMessageContaining("cancelled");
+    simulation.getNetwork().setFilter((_, _, _) -> true);
   }
 
   @Test
@@ -395,7 +432,9 @@ class PoisonRecordTest {
   private Bundle createBundle(Placement placement, int release) {
     String text = PIPELINE.formatted(producerCount, placement, placement.yaml);
     return Bundles.create(
-        new PipelineFiles("pipeline.yaml", text, Map.of()), List.of(createJar(release)), options);
+        new PipelineFiles("pipeline.yaml", text, Map.of(), rules),
+        List.of(createJar(release)),
+        options);
   }
 
   static Stream<Arguments> getLoadCases() {

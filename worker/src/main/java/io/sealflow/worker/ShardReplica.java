@@ -18,6 +18,7 @@ import io.sealflow.protocol.topology.Stage;
 import io.sealflow.worker.arrival.ArrivalLogs;
 import io.sealflow.worker.arrival.OutputComparison;
 import io.sealflow.worker.arrival.SpilledOutput;
+import io.sealflow.worker.computed.SpilledEntries;
 import io.sealflow.worker.handover.BarrierParticipant;
 import io.sealflow.worker.input.CutDriver;
 import io.sealflow.worker.input.InheritedOrderDriver;
@@ -126,13 +127,16 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
                       driver,
                       this::getStartedFrontier,
                       new SpilledOutput(directory, log, resources.hasSpillSpace()))
-              : resources.computedLogs().openLog(context, log, position));
+              : resources
+                  .computedLogs()
+                  .openLog(
+                      context, log, position, new SpilledEntries(directory, log, memoryBudget)));
     }
     comparison = arrivalLogs.openComparison(context, this);
     cycleCredits = new CycleCreditSender(context, driver, outputs);
   }
 
-  /** Deletes the windows that an earlier run has spilled. */
+  /** Deletes the windows and entries that an earlier run has spilled. */
   private static void deleteScratchFiles(Disk directory) {
     directory.listNames().stream()
         .filter(name -> name.startsWith(MemoryBudget.SCRATCH_PREFIX))
@@ -152,7 +156,7 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
         return true;
       }
     }
-    if (isAtInputLimit()) {
+    if (isAtInputLimit() || hasQueuedEntries()) {
       return false;
     }
     boolean hasCredit = true;
@@ -252,7 +256,16 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
   /** Returns whether a checkpoint can be taken. */
   @Override
   public boolean isAtBoundary() {
-    return !steps.isRunning() && driver.isAtBoundary();
+    return !steps.isRunning() && driver.isAtBoundary() && !hasQueuedEntries();
+  }
+
+  private boolean hasQueuedEntries() {
+    for (OutputLog output : outputs) {
+      if (output.hasQueuedEntries()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**

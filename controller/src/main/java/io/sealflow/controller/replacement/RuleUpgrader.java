@@ -13,6 +13,7 @@ import io.sealflow.protocol.metadata.BundleChunk;
 import io.sealflow.protocol.metadata.BundleEncoding;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.Deployment;
+import io.sealflow.protocol.metadata.PoisonDecisions;
 import io.sealflow.protocol.metadata.Replacement;
 import io.sealflow.protocol.topology.Source;
 import java.time.Duration;
@@ -159,6 +160,7 @@ public final class RuleUpgrader {
     }
     Transaction transaction = context.getStore().beginTransaction();
     try {
+      requireNoCorrectedJar();
       changes.next().accept(transaction);
     } catch (ControlException refusal) {
       recordFailure(String.valueOf(refusal.getMessage()));
@@ -175,6 +177,15 @@ public final class RuleUpgrader {
                 isStarting = false;
               }
             });
+  }
+
+  /** The upgrade deploys the jars of the active version, which would replace the corrected ones. */
+  private void requireNoCorrectedJar() {
+    if (!PoisonDecisions.getCorrectionFingerprints(metadata).isEmpty()) {
+      throw new ControlException(
+          ControlException.Code.CONFLICT,
+          "a shard runs a corrected jar that the deployment lacks; pass that jar with --jar");
+    }
   }
 
   private void recordFailure(String reason) {

@@ -363,11 +363,24 @@ final class CustomLogic implements OperatorLogic {
     if (digest != null) {
       digest.recordCallback(state);
     }
+    boolean isFlushDue = invocation.hasUsedOutput && hasFullOutput();
     endCallback(true);
     if (backup != null) {
       backup.commitCallback();
     }
+    if (isFlushDue) {
+      flushOutputs(invocation.callback == Invocation.Callback.CLOSE);
+    }
     return null;
+  }
+
+  private boolean hasFullOutput() {
+    for (int index = 0; index < binding.outputs.size(); index++) {
+      if (binding.outputs.get(index).isFull()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void callComponent() {

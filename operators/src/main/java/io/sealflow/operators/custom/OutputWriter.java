@@ -29,6 +29,9 @@ final class OutputWriter implements Output {
   private static final byte NULL = 1;
   private static final byte PRESENT = 2;
 
+  /** The size from which records are passed on before the end of their chunk. */
+  private static final long MAX_BUFFERED_BYTES = 1 << 20;
+
   private final Signature.Output output;
   private final int position;
   private final boolean keepsNegativeZero;
@@ -41,6 +44,9 @@ final class OutputWriter implements Output {
   private int[] causingRows = new int[16];
   private int rowCount;
   private int committedRowCount;
+
+  /** The characters of the strings that were emitted since the last flush. */
+  private long characterCount;
 
   OutputWriter(
       Component.Custom definition, int position, Invocation invocation, TimerRules timerRules) {
@@ -136,8 +142,13 @@ final class OutputWriter implements Output {
     committedRowCount = rowCount;
   }
 
+  boolean isFull() {
+    return (long) rowCount * columns.length * Long.BYTES + characterCount >= MAX_BUFFERED_BYTES;
+  }
+
   /** Passes the collected records, if any, and the key of each to {@code consumer}. */
   void flushRows(BiConsumer<Batch, Rows> consumer) {
+    characterCount = 0;
     if (rowCount > 0) {
       Batch rows = new Batch(rowCount, Stream.of(columns).map(ColumnBuilder::build).toList());
       rowCount = 0;
@@ -275,6 +286,7 @@ final class OutputWriter implements Output {
         columns[column].addNull();
       } else if (columns[column].getType() == FieldType.STRING) {
         columns[column].addString(strings[column]);
+        characterCount += strings[column].length();
       } else {
         columns[column].addLong(values[column]);
       }

@@ -36,7 +36,8 @@ public final class TableSweep {
     double sliceShare = PartitionTable.SLOTS_PER_SLICE / (table.getPartitionCount() + 1.0);
     position = share >= 1 ? 0 : position;
     return new BooleanSupplier() {
-      private double remaining = Math.min(1, share);
+      // A complete round ends by its position, because rounded shares can add up to less than 1.
+      private double remaining = share >= 1 ? Double.POSITIVE_INFINITY : share;
 
       @Override
       public boolean getAsBoolean() {

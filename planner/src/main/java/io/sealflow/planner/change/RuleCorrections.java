@@ -3,7 +3,9 @@ package io.sealflow.planner.change;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.model.Component;
+import io.sealflow.model.Pipeline;
 import io.sealflow.model.RuleVersion;
+import io.sealflow.model.Source;
 import io.sealflow.model.expression.AggregateFunction;
 import io.sealflow.model.expression.Expressions;
 import io.sealflow.plan.Plan;
@@ -19,11 +21,52 @@ import java.util.stream.Stream;
 public final class RuleCorrections {
   private RuleCorrections() {}
 
+  /** Returns whether some input can have other results under the rules of {@code after}. */
+  public static boolean affectsResults(Bundle before, Bundle after) {
+    Plan earlier = StoredPlans.read(before);
+    Plan current = StoredPlans.read(after);
+    return changesTiming(earlier, current)
+        || changesValues(earlier.graph().getPipeline(), current.graph().getPipeline())
+        || (!earlier.graph().getPipeline().rules().isAtLeast(RuleVersion.V3)
+            && (hasCorrectedFailures(current) || roundsSealsToWindows(current)));
+  }
+
+  /** V3 corrects what a failed callback, or a failed expression of a threshold, leaves behind. */
+  private static boolean hasCorrectedFailures(Plan plan) {
+    return getTasks(plan)
+        .map(Task::component)
+        .filter(each -> each instanceof Component.Custom || each instanceof Component.Threshold)
+        .anyMatch(plan.catalog()::canFail);
+  }
+
+  private static boolean roundsSealsToWindows(Plan plan) {
+    return plan.topology().sources().stream()
+        .anyMatch(source -> source.seal() != null && source.seal().window() != null);
+  }
+
+  /** V1 parses the text of casts and tables otherwise, and its expressions can yield -0.0. */
+  private static boolean changesValues(Pipeline before, Pipeline after) {
+    return before.rules() == RuleVersion.V1
+        && !describeValues(before).equals(describeValues(after));
+  }
+
+  private static List<Object> describeValues(Pipeline pipeline) {
+    return Stream.<Object>concat(
+            pipeline.sources().stream().map(Source::derived),
+            pipeline.components().stream()
+                .map(
+                    component ->
+                        component instanceof Component.Threshold threshold
+                            ? List.of(threshold.when(), threshold.select())
+                            : component))
+        .toList();
+  }
+
   /**
    * Returns whether a component of {@code after} waits or orders otherwise than in {@code before}.
    * One that no longer waits at all had right results.
    */
-  public static boolean affectsResults(Bundle before, Bundle after) {
+  private static boolean changesTiming(Plan before, Plan after) {
     Set<Object> previous =
         getTasks(before).map(RuleCorrections::describeTiming).collect(Collectors.toSet());
     return getTasks(after)
@@ -55,8 +98,8 @@ public final class RuleCorrections {
     return Stream.concat(keyTypes, distinctTypes).anyMatch(FieldType.FLOAT64::equals);
   }
 
-  private static Stream<Task> getTasks(Bundle bundle) {
-    return StoredPlans.read(bundle).stages().stream().flatMap(stage -> stage.tasks().stream());
+  private static Stream<Task> getTasks(Plan plan) {
+    return plan.stages().stream().flatMap(stage -> stage.tasks().stream());
   }
 
   private static Object describeTiming(Task task) {

@@ -1,13 +1,8 @@
 package io.sealflow.worker.arrival;
 
-import io.sealflow.protocol.engine.CorruptFileException;
 import io.sealflow.protocol.env.Disk;
-import io.sealflow.protocol.env.DiskFile;
 import io.sealflow.protocol.id.LogId;
-import io.sealflow.protocol.log.LogEntry;
-import io.sealflow.protocol.wire.Checksums;
-import io.sealflow.protocol.wire.RecordCodec;
-import java.nio.ByteBuffer;
+import io.sealflow.worker.shard.SegmentFiles;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,19 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A queue of the output that follows the {@link OutputDifference} and does not fit its memory. It
  * is stored in numbered, immutable files, which a checkpoint lists as spill files.
- *
- * <pre>
- * file: checksum(4) hashSum(8) Segment
- * </pre>
  */
 public final class SpilledOutput {
-  /** The contents of one file. */
-  public record Segment(List<LogEntry> entries) {}
-
-  private static final RecordCodec<Segment> CODEC = RecordCodec.of(Segment.class);
-
-  private static final int HEADER_BYTES = Integer.BYTES + Long.BYTES;
-
   private final Disk directory;
   private final String prefix;
   private final BooleanSupplier hasSpillSpace;
@@ -82,7 +66,9 @@ public final class SpilledOutput {
     List<PendingOutput> outputs =
         name == null
             ? removeTail()
-            : readFile(name).entries.stream().map(PendingOutput::ofEntry).toList();
+            : SegmentFiles.readEntries(directory, name).stream()
+                .map(PendingOutput::ofEntry)
+                .toList();
     fileNames.poll();
     hashSum -= sumHashes(outputs);
     return outputs;
@@ -113,18 +99,9 @@ public final class SpilledOutput {
       return;
     }
     long tailHashSum = sumHashes(tail);
-    byte[] bytes =
-        CODEC.encode(new Segment(removeTail().stream().map(PendingOutput::toEntry).toList()));
     String name = prefix + nextFileNumber++;
-    try (DiskFile file = directory.openFile(name)) {
-      file.write(
-          0,
-          ByteBuffer.allocate(HEADER_BYTES)
-              .putInt(Checksums.computeCrc32c(bytes))
-              .putLong(tailHashSum)
-              .flip());
-      file.write(HEADER_BYTES, ByteBuffer.wrap(bytes));
-    }
+    SegmentFiles.writeFile(
+        directory, name, removeTail().stream().map(PendingOutput::toEntry).toList(), tailHashSum);
     fileNames.add(name);
   }
 
@@ -141,9 +118,7 @@ public final class SpilledOutput {
         .forEach(
             number -> {
               fileNames.add(prefix + number);
-              try (DiskFile file = directory.openFile(prefix + number)) {
-                hashSum += readHeader(file).getLong(Integer.BYTES);
-              }
+              hashSum += SegmentFiles.readHashSum(directory, prefix + number);
               nextFileNumber = number + 1;
             });
   }
@@ -158,22 +133,5 @@ public final class SpilledOutput {
 
   private static long sumHashes(List<PendingOutput> outputs) {
     return outputs.stream().mapToLong(PendingOutput::getHashSum).sum();
-  }
-
-  private static ByteBuffer readHeader(DiskFile file) {
-    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
-    file.read(0, header);
-    return header;
-  }
-
-  private Segment readFile(String name) {
-    try (DiskFile file = directory.openFile(name)) {
-      byte[] bytes = new byte[Math.toIntExact(Math.max(0, file.getSize() - HEADER_BYTES))];
-      file.read(HEADER_BYTES, ByteBuffer.wrap(bytes));
-      if (bytes.length == 0 || readHeader(file).getInt(0) != Checksums.computeCrc32c(bytes)) {
-        throw new CorruptFileException(name, 0);
-      }
-      return CODEC.decode(bytes);
-    }
   }
 }

@@ -4,6 +4,7 @@ import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchCodec;
 import io.sealflow.protocol.engine.Hashes;
 import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.log.EntrySizes;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.storage.journal.Journal;
 import io.sealflow.worker.computed.ComputedLogMessages.RepairReply;
@@ -14,10 +15,12 @@ import io.sealflow.worker.shard.OutputPosition;
 import io.sealflow.worker.shard.ShardContext;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,16 +43,30 @@ final class ComputedLog implements OutputLog {
   private final LogRepair repair;
   private final boolean isOnOrderedCycle;
   private final Map<Integer, PeerVotes> votesByPeer = new TreeMap<>();
+
+  /** The entries that follow {@link #end}; null for a log that has ended. */
+  private final @Nullable SpilledEntries spilled;
+
   private OutputPosition end;
   private OutputPosition durableEnd;
   private long committedOffset;
+
+  /** The bytes that have been appended since the whole log was last durable. */
+  private long unsyncedBytes;
+
   private boolean isComplete;
   private boolean hasRecovered;
   private boolean isStopped;
 
   /** Resumes at {@code start}, which is committed. */
   ComputedLog(
-      ComputedLogs owner, ShardContext context, Journal journal, LogId log, OutputPosition start) {
+      ComputedLogs owner,
+      ShardContext context,
+      Journal journal,
+      LogId log,
+      OutputPosition start,
+      @Nullable SpilledEntries spilled) {
+    this.spilled = spilled;
     this.owner = owner;
     this.context = context;
     this.journal = journal;
@@ -70,13 +87,49 @@ final class ComputedLog implements OutputLog {
 
   @Override
   public void appendRows(Batch rows) {
-    byte[] bytes = BatchCodec.encode(rows);
-    appendEntry(new LogEntry.Rows(bytes), Hashes.hashBytes(bytes));
+    addEntry(new LogEntry.Rows(BatchCodec.encode(rows)));
   }
 
   @Override
   public void appendMarker(long step) {
-    appendEntry(new LogEntry.StepComplete(step), -step);
+    addEntry(new LogEntry.StepComplete(step));
+  }
+
+  /** The journal keeps entries in the heap until the engine's call returns to the event loop. */
+  private void addEntry(LogEntry entry) {
+    if (isStopped) {
+      return;
+    }
+    if (hasQueuedEntries() || (hasLargeUnsyncedSuffix() && journal.isFull(log, end.offset()))) {
+      Objects.requireNonNull(spilled).addEntry(entry);
+    } else {
+      appendEntry(entry);
+    }
+  }
+
+  private boolean hasLargeUnsyncedSuffix() {
+    return unsyncedBytes >= SpilledEntries.FILE_BYTES;
+  }
+
+  private long getQueuedEntryCount() {
+    return spilled == null ? 0 : spilled.getEntryCount();
+  }
+
+  @Override
+  public boolean hasQueuedEntries() {
+    return getQueuedEntryCount() > 0;
+  }
+
+  /** A log on a cycle waits only for the disk, for the reason of {@link #hasReserve}. */
+  @Override
+  public boolean loadSpilledOutput() {
+    if (!hasQueuedEntries()
+        || isStopped
+        || (journal.isFull(log, end.offset()) && (!isOnOrderedCycle || hasLargeUnsyncedSuffix()))) {
+      return false;
+    }
+    Objects.requireNonNull(spilled).removeOldest().forEach(this::appendEntry);
+    return true;
   }
 
   /** Only a cycle itself can free its log, and to do that it must write. */
@@ -105,7 +158,7 @@ final class ComputedLog implements OutputLog {
 
   @Override
   public BooleanSupplier createCommitBarrier() {
-    long endOffset = end.offset();
+    long endOffset = end.offset() + getQueuedEntryCount();
     return () -> committedOffset >= endOffset;
   }
 
@@ -138,6 +191,9 @@ final class ComputedLog implements OutputLog {
   @Override
   public void stop() {
     isStopped = true;
+    if (spilled != null) {
+      spilled.close();
+    }
   }
 
   @Override
@@ -175,7 +231,11 @@ final class ComputedLog implements OutputLog {
 
   void onDurable(OutputPosition position) {
     durableEnd = position;
+    unsyncedBytes = position.offset() == end.offset() ? 0 : unsyncedBytes;
     updateCommittedOffset();
+    if (hasQueuedEntries() && !isStopped) {
+      context.listener().onReady();
+    }
   }
 
   void onVote(int nodeId, Vote vote, boolean isSentAfterStart) {
@@ -233,11 +293,15 @@ final class ComputedLog implements OutputLog {
     return hasPeerOffset && committedOffset >= storedOffsetAtStart;
   }
 
-  private void appendEntry(LogEntry entry, long entryHash) {
+  private void appendEntry(LogEntry entry) {
     if (isStopped) {
       return;
     }
     long offset = end.offset();
+    long entryHash =
+        entry instanceof LogEntry.StepComplete marker
+            ? -marker.step()
+            : Hashes.hashBytes(((LogEntry.Rows) entry).batch());
     long hash = Hashes.combine(end.hash(), entryHash);
     if (journal.getTag(log, offset, hash) != hash) {
       // The stored entry may have been delivered, so it is never replaced.
@@ -247,6 +311,7 @@ final class ComputedLog implements OutputLog {
     }
     journal.append(log, offset, hash, entry);
     end = new OutputPosition(offset + 1, hash);
+    unsyncedBytes += EntrySizes.estimateBytes(entry);
     owner.requestSync(this);
     votesByPeer.forEach(
         (nodeId, votes) -> {

@@ -54,8 +54,9 @@ public final class ComputedLogs implements CommittedLogs {
   }
 
   /** Opens a log whose entries below {@code start} are committed. */
-  public OutputLog openLog(ShardContext context, LogId log, OutputPosition start) {
-    ComputedLog opened = new ComputedLog(this, context, journal, log, start);
+  public OutputLog openLog(
+      ShardContext context, LogId log, OutputPosition start, SpilledEntries spilled) {
+    ComputedLog opened = new ComputedLog(this, context, journal, log, start, spilled);
     logs.put(log, opened);
     return opened;
   }
@@ -67,7 +68,7 @@ public final class ComputedLogs implements CommittedLogs {
   public OutputLog openEndedLog(
       ShardContext context, LogId log, long committedOffset, OutputPosition end) {
     discardUnverifiedEntries(log, committedOffset, end);
-    ComputedLog opened = new ComputedLog(this, context, journal, log, end);
+    ComputedLog opened = new ComputedLog(this, context, journal, log, end, null);
     opened.markRecovered();
     logs.put(log, opened);
     return opened;

@@ -45,6 +45,14 @@ public interface OutputLog {
     return false;
   }
 
+  /**
+   * Returns whether output waits for {@link #loadSpilledOutput} that no checkpoint can hold. The
+   * replica is then not at a boundary, and calls no engine.
+   */
+  default boolean hasQueuedEntries() {
+    return false;
+  }
+
   /** Moves some output from disk toward the log; returns false if there is none, or no credit. */
   default boolean loadSpilledOutput() {
     return false;

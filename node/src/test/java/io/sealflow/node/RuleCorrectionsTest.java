@@ -1,0 +1,58 @@
+package io.sealflow.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealflow.model.RuleVersion;
+import io.sealflow.model.load.PipelineFiles;
+import io.sealflow.planner.Bundles;
+import io.sealflow.planner.change.RuleCorrections;
+import io.sealflow.protocol.topology.Bundle;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Corrections that change no wait and no order also need the upgrade. */
+class RuleCorrectionsTest {
+  private static final String PIPELINE =
+      """
+      pipeline: upgraded
+      sources:
+        events:
+          fields: {time: timestamp, amount: int64, text: string}
+          derived: {day: "window(time, %s)"}
+          seal: [day]
+      components:
+        result: {input: events, %s}
+      sinks: [result]
+      """;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          V2 | '1d'       | type: threshold, by: [day], when: count(*) > 1, select: {number: CAST(text AS int64)} | true
+          V2 | '1d'       | type: threshold, by: [day], when: count(*) > 1       | false
+          V1 | '1d'       | type: threshold, by: [day], when: count(*) > 1       | false
+          V1 | '1d'       | type: map, select: {number: CAST(text AS int64)}     | true
+          V2 | '1d'       | type: map, select: {number: CAST(text AS int64)}     | false
+          V1 | '1d'       | type: map, select: {product: amount * -0.5}          | true
+          V2 | '1d', '+06:00' | type: aggregate, by: [day], compute: {total: count(*)} | true
+          V2 | '1d'       | type: aggregate, by: [day], compute: {total: count(*)} | false
+          """)
+  void upgradeIsNeededWhereResultsCanDiffer(
+      RuleVersion rules, String window, String component, boolean expected) {
+    Bundle before =
+        Bundles.create(
+            new PipelineFiles(
+                "pipeline.yaml", PIPELINE.formatted(window, component), Map.of(), rules),
+            List.of(),
+            Map.of());
+
+    assertThat(
+            RuleCorrections.affectsResults(before, Bundles.planBundle(before, RuleVersion.CURRENT)))
+        .isEqualTo(expected);
+  }
+}
