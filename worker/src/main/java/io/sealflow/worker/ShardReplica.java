@@ -1,5 +1,6 @@
 package io.sealflow.worker;
 
+import java.util.function.Predicate;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchSizes;
 import io.sealflow.protocol.control.ShardStatus.GroupOffsets;
@@ -151,12 +152,10 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
       comparison.onBoundary();
       cycleCredits.onBoundary();
     }
-    for (OutputLog output : outputs) {
-      if (output.loadSpilledOutput()) {
-        return true;
-      }
-    }
-    if (isAtInputLimit() || hasQueuedEntries()) {
+    if (matchesAnyOutput(OutputLog::loadSpilledOutput)) {
+ return true;
+}
+    if (isAtInputLimit() || matchesAnyOutput(OutputLog::hasQueuedEntries)) {
       return false;
     }
     boolean hasCredit = true;
@@ -256,12 +255,12 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
   /** Returns whether a checkpoint can be taken. */
   @Override
   public boolean isAtBoundary() {
-    return !steps.isRunning() && driver.isAtBoundary() && !hasQueuedEntries();
+    return !steps.isRunning() && driver.isAtBoundary() && !matchesAnyOutput(OutputLog::hasQueuedEntries);
   }
 
-  private boolean hasQueuedEntries() {
+  private boolean matchesAnyOutput(Predicate<OutputLog> predicate) {
     for (OutputLog output : outputs) {
-      if (output.hasQueuedEntries()) {
+      if (predicate.test(output)) {
         return true;
       }
     }

@@ -112,8 +112,9 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
         }
       }
       removeEmptyRuns();
+      long partBytes = spilledRuns.isEmpty() ? 0 : budget.getMergeBytesPerRun();
       for (SpilledRun run : spilledRuns) {
-        runs.add(new Run(run.release(directory, previous, newRegion)));
+        runs.add(new Run(run.release(directory, previous, newRegion, partBytes)));
       }
     }
     return new SortedRows(order, runs, this::recycleBatches);
@@ -244,6 +245,11 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
   @Override
   public long getMemoryBytes() {
     return reportedBytes;
+  }
+
+  @Override
+  public int getSpilledRunCount() {
+    return spilledRuns.size();
   }
 
   @Override

@@ -23,11 +23,14 @@ import org.jspecify.annotations.Nullable;
  * @param blocks the blocks that still have unreleased rows
  */
 public record SpilledRun(String fileName, List<Block> blocks) {
-  /** A merge holds one block of each run in memory. */
+  /** A merge holds up to one block of each run in memory. */
   private static final int BLOCK_ROW_COUNT = 2048;
 
   /** The size, as by {@link BatchSizes}, at which a block ends. */
   private static final long BLOCK_BYTES = 256 << 10;
+
+  /** About the heap that the list of a run's blocks takes in any case. */
+  private static final long MIN_PART_BYTES = 16 << 10;
 
   /** A step may release only a few rows of each group, and decodes a whole block for them. */
   private static final int GROUPED_BLOCK_ROW_COUNT = 512;
@@ -88,23 +91,42 @@ public record SpilledRun(String fileName, List<Block> blocks) {
   /**
    * Returns a supplier of the rows that are closed in {@code region} and not in {@code previous}.
    * It removes each block that has no open row left.
+   *
+   * @param partBytes the size of a result. A larger block is read again for each of its parts
    */
-  Supplier<@Nullable Batch> release(Disk directory, ClosedRegion previous, ClosedRegion region) {
+  Supplier<@Nullable Batch> release(Disk directory, ClosedRegion previous, ClosedRegion region, long partBytes) {
     Iterator<Block> remaining = blocks.iterator();
-    return () -> {
-      while (remaining.hasNext()) {
-        Block block = remaining.next();
-        if (region.mayContain(block.minimums())) {
-          Batch batch = readBlock(directory, block);
-          int[] closedRows = Batches.findRows(region.findClosed(batch), true);
-          if (closedRows.length == batch.rowCount()) {
-            remaining.remove();
-          }
-          Batch closed = Batches.select(batch, closedRows);
-          return Batches.select(closed, Batches.findRows(previous.findClosed(closed), false));
+    return new Supplier<@Nullable Batch>() {
+      private @Nullable Block unfinishedBlock;
+      private int position;
+
+      @Override
+      public @Nullable Batch get() {
+        if (unfinishedBlock != null) {
+          return readPart(unfinishedBlock);
         }
+        while (remaining.hasNext()) {
+          Block block = remaining.next();
+          if (region.mayContain(block.minimums())) {
+            position = 0;
+            return readPart(block);
+          }
+        }
+        return null;
       }
-      return null;
+
+      private Batch readPart(Block block) {
+        Batch batch = readBlock(directory, block);
+        Batch closed = Batches.select(batch, Batches.findRows(region.findClosed(batch), true));
+        Batch rows = Batches.select(closed, Batches.findRows(previous.findClosed(closed), false));
+        int from = position;
+        position = BatchSizes.findEnd(rows, from, rows.rowCount(), Math.max(MIN_PART_BYTES, partBytes));
+        unfinishedBlock = position < rows.rowCount() ? block : null;
+        if (unfinishedBlock == null && closed.rowCount() == batch.rowCount()) {
+          remaining.remove();
+        }
+        return BatchSizes.trimDictionaries(Batches.select(rows, Batches.getRange(from, position)));
+      }
     };
   }
 

@@ -1,5 +1,6 @@
 package io.sealflow.engine.buffer;
 
+import java.lang.management.ManagementFactory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -202,6 +203,37 @@ class RowBufferTest {
     // Each release reads one block of each lane, and a second one at the end of a block.
     assertThat(readCount[0]).isLessThan(laneCount * (30 + 8));
     assertThat(buffer.getSpillFiles()).isEmpty();
+  }
+
+  /** Each run has one block, and all runs overlap. */
+  @Test
+  void mergeOfManyRunsRetainsLessThanTheirBlocks() {
+    int runCount = 300;
+    int rowsPerRun = 250;
+    RowBuffer buffer = createBuffer(new RowOrder(List.of(new RowOrder.Key(0, false))), new MemoryBudget(1 << 20));
+    for (int run = 0; run < runCount; run++) {
+      BatchBuilder rows = new BatchBuilder(List.of(FieldType.TIMESTAMP, FieldType.STRING));
+      for (long row = 0; row < rowsPerRun; row++) {
+        rows.addRow(List.of(row * runCount + run, row + "x".repeat(1000)));
+      }
+      buffer.add(rows.build());
+      buffer.spill();
+    }
+    long initialBytes = measureHeapBytes();
+
+    SortedRows merge = buffer.release(closeBefore(runCount * rowsPerRun));
+    List<Batch> slices = new ArrayList<>(List.of(merge.nextSlice().toBatch()));
+
+    assertThat(measureHeapBytes() - initialBytes).as("of 75 MB in all blocks").isLessThan(40 << 20);
+    slices.addAll(readSlices(merge));
+    assertThat(slices.stream().flatMapToLong(slice -> Arrays.stream(slice.getColumn(0).values(), 0, slice.rowCount())).toArray())
+        .isEqualTo(LongStream.range(0, runCount * rowsPerRun).toArray());
+    assertThat(buffer.getSpillFiles()).isEmpty();
+  }
+
+  private static long measureHeapBytes() {
+    ManagementFactory.getMemoryMXBean().gc();
+    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
   }
 
   @Test

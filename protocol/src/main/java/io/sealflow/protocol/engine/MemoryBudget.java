@@ -28,6 +28,11 @@ public final class MemoryBudget {
 
     Disk getSpillDirectory();
 
+    /** Returns the number of files that a merge of its rows reads side by side. */
+    default int getSpilledRunCount() {
+      return 0;
+    }
+
     /** Releases the bytes that hold no rows. */
     void releaseSpareMemory();
 
@@ -137,6 +142,11 @@ public final class MemoryBudget {
         && buffers.stream()
             .filter(buffer -> buffer.getSpillDirectory().equals(spillDirectory))
             .anyMatch(buffer -> buffer.getMemoryBytes() > limitBytes / (2L * buffers.size()));
+  }
+
+  /** Returns the bytes that a merge may hold of each file. All buffers may merge at once. */
+  public long getMergeBytesPerRun() {
+    return limitBytes / 4 / Math.max(1, buffers.stream().mapToInt(Spillable::getSpilledRunCount).sum());
   }
 
   public Account openAccount() {
