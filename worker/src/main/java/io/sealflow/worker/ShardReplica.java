@@ -1,6 +1,5 @@
 package io.sealflow.worker;
 
-import java.util.function.Predicate;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchSizes;
 import io.sealflow.protocol.control.ShardStatus.GroupOffsets;
@@ -40,6 +39,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +50,11 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
   private static final double INPUT_MEMORY_FACTOR = 1.5;
   private static final double STEP_MEMORY_FACTOR = 2;
 
+  /** Lets the hashes of an output's unmatched rows take about a quarter of the memory budget. */
+  private static final int BUDGET_BYTES_PER_UNMATCHED_ROW = 128;
+
   private final ShardContext context;
+  private final long unmatchedRowLimit;
   private final MemoryBudget memoryBudget;
   private final Disk directory;
   private final ArrivalLogs arrivalLogs;
@@ -81,6 +85,7 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
       CallbackPolicy callbackPolicy) {
     this.context = context;
     memoryBudget = resources.memoryBudget();
+    unmatchedRowLimit = resources.settings().memoryBudgetBytes() / BUDGET_BYTES_PER_UNMATCHED_ROW;
     this.directory = directory;
     deleteScratchFiles(directory);
     arrivalLogs = resources.arrivalLogs();
@@ -153,8 +158,8 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
       cycleCredits.onBoundary();
     }
     if (matchesAnyOutput(OutputLog::loadSpilledOutput)) {
- return true;
-}
+      return true;
+    }
     if (isAtInputLimit() || matchesAnyOutput(OutputLog::hasQueuedEntries)) {
       return false;
     }
@@ -255,7 +260,9 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
   /** Returns whether a checkpoint can be taken. */
   @Override
   public boolean isAtBoundary() {
-    return !steps.isRunning() && driver.isAtBoundary() && !matchesAnyOutput(OutputLog::hasQueuedEntries);
+    return !steps.isRunning()
+        && driver.isAtBoundary()
+        && !matchesAnyOutput(OutputLog::hasQueuedEntries);
   }
 
   private boolean matchesAnyOutput(Predicate<OutputLog> predicate) {
@@ -305,6 +312,17 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
   /** Returns whether a server of an unordered input has had a backlog for a while. */
   boolean isLagging() {
     return driver.isLagging();
+  }
+
+  /** A replica at the limit confirms no output, so it may apply only while both peers can. */
+  void setUnmatchedRowsLimited(boolean isLimited) {
+    outputs.forEach(
+        log -> log.setUnmatchedRowLimit(isLimited ? unmatchedRowLimit : Long.MAX_VALUE));
+  }
+
+  /** Returns whether the order of its output differs too much from that of a written log. */
+  boolean isAtUnmatchedRowLimit() {
+    return matchesAnyOutput(OutputLog::isAtUnmatchedRowLimit);
   }
 
   boolean hasInputLimit() {

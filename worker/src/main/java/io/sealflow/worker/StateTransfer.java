@@ -17,6 +17,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -89,6 +90,9 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
       recentLastSteps.remove();
     }
     lag.removeStalePeers(context.getPeerNodes(), getNowNanos());
+    if (owner.getState() instanceof Running running) {
+      running.replica().setUnmatchedRowsLimited(lag.hasTwoVotingPeers());
+    }
     CheckpointDownload download = owner.getState().download();
     if (download != null) {
       download.onTick();
@@ -106,7 +110,9 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
 
   /** Returns null unless the replica runs and can vote. */
   @Nullable ReplicaProgress getProgress() {
-    if (!(owner.getState() instanceof Running running) || !running.replica().isOutputComplete()) {
+    if (!(owner.getState() instanceof Running running)
+        || !running.replica().isOutputComplete()
+        || running.replica().isAtUnmatchedRowLimit()) {
       return null;
     }
     Manifest manifest = store.getManifest();
@@ -133,6 +139,11 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
     }
     if (!running.replica().isOutputComplete()) {
       return download;
+    }
+    if (running.replica().isAtUnmatchedRowLimit()) {
+      return download == null
+          ? startDownload("it produces its output in another order than its peers")
+          : download;
     }
     boolean isCopyDue = lag.update(getPosition(), isBusy, getNowNanos());
     if (download == null) {
@@ -189,7 +200,9 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
 
   @Override
   public List<Integer> getSourceNodes() {
-    return owner.getState() instanceof Running && !owner.awaitsSwitch()
+    return owner.getState() instanceof Running running
+            && !owner.awaitsSwitch()
+            && !running.replica().isAtUnmatchedRowLimit()
         ? lag.findSourceNodes(getPosition())
         : context.getPeerNodes();
   }
@@ -205,9 +218,17 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
         && !ResumeOffsets.isExpired(context, offered.frontier(), offered.outputs())
         && (!(owner.getState() instanceof Running running)
             || owner.awaitsSwitch()
-            || (InputPosition.of(offered.frontier()).isAheadOf(getPosition())
+            || (isAheadOf(offered, running.replica())
                 && running.limit().allowsCopy(offered.frontier())
                 && (own == null || offered.hasReached(own))));
+  }
+
+  private boolean isAheadOf(Manifest offered, ShardReplica replica) {
+    long[] offsets = replica.getCommittedOffsets();
+    return InputPosition.of(offered.frontier()).isAheadOf(getPosition())
+        || (replica.isAtUnmatchedRowLimit()
+            && IntStream.range(0, offsets.length)
+                .allMatch(index -> offered.outputs().get(index).offset() >= offsets[index]));
   }
 
   @Override

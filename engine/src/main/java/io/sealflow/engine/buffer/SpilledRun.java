@@ -94,7 +94,8 @@ public record SpilledRun(String fileName, List<Block> blocks) {
    *
    * @param partBytes the size of a result. A larger block is read again for each of its parts
    */
-  Supplier<@Nullable Batch> release(Disk directory, ClosedRegion previous, ClosedRegion region, long partBytes) {
+  Supplier<@Nullable Batch> release(
+      Disk directory, ClosedRegion previous, ClosedRegion region, long partBytes) {
     Iterator<Block> remaining = blocks.iterator();
     return new Supplier<@Nullable Batch>() {
       private @Nullable Block unfinishedBlock;
@@ -120,7 +121,8 @@ public record SpilledRun(String fileName, List<Block> blocks) {
         Batch closed = Batches.select(batch, Batches.findRows(region.findClosed(batch), true));
         Batch rows = Batches.select(closed, Batches.findRows(previous.findClosed(closed), false));
         int from = position;
-        position = BatchSizes.findEnd(rows, from, rows.rowCount(), Math.max(MIN_PART_BYTES, partBytes));
+        position =
+            BatchSizes.findEnd(rows, from, rows.rowCount(), Math.max(MIN_PART_BYTES, partBytes));
         unfinishedBlock = position < rows.rowCount() ? block : null;
         if (unfinishedBlock == null && closed.rowCount() == batch.rowCount()) {
           remaining.remove();

@@ -1,6 +1,5 @@
 package io.sealflow.engine.buffer;
 
-import java.lang.management.ManagementFactory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,6 +19,7 @@ import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.time.TimeMapping;
 import io.sealflow.simulator.SimulatedNode;
+import java.lang.management.ManagementFactory;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -210,7 +210,8 @@ class RowBufferTest {
   void mergeOfManyRunsRetainsLessThanTheirBlocks() {
     int runCount = 300;
     int rowsPerRun = 250;
-    RowBuffer buffer = createBuffer(new RowOrder(List.of(new RowOrder.Key(0, false))), new MemoryBudget(1 << 20));
+    RowBuffer buffer =
+        createBuffer(new RowOrder(List.of(new RowOrder.Key(0, false))), new MemoryBudget(1 << 20));
     for (int run = 0; run < runCount; run++) {
       BatchBuilder rows = new BatchBuilder(List.of(FieldType.TIMESTAMP, FieldType.STRING));
       for (long row = 0; row < rowsPerRun; row++) {
@@ -226,7 +227,11 @@ class RowBufferTest {
 
     assertThat(measureHeapBytes() - initialBytes).as("of 75 MB in all blocks").isLessThan(40 << 20);
     slices.addAll(readSlices(merge));
-    assertThat(slices.stream().flatMapToLong(slice -> Arrays.stream(slice.getColumn(0).values(), 0, slice.rowCount())).toArray())
+    assertThat(
+            slices.stream()
+                .flatMapToLong(
+                    slice -> Arrays.stream(slice.getColumn(0).values(), 0, slice.rowCount()))
+                .toArray())
         .isEqualTo(LongStream.range(0, runCount * rowsPerRun).toArray());
     assertThat(buffer.getSpillFiles()).isEmpty();
   }

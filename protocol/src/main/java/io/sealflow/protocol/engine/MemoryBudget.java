@@ -146,7 +146,9 @@ public final class MemoryBudget {
 
   /** Returns the bytes that a merge may hold of each file. All buffers may merge at once. */
   public long getMergeBytesPerRun() {
-    return limitBytes / 4 / Math.max(1, buffers.stream().mapToInt(Spillable::getSpilledRunCount).sum());
+    return limitBytes
+        / 4
+        / Math.max(1, buffers.stream().mapToInt(Spillable::getSpilledRunCount).sum());
   }
 
   public Account openAccount() {

@@ -83,6 +83,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   private int writerNode = NO_NODE;
   private @Nullable Frontier requiredFrontier;
   private long producedStep;
+  private long unmatchedRowLimit = Long.MAX_VALUE;
   private boolean isStopped;
   private long lastSettledCount;
   private int stalledTickCount;
@@ -364,12 +365,29 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   }
 
   /**
-   * Unmatched rows of the log are kept as hashes, so their count bounds their memory. The log is
-   * paused only while no own output is pending, and therefore never while credit is lacking.
+   * Unmatched rows of the log are kept as hashes, so their count bounds their memory. Below {@link
+   * #setUnmatchedRowLimit}, the log is paused only while no own output is pending, and therefore
+   * never while credit is lacking.
    */
   @Override
   public boolean isLagging() {
     return difference.getUnmatchedLogRowCount() >= maxPendingRows;
+  }
+
+  @Override
+  public void setUnmatchedRowLimit(long rowCount) {
+    boolean wasAtLimit = isAtUnmatchedRowLimit();
+    unmatchedRowLimit = Math.max(rowCount, (long) SPILL_FACTOR * maxPendingRows);
+    if (wasAtLimit != isAtUnmatchedRowLimit()) {
+      advanceLog();
+    }
+  }
+
+  @Override
+  public boolean isAtUnmatchedRowLimit() {
+    return writer == null
+        && difference.getHead() != null
+        && difference.getUnmatchedLogRowCount() >= unmatchedRowLimit;
   }
 
   @Override
@@ -508,7 +526,9 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
     if (subscription != null) {
       if (writer == null || difference.getOffset() < writer.getNextOffset()) {
         // A lagging standby reads no further ahead than it needs to match its own output.
-        subscription.setPaused(writer == null && difference.getHead() == null && isLagging());
+        subscription.setPaused(
+            isAtUnmatchedRowLimit()
+                || (writer == null && difference.getHead() == null && isLagging()));
         return;
       }
       unsubscribe();

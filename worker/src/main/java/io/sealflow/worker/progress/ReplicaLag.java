@@ -127,6 +127,10 @@ public final class ReplicaLag {
     return peers.values().stream().filter(peer -> peer.previous.isAheadOf(position)).count() < 2;
   }
 
+  public boolean hasTwoVotingPeers() {
+    return peers.size() >= 2;
+  }
+
   /** Returns whether two peers have a checkpoint beyond {@code position}. */
   public boolean isOvertaken(InputPosition position) {
     return peers.values().stream().filter(peer -> peer.hasCheckpointAfter(position)).count() >= 2;

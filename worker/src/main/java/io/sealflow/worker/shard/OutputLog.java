@@ -53,6 +53,16 @@ public interface OutputLog {
     return false;
   }
 
+  /** Sets how many rows of a written log the replica may read without having produced them. */
+  default void setUnmatchedRowLimit(long rowCount) {}
+
+  /**
+   * Returns whether the replica reads the log no further, because of {@link #setUnmatchedRowLimit}.
+   */
+  default boolean isAtUnmatchedRowLimit() {
+    return false;
+  }
+
   /** Moves some output from disk toward the log; returns false if there is none, or no credit. */
   default boolean loadSpilledOutput() {
     return false;
