@@ -26,7 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * A paused standby finds both sides of a burst. For one order of sending, it produces the pairs in
+ * A restarted standby finds both sides of a burst. For one order of sending, it produces the pairs in
  * the transposed order of the log.
  */
 class OppositeJoinOrderTest {
@@ -85,9 +85,9 @@ class OppositeJoinOrderTest {
             .filter(node -> node.getSpec().roles().contains(NodeRole.WORKER))
             .toList();
 
-    workers.getLast().pause();
+    workers.getLast().crash();
     producers.forEach(this::sendRows);
-    workers.getLast().resume();
+    workers.getLast().restart();
     simulation.runFor(Duration.ofMillis(100));
     failingPeers.forEach(index -> workers.get(index).crash());
 

@@ -1,0 +1,19 @@
+# A standby that took a join's burst in the opposite order exhausted its heap
+
+**Found by** a review of [an earlier fix](bug-unbounded-arrival-output.md). Partly open: `opposite-join-order-exhausts-heap`.
+
+**Symptom.** A worker with 512 MiB was paused for 1.6 s, while 4,000 rows of one key arrived on each side of an inner join. It then ran out of memory.
+
+**Cause.** It produced the pairs in the transposed order of the log. A standby keeps a hash of each row of the log that it has not matched, and
+had to read nearly all 16 million to match its first few thousand.
+
+**Fix.** While both peers report that they vote, a standby stops reading the log at a limit that follows its heap. It then copies a peer's
+checkpoint, which has the pending output in the log's order. It reports no progress meanwhile, so that a second replica does not rely on it.
+
+**Still open.** A replica that is needed for the quorum, or is the writer, has no limit. If the only two live replicas have opposite orders,
+the rows that one must confirm are spread over all of its spilled output. The limit cannot apply there, because nothing would be committed. A fix
+needs the writer's input order in its log, or a difference and confirmations on disk. Neither was built.
+
+**Cost.** One copy of a checkpoint, during which the shard has two voting replicas.
+
+**Test.** `OppositeJoinOrderTest`.
