@@ -26,8 +26,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * A restarted standby finds both sides of a burst. For one order of sending, it produces the pairs in
- * the transposed order of the log.
+ * A restarted standby finds both sides of a burst. For one order of sending, it produces the pairs
+ * in the transposed order of the log.
  */
 class OppositeJoinOrderTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);

@@ -32,6 +32,9 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
   /** A replica is current if it has applied the steps that were committed about 3 s ago. */
   private static final int CURRENT_TICKS = 19;
 
+  /** About 5 s. A peer that has not reported for less may only be busy. */
+  private static final int MISSING_PEER_TICKS = 32;
+
   /** The host of the replica. */
   interface Owner {
     ShardState getState();
@@ -53,6 +56,7 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
   private final CheckpointServer server;
   private final ReplicaLag lag = new ReplicaLag();
   private final Queue<Long> recentLastSteps = new ArrayDeque<>();
+  private long missingPeerTickCount;
 
   StateTransfer(
       ShardContext context,
@@ -90,8 +94,9 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
       recentLastSteps.remove();
     }
     lag.removeStalePeers(context.getPeerNodes(), getNowNanos());
+    missingPeerTickCount = lag.hasTwoVotingPeers() ? 0 : missingPeerTickCount + 1;
     if (owner.getState() instanceof Running running) {
-      running.replica().setUnmatchedRowsLimited(lag.hasTwoVotingPeers());
+      running.replica().setUnmatchedRowsLimited(missingPeerTickCount < MISSING_PEER_TICKS);
     }
     CheckpointDownload download = owner.getState().download();
     if (download != null) {

@@ -403,7 +403,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   void onWriterFrontier(WriterFrontier message) {
     if (!isStopped && writer == null && !owner.isLeading(context)) {
       Frontier frontier = message.frontier();
-      if (frontier == null || !message.hasCredit() || !backlogOrder.isFollowing()) {
+      if (frontier == null || !message.hasCredit() || !backlogOrder.isFollowing() || isLagging()) {
         slowWriter.reset();
       } else if (slowWriter.addSample(frontier, driver::getCompletedFrontier)) {
         election.takeOver();
@@ -451,7 +451,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
 
   /** A peer's row may be among the spilled ones, if it has read its input in another order. */
   private void extendSearch() {
-    while (!spilled.isEmpty() && !isPendingBelow(searchRowCount)) {
+    while (!isAtUnmatchedRowLimit() && !spilled.isEmpty() && !isPendingBelow(searchRowCount)) {
       searchRowCount += maxPendingRows;
     }
   }
@@ -473,9 +473,13 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
     }
   }
 
-  /** A writer that is alive but slow must not delay the output that both other replicas have. */
+  /**
+   * A writer that is alive but slow must not delay the output that both other replicas have. A
+   * replica that lags behind the log is not ahead of the writer, but has another order.
+   */
   void onWriterBehind(WriterBehind reply) {
     if (!isStopped
+        && !isLagging()
         && (audit.isCurrentQuery(reply.queryId()) || audit.isLatestMarkerQuery(reply.queryId()))) {
       election.takeOver();
     }
