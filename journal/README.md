@@ -168,6 +168,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [Two losses of redundancy stayed hidden](bug-hidden-missing-copies.md)
 - [An identical replacement switched to another version](bug-identical-replacement.md)
 - [The comparison of streams omitted facts](bug-incomplete-definitions.md)
+- [A complete sweep of a table could end before its last slot](bug-incomplete-sweep.md)
 - [More shards multiplied the waiting rows in the heap](bug-inherited-rows-in-heap.md)
 - [A join dropped the rest of a sliced chunk](bug-join-drops-open-chunk.md)
 - [A declared partition expired before its import started](bug-kafka-declared-partition.md)
@@ -188,6 +189,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [A latest join with reference data matched the greatest value](bug-latest-join-without-order.md)
 - [A seal in the middle of a local day refused events of that day](bug-local-window-seal.md)
 - [A longer wait repeated output, or was refused](bug-longer-wait.md)
+- [A merge of many spill files exhausted the heap](bug-merge-of-many-runs.md)
 - [A batch without its last optional columns stopped an ingest node](bug-missing-optional-columns.md)
 - [A seal term mixed the windows of two streams](bug-mixed-windows.md)
 - [Monotone thresholds got a sequencer](bug-monotone-forms.md)
@@ -196,6 +198,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [An idle shard handed over a checkpoint of release 0.1.0](bug-old-checkpoint-at-barrier.md)
 - [Unchanged retries of old requests, and long replays, got `OUTCOME_UNKNOWN`](bug-old-requests-uncomparable.md)
 - [The check for omitted rows looked at the plan](bug-omitted-rows.md)
+- [A standby that took a join's burst in the opposite order exhausted its heap](bug-opposite-join-order.md)
 - [An upgraded deployment kept the wrong results of its release](bug-outdated-rules.md)
 - [An oversized activation paused all outputs for good](bug-oversized-activation.md)
 - [Long names and keys stopped controllers and seal steps](bug-oversized-input.md)
@@ -255,6 +258,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [All windows before a step had to fit the heap at once](bug-unbounded-input-before-step.md)
 - [Seal keys and batch rows of the wrong type were accepted](bug-unchecked-value-types.md)
 - [Retries were judged by the source's present definition](bug-retry-after-changed-source.md)
+- [One call of an engine in a step or a cut kept all its output in the heap](bug-unbounded-computed-output.md)
 - [A retry that was not compared counted as saved](bug-uncompared-retries.md)
 - [Unordered outputs delivered rows that one replica had computed](bug-unconfirmed-arrival-rows.md)
 - [A restore changed a string that was cut within an emoji](bug-unpaired-surrogate-in-state.md)
@@ -262,6 +266,8 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [A corrected jar that did not reproduce delivered output was not replaceable](bug-unreproduced-output.md)
 - [The status was healthy while the only producer never sealed](bug-unsealed-source-status.md)
 - [Changed logic saw work that replicas had postponed differently](bug-unsettled-state.md)
+- [The automatic upgrade ignored corrections that change no wait and no order](bug-upgrade-compares-only-timing.md)
+- [The automatic upgrade took a corrected jar away from its shard](bug-upgrade-reverts-corrected-jar.md)
 - [After an upgrade, the first producer that returned made the others expire](bug-upgraded-silent-majority.md)
 - [`verify` missed clock reads through `Calendar` and method references](bug-verify-clock-reads.md)
 - [A shard waited for a seal that could not come](bug-window-limit-deadlock.md)
