@@ -99,7 +99,8 @@ class DeploymentTest {
             () ->
                 cluster.call(
                     Principal.Role.ADMIN,
-                    new NodeMessages.RegisterNode(cluster.specs.get(3), DiskIdentity.EMPTY, 1, 0)))
+                    new NodeMessages.RegisterNode(
+                        cluster.specs.get(3), DiskIdentity.EMPTY, List.of(), 1, 0)))
         .hasMessageContaining("the role ADMIN may not call RegisterNode");
   }
 
@@ -112,7 +113,8 @@ class DeploymentTest {
 
     cluster.call(
         Principal.Role.NODE,
-        new NodeMessages.RegisterNode(cluster.specs.get(4), DiskIdentity.EMPTY, first, 0));
+        new NodeMessages.RegisterNode(
+            cluster.specs.get(4), DiskIdentity.EMPTY, List.of(), first, 0));
     assertThat(cluster.getMetadata().getNode(4).incarnation())
         .isEqualTo(cluster.simulation.getNode(4).getContext().incarnation());
   }
@@ -129,7 +131,8 @@ class DeploymentTest {
 
     NodeMessages.Registration registration =
         cluster.call(
-            Principal.Role.NODE, new NodeMessages.RegisterNode(cluster.specs.get(1), disk, 1, 0));
+            Principal.Role.NODE,
+            new NodeMessages.RegisterNode(cluster.specs.get(1), disk, List.of(), 1, 0));
 
     assertThat(registration.refusal()).isNull();
   }

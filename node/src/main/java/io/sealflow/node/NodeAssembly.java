@@ -94,7 +94,11 @@ public final class NodeAssembly {
             .filter(node -> node.roles().contains(NodeRole.CONTROLLER))
             .map(NodeSpec::id)
             .toList();
-    agent = new NodeAgent(context, controllerIds);
+    agent =
+        new NodeAgent(
+            context,
+            controllerIds,
+            hasRole(NodeRole.WORKER) ? WorkerRole.readDependencies(context) : List.of());
     agent.setRepairCheck(this::isRepairing);
     startDataRoles();
     startBarrierReporter();

@@ -61,4 +61,13 @@ final class StoredLogs implements CommittedLogs {
   public boolean isJournalFull() {
     return Arrays.stream(roles).anyMatch(CommittedLogs::isJournalFull);
   }
+
+  @Override
+  public long getEpoch(LogId log) {
+    long epoch = 0;
+    for (CommittedLogs role : roles) {
+      epoch = Math.max(epoch, role.getEpoch(log));
+    }
+    return epoch;
+  }
 }

@@ -59,6 +59,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   /** Whether the uncommitted local output may include that of a poison record. */
   private boolean hasVoidOutput;
 
+  private long storedCutOffset;
   private boolean isClosed;
 
   ShardHost(
@@ -237,9 +238,24 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     if (running.checkpointer().isWritingConcurrently()) {
       checkpointTask.schedule();
     }
+    if (hasWorked && context.getStage().mode().readsCuts()) {
+      storeAppliedCuts(replica);
+    }
     task.setRunningStep(replica.getRunningStep());
     report.onQuantum(running, hasWorked);
     return hasWorked;
+  }
+
+  /** A replay must not lower the stored offset while output of later cuts is in the journal. */
+  private void storeAppliedCuts(ShardReplica replica) {
+    long cutOffset = replica.getFrontier().cutOffset() + (replica.isAtBoundary() ? 0 : 1);
+    if (cutOffset > storedCutOffset && !replica.isRecomputing()) {
+      storedCutOffset = cutOffset;
+      LogId cutLog = context.getCutGroup().getLog(0);
+      store.writeAppliedCuts(
+          new CheckpointStore.AppliedCuts(
+              resources.dependencies().createDependencies(cutLog, cutOffset)));
+    }
   }
 
   private boolean continueCheckpoint() {
@@ -270,6 +286,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
       store.installManifest(
           manifest.withFingerprint(program.fingerprint()), () -> runGuarded(this::startReplica));
     } else {
+      resources.dependencies().monitorDependencies(manifest.dependencies());
       store.deleteUnusedFiles(List.of());
       state =
           new Restoring(
@@ -355,6 +372,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
             context,
             store,
             transfer.getServer(),
+            resources.dependencies(),
             replica,
             program.fingerprint(),
             resources.settings().checkpointInterval());

@@ -3,6 +3,7 @@ package io.sealflow.worker;
 import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.storage.journal.Journal;
 import io.sealflow.worker.arrival.ArrivalLogs;
+import io.sealflow.worker.checkpoint.LogDependencies;
 import io.sealflow.worker.computed.ComputedLogs;
 import io.sealflow.worker.shard.ShardScheduler;
 import java.util.concurrent.Executor;
@@ -18,6 +19,7 @@ record WorkerResources(
     Journal journal,
     ComputedLogs computedLogs,
     ArrivalLogs arrivalLogs,
+    LogDependencies dependencies,
     MemoryBudget memoryBudget,
     BooleanSupplier hasSpillSpace,
     ShardScheduler scheduler,

@@ -14,6 +14,7 @@ import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.CommittedLogs;
+import io.sealflow.protocol.log.LogDependency;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.MetadataChange;
@@ -21,6 +22,7 @@ import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.topology.Topology;
 import io.sealflow.storage.journal.Journal;
 import io.sealflow.worker.arrival.ArrivalLogs;
+import io.sealflow.worker.checkpoint.LogDependencies;
 import io.sealflow.worker.computed.ComputedLogs;
 import io.sealflow.worker.handover.BarrierParticipant;
 import io.sealflow.worker.shard.ShardScheduler;
@@ -37,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  * Runs the shard replicas that the metadata places on this node, and stores their computed logs.
  */
 public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
+  private static final String SHARDS_DIRECTORY = "shards";
   private static final Duration TICK = Duration.ofMillis(160);
 
   /** The period at which replicas advance their checkpoints while output waits for a barrier. */
@@ -70,7 +73,7 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
     this.node = node;
     this.metadata = metadata;
     this.pipelineSupplier = pipelineSupplier;
-    shardsDirectory = node.disk().openDirectory("shards");
+    shardsDirectory = node.disk().openDirectory(SHARDS_DIRECTORY);
     ShardScheduler scheduler = new ShardScheduler(node.loop());
     resources =
         new WorkerResources(
@@ -79,14 +82,24 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
             new ComputedLogs(node, journal),
             new ArrivalLogs(
                 node, metadata, writers, settings.maxPendingRows(), scheduler::getTotalBusyNanos),
+            new LogDependencies(
+                node.node().name(),
+                metadata,
+                log -> Math.max(feeds.getReceivedEpoch(log), writers.getWrittenEpoch(log))),
             new MemoryBudget(settings.memoryBudgetBytes(), this::getSpillSpaceBytes),
             () -> hasSpillSpace,
             scheduler,
             backgroundExecutor);
     shards = new LocalShards(node, metadata, feeds, resources, shardsDirectory);
+    resources.dependencies().monitorDependencies(readDependencies(node));
     node.metrics().addCollector(this::collectMetrics);
     metadata.addListener(this::onMetadataChange);
     node.loop().scheduleRepeating(TICK, this::onTick);
+  }
+
+  /** Returns the dependencies of the shards on the disk of {@code node}. */
+  public static List<LogDependency> readDependencies(NodeContext node) {
+    return LogDependencies.readDependencies(node, node.disk().openDirectory(SHARDS_DIRECTORY));
   }
 
   @Override

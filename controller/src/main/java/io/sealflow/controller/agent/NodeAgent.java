@@ -19,6 +19,7 @@ import io.sealflow.protocol.env.Network;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.log.LogDependency;
 import io.sealflow.protocol.log.ProducerProgress;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.DiskIdentity;
@@ -68,6 +69,12 @@ public final class NodeAgent {
   private BooleanSupplier isRepairing = () -> !isReady();
 
   public NodeAgent(NodeContext context, List<Integer> controllerIds) {
+    this(context, controllerIds, List.of());
+  }
+
+  /** Registers a disk whose shards have {@code dependencies}. */
+  public NodeAgent(
+      NodeContext context, List<Integer> controllerIds, List<LogDependency> dependencies) {
     this.context = context;
     EventLoop loop = context.loop();
     Network network = context.network();
@@ -90,7 +97,8 @@ public final class NodeAgent {
     network.setHandler(ResendMarks.class, (_, resend) -> progressReporter.resetLog(resend.log()));
     network.setHandler(GetNodeStatus.class, this::handleStatusQuery);
     context.metrics().addCollector(this::collectMetrics);
-    registrar = new NodeRegistrar(context, controllers, identityStore, this::startReporting);
+    registrar =
+        new NodeRegistrar(context, controllers, identityStore, dependencies, this::startReporting);
     network.setHandler(MetadataMessages.HistoryMismatch.class, (_, _) -> registrar.verifyDisk());
     registrar.registerNode(0);
   }

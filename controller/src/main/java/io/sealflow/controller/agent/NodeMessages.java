@@ -6,6 +6,7 @@ import io.sealflow.protocol.control.ShardStatus;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.EventTimeBound;
+import io.sealflow.protocol.log.LogDependency;
 import io.sealflow.protocol.log.MarkPosition;
 import io.sealflow.protocol.metadata.DiskIdentity;
 import io.sealflow.protocol.seal.SealMap;
@@ -23,7 +24,11 @@ public final class NodeMessages implements MessageCatalog {
    */
   @MessageType(id = 240)
   public record RegisterNode(
-      NodeSpec spec, DiskIdentity disk, long incarnation, long previousIncarnation)
+      NodeSpec spec,
+      DiskIdentity disk,
+      List<LogDependency> dependencies,
+      long incarnation,
+      long previousIncarnation)
       implements ControlRequest<Registration> {
     @Override
     public Class<Registration> getReplyType() {

@@ -5,6 +5,8 @@ import io.sealflow.controller.agent.NodeMessages.Registration;
 import io.sealflow.logclient.control.ControllerClient;
 import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.env.NodeContext;
+import io.sealflow.protocol.log.LogDependency;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -15,6 +17,7 @@ final class NodeRegistrar {
   private final ControllerClient controllers;
   private final Runnable onRegistered;
   private final DiskIdentityStore identityStore;
+  private final List<LogDependency> dependencies;
   private boolean isRegistered;
   private boolean isVerifying;
 
@@ -22,7 +25,9 @@ final class NodeRegistrar {
       NodeContext context,
       ControllerClient controllers,
       DiskIdentityStore identityStore,
+      List<LogDependency> dependencies,
       Runnable onRegistered) {
+    this.dependencies = dependencies;
     this.context = context;
     this.controllers = controllers;
     this.onRegistered = onRegistered;
@@ -50,6 +55,7 @@ final class NodeRegistrar {
         new RegisterNode(
             context.node(),
             identityStore.getIdentity(),
+            dependencies,
             context.incarnation(),
             previousIncarnation),
         ControllerClient.NO_TIMEOUT,

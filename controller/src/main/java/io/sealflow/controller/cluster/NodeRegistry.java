@@ -17,6 +17,7 @@ import io.sealflow.protocol.control.MetadataMessages.LocateNode;
 import io.sealflow.protocol.env.Metrics;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
+import io.sealflow.protocol.log.LogDependency;
 import io.sealflow.protocol.metadata.ClusterIdentity;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.HistorySummary;
@@ -106,6 +107,11 @@ public final class NodeRegistry {
                   + " the node is drained")
               .formatted(spec.name(), missingRole.name().toLowerCase(Locale.ROOT)));
     }
+    for (LogDependency dependency : request.dependencies()) {
+      if (dependency.isLostIn(metadata.getWrittenLog(dependency.log()))) {
+        return new Registration(clusterId, 0, dependency.describeLoss(spec.name()));
+      }
+    }
     if (clusterId == 0) {
       clusterId = context.getLoop().getRandom().nextLong() | 1;
       transaction.put(new ClusterIdentity(clusterId));
@@ -117,6 +123,7 @@ public final class NodeRegistry {
     transaction.put(
         new NodeRecord(spec, request.incarnation(), true, node != null && node.draining()));
     lastReportTicks.put(spec.id(), tick);
+    context.getDependencies().setDependencies(spec, request.dependencies());
     return new Registration(clusterId, request.incarnation(), null);
   }
 

@@ -52,6 +52,8 @@ public interface LeaderContext {
 
   NodeOutages getOutages();
 
+  RegisteredDependencies getDependencies();
+
   default ClusterMetadata getMetadata() {
     return getStore().getMetadata();
   }

@@ -36,6 +36,7 @@ public final class LeaderTerm implements LeaderContext, MetadataStore {
   private final ClusterMetadata metadata;
   private final NodeLoads loads;
   private final NodeOutages outages;
+  private final RegisteredDependencies dependencies = new RegisteredDependencies();
   private final CallDispatcher dispatcher;
   private final ProblemRegistry problems = new ProblemRegistry();
   private final Map<Long, Consumer<Boolean>> commitListeners = new HashMap<>();
@@ -104,6 +105,11 @@ public final class LeaderTerm implements LeaderContext, MetadataStore {
   @Override
   public NodeOutages getOutages() {
     return outages;
+  }
+
+  @Override
+  public RegisteredDependencies getDependencies() {
+    return dependencies;
   }
 
   @Override

@@ -54,6 +54,10 @@ final class LogController {
   private final OpenSegmentMonitor monitor;
   private final ArrayDeque<OpenCall> waitingCalls = new ArrayDeque<>();
   private @Nullable LogRecovery recovery;
+
+  /** The offset on which workers depended when {@link #recovery} was created. */
+  private long recoveryDependencyOffset;
+
   private boolean committing;
   private boolean hasNewRecord;
 
@@ -117,8 +121,10 @@ final class LogController {
       return null;
     }
     ProducerRecord producer = context.getMetadata().getProducer(id);
+    long lostOffset = blockage.loss() == null ? Long.MAX_VALUE : blockage.loss().startOffset();
     return blockage.reason()
         + (producer == null ? "" : " (producer '" + producer.name() + "')")
+        + context.getDependencies().describeLoss(id, lostOffset).map("; "::concat).orElse("")
         + blockage.absentNodes().stream()
             .map(nodeId -> requireNonNull(context.getMetadata().getNode(nodeId)).spec().name())
             .map(name -> ". It waits for " + name + ". " + RestartAdvice.describeRestart(name))
@@ -344,8 +350,13 @@ final class LogController {
   }
 
   private void advanceRecovery(WrittenLog log) {
-    if (recovery == null || recovery.getEpoch() != log.epoch()) {
-      recovery = new LogRecovery(context.getNetwork(), context.getLoop(), log, getAwaitedOffset());
+    long dependencyOffset = context.getDependencies().getEndOffset(id);
+    if (recovery == null
+        || recovery.getEpoch() != log.epoch()
+        || dependencyOffset != recoveryDependencyOffset) {
+      recoveryDependencyOffset = dependencyOffset;
+      long minEndOffset = Math.max(getAwaitedOffset(), dependencyOffset);
+      recovery = new LogRecovery(context.getNetwork(), context.getLoop(), log, minEndOffset);
     }
     LogRecovery.Result result =
         recovery.getResult() != null ? recovery.getResult() : findEndOfWriter(log, recovery);

@@ -12,10 +12,13 @@ import io.sealflow.protocol.feed.FeedMessages.Status;
 import io.sealflow.protocol.feed.FeedView;
 import io.sealflow.protocol.feed.LogLocator;
 import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.TimelineId;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.Timeline;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +51,10 @@ public final class FeedClient implements Feeds {
   private final Map<Long, RoutedReader> readers = new LinkedHashMap<>();
   private final FailoverPolicy entriesPolicy;
   private final LogEndQueries endQueries;
+
+  /** By log index. */
+  private final Map<LogGroup, long[]> receivedEpochs = new HashMap<>();
+
   private long nextId;
   private int roundTicks = 1;
   private int ticksSinceRound;
@@ -142,6 +149,24 @@ public final class FeedClient implements Feeds {
   @Override
   public EventLoop.Timer queryEnds(LogGroup group, Consumer<long[]> onEnds) {
     return endQueries.startQuery(createId(), group, onEnds);
+  }
+
+  @Override
+  public long getReceivedEpoch(LogId log) {
+    long[] epochs = receivedEpochs.get(log.group());
+    return epochs == null || log.index() >= epochs.length ? 0 : epochs[log.index()];
+  }
+
+  void recordEpochs(LogGroup group, FeedChunk chunk) {
+    long[] epochs = receivedEpochs.computeIfAbsent(group, unused -> new long[0]);
+    for (int index = chunk.epochs().length - 1; index >= 0; index--) {
+      int logIndex = chunk.ranges().get(index).logIndex();
+      if (logIndex >= epochs.length) {
+        epochs = Arrays.copyOf(epochs, logIndex + 1);
+        receivedEpochs.put(group, epochs);
+      }
+      epochs[logIndex] = Math.max(epochs[logIndex], chunk.epochs()[index]);
+    }
   }
 
   long createId() {

@@ -4,6 +4,7 @@ import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.feed.FeedView;
 import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.id.LogId;
 import java.util.function.Consumer;
 
 /** Reads committed entries from whichever replicas can serve them. */
@@ -42,6 +43,9 @@ public interface Feeds {
    * @return cancels the query
    */
   EventLoop.Timer queryEnds(LogGroup group, Consumer<long[]> onEnds);
+
+  /** Returns an epoch that no received entry of {@code log} exceeds. */
+  long getReceivedEpoch(LogId log);
 
   /** An open read with a listener. */
   interface Subscription {

@@ -120,6 +120,10 @@ final class LogRoutes {
     return true;
   }
 
+  LogGroup getGroup() {
+    return group;
+  }
+
   boolean isExpired() {
     return routes.stream().anyMatch(route -> route.offset < locator.getTruncationOffset(route.log));
   }

@@ -14,6 +14,11 @@ public interface LogWriter {
      * Retries until it succeeds or the writer is closed.
      */
     LogWriter openWriter(LogId log, Listener listener);
+
+    /** Returns the latest epoch in which a writer of this factory has written {@code log}, or 0. */
+    default long getWrittenEpoch(LogId log) {
+      return 0;
+    }
   }
 
   /** Receives the progress of a writer. */

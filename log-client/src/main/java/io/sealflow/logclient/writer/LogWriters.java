@@ -29,6 +29,7 @@ public final class LogWriters implements LogWriter.Factory {
   final PeerOutbox<Append> outbox;
   private final Map<Long, QuorumWriter> writersById = new LinkedHashMap<>();
   private final Map<Integer, SendQueue> sendQueues = new HashMap<>();
+  private final Map<LogId, Long> writtenEpochs = new HashMap<>();
   private EventLoop.@Nullable Timer ticker;
   private EventLoop.@Nullable Timer notificationTimer;
   private int pendingNotificationCount;
@@ -51,6 +52,15 @@ public final class LogWriters implements LogWriter.Factory {
   public QuorumWriter openProducerWriter(
       LogRequests.JoinSource request, LogWriter.Listener listener) {
     return new QuorumWriter(this, request, listener);
+  }
+
+  @Override
+  public long getWrittenEpoch(LogId log) {
+    return writtenEpochs.getOrDefault(log, 0L);
+  }
+
+  void recordEpoch(LogId log, long epoch) {
+    writtenEpochs.merge(log, epoch, Math::max);
   }
 
   SendQueue getSendQueue(int nodeId) {

@@ -382,6 +382,7 @@ public final class QuorumWriter implements LogWriter {
     phase = Phase.WRITING;
     segmentNumber = segment.number();
     epoch = segment.epoch();
+    writers.recordEpoch(getLog(), epoch);
     channels.forEach(ReplicaChannel::close);
     channels =
         segment.replicas().stream()

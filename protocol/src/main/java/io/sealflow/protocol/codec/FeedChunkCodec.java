@@ -37,6 +37,7 @@ final class FeedChunkCodec {
     }
     writer.writeBytes(chunk.batch());
     DirectCodecs.writeEntries(chunk.entries(), entryCodec, writer);
+    ScalarCodecs.writeLongs(chunk.epochs(), writer);
   }
 
   private static FeedChunk readChunk(Codec entryCodec, WireReader reader) {
@@ -51,6 +52,10 @@ final class FeedChunkCodec {
               ScalarCodecs.readInt(reader)));
     }
     byte[] batch = reader.readBytes();
-    return new FeedChunk(ranges, batch, DirectCodecs.readEntries(entryCodec, reader));
+    return new FeedChunk(
+        ranges,
+        batch,
+        DirectCodecs.readEntries(entryCodec, reader),
+        ScalarCodecs.readLongs(reader));
   }
 }

@@ -11,8 +11,16 @@ import java.util.List;
  *     range is a single entry, so a log may have several.
  * @param batch for {@link FeedView.Rows}, the encoded rows of all ranges; empty if there is no row
  * @param entries for {@link FeedView.Entries}, the entries of all ranges, in order
+ * @param epochs for each range, the latest epoch of its log that the server knows; 0 for a computed
+ *     log. Empty until the chunk is sent.
  */
-public record FeedChunk(List<Range> ranges, byte[] batch, List<LogEntry> entries) {
+public record FeedChunk(List<Range> ranges, byte[] batch, List<LogEntry> entries, long[] epochs) {
+  private static final long[] NO_EPOCHS = {};
+
+  public FeedChunk(List<Range> ranges, byte[] batch, List<LogEntry> entries) {
+    this(ranges, batch, entries, NO_EPOCHS);
+  }
+
   /**
    * The entries {@code fromOffset} to {@code toOffset - 1} of one log.
    *

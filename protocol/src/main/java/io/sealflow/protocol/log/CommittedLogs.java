@@ -21,4 +21,9 @@ public interface CommittedLogs {
   default boolean isJournalFull() {
     return false;
   }
+
+  /** Returns an epoch that no committed entry of {@code log} here exceeds; 0 for a computed log. */
+  default long getEpoch(LogId log) {
+    return 0;
+  }
 }

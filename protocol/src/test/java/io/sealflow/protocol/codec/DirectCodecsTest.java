@@ -55,7 +55,11 @@ class DirectCodecsTest {
           new FeedChunk.Range(
               (int) drawLong(), drawLong(), drawLong(), drawLong(), (int) drawLong());
       assertEqualEncodings(
-          new FeedChunk(List.of(range, range).subList(0, random.nextInt(3)), batch, entries));
+          new FeedChunk(
+              List.of(range, range).subList(0, random.nextInt(3)),
+              batch,
+              entries,
+              new long[] {drawLong()}));
       assertEqualEncodings(
           new Append(
               log, drawLong(), drawLong(), drawLong(), drawLong(), entries, random.nextBoolean()));

@@ -54,6 +54,7 @@ public final class FeedServer {
   private static final Duration YIELD_DELAY = Duration.ofNanos(20_000);
 
   private final EventLoop loop;
+  private final CommittedLogs logs;
   private final Supplier<@Nullable CompiledPipeline> pipelineSupplier;
   private final Supplier<TimelineId> timelineSupplier;
   private final int peersPerTick;
@@ -99,6 +100,7 @@ public final class FeedServer {
       ClusterMetadata metadata,
       int peersPerTick,
       Executor backgroundExecutor) {
+    this.logs = logs;
     this.peersPerTick = peersPerTick;
     timelineSupplier = () -> Timeline.getLatestId(metadata);
     this.pipelineSupplier = pipelineSupplier;
@@ -135,7 +137,11 @@ public final class FeedServer {
             reader,
             _ ->
                 new ReaderSession(
-                    reader, timelineSupplier, peersPerTick, bytes -> sentBytes += bytes));
+                    reader,
+                    timelineSupplier,
+                    logs::getEpoch,
+                    peersPerTick,
+                    bytes -> sentBytes += bytes));
     hasStreamChanges |= session.onPoll(poll, pipelineSupplier.get(), loop.getMonotonicNanos());
     session.announcePeriod(intervals.getPeriodMillis());
     if (scheduler.onDemandChanged(session.getStreams())) {

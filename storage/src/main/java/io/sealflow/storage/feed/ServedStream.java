@@ -155,7 +155,13 @@ final class ServedStream {
   }
 
   /** Called by the cursor, which has advanced the positions. */
-  void sendChunk(FeedChunk chunk) {
+  void sendChunk(FeedChunk content) {
+    long[] epochs = new long[content.ranges().size()];
+    for (int index = 0; index < epochs.length; index++) {
+      epochs[index] =
+          session.getEpoch(positions.group().getLog(content.ranges().get(index).logIndex()));
+    }
+    FeedChunk chunk = new FeedChunk(content.ranges(), content.batch(), content.entries(), epochs);
     long sizeBytes = chunk.getSizeBytes();
     lastChunkBytes = sizeBytes;
     if (sizeBytes <= FeedMessages.MAX_CHUNK_BYTES) {

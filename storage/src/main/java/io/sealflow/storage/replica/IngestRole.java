@@ -100,6 +100,12 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
   }
 
   @Override
+  public long getEpoch(LogId log) {
+    LogReplica replica = replicas.get(log);
+    return replica == null ? 0 : replica.getRecord().epoch();
+  }
+
+  @Override
   public boolean isRecovering(LogId log) {
     return !registered || (replicas.get(log) != null && appendHandler.isCommitUnknown(log));
   }

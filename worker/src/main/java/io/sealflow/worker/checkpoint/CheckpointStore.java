@@ -5,6 +5,7 @@ import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.DiskFile;
 import io.sealflow.protocol.env.EventLoop;
+import io.sealflow.protocol.log.LogDependency;
 import io.sealflow.protocol.wire.Checksums;
 import io.sealflow.protocol.wire.RecordCodec;
 import io.sealflow.worker.checkpoint.Manifest.StoredFile;
@@ -30,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * other names. Creating the staged manifest is its atomic step; the renames that follow are
  * repeated after a crash.
  *
- * <pre>manifest, poison-record: checksum(4) version(4) record</pre>
+ * <pre>manifest, poison-record, applied-cuts: checksum(4) version(4) record</pre>
  */
 public final class CheckpointStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointStore.class);
@@ -47,6 +48,7 @@ public final class CheckpointStore {
   private static final String TEMPORARY_NAME = "manifest.tmp";
   private static final String STAGED_MANIFEST_NAME = "manifest.staged";
   private static final String MARKER_NAME = "poison-record";
+  private static final String APPLIED_CUTS_NAME = "applied-cuts";
   private static final String STAGED_PREFIX = "staged-";
 
   private final EventLoop loop;
@@ -157,6 +159,7 @@ public final class CheckpointStore {
     directory.delete(MANIFEST_NAME);
     directory.listNames().stream()
         .filter(name -> !name.startsWith(STAGED_PREFIX) && !name.equals(MARKER_NAME))
+        .filter(name -> !name.equals(APPLIED_CUTS_NAME))
         .forEach(directory::delete);
   }
 
@@ -172,6 +175,7 @@ public final class CheckpointStore {
     names.remove(MANIFEST_NAME);
     names.remove(TEMPORARY_NAME);
     names.remove(MARKER_NAME);
+    names.remove(APPLIED_CUTS_NAME);
     usedNames.forEach(names::remove);
     names.removeIf(name -> name.startsWith(MemoryBudget.SCRATCH_PREFIX));
     getStagedNames().forEach(names::remove);
@@ -215,6 +219,36 @@ public final class CheckpointStore {
 
   public void deleteMarker() {
     directory.delete(MARKER_NAME);
+  }
+
+  /** The cuts from which the output in the journal derives, which can be beyond the checkpoint. */
+  public record AppliedCuts(List<LogDependency> dependencies) {}
+
+  /** Not synced: a copy of a running node reads the page cache, and a power loss loses no cut. */
+  public void writeAppliedCuts(AppliedCuts cuts) {
+    if (getUsableBytes() > 0) {
+      writeRecord(APPLIED_CUTS_NAME, RecordCodec.of(AppliedCuts.class).encode(cuts)).close();
+    }
+  }
+
+  /** Returns the dependencies of the stored checkpoint and output, and changes no file. */
+  public List<LogDependency> readDependencies() {
+    List<LogDependency> dependencies = new ArrayList<>();
+    try {
+      for (String name : List.of(STAGED_MANIFEST_NAME, MANIFEST_NAME)) {
+        Manifest stored = readManifest(name);
+        dependencies.addAll(stored == null ? List.of() : stored.dependencies());
+      }
+      StoredRecord cuts = readRecord(APPLIED_CUTS_NAME);
+      if (cuts != null) {
+        dependencies.addAll(
+            RecordCodec.of(AppliedCuts.class).decode(cuts.bytes, cuts.revision).dependencies());
+      }
+    } catch (IllegalStateException unknownFormat) {
+      // loadManifest stops only the replica for it.
+      LOGGER.debug("{}: {}", description, unknownFormat.getMessage());
+    }
+    return dependencies;
   }
 
   StateFileWriter createStateFile(StateFileWriter.Encoder encoder, Runnable onSynced) {
@@ -366,8 +400,10 @@ public final class CheckpointStore {
     bytes.putInt(0).putInt(FORMAT_VERSION).put(record).flip();
     bytes.putInt(0, computeChecksum(bytes));
     DiskFile file = directory.openFile(name);
-    file.truncate(0);
     file.write(0, bytes);
+    if (file.getSize() > bytes.capacity()) {
+      file.truncate(bytes.capacity());
+    }
     return file;
   }
 

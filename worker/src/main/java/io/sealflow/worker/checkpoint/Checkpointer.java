@@ -66,6 +66,7 @@ public final class Checkpointer {
   private final ShardContext context;
   private final CheckpointStore store;
   private final CheckpointServer server;
+  private final LogDependencies dependencies;
   private final Target target;
   private final String fingerprint;
   private final CheckpointSchedule schedule;
@@ -107,10 +108,12 @@ public final class Checkpointer {
       ShardContext context,
       CheckpointStore store,
       CheckpointServer server,
+      LogDependencies dependencies,
       Target target,
       String fingerprint,
       Duration interval) {
     this.server = server;
+    this.dependencies = dependencies;
     this.context = context;
     this.store = store;
     this.target = target;
@@ -345,7 +348,8 @@ public final class Checkpointer {
                   checkpointedOutputs,
                   files,
                   true,
-                  written.settledComponents);
+                  written.settledComponents,
+                  dependencies.createDependencies(context, written.frontier, written.outputs));
           store.syncFiles(
               unsyncedNames,
               () -> durableCandidate = new Candidate(manifest, written.commitBarrier));

@@ -1,5 +1,6 @@
 package io.sealflow.worker.checkpoint;
 
+import io.sealflow.protocol.log.LogDependency;
 import io.sealflow.protocol.wire.SinceRevision;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.OutputPosition;
@@ -15,6 +16,7 @@ import java.util.stream.IntStream;
  * @param files the state file, followed by the engine's spill files
  * @param hasNamedSections true only if an engine of another plan can read the state file
  * @param settledComponents those whose state other logic can continue
+ * @param dependencies on the written logs among its inputs and outputs
  */
 public record Manifest(
     String fingerprint,
@@ -22,7 +24,8 @@ public record Manifest(
     List<OutputPosition> outputs,
     List<StoredFile> files,
     @SinceRevision(3) boolean hasNamedSections,
-    @SinceRevision(3) List<String> settledComponents) {
+    @SinceRevision(3) List<String> settledComponents,
+    @SinceRevision(3) List<LogDependency> dependencies) {
   /** An immutable file with its CRC-32C. */
   public record StoredFile(String name, long sizeBytes, int checksum) {
     boolean hasSameContents(StoredFile other) {
@@ -40,7 +43,8 @@ public record Manifest(
 
   /** The result is not settled, because it may hold records for a corrected jar. */
   public Manifest withFingerprint(String newFingerprint) {
-    return new Manifest(newFingerprint, frontier, outputs, files, hasNamedSections, List.of());
+    return new Manifest(
+        newFingerprint, frontier, outputs, files, hasNamedSections, List.of(), dependencies);
   }
 
   public long getSizeBytes() {

@@ -37,6 +37,7 @@ class CheckpointServerTest {
             List.of(),
             List.of(file),
             false,
+            List.of(),
             List.of()),
         () -> {});
     simulation.runFor(Duration.ofSeconds(1));

@@ -1,0 +1,251 @@
+package io.sealflow.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sealflow.api.FieldType;
+import io.sealflow.client.ConsumerOptions;
+import io.sealflow.client.Producer;
+import io.sealflow.client.ProducerOptions;
+import io.sealflow.client.SealflowClient;
+import io.sealflow.client.SinkBatch;
+import io.sealflow.client.SinkConsumer;
+import io.sealflow.engine.PipelineCompiler;
+import io.sealflow.planner.Bundles;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.control.MetadataMessages;
+import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.id.LogPosition;
+import io.sealflow.protocol.topology.Bundle;
+import io.sealflow.simulator.SimulatedClient;
+import io.sealflow.simulator.SimulatedDisk;
+import io.sealflow.simulator.SimulatedNode;
+import io.sealflow.simulator.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** After a restore from copies of different times, no acknowledged event is skipped. */
+class SkewedBackupTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final String REFUSAL = "some of which the ingest nodes lack";
+  private static final String PIPELINE =
+      """
+      pipeline: skewed
+      sources:
+        events:
+          fields: {event_time: timestamp, amount: int64}
+          derived: {hour: "window(event_time, '1h')"}
+          seal: [hour]
+          producers: 1
+          session_timeout: never
+      components:
+        results: {input: events, %s}
+      sinks: [results]
+      """;
+  private static final NodeRole[][] ROLES = {
+    {NodeRole.CONTROLLER, NodeRole.SEQUENCER}, {NodeRole.INGEST}, {NodeRole.WORKER}
+  };
+
+  /** Each emits one record for each amount. */
+  enum Mode {
+    SEAL("type: aggregate, by: [amount, hour], compute: {total: sum(amount)}"),
+    ARRIVAL("type: distinct, by: [amount, hour]"),
+    ORDER("type: sequence");
+
+    final String component;
+
+    Mode(String component) {
+      this.component = component;
+    }
+  }
+
+  private final Simulation simulation = new Simulation(1);
+  private final AssembledCluster cluster =
+      new AssembledCluster(
+          simulation,
+          IntStream.range(0, 9)
+              .mapToObj(id -> Simulation.createNodeSpec(id, ROLES[id / 3]))
+              .toList());
+
+  /** Without a delay, the workers have stored only output, and no checkpoint. */
+  @ParameterizedTest
+  @CsvSource({"SEAL, 5", "ARRIVAL, 5", "ORDER, 5", "ORDER, 0"})
+  void laterWorkersBlockTheLogThatLacksTheirEntries(Mode mode, int delaySeconds) {
+    restoreWithLaterWorkers(mode, 3, delaySeconds);
+
+    var unused = connect().openProducer(ProducerOptions.of("events", "0"));
+    simulation.runFor(Duration.ofSeconds(15));
+
+    assertThat(waitFor(connect().getAdminClient().getBlockedLogs()).logs())
+        .isNotEmpty()
+        .allSatisfy(blocked -> assertThat(blocked.reason()).contains("data loss", REFUSAL));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SEAL, 5", "ARRIVAL, 5", "ORDER, 5", "ORDER, 0"})
+  void aLaterWorkerThatStartsAfterTheRecoveryIsRefusedAndUnchanged(Mode mode, int delaySeconds) {
+    restoreWithLaterWorkers(mode, 1, delaySeconds);
+    SimulatedNode worker = getNodes(NodeRole.WORKER).getFirst();
+    worker.crash();
+    Map<String, Long> fileSizes = worker.getDisk().getFileSizes();
+    Producer producer = openProducer(simulation.addClient());
+    sendEvents(producer, 11, 12, 13, 14, 15, 16);
+
+    worker.restart();
+
+    assertRefused(worker);
+    assertThat(worker.getDisk().getFileSizes()).containsAllEntriesOf(fileSizes);
+    worker.getDisk().wipe();
+    worker.restart();
+    assertThat(sealAndRead(producer)).containsExactlyInAnyOrder(1L, 11L, 12L, 13L, 14L, 15L, 16L);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aLaterWorkerStopsIfAnotherLeaderRecoversTheLog(Mode mode) {
+    blockLogsByOneWorker(mode);
+
+    getNodes(NodeRole.CONTROLLER).forEach(SimulatedNode::restart);
+
+    assertRefused(getNodes(NodeRole.WORKER).getFirst());
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void emptyingTheOnlyLaterWorkerUnblocksTheLogs(Mode mode) {
+    blockLogsByOneWorker(mode);
+
+    getNodes(NodeRole.WORKER).getFirst().getDisk().wipe();
+    getNodes(NodeRole.WORKER).forEach(SimulatedNode::restart);
+
+    Producer producer = openProducer(simulation.addClient());
+    sendEvents(producer, 11, 12);
+    assertThat(sealAndRead(producer)).containsExactlyInAnyOrder(1L, 11L, 12L);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aCheckpointOfAnEpochThatTheWorkersMetadataLacksIsAccepted(Mode mode) {
+    deployPipeline(mode);
+    sendEvents(openProducer(simulation.addClient()), 1);
+    simulation.runFor(Duration.ofSeconds(10));
+    dropMetadataOfWorkers();
+    Producer successor = openProducer(simulation.addClient());
+    sendEvents(successor, 2, 3);
+    simulation.runFor(Duration.ofSeconds(5));
+
+    getNodes(NodeRole.WORKER).forEach(SimulatedNode::restart);
+    simulation.getNetwork().setFilter((_, _, _) -> true);
+
+    assertThat(sealAndRead(successor)).containsExactlyInAnyOrder(1L, 2L, 3L);
+  }
+
+  private void blockLogsByOneWorker(Mode mode) {
+    restoreWithLaterWorkers(mode, 1, 5);
+    // Running peers could copy its checkpoint.
+    getNodes(NodeRole.WORKER).subList(1, 3).forEach(SimulatedNode::crash);
+    simulation.runFor(Duration.ofSeconds(15));
+    assertThat(waitFor(connect().getAdminClient().getBlockedLogs()).logs()).isNotEmpty();
+  }
+
+  /** The later copies have the metadata version of the others, as if it had not changed. */
+  private void restoreWithLaterWorkers(Mode mode, int workerCount, int delaySeconds) {
+    deployPipeline(mode);
+    SimulatedClient process = simulation.addClient();
+    Producer producer = openProducer(process);
+    sendEvents(producer, 1);
+    simulation.runFor(Duration.ofSeconds(10));
+    Runnable restore = cluster.takeBackup();
+    dropMetadataOfWorkers();
+    sendEvents(producer, 2, 3, 4);
+    simulation.runFor(Duration.ofSeconds(delaySeconds).plusMillis(300));
+    List<SimulatedNode> workers = getNodes(NodeRole.WORKER).subList(0, workerCount);
+    List<SimulatedDisk.Snapshot> disks =
+        workers.stream().map(worker -> worker.getDisk().takeSnapshot()).toList();
+    process.crash();
+    simulation.getNodes().forEach(SimulatedNode::crash);
+    simulation.runFor(Duration.ofSeconds(1));
+    restore.run();
+    for (int index = 0; index < workerCount; index++) {
+      workers.get(index).getDisk().restore(disks.get(index));
+      workers.get(index).restart();
+    }
+    simulation.getNetwork().setFilter((_, _, _) -> true);
+  }
+
+  private void dropMetadataOfWorkers() {
+    simulation
+        .getNetwork()
+        .setFilter(
+            (_, receiver, message) ->
+                receiver < 6 || message.getClass().getEnclosingClass() != MetadataMessages.class);
+  }
+
+  private void deployPipeline(Mode mode) {
+    Bundle bundle = Bundles.create(PIPELINE.formatted(mode.component), Map.of());
+    var topology = new PipelineCompiler().compile(bundle).getTopology();
+    assertThat(topology.stages()).anyMatch(stage -> stage.mode().name().equals(mode.name()));
+    waitFor(connect().getAdminClient().waitUntilReady(TIMEOUT));
+    waitFor(connect().getAdminClient().deploy(bundle, topology));
+  }
+
+  private Producer openProducer(SimulatedClient process) {
+    return waitFor(cluster.connect(process).openProducer(ProducerOptions.of("events", "0")));
+  }
+
+  private void sendEvents(Producer producer, long... amounts) {
+    for (long amount : amounts) {
+      waitFor(
+          producer.sendBatch(
+              Batch.of(
+                  1,
+                  Column.of(FieldType.TIMESTAMP, new long[] {0}),
+                  Column.of(FieldType.INT64, new long[] {amount}))));
+    }
+  }
+
+  private List<Long> sealAndRead(Producer producer) {
+    waitFor(producer.seal(Duration.ofHours(1).toMillis()));
+    List<LogPosition> ends = waitFor(connect().getAdminClient().waitUntilDrained(TIMEOUT));
+    SinkConsumer consumer = waitFor(connect().openConsumer(ConsumerOptions.of("results")));
+    List<Long> amounts = new ArrayList<>();
+    simulation.runUntil(
+        () -> {
+          SinkBatch batch = HourlyTotalsJob.pollBatch(consumer);
+          for (int row = 0; batch != null && row < batch.getRowCount(); row++) {
+            amounts.add(batch.getColumn("amount").values()[row]);
+          }
+          return consumer.hasReached(ends);
+        },
+        TIMEOUT);
+    return amounts;
+  }
+
+  private void assertRefused(SimulatedNode node) {
+    assertThatThrownBy(() -> simulation.runFor(Duration.ofSeconds(20)))
+        .hasStackTraceContaining("the data directory of node " + node.getSpec().name())
+        .hasStackTraceContaining(REFUSAL);
+  }
+
+  private List<SimulatedNode> getNodes(NodeRole role) {
+    return simulation.getNodes().stream()
+        .filter(node -> node.getSpec().roles().contains(role))
+        .toList();
+  }
+
+  private SealflowClient connect() {
+    return cluster.connect(simulation.addClient());
+  }
+
+  private <T> T waitFor(CompletableFuture<T> future) {
+    return simulation.runUntilDone(future, TIMEOUT);
+  }
+}

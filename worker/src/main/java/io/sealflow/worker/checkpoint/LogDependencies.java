@@ -1,0 +1,125 @@
+package io.sealflow.worker.checkpoint;
+
+import io.sealflow.protocol.control.ControlException;
+import io.sealflow.protocol.env.Disk;
+import io.sealflow.protocol.env.NodeContext;
+import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.log.LogDependency;
+import io.sealflow.protocol.log.WrittenLog;
+import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.WrittenLogRecord;
+import io.sealflow.worker.shard.Frontier;
+import io.sealflow.worker.shard.OutputPosition;
+import io.sealflow.worker.shard.ShardContext;
+import io.sealflow.worker.shard.ShardId;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.function.ToLongFunction;
+
+/**
+ * Derives the {@link LogDependency dependencies} of a worker's state, and stops the node when a
+ * recovery ends a log without the entries of one.
+ */
+public final class LogDependencies {
+  private final String nodeName;
+  private final ClusterMetadata metadata;
+  private final ToLongFunction<LogId> getObservedEpoch;
+
+  /** By log and by epoch whose end is unknown, the greatest end offset of restored state. */
+  private final Map<LogId, Map<Long, Long>> undecidedOffsets = new HashMap<>();
+
+  /**
+   * Must be created before other listeners of {@code metadata} that process input.
+   *
+   * @param getObservedEpoch the latest epoch that this process has read or written, which the
+   *     metadata may not have yet
+   */
+  public LogDependencies(
+      String nodeName, ClusterMetadata metadata, ToLongFunction<LogId> getObservedEpoch) {
+    this.nodeName = nodeName;
+    this.metadata = metadata;
+    this.getObservedEpoch = getObservedEpoch;
+    metadata.addListener(
+        change -> change.getUpdated(WrittenLogRecord.class).forEach(each -> checkLog(each.log())));
+  }
+
+  /** Returns the stored dependency with the greatest offset for each log and epoch. */
+  public static List<LogDependency> readDependencies(NodeContext node, Disk shardsDirectory) {
+    Map<Map.Entry<LogId, Long>, LogDependency> dependencies = new LinkedHashMap<>();
+    for (String name : shardsDirectory.listNames()) {
+      if (ShardId.parseDirectoryName(name) != null) {
+        var store = new CheckpointStore(node.loop(), name, shardsDirectory.openDirectory(name), 0);
+        for (LogDependency stored : store.readDependencies()) {
+          dependencies.merge(
+              Map.entry(stored.log(), stored.epoch()),
+              stored,
+              BinaryOperator.maxBy(Comparator.comparingLong(LogDependency::endOffset)));
+        }
+      }
+    }
+    return List.copyOf(dependencies.values());
+  }
+
+  /** Checks the {@code dependencies} of stored state now, and whenever their logs change. */
+  public void monitorDependencies(List<LogDependency> dependencies) {
+    for (LogDependency dependency : dependencies) {
+      undecidedOffsets
+          .computeIfAbsent(dependency.log(), _ -> new TreeMap<>())
+          .merge(dependency.epoch(), dependency.endOffset(), Math::max);
+      checkLog(metadata.getWrittenLog(dependency.log()));
+    }
+  }
+
+  /** Returns the dependencies of state that has processed {@code log} below {@code endOffset}. */
+  public List<LogDependency> createDependencies(LogId log, long endOffset) {
+    long epoch = Math.max(getObservedEpoch.applyAsLong(log), metadata.getWrittenLog(log).epoch());
+    TreeMap<Long, Long> offsets = new TreeMap<>(undecidedOffsets.getOrDefault(log, Map.of()));
+    offsets.put(offsets.isEmpty() ? epoch : Math.max(epoch, offsets.lastKey()), endOffset);
+    // A computed log has no epoch.
+    return offsets.entrySet().stream()
+        .filter(entry -> entry.getKey() > 0 && entry.getValue() > 0)
+        .map(entry -> new LogDependency(log, entry.getValue(), entry.getKey()))
+        .toList();
+  }
+
+  /** Returns the dependencies of a checkpoint on its inputs, its cuts and its written outputs. */
+  List<LogDependency> createDependencies(
+      ShardContext context, Frontier frontier, List<OutputPosition> outputs) {
+    Map<LogId, Long> endOffsets = new LinkedHashMap<>();
+    for (var input : context.getInputOffsets(frontier)) {
+      for (int logIndex = 0; logIndex < input.offsets().length; logIndex++) {
+        endOffsets.merge(input.group().getLog(logIndex), input.getOffset(logIndex), Math::max);
+      }
+    }
+    List<LogId> outputLogs = context.getOutputLogs();
+    for (int index = 0; index < outputLogs.size(); index++) {
+      endOffsets.merge(outputLogs.get(index), outputs.get(index).offset(), Math::max);
+    }
+    List<LogDependency> dependencies = new ArrayList<>();
+    endOffsets.forEach((log, offset) -> dependencies.addAll(createDependencies(log, offset)));
+    return dependencies;
+  }
+
+  private void checkLog(WrittenLog log) {
+    Map<Long, Long> offsets = undecidedOffsets.get(log.id());
+    if (offsets != null) {
+      offsets
+          .entrySet()
+          .removeIf(
+              entry -> {
+                var dependency = new LogDependency(log.id(), entry.getValue(), entry.getKey());
+                if (dependency.isLostIn(log)) {
+                  throw new ControlException(
+                      ControlException.Code.CONFLICT, dependency.describeLoss(nodeName));
+                }
+                return dependency.isDecidedIn(log);
+              });
+    }
+  }
+}
