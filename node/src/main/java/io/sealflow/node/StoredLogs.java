@@ -1,8 +1,10 @@
 package io.sealflow.node;
 
 import io.sealflow.protocol.env.NodeContext;
+import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.CommittedLogs;
+import io.sealflow.protocol.log.LogDependency;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.NodeRecord;
@@ -69,5 +71,16 @@ final class StoredLogs implements CommittedLogs {
       epoch = Math.max(epoch, role.getEpoch(log));
     }
     return epoch;
+  }
+
+  @Override
+  public @Nullable LogDependency findCuts(LogGroup group) {
+    for (CommittedLogs role : roles) {
+      LogDependency cuts = role.findCuts(group);
+      if (cuts != null) {
+        return cuts;
+      }
+    }
+    return null;
   }
 }

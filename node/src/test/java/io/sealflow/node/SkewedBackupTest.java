@@ -18,16 +18,19 @@ import io.sealflow.protocol.control.MetadataMessages;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.topology.Bundle;
+import io.sealflow.protocol.topology.Topology;
 import io.sealflow.simulator.SimulatedClient;
 import io.sealflow.simulator.SimulatedDisk;
 import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.Simulation;
+import io.sealflow.worker.WorkerSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -68,12 +71,9 @@ class SkewedBackupTest {
   }
 
   private final Simulation simulation = new Simulation(1);
-  private final AssembledCluster cluster =
-      new AssembledCluster(
-          simulation,
-          IntStream.range(0, 9)
-              .mapToObj(id -> Simulation.createNodeSpec(id, ROLES[id / 3]))
-              .toList());
+  private Duration checkpointInterval = WorkerSettings.DEFAULT.checkpointInterval();
+  private int workerCount = 3;
+  private AssembledCluster cluster;
 
   /** Without a delay, the workers have stored only output, and no checkpoint. */
   @ParameterizedTest
@@ -82,11 +82,10 @@ class SkewedBackupTest {
     restoreWithLaterWorkers(mode, 3, delaySeconds);
 
     var unused = connect().openProducer(ProducerOptions.of("events", "0"));
-    simulation.runFor(Duration.ofSeconds(15));
 
-    assertThat(waitFor(connect().getAdminClient().getBlockedLogs()).logs())
+    assertThat(findBlockages())
         .isNotEmpty()
-        .allSatisfy(blocked -> assertThat(blocked.reason()).contains("data loss", REFUSAL));
+        .allSatisfy(reason -> assertThat(reason).contains("data loss", REFUSAL));
   }
 
   @ParameterizedTest
@@ -148,17 +147,73 @@ class SkewedBackupTest {
     assertThat(sealAndRead(successor)).containsExactlyInAnyOrder(1L, 2L, 3L);
   }
 
+  /** The controllers have deleted the records, so new ones at their offsets would be skipped. */
+  @ParameterizedTest
+  @EnumSource(names = {"ARRIVAL", "ORDER"})
+  void laterControllersBlockTheLogBehindATruncatedSink(Mode mode) {
+    // Without a checkpoint, no input is truncated.
+    checkpointInterval = Duration.ofHours(1);
+    deployPipeline(
+        PIPELINE
+            .formatted(mode.component)
+            .replace("[results]", "[{stream: results, retention: 1s}]"));
+    SimulatedClient process = simulation.addClient();
+    Producer producer = openProducer(process);
+    sendEvents(producer, 1);
+    simulation.runFor(Duration.ofSeconds(10));
+    Runnable restoreDataNodes = copyDisks(simulation.getNodes().stream().skip(3).toList());
+    sendEvents(producer, 2, 3, 4);
+    simulation.runFor(Duration.ofSeconds(40));
+
+    restoreNodes(process, cluster.takeBackup(), restoreDataNodes);
+
+    assertThat(findBlockages()).singleElement().asString().contains("data loss");
+  }
+
+  @Test
+  void laterReadersOfAnOrderedOutputBlockItsCutLog() {
+    workerCount = 6;
+    deployPipeline(
+        PIPELINE
+            .formatted(
+                "type: aggregate, by: [amount, hour], compute: {total: sum(sequence_number)}")
+            .replace(
+                "results: {input: events",
+                "numbered: {type: sequence, input: events}\n  results: {input: numbered"));
+    simulation.runFor(Duration.ofSeconds(10));
+    List<Integer> orderedNodes =
+        waitFor(connect().getAdminClient().getStatus()).placements().getFirst().nodes();
+
+    restoreWithLaterWorkers(
+        getNodes(NodeRole.WORKER).stream()
+            .filter(node -> !orderedNodes.contains(node.getSpec().id()))
+            .toList(),
+        5);
+
+    assertThat(findBlockages()).singleElement().asString().contains("log CUTS", REFUSAL);
+  }
+
+  private List<String> findBlockages() {
+    simulation.runFor(Duration.ofSeconds(15));
+    return waitFor(connect().getAdminClient().getBlockedLogs()).logs().stream()
+        .map(blocked -> blocked.reason())
+        .toList();
+  }
+
   private void blockLogsByOneWorker(Mode mode) {
     restoreWithLaterWorkers(mode, 1, 5);
     // Running peers could copy its checkpoint.
     getNodes(NodeRole.WORKER).subList(1, 3).forEach(SimulatedNode::crash);
-    simulation.runFor(Duration.ofSeconds(15));
-    assertThat(waitFor(connect().getAdminClient().getBlockedLogs()).logs()).isNotEmpty();
+    assertThat(findBlockages()).isNotEmpty();
+  }
+
+  private void restoreWithLaterWorkers(Mode mode, int laterCount, int delaySeconds) {
+    deployPipeline(mode);
+    restoreWithLaterWorkers(getNodes(NodeRole.WORKER).subList(0, laterCount), delaySeconds);
   }
 
   /** The later copies have the metadata version of the others, as if it had not changed. */
-  private void restoreWithLaterWorkers(Mode mode, int workerCount, int delaySeconds) {
-    deployPipeline(mode);
+  private void restoreWithLaterWorkers(List<SimulatedNode> workers, int delaySeconds) {
     SimulatedClient process = simulation.addClient();
     Producer producer = openProducer(process);
     sendEvents(producer, 1);
@@ -167,17 +222,25 @@ class SkewedBackupTest {
     dropMetadataOfWorkers();
     sendEvents(producer, 2, 3, 4);
     simulation.runFor(Duration.ofSeconds(delaySeconds).plusMillis(300));
-    List<SimulatedNode> workers = getNodes(NodeRole.WORKER).subList(0, workerCount);
+    restoreNodes(process, restore, copyDisks(workers));
+  }
+
+  private static Runnable copyDisks(List<SimulatedNode> nodes) {
     List<SimulatedDisk.Snapshot> disks =
-        workers.stream().map(worker -> worker.getDisk().takeSnapshot()).toList();
-    process.crash();
+        nodes.stream().map(node -> node.getDisk().takeSnapshot()).toList();
+    return () -> {
+      for (int index = 0; index < nodes.size(); index++) {
+        nodes.get(index).getDisk().restore(disks.get(index));
+        nodes.get(index).restart();
+      }
+    };
+  }
+
+  private void restoreNodes(SimulatedClient producerProcess, Runnable... restores) {
+    producerProcess.crash();
     simulation.getNodes().forEach(SimulatedNode::crash);
     simulation.runFor(Duration.ofSeconds(1));
-    restore.run();
-    for (int index = 0; index < workerCount; index++) {
-      workers.get(index).getDisk().restore(disks.get(index));
-      workers.get(index).restart();
-    }
+    List.of(restores).forEach(Runnable::run);
     simulation.getNetwork().setFilter((_, _, _) -> true);
   }
 
@@ -190,11 +253,23 @@ class SkewedBackupTest {
   }
 
   private void deployPipeline(Mode mode) {
-    Bundle bundle = Bundles.create(PIPELINE.formatted(mode.component), Map.of());
-    var topology = new PipelineCompiler().compile(bundle).getTopology();
-    assertThat(topology.stages()).anyMatch(stage -> stage.mode().name().equals(mode.name()));
+    assertThat(deployPipeline(PIPELINE.formatted(mode.component)).stages())
+        .anyMatch(stage -> stage.mode().name().equals(mode.name()));
+  }
+
+  private Topology deployPipeline(String text) {
+    cluster =
+        new AssembledCluster(
+            simulation,
+            IntStream.range(0, 6 + workerCount)
+                .mapToObj(id -> Simulation.createNodeSpec(id, ROLES[Math.min(2, id / 3)]))
+                .toList(),
+            new WorkerSettings(64 << 20, checkpointInterval, 1 << 20, 1024, 0));
+    Bundle bundle = Bundles.create(text, Map.of("shards", "2"));
+    Topology topology = new PipelineCompiler().compile(bundle).getTopology();
     waitFor(connect().getAdminClient().waitUntilReady(TIMEOUT));
     waitFor(connect().getAdminClient().deploy(bundle, topology));
+    return topology;
   }
 
   private Producer openProducer(SimulatedClient process) {

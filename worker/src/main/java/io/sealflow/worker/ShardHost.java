@@ -4,6 +4,7 @@ import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.CorruptFileException;
 import io.sealflow.protocol.engine.PoisonRecordException;
 import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.log.LogDependency;
 import io.sealflow.worker.ShardState.Downloading;
 import io.sealflow.worker.ShardState.Inheriting;
 import io.sealflow.worker.ShardState.Loading;
@@ -78,7 +79,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     checkpointTask = resources.scheduler().createTask(() -> callGuarded(this::continueCheckpoint));
     checkpointTask.setBackground(true);
     poisonRecords = new PoisonRecords(context, store, resources.settings().callbackTimeout());
-    report = new ShardReport(context, store, task, this::getState);
+    report = new ShardReport(context, store, resources.dependencies(), task, this::getState);
     transfer = new StateTransfer(context, store, resources.scheduler(), report, this);
   }
 
@@ -238,7 +239,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     if (running.checkpointer().isWritingConcurrently()) {
       checkpointTask.schedule();
     }
-    if (hasWorked && context.getStage().mode().readsCuts()) {
+    if (hasWorked && context.getStage().mode().isOrdered()) {
       storeAppliedCuts(replica);
     }
     task.setRunningStep(replica.getRunningStep());
@@ -248,13 +249,14 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
 
   /** A replay must not lower the stored offset while output of later cuts is in the journal. */
   private void storeAppliedCuts(ShardReplica replica) {
-    long cutOffset = replica.getFrontier().cutOffset() + (replica.isAtBoundary() ? 0 : 1);
-    if (cutOffset > storedCutOffset && !replica.isRecomputing()) {
-      storedCutOffset = cutOffset;
-      LogId cutLog = context.getCutGroup().getLog(0);
-      store.writeAppliedCuts(
-          new CheckpointStore.AppliedCuts(
-              resources.dependencies().createDependencies(cutLog, cutOffset)));
+    if (context.getStage().mode().readsCuts()) {
+      long cutOffset = replica.getFrontier().cutOffset() + (replica.isAtBoundary() ? 0 : 1);
+      resources.dependencies().recordAppliedCuts(context.getCutGroup().getLog(0), cutOffset);
+    }
+    LogDependency cuts = resources.dependencies().findCuts(context);
+    if (cuts != null && cuts.endOffset() > storedCutOffset && !replica.isRecomputing()) {
+      storedCutOffset = cuts.endOffset();
+      store.writeAppliedCuts(cuts);
     }
   }
 

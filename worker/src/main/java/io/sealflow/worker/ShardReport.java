@@ -7,6 +7,7 @@ import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.worker.ShardState.Running;
 import io.sealflow.worker.ShardState.Stopped;
 import io.sealflow.worker.checkpoint.CheckpointStore;
+import io.sealflow.worker.checkpoint.LogDependencies;
 import io.sealflow.worker.checkpoint.Manifest;
 import io.sealflow.worker.checkpoint.ResumeOffsets;
 import io.sealflow.worker.shard.Frontier;
@@ -30,6 +31,7 @@ final class ShardReport {
 
   private final ShardContext context;
   private final CheckpointStore store;
+  private final LogDependencies dependencies;
   private final ShardScheduler.Task task;
   private final Supplier<ShardState> states;
   private int diskWaitTickCount;
@@ -47,10 +49,12 @@ final class ShardReport {
   ShardReport(
       ShardContext context,
       CheckpointStore store,
+      LogDependencies dependencies,
       ShardScheduler.Task task,
       Supplier<ShardState> states) {
     this.context = context;
     this.store = store;
+    this.dependencies = dependencies;
     this.task = task;
     this.states = states;
     committedOffsets = new long[context.getStage().outputs().size()];
@@ -150,7 +154,8 @@ final class ShardReport {
         getRebuildProgress(state.replica()),
         task.getBusyNanos(),
         state instanceof Stopped stopped ? stopped.stop() : null,
-        getAlarm(state));
+        getAlarm(state),
+        dependencies.findCuts(context));
   }
 
   void collectMetrics(Metrics.Samples samples) {

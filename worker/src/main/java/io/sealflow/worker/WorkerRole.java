@@ -82,10 +82,7 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
             new ComputedLogs(node, journal),
             new ArrivalLogs(
                 node, metadata, writers, settings.maxPendingRows(), scheduler::getTotalBusyNanos),
-            new LogDependencies(
-                node.node().name(),
-                metadata,
-                log -> Math.max(feeds.getReceivedEpoch(log), writers.getWrittenEpoch(log))),
+            new LogDependencies(node.node().name(), metadata, feeds, writers),
             new MemoryBudget(settings.memoryBudgetBytes(), this::getSpillSpaceBytes),
             () -> hasSpillSpace,
             scheduler,
@@ -223,5 +220,10 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
   @Override
   public boolean isJournalFull() {
     return !resources.journal().hasCredit();
+  }
+
+  @Override
+  public @Nullable LogDependency findCuts(LogGroup group) {
+    return resources.dependencies().findCuts(group);
   }
 }

@@ -68,6 +68,7 @@ final class ShardReporter {
         status.rebuildProgress(),
         hasProgress ? status.busyNanos() : 0,
         status.poisonStop(),
-        status.alarm());
+        status.alarm(),
+        hasProgress ? status.cuts() : null);
   }
 }

@@ -371,7 +371,9 @@ final class LogController {
   /** Returns the offset up to which seal steps and truncation have relied on the log. */
   private long getAwaitedOffset() {
     ClusterMetadata metadata = context.getMetadata();
-    long truncationOffset = metadata.getTruncationOffset(id);
+    long truncationOffset =
+        Math.max(
+            metadata.getTruncationOffset(id), metadata.getTruncation(id.group()).appliedOffset());
     return Math.max(truncationOffset, getClosure().getOffset(id.index()));
   }
 

@@ -9,6 +9,7 @@ import io.sealflow.protocol.feed.LogLocator;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogPosition;
+import io.sealflow.protocol.log.LogDependency;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.PipelineVersion;
@@ -90,6 +91,7 @@ public final class Truncator {
         .retainAll(placements.stream().map(ShardPlacement::getKey).collect(Collectors.toSet()));
     TruncationLimits limits = new TruncationLimits(metadata.getLastStep());
     Map<LogId, Long> committedEnds = getEndsOfEarlierVersions();
+    Map<LogGroup, Long> appliedOffsets = new HashMap<>();
     for (ShardPlacement placement : placements) {
       transaction.require(placement.getKey());
       addShardLimits(topology, placement, limits);
@@ -98,11 +100,19 @@ public final class Truncator {
             .status()
             .outputs()
             .forEach(end -> committedEnds.merge(end.log(), end.offset(), Math::max));
+        LogDependency cuts = report.status().cuts();
+        if (cuts != null) {
+          appliedOffsets.merge(cuts.log().group(), cuts.endOffset(), Math::max);
+        }
       }
     }
     addSinkLimits(topology, committedEnds, limits, transaction);
+    // Cut logs come last, and record their applied offset whenever an output is truncated.
+    boolean hasTruncatedOutput = false;
     for (LogGroup group : getGroups(topology)) {
-      addTruncation(group, limits, committedEnds, transaction);
+      long appliedOffset = hasTruncatedOutput ? appliedOffsets.getOrDefault(group, 0L) : 0;
+      boolean hasAdvanced = addTruncation(group, limits, committedEnds, appliedOffset, transaction);
+      hasTruncatedOutput |= hasAdvanced && group.kind() == LogGroup.Kind.OUTPUT;
     }
     if (limits.getStep() > metadata.getTrimmedStep()) {
       transaction.trimSteps(limits.getStep());
@@ -175,10 +185,12 @@ public final class Truncator {
     return groups;
   }
 
-  private void addTruncation(
+  /** Returns whether an offset of {@code group} has advanced. */
+  private boolean addTruncation(
       LogGroup group,
       TruncationLimits limits,
       Map<LogId, Long> committedEnds,
+      long appliedOffset,
       Transaction transaction) {
     Truncation previous = metadata.getTruncation(group);
     long[] offsets = new long[locator.getLogCount(group)];
@@ -196,9 +208,11 @@ public final class Truncator {
               Math.min(limits.getOffset(log, committedEnd), getBarrierLimit(log)));
       hasAdvanced |= offsets[index] > previous.getOffset(index);
     }
-    if (hasAdvanced) {
-      transaction.put(new Truncation(group, offsets));
+    if (hasAdvanced || appliedOffset > previous.appliedOffset()) {
+      transaction.put(
+          new Truncation(group, offsets, Math.max(appliedOffset, previous.appliedOffset())));
     }
+    return hasAdvanced;
   }
 
   /** Returns the offset from which the version that is being activated will read {@code log}. */

@@ -14,6 +14,7 @@ import io.sealflow.protocol.feed.LogLocator;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.TimelineId;
+import io.sealflow.protocol.log.LogDependency;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.Timeline;
 import java.time.Duration;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The reading side of the feed protocol; one for each {@link Network}. Timeouts are counted in poll
@@ -55,6 +57,7 @@ public final class FeedClient implements Feeds {
   /** By log index. */
   private final Map<LogGroup, long[]> receivedEpochs = new HashMap<>();
 
+  private final Map<LogId, LogDependency> receivedCuts = new HashMap<>();
   private long nextId;
   private int roundTicks = 1;
   private int ticksSinceRound;
@@ -157,7 +160,15 @@ public final class FeedClient implements Feeds {
     return epochs == null || log.index() >= epochs.length ? 0 : epochs[log.index()];
   }
 
-  void recordEpochs(LogGroup group, FeedChunk chunk) {
+  @Override
+  public @Nullable LogDependency getReceivedCuts(LogId cutLog) {
+    return receivedCuts.get(cutLog);
+  }
+
+  void recordDependencies(LogGroup group, FeedChunk chunk) {
+    if (chunk.cuts() != null) {
+      receivedCuts.merge(chunk.cuts().log(), chunk.cuts(), LogDependency::selectLater);
+    }
     long[] epochs = receivedEpochs.computeIfAbsent(group, unused -> new long[0]);
     for (int index = chunk.epochs().length - 1; index >= 0; index--) {
       int logIndex = chunk.ranges().get(index).logIndex();

@@ -5,7 +5,9 @@ import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.feed.FeedView;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.log.LogDependency;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads committed entries from whichever replicas can serve them. */
 public interface Feeds {
@@ -46,6 +48,9 @@ public interface Feeds {
 
   /** Returns an epoch that no received entry of {@code log} exceeds. */
   long getReceivedEpoch(LogId log);
+
+  /** Returns the cuts of {@code cutLog} on which received outputs depend, or null. */
+  @Nullable LogDependency getReceivedCuts(LogId cutLog);
 
   /** An open read with a listener. */
   interface Subscription {

@@ -157,7 +157,7 @@ final class RoutedReader implements FeedReader {
     if (!routes.tryAdvance(chunk)) {
       return false;
     }
-    client.recordEpochs(routes.getGroup(), chunk);
+    client.recordDependencies(routes.getGroup(), chunk);
     while (!rangeEnds.isEmpty() && routes.hasReached(rangeEnds.getFirst())) {
       rangeEnds.removeFirst();
     }

@@ -4,6 +4,7 @@ import io.sealflow.protocol.bytes.WireReader;
 import io.sealflow.protocol.bytes.WireWriter;
 import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.feed.FeedChunk.Range;
+import io.sealflow.protocol.log.LogDependency;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.wire.Codec;
 import io.sealflow.protocol.wire.CodecFactory;
@@ -38,6 +39,10 @@ final class FeedChunkCodec {
     writer.writeBytes(chunk.batch());
     DirectCodecs.writeEntries(chunk.entries(), entryCodec, writer);
     ScalarCodecs.writeLongs(chunk.epochs(), writer);
+    ScalarCodecs.writeBoolean(chunk.cuts() != null, writer);
+    if (chunk.cuts() != null) {
+      CodecFactory.getCodec(LogDependency.class).write(chunk.cuts(), writer);
+    }
   }
 
   private static FeedChunk readChunk(Codec entryCodec, WireReader reader) {
@@ -56,6 +61,9 @@ final class FeedChunkCodec {
         ranges,
         batch,
         DirectCodecs.readEntries(entryCodec, reader),
-        ScalarCodecs.readLongs(reader));
+        ScalarCodecs.readLongs(reader),
+        ScalarCodecs.readBoolean(reader)
+            ? (LogDependency) CodecFactory.getCodec(LogDependency.class).read(reader)
+            : null);
   }
 }

@@ -4,6 +4,7 @@ import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.id.PoisonRecord;
+import io.sealflow.protocol.log.LogDependency;
 import io.sealflow.protocol.metadata.PoisonDecisions.InputPoint;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param busyNanos the time for which the replica has run since its node started it
  * @param poisonStop null unless it has stopped, and an operator's decision can resume it
  * @param alarm why the replica has stopped; names the component if one is at fault
+ * @param cuts in an ordered mode, cuts that include those from which {@code outputs} derive
  */
 public record ShardStatus(
     int stage,
@@ -38,7 +40,37 @@ public record ShardStatus(
     long rebuildProgress,
     long busyNanos,
     @Nullable PoisonStop poisonStop,
-    @Nullable String alarm) {
+    @Nullable String alarm,
+    @Nullable LogDependency cuts) {
+  /** Creates a status whose outputs depend on no cuts. */
+  public ShardStatus(
+      int stage,
+      int shard,
+      List<GroupOffsets> inputs,
+      long appliedStep,
+      List<LogPosition> outputs,
+      @Nullable Progress committedInput,
+      boolean hasPendingWork,
+      @Nullable Checkpoint checkpoint,
+      long rebuildProgress,
+      long busyNanos,
+      @Nullable PoisonStop poisonStop,
+      @Nullable String alarm) {
+    this(
+        stage,
+        shard,
+        inputs,
+        appliedStep,
+        outputs,
+        committedInput,
+        hasPendingWork,
+        checkpoint,
+        rebuildProgress,
+        busyNanos,
+        poisonStop,
+        alarm,
+        null);
+  }
 
   /**
    * Where a replica has stopped.

@@ -1,7 +1,9 @@
 package io.sealflow.protocol.feed;
 
+import io.sealflow.protocol.log.LogDependency;
 import io.sealflow.protocol.log.LogEntry;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Committed entries of several logs of one group. Each range starts where the previous range of its
@@ -13,12 +15,18 @@ import java.util.List;
  * @param entries for {@link FeedView.Entries}, the entries of all ranges, in order
  * @param epochs for each range, the latest epoch of its log that the server knows; 0 for a computed
  *     log. Empty until the chunk is sent.
+ * @param cuts for the output of an ordered stage, cuts that include those from which it derives
  */
-public record FeedChunk(List<Range> ranges, byte[] batch, List<LogEntry> entries, long[] epochs) {
+public record FeedChunk(
+    List<Range> ranges,
+    byte[] batch,
+    List<LogEntry> entries,
+    long[] epochs,
+    @Nullable LogDependency cuts) {
   private static final long[] NO_EPOCHS = {};
 
   public FeedChunk(List<Range> ranges, byte[] batch, List<LogEntry> entries) {
-    this(ranges, batch, entries, NO_EPOCHS);
+    this(ranges, batch, entries, NO_EPOCHS, null);
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.sealflow.protocol.log;
 
+import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import org.jspecify.annotations.Nullable;
 
@@ -25,5 +26,10 @@ public interface CommittedLogs {
   /** Returns an epoch that no committed entry of {@code log} here exceeds; 0 for a computed log. */
   default long getEpoch(LogId log) {
     return 0;
+  }
+
+  /** Returns the cuts on which this node's entries of {@code group} depend, or null. */
+  default @Nullable LogDependency findCuts(LogGroup group) {
+    return null;
   }
 }

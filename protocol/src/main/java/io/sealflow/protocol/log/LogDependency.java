@@ -10,6 +10,11 @@ import io.sealflow.protocol.log.WrittenLog.Segment;
  * @param epoch no entry below {@code endOffset} has a later one
  */
 public record LogDependency(LogId log, long endOffset, long epoch) {
+  /** Returns the one of two dependencies on a log that has the greater offset. */
+  public static LogDependency selectLater(LogDependency first, LogDependency second) {
+    return second.endOffset > first.endOffset ? second : first;
+  }
+
   /** Returns whether {@code record} has ended the epoch without all of the entries. */
   public boolean isLostIn(WrittenLog record) {
     // A log with the lost epoch gets no further entries.

@@ -5,6 +5,7 @@ import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.seal.SealStep;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the runtime knows of a planned pipeline. Elements refer to each other by list index. The
@@ -32,5 +33,23 @@ public record Topology(
     return !upstream.needsStep(step)
         || IntStream.range(0, upstream.shardCount())
             .allMatch(shard -> shard < markers.length && markers[shard] >= step.number());
+  }
+
+  /** Returns the group of the cuts that order the outputs of {@code stage}, or null. */
+  public @Nullable LogGroup findCutGroup(int stage) {
+    Stage ordered = stages.get(stage);
+    if (ordered.mode().readsCuts()) {
+      return new LogGroup(LogGroup.Kind.CUTS, stage);
+    }
+    return ordered.mode().isOrdered()
+        ? findCutGroup(feeds.get(ordered.feeds().get(0)).origin())
+        : null;
+  }
+
+  /** Returns the group of the cuts that order the entries of {@code group}, or null. */
+  public @Nullable LogGroup findCutGroup(LogGroup group) {
+    return group.kind() == LogGroup.Kind.OUTPUT && group.index() < outputs.size()
+        ? findCutGroup(outputs.get(group.index()).stage())
+        : null;
   }
 }

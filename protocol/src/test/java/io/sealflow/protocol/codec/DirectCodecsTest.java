@@ -9,6 +9,7 @@ import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.log.EntryDigests;
+import io.sealflow.protocol.log.LogDependency;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.log.LogMessages.Acknowledgement;
 import io.sealflow.protocol.log.LogMessages.Append;
@@ -59,7 +60,8 @@ class DirectCodecsTest {
               List.of(range, range).subList(0, random.nextInt(3)),
               batch,
               entries,
-              new long[] {drawLong()}));
+              new long[] {drawLong()},
+              random.nextBoolean() ? null : new LogDependency(log, drawLong(), drawLong())));
       assertEqualEncodings(
           new Append(
               log, drawLong(), drawLong(), drawLong(), drawLong(), entries, random.nextBoolean()));

@@ -137,11 +137,7 @@ public final class FeedServer {
             reader,
             _ ->
                 new ReaderSession(
-                    reader,
-                    timelineSupplier,
-                    logs::getEpoch,
-                    peersPerTick,
-                    bytes -> sentBytes += bytes));
+                    reader, timelineSupplier, logs, peersPerTick, bytes -> sentBytes += bytes));
     hasStreamChanges |= session.onPoll(poll, pipelineSupplier.get(), loop.getMonotonicNanos());
     session.announcePeriod(intervals.getPeriodMillis());
     if (scheduler.onDemandChanged(session.getStreams())) {

@@ -11,8 +11,8 @@ import io.sealflow.protocol.feed.FeedMessages.Status;
 import io.sealflow.protocol.feed.FeedMessages.StreamStatus;
 import io.sealflow.protocol.feed.FeedView;
 import io.sealflow.protocol.id.LogGroup;
-import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.TimelineId;
+import io.sealflow.protocol.log.CommittedLogs;
 import io.sealflow.protocol.topology.Topology;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.Principal;
@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The streams of one reader, and the chunks that wait to share a frame. */
@@ -36,7 +35,7 @@ final class ReaderSession {
 
   private final Peer reader;
   private final Supplier<TimelineId> timelineSupplier;
-  private final ToLongFunction<LogId> epochSource;
+  private final CommittedLogs logs;
   private final int peersPerTick;
   private final LongConsumer onBytesSent;
   private final List<Message> queuedData = new ArrayList<>();
@@ -52,18 +51,18 @@ final class ReaderSession {
   ReaderSession(
       Peer reader,
       Supplier<TimelineId> timelineSupplier,
-      ToLongFunction<LogId> epochSource,
+      CommittedLogs logs,
       int peersPerTick,
       LongConsumer onBytesSent) {
     this.onBytesSent = onBytesSent;
     this.peersPerTick = peersPerTick;
     this.reader = reader;
-    this.epochSource = epochSource;
+    this.logs = logs;
     this.timelineSupplier = timelineSupplier;
   }
 
-  long getEpoch(LogId log) {
-    return epochSource.applyAsLong(log);
+  CommittedLogs getLogs() {
+    return logs;
   }
 
   TimelineId getTimeline() {

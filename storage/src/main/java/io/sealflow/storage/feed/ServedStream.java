@@ -11,6 +11,7 @@ import io.sealflow.protocol.feed.FeedMessages.Positions;
 import io.sealflow.protocol.feed.FeedMessages.StreamStatus;
 import io.sealflow.protocol.feed.FeedView;
 import io.sealflow.protocol.id.TimelineId;
+import io.sealflow.protocol.log.CommittedLogs;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.RecordCodec;
 import java.nio.ByteBuffer;
@@ -156,12 +157,19 @@ final class ServedStream {
 
   /** Called by the cursor, which has advanced the positions. */
   void sendChunk(FeedChunk content) {
+    CommittedLogs logs = session.getLogs();
     long[] epochs = new long[content.ranges().size()];
     for (int index = 0; index < epochs.length; index++) {
       epochs[index] =
-          session.getEpoch(positions.group().getLog(content.ranges().get(index).logIndex()));
+          logs.getEpoch(positions.group().getLog(content.ranges().get(index).logIndex()));
     }
-    FeedChunk chunk = new FeedChunk(content.ranges(), content.batch(), content.entries(), epochs);
+    FeedChunk chunk =
+        new FeedChunk(
+            content.ranges(),
+            content.batch(),
+            content.entries(),
+            epochs,
+            logs.findCuts(positions.group()));
     long sizeBytes = chunk.getSizeBytes();
     lastChunkBytes = sizeBytes;
     if (sizeBytes <= FeedMessages.MAX_CHUNK_BYTES) {

@@ -221,13 +221,13 @@ public final class CheckpointStore {
     directory.delete(MARKER_NAME);
   }
 
-  /** The cuts from which the output in the journal derives, which can be beyond the checkpoint. */
-  public record AppliedCuts(List<LogDependency> dependencies) {}
-
-  /** Not synced: a copy of a running node reads the page cache, and a power loss loses no cut. */
-  public void writeAppliedCuts(AppliedCuts cuts) {
+  /**
+   * Stores the cuts behind the output in the journal, which can be beyond the checkpoint. They are
+   * not synced: a copy of a running node reads the page cache, and a power loss loses no cut.
+   */
+  public void writeAppliedCuts(LogDependency cuts) {
     if (getUsableBytes() > 0) {
-      writeRecord(APPLIED_CUTS_NAME, RecordCodec.of(AppliedCuts.class).encode(cuts)).close();
+      writeRecord(APPLIED_CUTS_NAME, RecordCodec.of(LogDependency.class).encode(cuts)).close();
     }
   }
 
@@ -241,8 +241,7 @@ public final class CheckpointStore {
       }
       StoredRecord cuts = readRecord(APPLIED_CUTS_NAME);
       if (cuts != null) {
-        dependencies.addAll(
-            RecordCodec.of(AppliedCuts.class).decode(cuts.bytes, cuts.revision).dependencies());
+        dependencies.add(RecordCodec.of(LogDependency.class).decode(cuts.bytes, cuts.revision));
       }
     } catch (IllegalStateException unknownFormat) {
       // loadManifest stops only the replica for it.

@@ -1,26 +1,29 @@
 package io.sealflow.worker.checkpoint;
 
+import io.sealflow.logclient.feed.Feeds;
+import io.sealflow.logclient.writer.LogWriter;
 import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.NodeContext;
+import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogDependency;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.WrittenLogRecord;
+import io.sealflow.protocol.topology.Topology;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.OutputPosition;
 import io.sealflow.worker.shard.ShardContext;
 import io.sealflow.worker.shard.ShardId;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.BinaryOperator;
-import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives the {@link LogDependency dependencies} of a worker's state, and stops the node when a
@@ -29,22 +32,22 @@ import java.util.function.ToLongFunction;
 public final class LogDependencies {
   private final String nodeName;
   private final ClusterMetadata metadata;
-  private final ToLongFunction<LogId> getObservedEpoch;
+  private final Feeds feeds;
+  private final LogWriter.Factory writers;
 
   /** By log and by epoch whose end is unknown, the greatest end offset of restored state. */
   private final Map<LogId, Map<Long, Long>> undecidedOffsets = new HashMap<>();
 
-  /**
-   * Must be created before other listeners of {@code metadata} that process input.
-   *
-   * @param getObservedEpoch the latest epoch that this process has read or written, which the
-   *     metadata may not have yet
-   */
+  /** By cut log, the latest cuts on which the state of a shard on this node depends. */
+  private final Map<LogId, LogDependency> latestCuts = new HashMap<>();
+
+  /** Must be created before other listeners of {@code metadata} that process input. */
   public LogDependencies(
-      String nodeName, ClusterMetadata metadata, ToLongFunction<LogId> getObservedEpoch) {
+      String nodeName, ClusterMetadata metadata, Feeds feeds, LogWriter.Factory writers) {
     this.nodeName = nodeName;
     this.metadata = metadata;
-    this.getObservedEpoch = getObservedEpoch;
+    this.feeds = feeds;
+    this.writers = writers;
     metadata.addListener(
         change -> change.getUpdated(WrittenLogRecord.class).forEach(each -> checkLog(each.log())));
   }
@@ -57,9 +60,7 @@ public final class LogDependencies {
         var store = new CheckpointStore(node.loop(), name, shardsDirectory.openDirectory(name), 0);
         for (LogDependency stored : store.readDependencies()) {
           dependencies.merge(
-              Map.entry(stored.log(), stored.epoch()),
-              stored,
-              BinaryOperator.maxBy(Comparator.comparingLong(LogDependency::endOffset)));
+              Map.entry(stored.log(), stored.epoch()), stored, LogDependency::selectLater);
         }
       }
     }
@@ -73,12 +74,48 @@ public final class LogDependencies {
           .computeIfAbsent(dependency.log(), _ -> new TreeMap<>())
           .merge(dependency.epoch(), dependency.endOffset(), Math::max);
       checkLog(metadata.getWrittenLog(dependency.log()));
+      if (dependency.log().group().kind() == LogGroup.Kind.CUTS) {
+        recordCuts(dependency);
+      }
     }
   }
 
+  /** Takes note that a shard has begun the cuts of {@code cutLog} below {@code endOffset}. */
+  public void recordAppliedCuts(LogId cutLog, long endOffset) {
+    createDependencies(cutLog, endOffset).forEach(this::recordCuts);
+  }
+
+  /** Returns the cuts behind the entries of {@code group} that this node has, or null. */
+  public @Nullable LogDependency findCuts(LogGroup group) {
+    Topology topology = metadata.getTopology();
+    return topology == null ? null : findLatestCuts(topology.findCutGroup(group));
+  }
+
+  /** Returns the cuts behind the output of a shard, or null. */
+  public @Nullable LogDependency findCuts(ShardContext context) {
+    return findLatestCuts(context.topology().findCutGroup(context.id().stage()));
+  }
+
+  private @Nullable LogDependency findLatestCuts(@Nullable LogGroup cutGroup) {
+    if (cutGroup == null) {
+      return null;
+    }
+    LogDependency received = feeds.getReceivedCuts(cutGroup.getLog(0));
+    if (received != null) {
+      recordCuts(received);
+    }
+    return latestCuts.get(cutGroup.getLog(0));
+  }
+
+  private void recordCuts(LogDependency cuts) {
+    latestCuts.merge(cuts.log(), cuts, LogDependency::selectLater);
+  }
+
   /** Returns the dependencies of state that has processed {@code log} below {@code endOffset}. */
-  public List<LogDependency> createDependencies(LogId log, long endOffset) {
-    long epoch = Math.max(getObservedEpoch.applyAsLong(log), metadata.getWrittenLog(log).epoch());
+  private List<LogDependency> createDependencies(LogId log, long endOffset) {
+    // The metadata may lag behind the entries that this process has read or written.
+    long observedEpoch = Math.max(feeds.getReceivedEpoch(log), writers.getWrittenEpoch(log));
+    long epoch = Math.max(observedEpoch, metadata.getWrittenLog(log).epoch());
     TreeMap<Long, Long> offsets = new TreeMap<>(undecidedOffsets.getOrDefault(log, Map.of()));
     offsets.put(offsets.isEmpty() ? epoch : Math.max(epoch, offsets.lastKey()), endOffset);
     // A computed log has no epoch.
@@ -103,6 +140,10 @@ public final class LogDependencies {
     }
     List<LogDependency> dependencies = new ArrayList<>();
     endOffsets.forEach((log, offset) -> dependencies.addAll(createDependencies(log, offset)));
+    frontier.feeds().stream()
+        .map(feed -> findCuts(feed.group()))
+        .filter(Objects::nonNull)
+        .forEach(dependencies::add);
     return dependencies;
   }
 
