@@ -74,9 +74,7 @@ public final class SinkConsumer implements AutoCloseable {
     if (failure == SinkFetcher.Failure.LOST_HISTORY) {
       throw sinkLogs.createLostHistoryError(cursor);
     }
-    throw new ConsumerException(
-        ConsumerException.Code.CURSOR_EXPIRED,
-        "the sink '" + sinkLogs.name() + "' no longer holds the records after " + cursor);
+    throw sinkLogs.createExpiryError(cursor);
   }
 
   /** Returns the cursor after all records that {@link #poll} has returned. */

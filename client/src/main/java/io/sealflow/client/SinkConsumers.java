@@ -1,5 +1,7 @@
 package io.sealflow.client;
 
+import io.sealflow.protocol.control.ControlException;
+import java.util.stream.IntStream;
 import io.sealflow.logclient.control.ControllerClient;
 import io.sealflow.logclient.feed.Feeds;
 import io.sealflow.protocol.control.AdminRequests;
@@ -60,8 +62,8 @@ public final class SinkConsumers {
         start
             .thenCompose(done -> waitUntil(options, this::describeMissingDeployment))
             .thenCompose(done -> waitForSink(options))
-            .thenCompose(done -> openSubscription(options))
-            .thenCompose(committer -> openSink(options, committer));
+            .thenCompose(done -> validateOptions(options))
+            .thenCompose(valid -> openSubscription(valid).thenCompose(committer -> openSink(valid, committer)));
     // The chain is complete before this, so all of it runs on the event loop.
     loop.execute(() -> start.complete(null));
     return consumer;
@@ -113,6 +115,25 @@ public final class SinkConsumers {
     return SinkLogs.resolve(metadata.getVersions(), clusterId, options.sink());
   }
 
+  /** Precedes the creation of a subscription, which would retain the sink's records for good. */
+  private CompletableFuture<ConsumerOptions> validateOptions(ConsumerOptions options) {
+    Cursor cursor = options.cursor();
+    return cursor == null
+        ? CompletableFuture.completedFuture(options)
+        : validateCursor(options, cursor).thenApply(options::withCursor);
+  }
+
+  private @Nullable ConsumerException findExpiry(ConsumerOptions options) {
+    Cursor cursor = options.cursor();
+    if (cursor == null) {
+      return null;
+    }
+    SinkLogs logs = resolveSink(options).getLogsOf(cursor);
+    boolean isExpired = IntStream.range(0, cursor.getLogCount())
+        .anyMatch(slot -> cursor.getLog(slot).offset() < metadata.getTruncationOffset(logs.logs().get(slot)));
+    return isExpired ? logs.createExpiryError(cursor) : null;
+  }
+
   private CompletableFuture<@Nullable SubscriptionCommitter> openSubscription(
       ConsumerOptions options) {
     String sink = resolveSink(options).name();
@@ -121,11 +142,12 @@ public final class SinkConsumers {
     if (name == null) {
       committer.complete(null);
     } else {
+      ConsumerException expiry = findExpiry(options);
       pendingCommits.runAfterCommits(
           name,
           () ->
               controllers.call(
-                  new GetSubscription(sink, name, true),
+                  new GetSubscription(sink, name, expiry == null),
                   options.timeout(),
                   subscription ->
                       committer.complete(
@@ -135,20 +157,14 @@ public final class SinkConsumers {
                               loop.getRandom().nextLong(),
                               subscription,
                               options.timeout())),
-                  committer::completeExceptionally));
+                  failure -> committer.completeExceptionally(expiry != null && failure.getCode() == ControlException.Code.NOT_FOUND ? expiry : failure)));
     }
     return committer;
   }
 
   private CompletableFuture<SinkConsumer> openSink(
       ConsumerOptions options, @Nullable SubscriptionCommitter committer) {
-    Cursor cursor =
-        options.cursor() != null || committer == null
-            ? options.cursor()
-            : committer.getOpenedCursor();
-    CompletableFuture<Cursor> start =
-        cursor == null ? createCursor(options, committer) : validateCursor(options, cursor);
-    return start.thenApply(
+    return findStart(options, committer).thenApply(
         valid -> {
           SinkLogs logs = resolveSink(options).getLogsOf(valid);
           SinkFetcher fetcher =
@@ -159,9 +175,17 @@ public final class SinkConsumers {
                   () -> isHistoryLost,
                   logs,
                   valid,
-                  cursor == null && committer == null);
+                  options.cursor() == null && committer == null);
           return new SinkConsumer(loop, fetcher, logs, valid, committer);
         });
+  }
+
+  private CompletableFuture<Cursor> findStart(ConsumerOptions validOptions, @Nullable SubscriptionCommitter committer) {
+    if (validOptions.cursor() != null) {
+      return CompletableFuture.completedFuture(validOptions.cursor());
+    }
+    Cursor committed = committer == null ? null : committer.getOpenedCursor();
+    return committed == null ? createCursor(validOptions, committer) : validateCursor(validOptions, committed);
   }
 
   /** Returns the start of a subscription without a commit, or else the oldest retained record. */

@@ -118,4 +118,8 @@ record SinkLogs(
                 + " after a restore from older disks; continuing from it could skip records")
             .formatted(cursor, name));
   }
+
+  ConsumerException createExpiryError(Cursor cursor) {
+    return new ConsumerException(ConsumerException.Code.CURSOR_EXPIRED, "the sink '" + name + "' no longer holds the records after " + cursor);
+  }
 }

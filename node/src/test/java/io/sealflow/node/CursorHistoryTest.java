@@ -3,6 +3,7 @@ package io.sealflow.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sealflow.protocol.control.SubscriptionRequests;
 import io.sealflow.api.FieldType;
 import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.Cursor;
@@ -212,6 +213,28 @@ class CursorHistoryTest {
     assertThat(waitFor(connect().getAdminClient().getBlockedLogs()).logs())
         .singleElement()
         .satisfies(blocked -> assertThat(blocked.reason()).contains("data loss"));
+  }
+
+  @Test
+  void refusedCursorCreatesNoSubscription() {
+    ConsumerOptions options = ConsumerOptions.of("totals").withSubscription("audit");
+    Cursor foreign = readToEnd("events", null, 1, 2);
+    SinkConsumer reader = waitFor(connect().openConsumer(options.withSubscription("billing")));
+    Cursor expired = reader.getCursor();
+    readAmounts(reader, 2);
+    waitFor(reader.commit(reader.getCursor()));
+    simulation.runFor(Duration.ofSeconds(20));
+
+    assertThatThrownBy(() -> waitFor(connect().openConsumer(options.withCursor(foreign))))
+        .hasMessageContaining("INVALID_CURSOR");
+    assertThatThrownBy(() -> waitFor(connect().openConsumer(options.withCursor(expired))))
+        .hasMessageContaining("CURSOR_EXPIRED");
+
+    var query = new SubscriptionRequests.GetSubscription("totals", "audit", false);
+    SealflowClient client = connect();
+    CompletableFuture<Object> stored = new CompletableFuture<>();
+    client.getLoop().execute(() -> client.getControllerClient().call(query, TIMEOUT, stored::complete, stored::completeExceptionally));
+    assertThatThrownBy(() -> waitFor(stored)).hasMessageContaining("has no subscription");
   }
 
   @Test

@@ -38,6 +38,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** After a restore from copies of different times, no acknowledged event is skipped. */
 class SkewedBackupTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final ConsumerOptions SUBSCRIPTION = ConsumerOptions.of("results").withSubscription("billing");
   private static final String REFUSAL = "some of which the ingest nodes lack";
   private static final String PIPELINE =
       """
@@ -148,26 +149,19 @@ class SkewedBackupTest {
   }
 
   /** The controllers have deleted the records, so new ones at their offsets would be skipped. */
-  @ParameterizedTest
-  @EnumSource(names = {"ARRIVAL", "ORDER"})
-  void laterControllersBlockTheLogBehindATruncatedSink(Mode mode) {
-    // Without a checkpoint, no input is truncated.
-    checkpointInterval = Duration.ofHours(1);
-    deployPipeline(
-        PIPELINE
-            .formatted(mode.component)
-            .replace("[results]", "[{stream: results, retention: 1s}]"));
-    SimulatedClient process = simulation.addClient();
-    Producer producer = openProducer(process);
-    sendEvents(producer, 1);
-    simulation.runFor(Duration.ofSeconds(10));
-    Runnable restoreDataNodes = copyDisks(simulation.getNodes().stream().skip(3).toList());
-    sendEvents(producer, 2, 3, 4);
-    simulation.runFor(Duration.ofSeconds(40));
-
-    restoreNodes(process, cluster.takeBackup(), restoreDataNodes);
+  @Test
+  void laterControllersBlockTheCutLogBehindATruncatedSink() {
+    restoreWithLaterControllers(Mode.ORDER);
 
     assertThat(findBlockages()).singleElement().asString().contains("data loss");
+  }
+
+  @Test
+  void aSubscriptionBeyondAWrittenOutputIsRefused() {
+    restoreWithLaterControllers(Mode.ARRIVAL);
+    sendEvents(openProducer(simulation.addClient()), LongStream.range(10, 100).toArray());
+
+    assertThatThrownBy(() -> waitFor(connect().openConsumer(SUBSCRIPTION))).hasMessageContainingAll("INVALID_CURSOR", "restore");
   }
 
   @Test
@@ -223,6 +217,25 @@ class SkewedBackupTest {
     sendEvents(producer, 2, 3, 4);
     simulation.runFor(Duration.ofSeconds(delaySeconds).plusMillis(300));
     restoreNodes(process, restore, copyDisks(workers));
+  }
+
+  /** Only the controllers' copy is from after a subscription has passed three more records. */
+  private void restoreWithLaterControllers(Mode mode) {
+    // Without a checkpoint, no input is truncated.
+    checkpointInterval = Duration.ofHours(1);
+    deployPipeline(mode);
+    SimulatedClient process = simulation.addClient();
+    Producer producer = openProducer(process);
+    sendEvents(producer, 1);
+    simulation.runFor(Duration.ofSeconds(10));
+    Runnable restoreDataNodes = copyDisks(simulation.getNodes().stream().skip(3).toList());
+    sendEvents(producer, 2, 3, 4);
+    try (SinkConsumer consumer = waitFor(connect().openConsumer(SUBSCRIPTION))) {
+      assertThat(readAmounts(consumer)).hasSize(4);
+      waitFor(consumer.commit(consumer.getCursor()));
+    }
+    simulation.runFor(Duration.ofSeconds(10));
+    restoreNodes(process, cluster.takeBackup(), restoreDataNodes);
   }
 
   private static Runnable copyDisks(List<SimulatedNode> nodes) {
@@ -289,8 +302,11 @@ class SkewedBackupTest {
 
   private List<Long> sealAndRead(Producer producer) {
     waitFor(producer.seal(Duration.ofHours(1).toMillis()));
+    return readAmounts(waitFor(connect().openConsumer(ConsumerOptions.of("results"))));
+  }
+
+  private List<Long> readAmounts(SinkConsumer consumer) {
     List<LogPosition> ends = waitFor(connect().getAdminClient().waitUntilDrained(TIMEOUT));
-    SinkConsumer consumer = waitFor(connect().openConsumer(ConsumerOptions.of("results")));
     List<Long> amounts = new ArrayList<>();
     simulation.runUntil(
         () -> {

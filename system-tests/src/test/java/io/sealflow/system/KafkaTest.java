@@ -65,6 +65,7 @@ class KafkaTest {
         unlabeled: {fields: {id: int64}}
         extended: {fields: {id: int64}}
         reserved: {fields: {id: int64}}
+        shared: {fields: {id: int64}}
         letters: {fields: {text: string}}
       components:
         copies: {type: map, input: cards, select: {id: id}}
@@ -72,7 +73,7 @@ class KafkaTest {
         note_copies: {type: map, input: notes, select: {id: id}}
         memo_copies: {type: map, input: memos, select: {id: id}}
         scan_copies: {type: map, input: scans, select: {id: id}}
-      sinks: [copies, counts, note_copies, memo_copies, scan_copies, drafts, forms, letters, restored, unlabeled, extended, reserved]
+      sinks: [copies, counts, note_copies, memo_copies, scan_copies, drafts, forms, letters, restored, unlabeled, extended, shared, reserved]
       """;
   private static final int PARTITION_COUNT = 3;
   private static final int KILL_COUNT = 3;
@@ -400,6 +401,20 @@ class KafkaTest {
     importUntilCommitted("reserved", "", 1);
     pipeline.client.getAdminClient().removeProducer("reserved", "0").join();
     assertThat(CommandResult.execute(command).output()).startsWith("1 saved");
+  }
+
+  @Test
+  void importThatIsRefusedForAUsedNameAddsNoMember() throws Exception {
+    broker.createTopic("shared", 2);
+    broker.sendIds("shared", 0, 0, 3);
+    Path file = Files.writeString(directory.resolve("shared.csv"), "id\n-1\n");
+    assertThat(CommandResult.execute("produce", "shared", file, "--cluster", directory).output()).startsWith("1 saved");
+
+    try (ChildProcess importer = startConnector("import", "shared", "shared", "--no-seal")) {
+      assertThat(importer.waitForExit().error()).contains("has no offset there");
+    }
+
+    assertThat(pipeline.client.getAdminClient().describeProducer("shared", "1").join().isMember()).isFalse();
   }
 
   @Test

@@ -95,13 +95,20 @@ final class ImportStart {
     return rowCount.get() > 0;
   }
 
+  /** Throws if the name of {@code partition} has sequence numbers that are not its offsets. */
+  void checkNameUnused(TopicPartition partition, long minLastSequence) {
+    if (minLastSequence >= 0 && !committedOffsets.containsKey(partition)) {
+      findStart(partition, minLastSequence);
+    }
+  }
+
   /** The leader epoch in the result makes the consumer detect a truncation below its offset. */
-  OffsetAndMetadata findStart(TopicPartition partition, Producer producer) {
+  OffsetAndMetadata findStart(TopicPartition partition, long lastSequence) {
     Set<TopicPartition> partitions = Set.of(partition);
     long beginning = reader.beginningOffsets(partitions).getOrDefault(partition, 0L);
     long end = reader.endOffsets(partitions).getOrDefault(partition, 0L);
     OffsetAndMetadata committed = committedOffsets.get(partition);
-    long nextUnsaved = producer.getLastSavedSequence() + 1;
+    long nextUnsaved = lastSequence + 1;
     long start = committed == null ? nextUnsaved : committed.offset();
     long required = Math.max(start, nextUnsaved);
     // Each commit covers all partitions, so one without an offset has been added since.

@@ -1,5 +1,9 @@
 package io.sealflow.gateway.kafka;
 
+import java.util.Comparator;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import io.sealflow.protocol.control.ProducerRequests.ProducerDescription;
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.SealflowClient;
@@ -100,26 +104,16 @@ public final class KafkaImporter {
   /** Opens all producers before any of them seals, so that no partition joins behind a seal. */
   private void addNewPartitions(TopicIdentity identity, KafkaConsumer<byte[], byte[]> reader) {
     int partitionCount = reader.partitionsFor(topic).size();
-    Map<TopicPartition, CompletableFuture<Producer>> opened = new LinkedHashMap<>();
-    for (int index = imports.size(); index < partitionCount; index++) {
-      opened.put(
-          new TopicPartition(topic, index),
-          client.openProducer(
-              optionsOfPartition
-                  .apply(index)
-                  .withImmutableInput()
-                  .withoutCreditTimeout()
-                  .withOwner(getOwner(topic))));
-    }
-    if (!opened.isEmpty()) {
-      reader.assign(Stream.concat(imports.keySet().stream(), opened.keySet().stream()).toList());
-      Map<TopicPartition, Producer> producers = new LinkedHashMap<>();
-      opened.forEach((partition, producer) -> producers.put(partition, producer.join()));
+    List<TopicPartition> added = IntStream.range(imports.size(), partitionCount).mapToObj(index -> new TopicPartition(topic, index)).toList();
+    if (!added.isEmpty()) {
+      reader.assign(Stream.concat(imports.keySet().stream(), added.stream()).toList());
       ImportStart starts = new ImportStart(identity, reader);
+      Map<TopicPartition, Producer> producers = new TreeMap<>(Comparator.comparingInt(TopicPartition::partition));
+      groupByMembership(added, starts).forEach(group -> producers.putAll(openProducers(group, starts)));
       starts.checkNothingLost(producers, kafka);
       producers.forEach(
           (partition, producer) -> {
-            OffsetAndMetadata start = starts.findStart(partition, producer);
+            OffsetAndMetadata start = starts.findStart(partition, producer.getLastSavedSequence());
             reader.seek(partition, start);
             imports.put(
                 partition, new PartitionImport(producer, start, deadLetterTopic, deadLetters::add));
@@ -130,6 +124,43 @@ public final class KafkaImporter {
           .toList()
           .forEach(CompletableFuture::join);
     }
+  }
+
+  /**
+   * An opened name stays a member without a timeout, even if another one is refused. So the names
+   * that an opening changes least come first, and those that cannot be refused come last.
+   */
+  private List<List<TopicPartition>> groupByMembership(List<TopicPartition> partitions, ImportStart starts) {
+    Map<TopicPartition, CompletableFuture<ProducerDescription>> descriptions = new LinkedHashMap<>();
+    for (TopicPartition partition : partitions) {
+      ProducerOptions options = optionsOfPartition.apply(partition.partition());
+      descriptions.put(partition, client.getAdminClient().describeProducer(options.source(), options.name()));
+    }
+    List<TopicPartition> membersWithoutTimeout = new ArrayList<>();
+    List<TopicPartition> otherMembers = new ArrayList<>();
+    List<TopicPartition> nonMembers = new ArrayList<>();
+    descriptions.forEach(
+        (partition, future) -> {
+          ProducerDescription description = future.join();
+          if (description.isMember() && !description.hasSessionTimeout()) {
+            membersWithoutTimeout.add(partition);
+          } else {
+            starts.checkNameUnused(partition, description.lastSequence());
+            (description.isMember() ? otherMembers : nonMembers).add(partition);
+          }
+        });
+    return List.of(membersWithoutTimeout, otherMembers, nonMembers);
+  }
+
+  private Map<TopicPartition, Producer> openProducers(List<TopicPartition> partitions, ImportStart starts) {
+    Map<TopicPartition, CompletableFuture<Producer>> opened = new LinkedHashMap<>();
+    for (TopicPartition partition : partitions) {
+      opened.put(partition, client.openProducer(optionsOfPartition.apply(partition.partition()).withImmutableInput().withoutCreditTimeout().withOwner(getOwner(topic))));
+    }
+    Map<TopicPartition, Producer> producers = new LinkedHashMap<>();
+    opened.forEach((partition, producer) -> producers.put(partition, producer.join()));
+    producers.forEach((partition, producer) -> starts.checkNameUnused(partition, producer.getLastSavedSequence()));
+    return producers;
   }
 
   /** Returns the owner for which an import of {@code topic} reserves its producers' names. */
