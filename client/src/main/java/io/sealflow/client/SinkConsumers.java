@@ -1,10 +1,9 @@
 package io.sealflow.client;
 
-import io.sealflow.protocol.control.ControlException;
-import java.util.stream.IntStream;
 import io.sealflow.logclient.control.ControllerClient;
 import io.sealflow.logclient.feed.Feeds;
 import io.sealflow.protocol.control.AdminRequests;
+import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.control.PendingCommits;
 import io.sealflow.protocol.control.SubscriptionRequests;
 import io.sealflow.protocol.control.SubscriptionRequests.GetSubscription;
@@ -22,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Opens the consumers of one connection. {@link #open} may be called from any thread. */
@@ -63,7 +63,9 @@ public final class SinkConsumers {
             .thenCompose(done -> waitUntil(options, this::describeMissingDeployment))
             .thenCompose(done -> waitForSink(options))
             .thenCompose(done -> validateOptions(options))
-            .thenCompose(valid -> openSubscription(valid).thenCompose(committer -> openSink(valid, committer)));
+            .thenCompose(
+                valid ->
+                    openSubscription(valid).thenCompose(committer -> openSink(valid, committer)));
     // The chain is complete before this, so all of it runs on the event loop.
     loop.execute(() -> start.complete(null));
     return consumer;
@@ -129,8 +131,12 @@ public final class SinkConsumers {
       return null;
     }
     SinkLogs logs = resolveSink(options).getLogsOf(cursor);
-    boolean isExpired = IntStream.range(0, cursor.getLogCount())
-        .anyMatch(slot -> cursor.getLog(slot).offset() < metadata.getTruncationOffset(logs.logs().get(slot)));
+    boolean isExpired =
+        IntStream.range(0, cursor.getLogCount())
+            .anyMatch(
+                slot ->
+                    cursor.getLog(slot).offset()
+                        < metadata.getTruncationOffset(logs.logs().get(slot)));
     return isExpired ? logs.createExpiryError(cursor) : null;
   }
 
@@ -157,35 +163,43 @@ public final class SinkConsumers {
                               loop.getRandom().nextLong(),
                               subscription,
                               options.timeout())),
-                  failure -> committer.completeExceptionally(expiry != null && failure.getCode() == ControlException.Code.NOT_FOUND ? expiry : failure)));
+                  failure ->
+                      committer.completeExceptionally(
+                          expiry != null && failure.getCode() == ControlException.Code.NOT_FOUND
+                              ? expiry
+                              : failure)));
     }
     return committer;
   }
 
   private CompletableFuture<SinkConsumer> openSink(
       ConsumerOptions options, @Nullable SubscriptionCommitter committer) {
-    return findStart(options, committer).thenApply(
-        valid -> {
-          SinkLogs logs = resolveSink(options).getLogsOf(valid);
-          SinkFetcher fetcher =
-              new SinkFetcher(
-                  loop,
-                  feeds,
-                  metadata,
-                  () -> isHistoryLost,
-                  logs,
-                  valid,
-                  options.cursor() == null && committer == null);
-          return new SinkConsumer(loop, fetcher, logs, valid, committer);
-        });
+    return findStart(options, committer)
+        .thenApply(
+            valid -> {
+              SinkLogs logs = resolveSink(options).getLogsOf(valid);
+              SinkFetcher fetcher =
+                  new SinkFetcher(
+                      loop,
+                      feeds,
+                      metadata,
+                      () -> isHistoryLost,
+                      logs,
+                      valid,
+                      options.cursor() == null && committer == null);
+              return new SinkConsumer(loop, fetcher, logs, valid, committer);
+            });
   }
 
-  private CompletableFuture<Cursor> findStart(ConsumerOptions validOptions, @Nullable SubscriptionCommitter committer) {
+  private CompletableFuture<Cursor> findStart(
+      ConsumerOptions validOptions, @Nullable SubscriptionCommitter committer) {
     if (validOptions.cursor() != null) {
       return CompletableFuture.completedFuture(validOptions.cursor());
     }
     Cursor committed = committer == null ? null : committer.getOpenedCursor();
-    return committed == null ? createCursor(validOptions, committer) : validateCursor(validOptions, committed);
+    return committed == null
+        ? createCursor(validOptions, committer)
+        : validateCursor(validOptions, committed);
   }
 
   /** Returns the start of a subscription without a commit, or else the oldest retained record. */

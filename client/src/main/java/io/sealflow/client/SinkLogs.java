@@ -120,6 +120,8 @@ record SinkLogs(
   }
 
   ConsumerException createExpiryError(Cursor cursor) {
-    return new ConsumerException(ConsumerException.Code.CURSOR_EXPIRED, "the sink '" + name + "' no longer holds the records after " + cursor);
+    return new ConsumerException(
+        ConsumerException.Code.CURSOR_EXPIRED,
+        "the sink '" + name + "' no longer holds the records after " + cursor);
   }
 }

@@ -3,7 +3,6 @@ package io.sealflow.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.sealflow.protocol.control.SubscriptionRequests;
 import io.sealflow.api.FieldType;
 import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.Cursor;
@@ -17,6 +16,7 @@ import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.control.CallMessages.Call;
+import io.sealflow.protocol.control.SubscriptionRequests;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.protocol.wire.Checksums;
 import io.sealflow.protocol.wire.RecordCodec;
@@ -233,7 +233,13 @@ class CursorHistoryTest {
     var query = new SubscriptionRequests.GetSubscription("totals", "audit", false);
     SealflowClient client = connect();
     CompletableFuture<Object> stored = new CompletableFuture<>();
-    client.getLoop().execute(() -> client.getControllerClient().call(query, TIMEOUT, stored::complete, stored::completeExceptionally));
+    client
+        .getLoop()
+        .execute(
+            () ->
+                client
+                    .getControllerClient()
+                    .call(query, TIMEOUT, stored::complete, stored::completeExceptionally));
     assertThatThrownBy(() -> waitFor(stored)).hasMessageContaining("has no subscription");
   }
 

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -38,7 +39,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** After a restore from copies of different times, no acknowledged event is skipped. */
 class SkewedBackupTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
-  private static final ConsumerOptions SUBSCRIPTION = ConsumerOptions.of("results").withSubscription("billing");
+  private static final ConsumerOptions SUBSCRIPTION =
+      ConsumerOptions.of("results").withSubscription("billing");
   private static final String REFUSAL = "some of which the ingest nodes lack";
   private static final String PIPELINE =
       """
@@ -161,7 +163,8 @@ class SkewedBackupTest {
     restoreWithLaterControllers(Mode.ARRIVAL);
     sendEvents(openProducer(simulation.addClient()), LongStream.range(10, 100).toArray());
 
-    assertThatThrownBy(() -> waitFor(connect().openConsumer(SUBSCRIPTION))).hasMessageContainingAll("INVALID_CURSOR", "restore");
+    assertThatThrownBy(() -> waitFor(connect().openConsumer(SUBSCRIPTION)))
+        .hasMessageContainingAll("INVALID_CURSOR", "restore");
   }
 
   @Test

@@ -408,13 +408,15 @@ class KafkaTest {
     broker.createTopic("shared", 2);
     broker.sendIds("shared", 0, 0, 3);
     Path file = Files.writeString(directory.resolve("shared.csv"), "id\n-1\n");
-    assertThat(CommandResult.execute("produce", "shared", file, "--cluster", directory).output()).startsWith("1 saved");
+    assertThat(CommandResult.execute("produce", "shared", file, "--cluster", directory).output())
+        .startsWith("1 saved");
 
     try (ChildProcess importer = startConnector("import", "shared", "shared", "--no-seal")) {
       assertThat(importer.waitForExit().error()).contains("has no offset there");
     }
 
-    assertThat(pipeline.client.getAdminClient().describeProducer("shared", "1").join().isMember()).isFalse();
+    assertThat(pipeline.client.getAdminClient().describeProducer("shared", "1").join().isMember())
+        .isFalse();
   }
 
   @Test

@@ -1,20 +1,20 @@
 package io.sealflow.gateway.kafka;
 
-import java.util.Comparator;
-import java.util.TreeMap;
-import java.util.stream.IntStream;
-import io.sealflow.protocol.control.ProducerRequests.ProducerDescription;
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.SealflowClient;
+import io.sealflow.protocol.control.ProducerRequests.ProducerDescription;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -104,12 +104,17 @@ public final class KafkaImporter {
   /** Opens all producers before any of them seals, so that no partition joins behind a seal. */
   private void addNewPartitions(TopicIdentity identity, KafkaConsumer<byte[], byte[]> reader) {
     int partitionCount = reader.partitionsFor(topic).size();
-    List<TopicPartition> added = IntStream.range(imports.size(), partitionCount).mapToObj(index -> new TopicPartition(topic, index)).toList();
+    List<TopicPartition> added =
+        IntStream.range(imports.size(), partitionCount)
+            .mapToObj(index -> new TopicPartition(topic, index))
+            .toList();
     if (!added.isEmpty()) {
       reader.assign(Stream.concat(imports.keySet().stream(), added.stream()).toList());
       ImportStart starts = new ImportStart(identity, reader);
-      Map<TopicPartition, Producer> producers = new TreeMap<>(Comparator.comparingInt(TopicPartition::partition));
-      groupByMembership(added, starts).forEach(group -> producers.putAll(openProducers(group, starts)));
+      Map<TopicPartition, Producer> producers =
+          new TreeMap<>(Comparator.comparingInt(TopicPartition::partition));
+      groupByMembership(added, starts)
+          .forEach(group -> producers.putAll(openProducers(group, starts)));
       starts.checkNothingLost(producers, kafka);
       producers.forEach(
           (partition, producer) -> {
@@ -130,11 +135,14 @@ public final class KafkaImporter {
    * An opened name stays a member without a timeout, even if another one is refused. So the names
    * that an opening changes least come first, and those that cannot be refused come last.
    */
-  private List<List<TopicPartition>> groupByMembership(List<TopicPartition> partitions, ImportStart starts) {
-    Map<TopicPartition, CompletableFuture<ProducerDescription>> descriptions = new LinkedHashMap<>();
+  private List<List<TopicPartition>> groupByMembership(
+      List<TopicPartition> partitions, ImportStart starts) {
+    Map<TopicPartition, CompletableFuture<ProducerDescription>> descriptions =
+        new LinkedHashMap<>();
     for (TopicPartition partition : partitions) {
       ProducerOptions options = optionsOfPartition.apply(partition.partition());
-      descriptions.put(partition, client.getAdminClient().describeProducer(options.source(), options.name()));
+      descriptions.put(
+          partition, client.getAdminClient().describeProducer(options.source(), options.name()));
     }
     List<TopicPartition> membersWithoutTimeout = new ArrayList<>();
     List<TopicPartition> otherMembers = new ArrayList<>();
@@ -152,14 +160,24 @@ public final class KafkaImporter {
     return List.of(membersWithoutTimeout, otherMembers, nonMembers);
   }
 
-  private Map<TopicPartition, Producer> openProducers(List<TopicPartition> partitions, ImportStart starts) {
+  private Map<TopicPartition, Producer> openProducers(
+      List<TopicPartition> partitions, ImportStart starts) {
     Map<TopicPartition, CompletableFuture<Producer>> opened = new LinkedHashMap<>();
     for (TopicPartition partition : partitions) {
-      opened.put(partition, client.openProducer(optionsOfPartition.apply(partition.partition()).withImmutableInput().withoutCreditTimeout().withOwner(getOwner(topic))));
+      opened.put(
+          partition,
+          client.openProducer(
+              optionsOfPartition
+                  .apply(partition.partition())
+                  .withImmutableInput()
+                  .withoutCreditTimeout()
+                  .withOwner(getOwner(topic))));
     }
     Map<TopicPartition, Producer> producers = new LinkedHashMap<>();
     opened.forEach((partition, producer) -> producers.put(partition, producer.join()));
-    producers.forEach((partition, producer) -> starts.checkNameUnused(partition, producer.getLastSavedSequence()));
+    producers.forEach(
+        (partition, producer) ->
+            starts.checkNameUnused(partition, producer.getLastSavedSequence()));
     return producers;
   }
 
