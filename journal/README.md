@@ -155,6 +155,10 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [A slow writer was not replaced while its standbys followed it](bug-slow-leading-writer.md)
 - [A restarted replica waited for entries that would never be committed](bug-endless-log-recovery.md)
 - [Disks of another cluster or of an abandoned history were used](bug-forked-histories.md)
+- [Copies of different times made workers skip new events](bug-skewed-backups.md)
+- [A refused cursor created a subscription](bug-refused-cursor-subscription.md)
+- [A refused Kafka import left members without a timeout](bug-refused-import-members.md)
+- [Step markers expire the cursor of a quiet sink](bug-quiet-cursor-expires.md)
 - [A founder that restarted blocked its only partner](bug-founder-restarts.md)
 - [Free journal files kept a full disk full](bug-free-journal-files.md)
 - [Many or frequent replacements](bug-frequent-replacements.md)
