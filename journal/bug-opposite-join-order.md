@@ -16,6 +16,8 @@ standby could also still replace the writer as too slow, and load its spilled ou
 **Still open.** A replica that is needed for the quorum, or is the writer, has no limit. If the only two live replicas have opposite orders,
 the rows that one must confirm are spread over all of its spilled output. The limit cannot apply there, because nothing would be committed. A fix
 needs the writer's input order in its log, or a difference and confirmations on disk. Neither was built.
+With the third worker killed, a worker ran out of memory before the fix (1 run). After it, none did, but no total arrived within 95 s on a loaded
+machine (2 runs; the cause was not established). The expected-failure case is a race, and passed in its own runs.
 
 **Cost.** One copy of a checkpoint, during which the shard has two voting replicas. If one of them fails then, output pauses for 6 s.
 
