@@ -36,11 +36,8 @@ final class ControllerLinks {
   /** The median of this many round trips counts, so that one pause of a peer has no effect. */
   private static final int SAMPLE_COUNT = 5;
 
-  /**
-   * About 2 s, as for a node that is down. Silence is counted in pings, so a pause of this node
-   * does not add to it.
-   */
-  private static final int MAX_UNANSWERED_COUNT = 8;
+  /** About 10 s. Silence is counted in pings, so a pause of this node does not add to it. */
+  private static final int MAX_UNANSWERED_COUNT = 40;
 
   private static final class Link {
     final long[] roundTripNanos = new long[SAMPLE_COUNT];

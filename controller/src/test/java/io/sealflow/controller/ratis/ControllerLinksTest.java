@@ -57,11 +57,11 @@ class ControllerLinksTest {
   }
 
   @Test
-  void givesASilentControllerTwoSeconds() {
+  void givesASilentControllerTenSeconds() {
     simulation.getNetwork().isolate(1);
-    simulation.runFor(Duration.ofMillis(1700));
+    simulation.runFor(Duration.ofSeconds(9));
     assertThat(links.get(0).isGone(1)).isFalse();
-    simulation.runFor(Duration.ofMillis(600));
+    simulation.runFor(Duration.ofSeconds(2));
     assertThat(links.get(0).isGone(1)).isTrue();
     assertThat(links.get(0).isGone(2)).isFalse();
   }
