@@ -231,6 +231,33 @@ class StallAlarmTest {
     }
   }
 
+  /**
+   * The first seals follow each other quickly, as after a start just before a seal or a backfill.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 5})
+  void onlyProducerIsNotNamedWhileItSealsEachWindowLate(int quickSealCount) {
+    long windowMillis = 300_000;
+    long latenessMillis = 150_000;
+    cluster.deploy(1, 10_000);
+    Producer producer = cluster.openProducer("0");
+    for (int window = 1; window <= quickSealCount; window++) {
+      producer.seal(window * windowMillis);
+      cluster.runForSeconds(2);
+    }
+    long startTime = quickSealCount * windowMillis + latenessMillis;
+    for (long time = startTime + 1000; time < startTime + 2 * windowMillis; time += 1000) {
+      producer.send(List.of(1L, time));
+      if (time % windowMillis == latenessMillis) {
+        producer.seal(time - latenessMillis);
+      }
+      cluster.runForSeconds(1);
+      assertThat(getStalls())
+          .as("at %d ms", time)
+          .noneMatch(stall -> stall.subject().equals(SOURCE));
+    }
+  }
+
   private List<Stall> getStalls() {
     return cluster.waitFor(cluster.admin.getStalls());
   }

@@ -5,7 +5,9 @@ import io.sealflow.protocol.log.MarkPosition;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.seal.MarkPruner;
 import io.sealflow.protocol.seal.SealMap;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** What the leader knows of one producer. Times are monotonic nanoseconds. */
 final class ProducerEntry {
@@ -30,6 +32,9 @@ final class ProducerEntry {
 
   /** The time between its last two such advances, or {@link #NEVER}. */
   long markPeriodNanos = NEVER;
+
+  /** The event time that its last such advance in this term has sealed, or null if unknown. */
+  @Nullable Duration lastMarkAdvance;
 
   private long timeMarkCount;
 
@@ -69,6 +74,10 @@ final class ProducerEntry {
       markPeriodNanos =
           timeMarkCount <= 2 ? Math.max(markPeriodNanos, intervalNanos) : intervalNanos;
       lastTimeMarkNanos = nowNanos;
+      lastMarkAdvance =
+          previousTime == SealMap.OPEN
+              ? null
+              : Duration.ofMillis(marks.getMinTime()).minusMillis(previousTime);
     }
     marksOffset = offset;
     history.addMark(new MarkPosition(marks.getMinTime(), offset, 0), nowNanos);

@@ -59,12 +59,20 @@ final class UnsealedEvents {
   }
 
   private boolean isOverdue(ProducerEntry member, Duration eventTimeSpan, long nowNanos) {
-    if (member.markPeriodNanos != ProducerEntry.NEVER) {
-      return nowNanos - startNanos
-          >= Math.max(FIRST_MARK_TIMEOUT.toNanos(), 2 * member.markPeriodNanos);
-    }
     Duration timeout =
         member.record.floor().covers(member.marks) ? FIRST_MARK_TIMEOUT : UNKNOWN_PERIOD_TIMEOUT;
-    return nowNanos - startNanos >= timeout.toNanos() || eventTimeSpan.compareTo(timeout) >= 0;
+    if (member.markPeriodNanos != ProducerEntry.NEVER) {
+      if (nowNanos - startNanos
+          < Math.max(FIRST_MARK_TIMEOUT.toNanos(), 2 * member.markPeriodNanos)) {
+        return false;
+      }
+      // After a start or a backfill, the period on the clock is shorter than the next one will be.
+      timeout =
+          member.lastMarkAdvance == null
+              ? UNKNOWN_PERIOD_TIMEOUT
+              : member.lastMarkAdvance.multipliedBy(2);
+    }
+    return Duration.ofNanos(nowNanos - startNanos).compareTo(timeout) >= 0
+        || eventTimeSpan.compareTo(timeout) >= 0;
   }
 }
