@@ -7,15 +7,35 @@ import io.sealflow.protocol.log.LogMessages;
 import io.sealflow.protocol.wire.Principal;
 import io.sealflow.simulator.SimulatedClient;
 import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 
 class LaggingReplicaTest {
   private final LogCluster cluster = new LogCluster(1, 3);
 
-  @ParameterizedTest
-  @EnumSource(names = {"ADMIN", "PRODUCER"})
-  void rollOffADeadReplicaSkipsTheGapOfAnother(Principal.Role role) {
+  @Test
+  void rollOffADeadReplicaSkipsTheGapOfAnother() {
+    CompletableFuture<?> acknowledgement = sendBehindGap(Principal.Role.ADMIN);
+
+    cluster.runFor(5000);
+    assertThat(acknowledgement).isCompleted();
+  }
+
+  /** The dead replica may have served the last entry, so the roll must keep it and copy it. */
+  @Test
+  void rollOfARestrictedWriterWaitsOnlyForASecondCopyOfTheTail() {
+    CompletableFuture<?> acknowledgement = sendBehindGap(Principal.Role.PRODUCER);
+    cluster.runFor(5000);
+    assertThat(acknowledgement).isNotDone();
+
+    cluster.simulation.getNetwork().setFilter((_, _, _) -> true);
+
+    cluster.runFor(1000);
+    assertThat(acknowledgement).isCompleted();
+  }
+
+  /** Sends an event while one replica is dead and another cannot fetch the event before it. */
+  private CompletableFuture<?> sendBehindGap(Principal.Role role) {
     SimulatedClient process = cluster.simulation.addClient(new Principal(role, "*"));
     Producer producer = cluster.openProducer(process);
     cluster
@@ -31,8 +51,6 @@ class LaggingReplicaTest {
     var acknowledgement = producer.send(List.of(1, 100, 1));
     cluster.runFor(500);
     assertThat(acknowledgement).isNotDone();
-
-    cluster.runFor(5000);
-    assertThat(acknowledgement).isCompleted();
+    return acknowledgement;
   }
 }
