@@ -28,7 +28,7 @@ public final class RevocationFiles {
   public static void addBesideCredentials(ClusterFile cluster, Revocations added) {
     Path file = getFileBesideCredentials(cluster);
     try {
-      writeFile(file, readFile(file).union(added));
+      CredentialsLock.runUpdate(cluster, () -> writeFile(file, readFile(file).union(added)));
     } catch (IOException failure) {
       LOGGER.warn(
           "A restore may undo the revocation, because {} cannot be written: {}",

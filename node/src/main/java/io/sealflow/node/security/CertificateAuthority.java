@@ -7,6 +7,7 @@ import io.sealflow.protocol.wire.Principal;
 import io.sealflow.transport.ClusterFile;
 import io.sealflow.transport.Credential;
 import io.sealflow.transport.CredentialPolicy;
+import io.sealflow.transport.CredentialsLock;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
@@ -289,7 +290,9 @@ public final class CertificateAuthority {
 
   /** Writes {@code ca.pem} again, so that it excludes the revoked node credentials. */
   public static void updateTrustFile(ClusterFile cluster) {
-    runOperation(() -> writeTrustFile(cluster, readAuthority(cluster)));
+    CredentialsLock.Update update =
+        () -> runOperation(() -> writeTrustFile(cluster, readAuthority(cluster)));
+    runOperation(() -> CredentialsLock.runUpdate(cluster, update));
   }
 
   private static void writeTrustFile(ClusterFile cluster, Authority authority)

@@ -4,6 +4,7 @@ import io.sealflow.protocol.env.DurableFiles;
 import io.sealflow.protocol.wire.Principal;
 import io.sealflow.transport.ClusterFile;
 import io.sealflow.transport.Credential;
+import io.sealflow.transport.CredentialsLock;
 import io.sealflow.transport.RevocationFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -41,11 +42,15 @@ public final class IssueTimes {
                 .filter(holder -> holder.principal().equals(principal))
                 .mapToLong(holder -> holder.issuedBeforeMillis())
                 .reduce(now.toEpochMilli(), Math::max));
+    CredentialsLock.runUpdate(cluster, () -> recordIssueTime(cluster, issueTime));
+    return issueTime;
+  }
+
+  private static void recordIssueTime(ClusterFile cluster, Instant issueTime) throws IOException {
     if (issueTime.isAfter(readLatestTime(cluster))) {
       DurableFiles.replaceFile(
           getFile(cluster), issueTime.toString().getBytes(StandardCharsets.UTF_8));
     }
-    return issueTime;
   }
 
   private static Instant readLatestTime(ClusterFile cluster) throws IOException {

@@ -4,6 +4,7 @@ import io.sealflow.protocol.env.DurableFiles;
 import io.sealflow.transport.ClusterFile;
 import io.sealflow.transport.Credential;
 import io.sealflow.transport.CredentialPolicy;
+import io.sealflow.transport.CredentialsLock;
 import io.sealflow.transport.RevocationFiles;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -33,7 +34,11 @@ final class NodeCertificates {
   static void recordCertificate(ClusterFile cluster, Path credentialFile)
       throws IOException, GeneralSecurityException {
     byte[] certificate = Credential.read(credentialFile).getChain().getFirst().getEncoded();
-    DurableFiles.replaceFile(getFile(cluster), Arrays.concatenate(readFile(cluster), certificate));
+    CredentialsLock.runUpdate(
+        cluster,
+        () ->
+            DurableFiles.replaceFile(
+                getFile(cluster), Arrays.concatenate(readFile(cluster), certificate)));
   }
 
   /** Returns the unique names of the certificates that have been revoked from this machine. */

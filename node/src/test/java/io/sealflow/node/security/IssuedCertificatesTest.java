@@ -19,6 +19,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.bouncycastle.asn1.ASN1OctetString;
 import org.bouncycastle.asn1.x509.Extension;
@@ -120,6 +124,35 @@ class IssuedCertificatesTest {
     assertThat(revocationTime).isAfter(issueTime);
     assertThat(CredentialPolicy.of(next, revocations).findRefusal(next.getChain())).isNull();
     next.getChain().getFirst().checkValidity();
+  }
+
+  @Test
+  void concurrentIssuesAndRevocationsAreAllRecorded() throws Exception {
+    ClusterFile cluster = createCluster("127.0.0.1");
+    CertificateAuthority.createClusterCredentials(cluster);
+    List<Callable<Path>> tasks = new ArrayList<>();
+    for (int index = 0; index < 32; index++) {
+      Path file = cluster.getCredentialFile("node-" + index);
+      tasks.add(
+          () -> {
+            CertificateAuthority.issueCredential(
+                cluster, new Principal(Principal.Role.NODE, "node"), file);
+            Set<String> serialNumbers =
+                CredentialPolicy.getSerialNumberHistory(
+                    Credential.read(file).getChain().getFirst());
+            RevocationFiles.addBesideCredentials(
+                cluster, new Revocations(serialNumbers, Set.of(), Set.of()));
+            return file;
+          });
+    }
+
+    try (ExecutorService executor = Executors.newFixedThreadPool(tasks.size())) {
+      for (Future<Path> result : executor.invokeAll(tasks)) {
+        assertThat(result.get()).exists();
+      }
+    }
+
+    assertThat(NodeCertificates.findRevokedNames(cluster)).hasSize(tasks.size());
   }
 
   @Test
