@@ -149,6 +149,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [A journal took the disk space of the checkpoint that would truncate it](bug-journal-takes-checkpoint-space.md)
 - [Losing an ingest replica while another lags](bug-lagging-ingest-replica.md)
 - [A revocation by name depended on two clocks](bug-revocation-clocks.md)
+- [Concurrent `credentials` commands failed](bug-concurrent-credentials.md)
 - [No leader after a restart beside a silent controller](bug-silent-controller.md)
 - [A skip also applied to equal records that the component could process](bug-skip-of-equal-records.md)
 - [A record could be skipped in only one component of a stage](bug-skip-in-second-component.md)
