@@ -1,7 +1,7 @@
 package io.sealflow.node;
 
-import static io.sealflow.node.PoisonRecordTest.REMAINING_FAILURES;
-import static io.sealflow.node.PoisonRecordTest.isPoison;
+import static io.sealflow.node.PoisonFixture.REMAINING_FAILURES;
+import static io.sealflow.node.PoisonFixture.isPoison;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
@@ -16,7 +16,7 @@ import io.sealflow.api.ObjectSlot;
 import io.sealflow.api.Output;
 import io.sealflow.api.Row;
 import io.sealflow.api.State;
-import io.sealflow.node.PoisonRecordTest.Placement;
+import io.sealflow.node.PoisonFixture.Placement;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -30,7 +30,7 @@ import java.util.function.Consumer;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 
-/** The releases of the custom component of {@link PoisonRecordTest}. */
+/** The releases of the custom component of {@link PoisonFixture}. */
 final class PoisonJars {
   static final int CORRECTED_RELEASE = 3;
   static final int UNREADABLE_RELEASE = 4;
@@ -94,8 +94,7 @@ final class PoisonJars {
         throw new OutOfMemoryError("Requested array size exceeds VM limit");
       }
       if (count != null) {
-        state.setLong(
-            count, state.getLong(count) + (placement == Placement.KEYED_FOLD ? release : 1));
+        state.setLong(count, state.getLong(count) + getIncrement());
         state.setObject(lastId, row.getLong(id));
       }
       if (release == STATE_DEPENDENT_RELEASE
@@ -104,13 +103,17 @@ final class PoisonJars {
         throw new OutOfMemoryError("Requested array size exceeds VM limit");
       }
       if (placement != Placement.FOLD && placement != Placement.KEYED_FOLD) {
-        emitRow(row.getLong(id), state);
+        emitRow(placement == Placement.CONFLUENT ? 0 : row.getLong(id), state);
       }
     }
 
     @Override
     public void onClose(State state) {
       emitRow(0, state);
+    }
+
+    private int getIncrement() {
+      return placement == Placement.KEYED_FOLD && release != STATE_DEPENDENT_RELEASE ? release : 1;
     }
 
     private void emitRow(long rowId, State state) {

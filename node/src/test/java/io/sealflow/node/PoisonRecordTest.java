@@ -9,39 +9,24 @@ import static io.sealflow.node.PoisonJars.SILENT_RELEASE;
 import static io.sealflow.node.PoisonJars.STATE_DEPENDENT_RELEASE;
 import static io.sealflow.node.PoisonJars.UNREADABLE_RELEASE;
 import static io.sealflow.node.PoisonJars.UNWRITABLE_RELEASE;
-import static io.sealflow.node.PoisonJars.createJar;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.sealflow.client.AdminClient;
-import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.ReplacementClient;
-import io.sealflow.client.SealflowClient;
-import io.sealflow.client.SinkBatch;
-import io.sealflow.client.SinkConsumer;
-import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.model.RuleVersion;
 import io.sealflow.model.load.PipelineFiles;
 import io.sealflow.node.pipeline.CheckedChange;
 import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.batch.BatchBuilder;
-import io.sealflow.protocol.control.ClusterStatus;
 import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.control.ReplacementMessages.BarrierReport;
-import io.sealflow.protocol.control.ReplacementMessages.VersionStatus;
-import io.sealflow.protocol.env.NodeRole;
-import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.simulator.SimulatedNode;
-import io.sealflow.simulator.Simulation;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -53,62 +38,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A record on which a callback exceeds its limits stops one shard, until an operator acts. */
-class PoisonRecordTest {
-  private static final long HOUR = 3_600_000;
-  private static final long POISON_ID = 13;
-  private static final int LOAD_EVENT_COUNT = 300;
-  private static final String PIPELINE =
-      """
-      pipeline: poison
-      sources:
-        events:
-          fields: {time: timestamp, id: int64}
-          derived: {hour: "window(time, '1h')", bucket: id / 1000}
-          seal: [hour]
-          producers: %d
-          session_timeout: never
-      components:
-        subject:
-          type: custom
-          class: example.Subject
-          parameters: {placement: %s}
-          inputs: {events: events}
-          outputs: {out: {id: int64, number: int64, release: int64}}
-          %s
-        totals: {type: aggregate, input: events, by: [hour, id], compute: {event_count: count(*)}}
-      sinks: [subject.out, totals]
-      """;
-
-  /** The number of further callbacks on a poison record that fail; one for each replica. */
-  static final AtomicInteger REMAINING_FAILURES = new AtomicInteger();
-
-  /** The ways in which a shard takes its input. */
-  enum Placement {
-    NONE("paths: [{from: events, to: out, label: CR}]"),
-    SEAL("order_by: [id]\n    paths: [{from: events, to: out, label: OW, gate: [hour]}]"),
-    FOLD(
-        "paths: [{from: events, to: out, label: OW, gate: [hour], final: true, commutative: true}]"),
-    ORDER("paths: [{from: events, to: out, label: OW, gate: []}]"),
-    /** A fold whose key is not only a time collects its rows before it applies them. */
-    KEYED_FOLD(
-        "paths: [{from: events, to: out, label: OW, gate: [bucket, hour], final: true, commutative: true}]");
-
-    final String yaml;
-
-    Placement(String yaml) {
-      this.yaml = yaml;
-    }
-  }
-
-  private Simulation simulation;
-  private final List<NodeSpec> nodes = ClusterLayout.DEFAULT.createNodes();
-  private SealflowClient client;
-  private AdminClient admin;
-  private int producerCount = 1;
-  private Map<String, String> options = Map.of();
-  private RuleVersion rules = RuleVersion.CURRENT;
-  private Producer producer;
-
+class PoisonRecordTest extends PoisonFixture {
   @ParameterizedTest
   @EnumSource(names = {"NONE", "SEAL", "ORDER"})
   void shardStopsAcrossRestartsUntilTheRecordIsSkipped(Placement placement) {
@@ -409,34 +339,6 @@ class PoisonRecordTest {
     assertThat(getAlarms()).hasSize(3);
   }
 
-  private CheckedChange checkChange(Placement placement, int release) {
-    return checkChange(createBundle(placement, release));
-  }
-
-  private CheckedChange checkChange(Bundle bundle) {
-    VersionStatus status = await(new ReplacementClient(client).getStatus());
-    return CheckedChange.check(
-        status,
-        await(admin.downloadBundle(status.deployment())),
-        bundle,
-        CheckedChange.Overrides.NONE);
-  }
-
-  private void replacePipeline(Placement placement, int release) {
-    CheckedChange checked = checkChange(placement, release);
-    assertThat(checked.refusals()).isEmpty();
-    await(
-        new ReplacementClient(client).replace(checked.change(), ReplacementClient.DEFAULT_TIMEOUT));
-  }
-
-  private Bundle createBundle(Placement placement, int release) {
-    String text = PIPELINE.formatted(producerCount, placement, placement.yaml);
-    return Bundles.create(
-        new PipelineFiles("pipeline.yaml", text, Map.of(), rules),
-        List.of(createJar(release)),
-        options);
-  }
-
   static Stream<Arguments> getLoadCases() {
     return IntStream.range(0, Integer.getInteger("sealflow.poisonSeedCount", 8))
         .mapToObj(seed -> Arguments.of(Placement.values()[seed / 2 % 4], seed % 2 == 0, seed));
@@ -497,40 +399,11 @@ class PoisonRecordTest {
     }
   }
 
-  static boolean isPoison(long id) {
-    return id == POISON_ID || id == 250 || id == 251;
-  }
-
   private void startPipeline(Placement placement, int failureCount) {
     deployPipeline(placement, failureCount, 1, 1);
     producer = await(client.openProducer(ProducerOptions.of("events", "0")));
     sendHour(0);
     sendHour(1);
-  }
-
-  private void deployPipeline(Placement placement, int failureCount, long seed, int release) {
-    simulation = new Simulation(seed);
-    client = new AssembledCluster(simulation, nodes).connect(simulation.addClient());
-    admin = client.getAdminClient();
-    REMAINING_FAILURES.set(failureCount);
-    Bundle bundle = createBundle(placement, release);
-    await(admin.deploy(bundle, new PipelineCompiler().compile(bundle).getTopology()));
-  }
-
-  private void sendHour(int hour) {
-    BatchBuilder events = new BatchBuilder(producer.getSchema());
-    LongStream.range(10L * hour, 10L * hour + 10)
-        .forEach(id -> events.addRow(List.of(hour * HOUR, id)));
-    await(producer.sendBatch(events.build()));
-    await(producer.seal((hour + 1) * HOUR));
-    simulation.runFor(Duration.ofSeconds(10));
-  }
-
-  private void skipRecord() {
-    String id = getAlarms().getFirst().replaceAll(".*skip-record (\\w+).*", "$1");
-    await(admin.skipRecord(id));
-    await(admin.skipRecord(id));
-    simulation.runFor(Duration.ofSeconds(5));
   }
 
   private void assertResults(Placement placement, boolean isSkipped) {
@@ -546,31 +419,5 @@ class PoisonRecordTest {
     if (placement == Placement.ORDER) {
       assertThat(readColumn("subject.out", "number")).endsWith(isSkipped ? 29L : 30L);
     }
-  }
-
-  private List<String> getAlarms() {
-    return await(admin.getStatus()).alarms().stream().map(ClusterStatus.Alarm::message).toList();
-  }
-
-  private List<SimulatedNode> getWorkers() {
-    return simulation.getNodes().stream()
-        .filter(node -> node.getSpec().roles().contains(NodeRole.WORKER))
-        .toList();
-  }
-
-  private List<Object> readColumn(String sink, String column) {
-    SinkConsumer consumer = await(client.openConsumer(ConsumerOptions.of(sink)));
-    List<Object> values = new ArrayList<>();
-    simulation.runFor(Duration.ofSeconds(2));
-    for (SinkBatch batch; (batch = HourlyTotalsJob.pollBatch(consumer)) != null; ) {
-      for (int row = 0; row < batch.getRowCount(); row++) {
-        values.add(batch.getColumn(column).getObject(row));
-      }
-    }
-    return values;
-  }
-
-  private <T> T await(CompletableFuture<T> future) {
-    return simulation.runUntilDone(future, Duration.ofMinutes(2));
   }
 }

@@ -92,6 +92,7 @@ class WorkerBackpressureTest {
   private Producer events;
   private Producer queries;
   private boolean isCombining;
+  private int memoryBytes = MEMORY_BYTES;
 
   /** The sum of the first column of the sink. */
   private long deliveredSum;
@@ -124,6 +125,15 @@ class WorkerBackpressureTest {
   void windowWhoseInputExceedsTheJournalCloses() {
     startCounts();
     sendRows(events, 300_000, row -> row % 38_000, _ -> 0);
+    await(events.seal(1000));
+    assertDeliveredSum(300_000);
+  }
+
+  @Test
+  void smallWindowClosesAtAFullJournalUnderAnyMemoryBudget() {
+    memoryBytes = 1 << 10;
+    startCounts();
+    sendRows(events, 300_000, row -> row % 10_000, _ -> 0);
     await(events.seal(1000));
     assertDeliveredSum(300_000);
   }
@@ -327,7 +337,7 @@ class WorkerBackpressureTest {
                 simulation,
                 ClusterLayout.DEFAULT.createNodes(),
                 new WorkerSettings(
-                    MEMORY_BYTES, Duration.ofSeconds(2), 1 << 20, MAX_PENDING_ROWS, 0),
+                    memoryBytes, Duration.ofSeconds(2), 1 << 20, MAX_PENDING_ROWS, 0),
                 journalSettings)
             .connect(simulation.addClient());
     Bundle bundle =

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param timerRules what applies to the timers of a custom component
  * @param isSpeculative whether all rows pass through {@link Speculation} first
  * @param sharedTable null unless the operator shares this table with others
+ * @param isWriteOrderFixed whether all replicas apply the writes of a partition in the same order
  */
 public record OperatorOptions(
     List<String> windowFields,
@@ -25,18 +26,42 @@ public record OperatorOptions(
     @Nullable String timeField,
     TimerRules timerRules,
     boolean isSpeculative,
-    @Nullable SharedTable sharedTable) {
+    @Nullable SharedTable sharedTable,
+    boolean isWriteOrderFixed) {
   /** No windows, no held output and no computed time fields. */
   public static final OperatorOptions DEFAULT =
       new OperatorOptions(List.of(), Set.of(), null, TimerRules.DEFAULT, false, null);
 
+  /** Creates options that guarantee only the order that the component's paths require. */
+  public OperatorOptions(
+      List<String> windowFields,
+      Set<Integer> heldInputs,
+      @Nullable String timeField,
+      TimerRules timerRules,
+      boolean isSpeculative,
+      @Nullable SharedTable sharedTable) {
+    this(windowFields, heldInputs, timeField, timerRules, isSpeculative, sharedTable, false);
+  }
+
   public OperatorOptions withTimerRules(TimerRules newTimerRules) {
     return new OperatorOptions(
-        windowFields, heldInputs, timeField, newTimerRules, isSpeculative, sharedTable);
+        windowFields,
+        heldInputs,
+        timeField,
+        newTimerRules,
+        isSpeculative,
+        sharedTable,
+        isWriteOrderFixed);
   }
 
   public OperatorOptions withWindowFields(List<String> newWindowFields) {
     return new OperatorOptions(
-        newWindowFields, heldInputs, timeField, timerRules, isSpeculative, sharedTable);
+        newWindowFields,
+        heldInputs,
+        timeField,
+        timerRules,
+        isSpeculative,
+        sharedTable,
+        isWriteOrderFixed);
   }
 }

@@ -5,6 +5,7 @@ import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
 import io.sealflow.model.SortKey;
 import io.sealflow.model.TimerRules;
+import io.sealflow.protocol.topology.Stage;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +80,27 @@ public record Task(
 
   public String getName() {
     return component.getName();
+  }
+
+  /** Returns whether all replicas in {@code mode} apply a partition's writes in the same order. */
+  public boolean isWriteOrderFixed(Stage.Mode mode) {
+    Signature signature = component.signature();
+    return inputs.stream()
+        .filter(input -> signature.getWriters().contains(signature.inputs().get(input.index)))
+        .allMatch(
+            input ->
+                input.handling == Handling.SORT
+                    || (input.handling == Handling.IMMEDIATE
+                        && (mode.isOrdered()
+                            || (mode.emitsOnlyAtSteps() && emitsImmediately(input)))));
+  }
+
+  /** In mode SEAL, such an input gets its rows from a step's sorted release. */
+  private boolean emitsImmediately(Input input) {
+    String name = component.getInputs().get(input.index).name();
+    return !input.isOutputHeld
+        && component.signature().paths().stream()
+            .anyMatch(path -> path.from().equals(name) && path.emits() && !path.isFinal());
   }
 
   /** Returns a value that is equal for those inputs of a shuffle that can share a sorted buffer. */

@@ -24,6 +24,7 @@ final class InputLimit {
   private final BarrierParticipant barrier;
   private final boolean isSwitchPoint;
   private final List<String> settledComponents;
+  private final @Nullable ProcessedInput processedInput;
   private boolean awaitsCheckpoint;
   private @Nullable InputPosition lastPosition;
   private int idleTickCount;
@@ -52,6 +53,8 @@ final class InputLimit {
             checkpointer,
             new CodecCheck(context, store, program.pipeline()),
             replica::isRecomputing);
+    processedInput =
+        ProcessedInput.isNeeded(context, program) ? new ProcessedInput(context, store) : null;
     isSwitchPoint = program.switchPoint() != null;
     settledComponents =
         isSwitchPoint ? ShardProgram.findCustomComponents(context, program.pipeline()) : List.of();
@@ -64,6 +67,12 @@ final class InputLimit {
   /** Returns null while the replica has another limit. */
   @Nullable BarrierParticipant getBarrier() {
     return replica.hasInputLimit() ? null : barrier;
+  }
+
+  void recordProcessedInput() {
+    if (processedInput != null) {
+      processedInput.recordFrontier(replica.getCompletedFrontier());
+    }
   }
 
   boolean continueCodecCheck() {

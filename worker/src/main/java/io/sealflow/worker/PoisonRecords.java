@@ -42,6 +42,12 @@ final class PoisonRecords {
   private List<Decision> decisions = List.of();
   private @Nullable Marker marker;
 
+  /**
+   * The {@link ProcessedInput} that a run repeats first, to learn whether it includes a failing
+   * record.
+   */
+  private @Nullable Frontier replayEnd;
+
   PoisonRecords(ShardContext context, CheckpointStore store, Duration timeout) {
     this.context = context;
     this.store = store;
@@ -79,10 +85,26 @@ final class PoisonRecords {
         program.deferredRecords(),
         marker == null ? null : marker.stop.record(),
         failure -> {
-          recordFailure(failure, program, replica.get());
+          storeFailure(failure, program, replica.get());
           throw new IllegalStateException(
               failure.getMessage() + ". After a restart, only its shard is stopped", failure);
         });
+  }
+
+  /** Returns whether the record of {@code failure} was known. Otherwise another run must follow. */
+  boolean recordFailure(PoisonRecordException failure, ShardProgram program, ShardReplica replica) {
+    if (replayEnd == null && findMarker(failure) == null && !context.hasCorrection()) {
+      Frontier processed = new ProcessedInput(context, store).getFrontier();
+      if (!context.hasReached(replica.getCompletedFrontier(), processed)) {
+        replayEnd = processed;
+        return false;
+      }
+    }
+    return storeFailure(failure, program, replica);
+  }
+
+  private @Nullable Marker findMarker(PoisonRecordException failure) {
+    return marker != null && marker.stop.record().equals(failure.getRecord()) ? marker : null;
   }
 
   /**
@@ -92,9 +114,14 @@ final class PoisonRecords {
    * <p>A failure before a switch point shows that a fold had collected several poison records. Its
    * point is that of the checkpoint, which precedes all of them.
    */
-  boolean recordFailure(PoisonRecordException failure, ShardProgram program, ShardReplica replica) {
-    Marker known =
-        marker != null && marker.stop.record().equals(failure.getRecord()) ? marker : null;
+  private boolean storeFailure(
+      PoisonRecordException failure, ShardProgram program, ShardReplica replica) {
+    Marker known = findMarker(failure);
+    boolean isRecomputing =
+        replica.isRecomputing()
+            || (replayEnd != null
+                && !context.hasReached(replica.getCompletedFrontier(), replayEnd));
+    replayEnd = null;
 
     InputPoint point =
         (program.switchPoint() == null ? replica.getCompletedFrontier() : getCheckpointedFrontier())
@@ -106,7 +133,7 @@ final class PoisonRecords {
                 decisions.size(),
                 marker == null ? point : point.merge(marker.stop.point())),
             known == null ? String.valueOf(failure.getMessage()) : known.message,
-            known == null ? !replica.isRecomputing() : known.isFirstAttempt,
+            known == null ? !isRecomputing : known.isFirstAttempt,
             timeout.toMillis(),
             Runtime.getRuntime().maxMemory());
     store.writeMarker(CODEC.encode(marker));
@@ -118,9 +145,11 @@ final class PoisonRecords {
     store.deleteMarker();
   }
 
-  /** Returns the last boundary before the record of the marker, or null if there is no marker. */
+  /** Returns the end of the input that has succeeded before a failure, or null without one. */
   @Nullable Frontier getBoundary() {
-    return marker == null ? null : context.toFrontier(marker.stop.point());
+    return replayEnd != null || marker == null
+        ? replayEnd
+        : context.toFrontier(marker.stop.point());
   }
 
   /**

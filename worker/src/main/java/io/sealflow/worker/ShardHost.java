@@ -242,6 +242,9 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     if (hasWorked && context.getStage().mode().isOrdered()) {
       storeAppliedCuts(replica);
     }
+    if (hasWorked) {
+      running.limit().recordProcessedInput();
+    }
     task.setRunningStep(replica.getRunningStep());
     report.onQuantum(running, hasWorked);
     return hasWorked;

@@ -425,6 +425,11 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
   }
 
   @Override
+  public boolean hasWaitingRows(String component) {
+    return engine.hasWaitingRows(component);
+  }
+
+  @Override
   public boolean isOutputSettled() {
     return isAtBoundary() && outputs.stream().allMatch(OutputLog::isSettled);
   }

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -243,6 +244,19 @@ final class BufferedInput {
     return timeField != null && members.stream().map(Member::runner).anyMatch(runner::equals)
         ? OptionalLong.of(condition.resolve(sources).getClosedTime(layout.requireColumn(timeField)))
         : OptionalLong.empty();
+  }
+
+  boolean hasWaitingRows(String component) {
+    if (members.stream()
+        .noneMatch(member -> member.runner().getTask().getName().equals(component))) {
+      return false;
+    }
+    return !buffer.isEmpty()
+        || (preSortBuffer != null
+            && Stream.concat(
+                    preSortBuffer.getWaitingBatches().stream(),
+                    preSortBuffer.getAppliedBatches().stream())
+                .anyMatch(batch -> batch.get().rowCount() > 0));
   }
 
   ClosingCondition getClosingCondition() {

@@ -121,7 +121,14 @@ public final class ShardEngine implements StageEngine {
           created.put(
               index,
               new TaskRunner(
-                  task, factories.get(index), sharing, outputs, orderOutput, sources, context));
+                  task,
+                  stage.mode(),
+                  factories.get(index),
+                  sharing,
+                  outputs,
+                  orderOutput,
+                  sources,
+                  context));
         };
     speculations
         .tableOwners()
@@ -347,6 +354,11 @@ public final class ShardEngine implements StageEngine {
       byteCount += runner.getWindowStateBytes() + runner.getSpilledWindowBytes();
     }
     return byteCount;
+  }
+
+  @Override
+  public boolean hasWaitingRows(String component) {
+    return inputs.getBufferedInputs().stream().anyMatch(input -> input.hasWaitingRows(component));
   }
 
   @Override

@@ -84,7 +84,12 @@ final class ShardSnapshots {
     List<SnapshotFormat.InputTime> inputTimes =
         runners.stream().flatMap(runner -> runner.getInputTimes().stream()).toList();
     return new SnapshotEncoder(
-        new SnapshotFormat.Header(keys, sources, inputTimes, awaitsFirstStep),
+        new SnapshotFormat.Header(
+            keys,
+            sources,
+            inputTimes,
+            awaitsFirstStep,
+            runners.stream().flatMap(TaskRunner::getSkipCounts).toList()),
         sections,
         tables,
         output);
@@ -107,6 +112,7 @@ final class ShardSnapshots {
     awaitsFirstStep = header.awaitsFirstStep();
     restoreSources(header.closedSources());
     restoreInputTimes(header, _ -> true);
+    runners.forEach(runner -> header.skipCounts().forEach(runner::restoreSkipCount));
     return SnapshotFormat.readContents(input, version, restorer).andThen(this::finishRestore);
   }
 

@@ -16,6 +16,7 @@ import io.sealflow.operators.RecordVersions;
 import io.sealflow.operators.SharedTable;
 import io.sealflow.operators.Speculation;
 import io.sealflow.operators.StatefulOperator;
+import io.sealflow.operators.custom.CustomOperator;
 import io.sealflow.operators.keyed.Gate;
 import io.sealflow.operators.row.Rows;
 import io.sealflow.operators.state.NamedTable;
@@ -28,6 +29,7 @@ import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.id.PoisonRecord;
 import io.sealflow.protocol.seal.SealMap;
+import io.sealflow.protocol.topology.Stage;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -79,6 +81,7 @@ final class TaskRunner {
    */
   TaskRunner(
       Task task,
+      Stage.Mode mode,
       OperatorFactory factory,
       Sharing sharing,
       StageOutputs outputs,
@@ -125,7 +128,8 @@ final class TaskRunner {
                 task.timeField(),
                 task.timerRules(),
                 sharing.isSpeculative,
-                sharing.table),
+                sharing.table,
+                task.isWriteOrderFixed(mode)),
             new Router());
     windowTables =
         sharing.isSpeculative && sharing.table != null
@@ -457,6 +461,23 @@ final class TaskRunner {
     inputProgress.stream()
         .filter(progress -> new Member(this, progress.getInput()).continues(stored.input()))
         .forEach(progress -> progress.raiseTime(operator, stored.times()));
+  }
+
+  Stream<SnapshotFormat.SkipCount> getSkipCounts() {
+    return operator instanceof CustomOperator custom
+        ? custom.getSkipCounts().entrySet().stream()
+            .map(
+                entry ->
+                    new SnapshotFormat.SkipCount(
+                        Section.Owner.of(task), entry.getKey(), entry.getValue()))
+        : Stream.empty();
+  }
+
+  void restoreSkipCount(SnapshotFormat.SkipCount stored) {
+    if (operator instanceof CustomOperator custom
+        && stored.owner().equals(Section.Owner.of(task))) {
+      custom.restoreSkipCount(stored.hash(), stored.count());
+    }
   }
 
   SlicedIo finishRestore() {

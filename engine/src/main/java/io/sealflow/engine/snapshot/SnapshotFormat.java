@@ -62,7 +62,13 @@ public final class SnapshotFormat {
       ShardRange keys,
       Map<String, SealMap> closedSources,
       @SinceRevision(3) List<InputTime> inputTimes,
-      @SinceRevision(3) boolean awaitsFirstStep) {}
+      @SinceRevision(3) boolean awaitsFirstStep,
+      @SinceRevision(3) List<SkipCount> skipCounts) {}
+
+  /**
+   * How many equal poison records with {@code hash} a task has skipped in this pipeline version.
+   */
+  public record SkipCount(Section.Owner owner, long hash, int count) {}
 
   /** The least times that an operator still expects of an input. */
   public record InputTime(Section.Reader input, InputTimes times) {}

@@ -30,7 +30,7 @@ class SnapshotFormatTest {
             written::poll);
     var bytes = new ByteArrayOutputStream();
     new SnapshotEncoder(
-            new SnapshotFormat.Header(new ShardRange(0, 1), Map.of(), List.of(), false),
+            new SnapshotFormat.Header(new ShardRange(0, 1), Map.of(), List.of(), false, List.of()),
             List.of(() -> contents),
             List.of(),
             new DataOutputStream(bytes))

@@ -110,7 +110,7 @@ public record CheckedChange(
     if (status.hasCorrectedShards()) {
       starts.replaceAll(
           (name, start) ->
-              start.isRestored() && pipeline.isCustom(name)
+              start == ComponentStart.RESTORED && pipeline.isCustom(name)
                   ? ComponentStart.RESTORED_SETTLED
                   : start);
     }

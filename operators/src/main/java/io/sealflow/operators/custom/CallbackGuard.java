@@ -11,6 +11,8 @@ import io.sealflow.protocol.engine.PoisonRecordException;
 import io.sealflow.protocol.id.PoisonRecord;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +31,11 @@ final class CallbackGuard implements GuardedCode {
   private final long[] listedHashes;
 
   private final long[] listedPrefixes;
-  private final LongSupplier stateHash;
+
+  /** Null if the identity of a callback does not include its state. */
+  private final @Nullable LongSupplier stateHash;
+
+  private final Map<Long, Integer> skipCounts = new TreeMap<>();
 
   private CallbackMonitor monitor = CallbackMonitor.getCurrent();
 
@@ -39,7 +45,7 @@ final class CallbackGuard implements GuardedCode {
       Schema keySchema,
       Invocation invocation,
       RuleVersion rules,
-      LongSupplier stateHash) {
+      @Nullable LongSupplier stateHash) {
     this.stateHash = stateHash;
     this.rules = rules;
     this.policy = policy;
@@ -66,17 +72,51 @@ final class CallbackGuard implements GuardedCode {
                 listedPrefixes, CallbackHashes.getPrefix(CallbackHashes.hashArguments(invocation)))
             >= 0
         && Arrays.binarySearch(listedHashes, computeHash()) >= 0) {
+      if (trySkipCallback()) {
+        return false;
+      }
       PoisonRecord known = policy.knownRecord();
       if (known != null && known.equals(describeCallback())) {
         throw new PoisonRecordException(known, "has exceeded its limits before");
       }
-      return false;
     }
     if (!monitor.isCurrent()) {
       monitor = CallbackMonitor.getCurrent();
     }
     monitor.beginCallback(this);
     return true;
+  }
+
+  /**
+   * Replicas that apply writes in different orders cannot tell equal records apart. The result
+   * depends only on their number, so each decision skips one: the next that a replica gets.
+   */
+  private boolean trySkipCallback() {
+    long hash = computeHash();
+    long decisionCount =
+        policy.skippedRecords().stream()
+            .filter(record -> record.hash() == hash && record.component().equals(signature.name()))
+            .count();
+    if (decisionCount <= skipCounts.getOrDefault(hash, 0)) {
+      return false;
+    }
+    if (isUnorderedWrite()) {
+      skipCounts.merge(hash, 1, Integer::sum);
+    }
+    return true;
+  }
+
+  private boolean isUnorderedWrite() {
+    String input = signature.inputs().get(invocation.input).name();
+    return rules.isAtLeast(RuleVersion.V3)
+        && stateHash == null
+        && invocation.callback == Invocation.Callback.RECORD
+        && signature.paths().stream()
+            .anyMatch(path -> path.from().equals(input) && path.label().isWriting());
+  }
+
+  Map<Long, Integer> getSkipCounts() {
+    return skipCounts;
   }
 
   /** See {@link CallbackMonitor#endCallback}. */
@@ -146,6 +186,7 @@ final class CallbackGuard implements GuardedCode {
   }
 
   private long computeHash() {
-    return CallbackHashes.addState(CallbackHashes.hashArguments(invocation), stateHash.getAsLong());
+    return CallbackHashes.addState(
+        CallbackHashes.hashArguments(invocation), stateHash == null ? 0 : stateHash.getAsLong());
   }
 }

@@ -7,10 +7,13 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.CodeTransform;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.jar.JarFile;
+import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +28,24 @@ public final class ComponentJars extends ClassLoader {
 
   /** Returns a loader that searches the runtime's classes first, then {@code jars} in order. */
   public static ClassLoader createClassLoader(List<byte[]> jars) {
+    return readJars(jars);
+  }
+
+  /**
+   * Returns whether {@code nextJars} have the files of {@code jars}, and otherwise only further
+   * classes.
+   */
+  public static boolean retainsCode(List<byte[]> jars, List<byte[]> nextJars) {
+    Map<String, byte[]> files = readJars(jars).entries;
+    Map<String, byte[]> nextFiles = readJars(nextJars).entries;
+    return Stream.concat(
+            files.keySet().stream(),
+            nextFiles.keySet().stream().filter(name -> !name.endsWith(".class")))
+        .filter(name -> !name.endsWith("/") && !name.equals(JarFile.MANIFEST_NAME))
+        .allMatch(name -> Arrays.equals(files.get(name), nextFiles.get(name)));
+  }
+
+  private static ComponentJars readJars(List<byte[]> jars) {
     ComponentJars loader = new ComponentJars();
     for (int index = 0; index < jars.size(); index++) {
       String name = "jar " + (index + 1) + " of " + jars.size();

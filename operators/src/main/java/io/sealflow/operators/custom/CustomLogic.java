@@ -25,6 +25,8 @@ import io.sealflow.protocol.engine.CallbackPolicy;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.id.PoisonRecord;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -80,7 +82,8 @@ final class CustomLogic implements OperatorLogic {
     objectBackup =
         binding.mutableObjects.isEmpty() ? null : new ObjectBackup(binding, scratchStore);
     digest =
-        StateDigest.isApplicable(signature, binding.getRules())
+        StateDigest.isApplicable(
+                signature, binding.getRules(), context.getOptions().isWriteOrderFixed())
             ? new StateDigest(binding, hasState)
             : null;
     state = new StateView(binding, hasState, time);
@@ -91,7 +94,7 @@ final class CustomLogic implements OperatorLogic {
             context.getGate().getSchema(),
             invocation,
             binding.getRules(),
-            this::hashState);
+            digest == null ? null : this::hashState);
     boolean hasFinalPath = signature.paths().stream().anyMatch(ComponentPath::isFinal);
     binding.layout.setPresenceFlag(hasState);
     SharedTable sharedTable = context.getOptions().sharedTable();
@@ -394,7 +397,11 @@ final class CustomLogic implements OperatorLogic {
   }
 
   private long hashState() {
-    return digest == null ? 0 : digest.computeHash(state);
+    return Objects.requireNonNull(digest).computeHash(state);
+  }
+
+  Map<Long, Integer> getSkipCounts() {
+    return guard.getSkipCounts();
   }
 
   private void undoCallback(@Nullable ObjectBackup backup) {

@@ -43,11 +43,12 @@ final class StateDigest {
   }
 
   /** Replicas agree on the state at a callback only if they agree on the order of the writes. */
-  static boolean isApplicable(Signature signature, RuleVersion rules) {
+  static boolean isApplicable(Signature signature, RuleVersion rules, boolean isWriteOrderFixed) {
     return rules.isAtLeast(RuleVersion.V3)
-        && signature.paths().stream().anyMatch(path -> path.label() == PathLabel.OW)
-        && signature.paths().stream()
-            .noneMatch(path -> path.commutative() || path.label() == PathLabel.CW);
+        && signature.paths().stream().anyMatch(path -> path.label().isWriting())
+        && (isWriteOrderFixed
+            || signature.paths().stream()
+                .noneMatch(path -> path.commutative() || path.label() == PathLabel.CW));
   }
 
   /** Follows a callback that has succeeded. */

@@ -143,7 +143,8 @@ public final class ChangeAnalyzer {
         List.copyOf(changes.values()),
         StoredPlans.attach(after.bundle(), plan),
         plan.graph(),
-        restoredNames.stream().filter(name -> !details.hasEqualLogic(name)).toList());
+        restoredNames.stream().filter(name -> !details.hasEqualLogic(name)).toList(),
+        versionPlanner.findDrainedComponents());
   }
 
   private List<WindowStart> findWindowStarts(Map<String, ComponentChange> changes) {

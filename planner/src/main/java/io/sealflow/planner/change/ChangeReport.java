@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -19,12 +20,15 @@ import java.util.TreeMap;
  * @param bundle the bundle to deploy if nothing is refused; its plan enforces the first windows
  * @param graph that of the bundle's plan
  * @param settledComponents the restored components whose logic changes
+ * @param drainedComponents by component in which no record may wait at the switch, the components
+ *     whose new code such a record would reach
  */
 public record ChangeReport(
     List<ComponentChange> components,
     Bundle bundle,
     StreamGraph graph,
-    List<String> settledComponents) {
+    List<String> settledComponents,
+    Map<String, Set<String>> drainedComponents) {
   /** Returns a sentence for each refused component, with the reason and the remedy. */
   public List<String> getRefusals() {
     return components.stream()
@@ -48,6 +52,7 @@ public record ChangeReport(
   public Map<String, ComponentStart> getHandoverStarts() {
     Map<String, ComponentStart> starts = getStarts();
     settledComponents.forEach(name -> starts.put(name, ComponentStart.RESTORED_SETTLED));
+    drainedComponents.keySet().forEach(name -> starts.put(name, ComponentStart.RESTORED_DRAINED));
     return starts;
   }
 
@@ -64,6 +69,11 @@ public record ChangeReport(
       List<String> details = new ArrayList<>(change.details());
       if (change.start() == ComponentStart.COMPLETE_WINDOWS) {
         details.add(describeStart(Objects.requireNonNull(started.findWindowStart(change.name()))));
+      }
+      for (String name : drainedComponents.getOrDefault(change.name(), Set.of())) {
+        details.add(
+            "no record may wait here at the switch (--accept %s gives such records the new code)"
+                .formatted(name));
       }
       if (change.risk() != null) {
         details.add((change.isAccepted() ? "accepted: " : "REFUSED: ") + describeRisk(change));

@@ -88,9 +88,7 @@ final class DefinitionAdapter {
   /** New code gets all records, with its own parameters. */
   private Result adaptParameters(EarlierDefinition earlier, Component.Custom custom) {
     EarlierDefinition replacement = EarlierDefinition.of(earlier.endVersion(), custom);
-    if (isCurrent(earlier)
-        || !before.hasEqualJars(after)
-        || !Objects.equals(((Component.Custom) previous).className(), custom.className())) {
+    if (isCurrent(earlier) || before.hasOtherCode(after, custom.getName())) {
       return new Result(replacement, true);
     }
     try {

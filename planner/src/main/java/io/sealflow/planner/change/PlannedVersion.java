@@ -3,6 +3,7 @@ package io.sealflow.planner.change;
 import io.sealflow.analyzer.Analysis;
 import io.sealflow.model.Component;
 import io.sealflow.model.Signature;
+import io.sealflow.operators.custom.ComponentJars;
 import io.sealflow.plan.Plan;
 import io.sealflow.plan.Shuffle;
 import io.sealflow.plan.StagePlan;
@@ -19,6 +20,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -35,6 +37,14 @@ record PlannedVersion(Bundle bundle, Analysis analysis, Plan plan, Definitions d
 
   boolean hasEqualJars(PlannedVersion other) {
     return Arrays.deepEquals(bundle.jars().toArray(), other.bundle.jars().toArray());
+  }
+
+  boolean hasOtherCode(PlannedVersion next, String name) {
+    return getComponent(name) instanceof Component.Custom first
+        && next.getComponent(name) instanceof Component.Custom second
+        && !(Objects.equals(first.className(), second.className())
+            && (hasEqualJars(next)
+                || ComponentJars.retainsCode(bundle.jars(), next.bundle.jars())));
   }
 
   boolean hasOtherTable(PlannedVersion other, String name) {

@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -59,7 +60,7 @@ final class RecordVersionPlanner {
     names.stream().filter(this::appliesToEarlierRecords).forEach(this::addDefinitions);
     definitions
         .keySet()
-        .forEach(name -> findDelayedInputs(name).forEach(input -> addVersionedInput(name, input)));
+        .forEach(name -> visitDelayedInputs(name, versionedStreams, this::addVersionedInput));
   }
 
   RecordVersions createVersions() {
@@ -83,6 +84,33 @@ final class RecordVersionPlanner {
     return risks;
   }
 
+  /**
+   * See {@link ChangeReport#drainedComponents}. The earlier code cannot be kept: a later record may
+   * sort before a waiting one, and leave state that only the new code can read.
+   */
+  Map<String, Set<String>> findDrainedComponents() {
+    Map<String, Set<String>> drained = new TreeMap<>();
+    for (String name : after.analysis().components().keySet()) {
+      if (appliesToEarlierRecords(name)
+          && !Objects.requireNonNull(changes.get(name)).isAccepted()
+          && before.hasOtherCode(after, name)) {
+        visitDelayedInputs(
+            name,
+            new HashSet<>(),
+            (upstream, input) -> {
+              if (inheritsWaitingRows(upstream, input)) {
+                drained.computeIfAbsent(upstream, _ -> new TreeSet<>()).add(name);
+              }
+            });
+      }
+    }
+    return drained;
+  }
+
+  private boolean inheritsWaitingRows(String name, int input) {
+    return hasStart(name, ComponentStart.RESTORED) && isBuffered(before, name, input);
+  }
+
   private boolean hasStart(String name, ComponentStart start) {
     return Objects.requireNonNull(changes.get(name)).start() == start;
   }
@@ -103,7 +131,7 @@ final class RecordVersionPlanner {
         .filter(
             index ->
                 delayedStreams.contains(inputs.get(index).stream())
-                    || (hasStart(name, ComponentStart.RESTORED) && isBuffered(before, name, index)))
+                    || inheritsWaitingRows(name, index))
         .boxed();
   }
 
@@ -143,12 +171,23 @@ final class RecordVersionPlanner {
 
   private void addVersionedInput(String name, int input) {
     versionedInputs.computeIfAbsent(name, _ -> new TreeSet<>()).add(input);
+  }
+
+  /** Visits each component input through which a waiting record can reach {@code name}. */
+  private void visitDelayedInputs(
+      String name, Set<String> visitedStreams, ObjIntConsumer<String> visitor) {
+    findDelayedInputs(name).forEach(input -> visitInput(name, input, visitedStreams, visitor));
+  }
+
+  private void visitInput(
+      String name, int input, Set<String> visitedStreams, ObjIntConsumer<String> visitor) {
+    visitor.accept(name, input);
     String stream = after.getComponent(name).getInputs().get(input).stream();
-    if (delayedStreams.contains(stream) && versionedStreams.add(stream)) {
+    if (delayedStreams.contains(stream) && visitedStreams.add(stream)) {
       String producer = Objects.requireNonNull(after.analysis().getStream(stream).component());
       findDelayedInputs(producer)
           .filter(index -> findCausedStreams(producer, index).anyMatch(stream::equals))
-          .forEach(index -> addVersionedInput(producer, index));
+          .forEach(index -> visitInput(producer, index, visitedStreams, visitor));
     }
   }
 

@@ -6,11 +6,15 @@ import io.sealflow.model.load.PipelineFiles;
 import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.metadata.ComponentStart;
 import io.sealflow.protocol.topology.Bundle;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -292,6 +296,39 @@ class PartialResultsTest {
 
     assertThat(analyzeVersions(text.formatted(""), text.formatted(", total: " + sum)).getRefusals())
         .isEmpty();
+  }
+
+  @Test
+  void newCodeRequiresDrainedComponentsUpstream() throws IOException {
+    assertThat(findDrainedComponents("other.txt")).isEqualTo(Map.of("firsts", Set.of("delayed")));
+    assertThat(findDrainedComponents("rates.txt", "Added.class", "META-INF/MANIFEST.MF")).isEmpty();
+  }
+
+  private static Map<String, Set<String>> findDrainedComponents(String... entryNames)
+      throws IOException {
+    var running = new ChangeAnalyzer.Running(createJarBundle("rates.txt"), Map.of(), Map.of());
+    return ChangeAnalyzer.analyze(running, createJarBundle(entryNames), Set.of(), Set.of())
+        .drainedComponents();
+  }
+
+  private static Bundle createJarBundle(String... entryNames) throws IOException {
+    String custom =
+        "{type: custom, class: '%s', parameters: {slots: 0}, inputs: {in: %s}, outputs: {out: {key: int64}}, paths: [{from: in, to: out, label: CR}]}";
+    String className = ChangeAnalyzerTest.Slots.class.getName();
+    String text =
+        PIPELINE.replace(
+            "# more",
+            "firsts: {type: deduplicate, input: events, by: [key, hour]}\n  direct: %s\n  delayed: %s"
+                .formatted(
+                    custom.formatted(className, "events"), custom.formatted(className, "firsts")));
+    ByteArrayOutputStream jar = new ByteArrayOutputStream();
+    try (ZipOutputStream zip = new ZipOutputStream(jar)) {
+      for (String name : entryNames) {
+        zip.putNextEntry(new ZipEntry(name));
+      }
+    }
+    return Bundles.create(
+        new PipelineFiles("pipeline.yaml", text, Map.of()), List.of(jar.toByteArray()), Map.of());
   }
 
   @Test

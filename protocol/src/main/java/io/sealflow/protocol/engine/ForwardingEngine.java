@@ -68,6 +68,11 @@ public abstract class ForwardingEngine implements StageEngine {
   }
 
   @Override
+  public boolean hasWaitingRows(String component) {
+    return engine.hasWaitingRows(component);
+  }
+
+  @Override
   public boolean hasUnboundedFanOut() {
     return engine.hasUnboundedFanOut();
   }

@@ -135,6 +135,11 @@ public interface StageEngine extends AutoCloseable {
     return true;
   }
 
+  /** Returns whether input of {@code component} waits for a seal. */
+  default boolean hasWaitingRows(String component) {
+    return false;
+  }
+
   /** Returns whether one row of {@link #acceptRows} can cause any number of output rows. */
   default boolean hasUnboundedFanOut() {
     return false;

@@ -12,15 +12,26 @@ public enum ComponentStart {
   /** It starts without state, and emits only for windows that have no event before the barrier. */
   COMPLETE_WINDOWS,
   /** As RESTORED, with other logic. The previous version therefore settles its state first. */
-  RESTORED_SETTLED;
+  RESTORED_SETTLED,
+  /**
+   * As RESTORED_SETTLED, but its waiting records would reach new custom code. The switch is
+   * cancelled if it has any.
+   */
+  RESTORED_DRAINED;
 
   public boolean isRestored() {
-    return this == RESTORED || this == RESTORED_SETTLED;
+    return this == RESTORED || isSettled();
   }
 
-  /** Returns those of {@code components} that are RESTORED_SETTLED in {@code starts}. */
+  private boolean isSettled() {
+    return this == RESTORED_SETTLED || this == RESTORED_DRAINED;
+  }
+
+  /** Returns those of {@code components} that must be settled according to {@code starts}. */
   public static List<String> findSettled(
       List<String> components, Map<String, ComponentStart> starts) {
-    return components.stream().filter(name -> starts.get(name) == RESTORED_SETTLED).toList();
+    return components.stream()
+        .filter(name -> starts.getOrDefault(name, EMPTY).isSettled())
+        .toList();
   }
 }

@@ -48,6 +48,7 @@ public final class CheckpointStore {
   private static final String TEMPORARY_NAME = "manifest.tmp";
   private static final String STAGED_MANIFEST_NAME = "manifest.staged";
   private static final String MARKER_NAME = "poison-record";
+  private static final String PROCESSED_INPUT_NAME = "processed-input";
   private static final String APPLIED_CUTS_NAME = "applied-cuts";
   private static final String STAGED_PREFIX = "staged-";
 
@@ -159,6 +160,7 @@ public final class CheckpointStore {
     directory.delete(MANIFEST_NAME);
     directory.listNames().stream()
         .filter(name -> !name.startsWith(STAGED_PREFIX) && !name.equals(MARKER_NAME))
+        .filter(name -> !name.equals(PROCESSED_INPUT_NAME))
         .filter(name -> !name.equals(APPLIED_CUTS_NAME))
         .forEach(directory::delete);
   }
@@ -175,6 +177,7 @@ public final class CheckpointStore {
     names.remove(MANIFEST_NAME);
     names.remove(TEMPORARY_NAME);
     names.remove(MARKER_NAME);
+    names.remove(PROCESSED_INPUT_NAME);
     names.remove(APPLIED_CUTS_NAME);
     usedNames.forEach(names::remove);
     names.removeIf(name -> name.startsWith(MemoryBudget.SCRATCH_PREFIX));
@@ -215,6 +218,16 @@ public final class CheckpointStore {
   /** Stores the description of a poison record. It is not synced, since it only saves time. */
   public void writeMarker(byte[] record) {
     writeRecord(MARKER_NAME, record).close();
+  }
+
+  public byte @Nullable [] readProcessedInput() {
+    StoredRecord record = readRecord(PROCESSED_INPUT_NAME);
+    return record == null ? null : record.bytes;
+  }
+
+  /** Stores how far any run of the replica has read, without a sync. */
+  public void writeProcessedInput(byte[] record) {
+    writeRecord(PROCESSED_INPUT_NAME, record).close();
   }
 
   public void deleteMarker() {

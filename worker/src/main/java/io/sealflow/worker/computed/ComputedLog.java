@@ -282,7 +282,7 @@ final class ComputedLog implements OutputLog {
   private boolean hasReachedStoredOffsets() {
     boolean hasPeerOffset = false;
     for (Map.Entry<Integer, PeerVotes> peer : votesByPeer.entrySet()) {
-      OptionalLong storedOffset = peer.getValue().getFirstStoredOffset();
+      OptionalLong storedOffset = peer.getValue().getMinStoredOffset();
       if (storedOffset.isPresent()
           ? storedOffset.getAsLong() > committedOffset
           : context.metadata().isLive(peer.getKey())) {

@@ -22,7 +22,7 @@ final class PeerVotes {
    * Each such end is a valid bound, and a greater one may include entries that will never be
    * committed.
    */
-  OptionalLong getFirstStoredOffset() {
+  OptionalLong getMinStoredOffset() {
     return minStoredOffset;
   }
 

@@ -4,7 +4,9 @@ import io.sealflow.protocol.control.BarrierStatus;
 import io.sealflow.protocol.control.ShardStatus.GroupOffsets;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.metadata.ComponentStart;
 import io.sealflow.protocol.metadata.LogEnd;
+import io.sealflow.protocol.metadata.PoisonDecisions;
 import io.sealflow.protocol.metadata.Replacement;
 import io.sealflow.worker.checkpoint.Checkpointer;
 import io.sealflow.worker.shard.Frontier;
@@ -28,6 +30,9 @@ public final class BarrierParticipant {
 
     /** Returns whether the committed output logs hold exactly the output of the frontier. */
     boolean isOutputSettled();
+
+    /** Returns whether input of {@code component} waits for a seal. */
+    boolean hasWaitingRows(String component);
   }
 
   private final ShardContext context;
@@ -40,6 +45,9 @@ public final class BarrierParticipant {
   private @Nullable Replacement current;
 
   private long pauseStartNanos;
+
+  /** The components whose waiting records cancel the switch; null before the final checkpoint. */
+  private @Nullable List<String> undrainedComponents;
 
   /** The replacement whose pause this replica has ended by itself. */
   private @Nullable Replacement abandoned;
@@ -72,6 +80,7 @@ public final class BarrierParticipant {
     }
     if (current == null || current.id() != replacement.id()) {
       codecCheck.reset();
+      undrainedComponents = null;
       pauseStartNanos = context.node().loop().getMonotonicNanos();
     }
     current = replacement;
@@ -124,11 +133,37 @@ public final class BarrierParticipant {
         && TimeUnit.NANOSECONDS.toMillis(pauseNanos) > replacement.timeout().durationMillis();
   }
 
-  /** Runs a slice of the {@link CodecCheck}, or returns false if none is due. */
+  /**
+   * Checks for waiting records and runs a slice of the {@link CodecCheck}, or returns false if none
+   * is due.
+   */
   public boolean continueCodecCheck() {
-    return current != null
-        && hasFinalCheckpoint(current)
-        && codecCheck.runSlice(current.deployment(), findSettledComponents(current));
+    if (current == null || !hasFinalCheckpoint(current)) {
+      return false;
+    }
+    if (undrainedComponents == null) {
+      undrainedComponents = findUndrainedComponents(current);
+    }
+    return codecCheck.runSlice(current.deployment(), findSettledComponents(current));
+  }
+
+  /** A correction is meant for the waiting records too, since more of them may be poison. */
+  private List<String> findUndrainedComponents(Replacement replacement) {
+    if (!PoisonDecisions.getCorrectionFingerprints(context.metadata()).isEmpty()) {
+      return List.of();
+    }
+    return context.getStage().components().stream()
+        .filter(name -> replacement.components().get(name) == ComponentStart.RESTORED_DRAINED)
+        .filter(target::hasWaitingRows)
+        .toList();
+  }
+
+  private @Nullable String getFailure() {
+    return undrainedComponents == null || undrainedComponents.isEmpty()
+        ? codecCheck.getFailure()
+        : ("REFUSED: records from before the switch wait for a seal in %s, and would get new custom code. Replace the pipeline"
+                + " when they are sealed, or give them the new code with the --accept that the report names for those components")
+            .formatted(undrainedComponents);
   }
 
   private boolean hasFinalCheckpoint(Replacement replacement) {
@@ -143,7 +178,9 @@ public final class BarrierParticipant {
     }
     Frontier frontier = target.getFrontier();
     BarrierStatus.State state = BarrierStatus.State.PAUSED;
-    if (hasFinalCheckpoint(current) && codecCheck.hasPassed()) {
+    if (hasFinalCheckpoint(current)
+        && List.of().equals(undrainedComponents)
+        && codecCheck.hasPassed()) {
       state = BarrierStatus.State.CHECKPOINTED;
     } else if (isDrained(current, frontier)) {
       state = BarrierStatus.State.DRAINED;
@@ -161,7 +198,7 @@ public final class BarrierParticipant {
         context.getInputOffsets(frontier),
         frontier.step(),
         ends,
-        codecCheck.getFailure());
+        getFailure());
   }
 
   private List<String> findSettledComponents(Replacement replacement) {

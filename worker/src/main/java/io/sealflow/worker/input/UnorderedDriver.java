@@ -27,6 +27,11 @@ public final class UnorderedDriver implements InputDriver {
   /** No step frees memory before a barrier, so this much of the input before it is always taken. */
   private static final long BARRIER_ADMISSION_BYTES = 64 << 20;
 
+  /**
+   * Only an operator may be able to end the wait at a full journal, and any heap holds this much.
+   */
+  private static final long MIN_BLOCKING_STATE_BYTES = 1 << 20;
+
   private record Input(int feed, boolean isAwaited, boolean isFeedback, FeedInput chunks) {
     InputTracker getTracker() {
       return chunks.getTracker();
@@ -172,7 +177,12 @@ public final class UnorderedDriver implements InputDriver {
 
   @Override
   public boolean isOutOfHeap() {
-    return isOutOfStateMemory() && isJournalFull;
+    return isOutOfStateMemory() && isJournalFull && isHeapFull();
+  }
+
+  private boolean isHeapFull() {
+    return memoryBudget.isWindowHeapFull()
+        && engine.getWindowStateBytes() > MIN_BLOCKING_STATE_BYTES;
   }
 
   @Override
@@ -237,8 +247,7 @@ public final class UnorderedDriver implements InputDriver {
         isExhausted
             && inputs.stream()
                 .anyMatch(input -> input.isAwaited && input.chunks.probeFullJournal());
-    isOutOfStateMemory =
-        isExhausted && (hasStep || !isJournalFull || memoryBudget.isWindowHeapFull());
+    isOutOfStateMemory = isExhausted && (hasStep || !isJournalFull || isHeapFull());
     boolean wasPaused = isReadAheadPaused;
     isReadAheadPaused = !hasLimit && !isFollowing && (isOutOfStateMemory || (wasPaused && hasStep));
     for (Input input : inputs) {

@@ -18,17 +18,17 @@ class PeerVotesTest {
   void recoveryAwaitsNoEntryThatThePeerHasDiscarded() {
     recordVote(10, false);
     recordVote(12, false);
-    assertThat(votes.getFirstStoredOffset()).hasValue(10);
+    assertThat(votes.getMinStoredOffset()).hasValue(10);
 
     recordVote(4, false);
-    assertThat(votes.getFirstStoredOffset()).hasValue(4);
+    assertThat(votes.getMinStoredOffset()).hasValue(4);
   }
 
   @Test
   void recoveryAwaitsNoUncommittedEntryOfAPeerThatStopsLater() {
     recordVote(10, false);
     recordVote(10, true);
-    assertThat(votes.getFirstStoredOffset()).hasValue(COMMITTED_OFFSET);
+    assertThat(votes.getMinStoredOffset()).hasValue(COMMITTED_OFFSET);
   }
 
   private void recordVote(long storedOffset, boolean isStopped) {

@@ -1,0 +1,108 @@
+package io.sealflow.node;
+
+import static io.sealflow.node.PoisonJars.STATE_DEPENDENT_RELEASE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealflow.client.ConsumerOptions;
+import io.sealflow.client.SinkBatch;
+import io.sealflow.client.SinkConsumer;
+import io.sealflow.simulator.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Skips in shards whose replicas take records in different orders. */
+class UnorderedSkipTest extends PoisonFixture {
+  static Stream<Arguments> getCases() {
+    return Stream.of(Placement.FOLD, Placement.KEYED_FOLD, Placement.CONFLUENT)
+        .flatMap(placement -> Stream.of(Arguments.of(placement, 0), Arguments.of(placement, 30)));
+  }
+
+  /** A checkpoint follows each record unless {@code delaySeconds} is 0. */
+  @ParameterizedTest
+  @MethodSource("getCases")
+  void eachDecisionSkipsOneOfSeveralEqualRecords(Placement placement, int delaySeconds) {
+    startProducer(placement, STATE_DEPENDENT_RELEASE);
+    sendIds(delaySeconds, 2, 2, 2, 2);
+    await(producer.seal(HOUR));
+    simulation.runFor(Duration.ofSeconds(10));
+    getWorkers().getFirst().crash();
+    skipRecord();
+    simulation.runFor(Duration.ofSeconds(20));
+    skipRecord();
+    getWorkers().forEach(SimulatedNode::restart);
+
+    assertCounts(placement, 2, 2);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FOLD", "CONFLUENT"})
+  void restoredReplicaDoesNotApplyADecisionAgain(Placement placement) {
+    startProducer(placement, STATE_DEPENDENT_RELEASE);
+    sendIds(10, 2, 2, 2);
+    skipRecord();
+    sendIds(30, 3);
+    getWorkers().forEach(SimulatedNode::restart);
+    sendIds(1, 2);
+    await(producer.seal(HOUR));
+
+    assertCounts(placement, 4, 1);
+  }
+
+  @Test
+  void orderedStageIdentifiesAConfluentWriteByItsState() {
+    startProducer(Placement.ORDERED_CONFLUENT, STATE_DEPENDENT_RELEASE);
+    sendIds(1, 2, 2, 2, 2, 3, 2);
+    skipRecord();
+
+    assertThat(readColumn("subject.out", "id")).containsExactly(2L, 2L, 3L, 2L);
+  }
+
+  @Test
+  void deliveredRecordThatFailsAfterARestartCannotBeSkipped() {
+    startProducer(Placement.NONE, 1);
+    sendHour(0);
+    SinkConsumer consumer = await(client.openConsumer(ConsumerOptions.of("subject.out")));
+    // No checkpoint can be installed before the restart.
+    getWorkers()
+        .forEach(
+            worker ->
+                worker.getDisk().setSyncLatency(Duration.ofMillis(400), Duration.ofMillis(401)));
+    await(producer.send(List.of(HOUR, POISON_ID)));
+    simulation.runUntil(
+        () ->
+            HourlyTotalsJob.pollBatch(consumer) instanceof SinkBatch batch
+                && batch.getColumn("id").values()[0] == POISON_ID,
+        Duration.ofSeconds(10));
+    REMAINING_FAILURES.set(Integer.MAX_VALUE);
+    getWorkers().forEach(SimulatedNode::restart);
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(getAlarms()).hasSize(3).allMatch(alarm -> alarm.contains("has processed it before"));
+  }
+
+  private void sendIds(int delaySeconds, long... ids) {
+    for (long id : ids) {
+      await(producer.send(List.of(0L, id)));
+      simulation.runFor(Duration.ofSeconds(delaySeconds));
+    }
+  }
+
+  private void assertCounts(Placement placement, long recordCount, int errorCount) {
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(getAlarms()).isEmpty();
+    await(admin.waitUntilReplicated(Duration.ofMinutes(1)));
+    assertThat(readColumn("subject.out", "number"))
+        .containsExactlyInAnyOrderElementsOf(
+            LongStream.rangeClosed(placement == Placement.CONFLUENT ? 1 : recordCount, recordCount)
+                .boxed()
+                .toList());
+    assertThat(readColumn("errors", "code")).hasSize(errorCount);
+  }
+}
