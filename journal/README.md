@@ -153,6 +153,10 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [No leader after a restart beside a silent controller](bug-silent-controller.md)
 - [A skip also applied to equal records that the component could process](bug-skip-of-equal-records.md)
 - [A record could be skipped in only one component of a stage](bug-skip-in-second-component.md)
+- [Records that waited for a seal got a replacement's new code](bug-new-code-for-waiting-records.md)
+- [A shard with 44 partitions waited for more heap](bug-small-window-at-full-journal.md)
+- [A poison record stops the components fused into its stage](bug-fused-component-stops.md)
+- [Output placed `none` waits for seals once open windows fill their memory](bug-full-windows-delay-output.md)
 - [A slow writer was not replaced while its standbys followed it](bug-slow-leading-writer.md)
 - [A restarted replica waited for entries that would never be committed](bug-endless-log-recovery.md)
 - [Disks of another cluster or of an abandoned history were used](bug-forked-histories.md)

@@ -35,7 +35,4 @@ A confluent threshold behind waiting records has one more copy of its aggregates
 **Test.** `RecordVersionsTest`; `ChangedLogicTest.waitingRecordsKeepTheConditionOfTheirVersion`; `PartialResultsTest`:
 `definitionThatWaitingRecordsCannotKeepIsRefused`, `newTableIsRefusedBehindWaitingRecords`.
 
-**Still open,** with an expected failure in `system-tests/known-bugs`: `new-jar-applies-to-waiting-records`. A later record may precede a
-waiting one in the canonical order. The old class would then have to read state that the new one has written, but only the reverse is
-required of a codec. A waiting record may also be a second poison record, which only the corrected jar can process. Refusing every new
-jar of a sorting component would also refuse those corrections.
+New code [cancels the switch instead](bug-new-code-for-waiting-records.md).

@@ -14,6 +14,14 @@ A model-run review of the manual's caveats listed it (KB14).
 
 **Test.** `StateDigestTest`, `PoisonRecordTest.equalRecordsInAnotherStateAreNotSkipped`.
 
-**Still open,** with an expected failure in `system-tests/known-bugs`: `skip-in-fold-drops-equal-records`. Replicas of a confluent or commutative component meet a record in different states, so they would never agree on such an identity. Letting each run the record, and report a timeout as an error, would make them diverge on a record near the limit. Neither was built.
+## Confluent and commutative components
 
-**Not tried.** A poison record also stops the components that are fused into its stage. They share the shard's steps and checkpoints, so only a plan with a stage for each custom component would avoid that.
+The case `skip-in-fold-drops-equal-records` remained: replicas meet such a record in different states, and would never agree on its identity.
+
+**Fix.** They need not agree on which of the equal records is skipped, because the result depends only on their number. Each decision skips the next equal record that a replica gets, and the snapshot's header counts the skips. Both stopped replicas have such a record ahead, and the third copies one of them. Where the plan fixes the order anyway, as in an ordered stage, the state identifies the record, because delivered output must be reproduced.
+
+**Rejected.** Running the record and reporting a timeout as an error would make replicas diverge on a record near the limit.
+
+**Cost.** Each failing copy of a record needs its own `skip-record`. A field in engine snapshot 4.
+
+**Test.** `UnorderedSkipTest`.
