@@ -57,14 +57,14 @@ def prepare_output(arguments: argparse.Namespace) -> None:
     print(f"Seed {arguments.seed}, output in {arguments.output}", flush=True)
 
 
-def upgrade_cluster(cluster: Cluster, recording: Recording, product: Product, kind: str) -> None:
+def upgrade_cluster(cluster: Cluster, recording: Recording, product: Product, kind: str, had_checksums: bool) -> None:
     """Ends all nodes under load, with open windows, and starts those of product on their data."""
     time.sleep(SECONDS_BEFORE_UPGRADE)
     print(f"{time.strftime('%T')} upgrade after a {kind}", flush=True)
     recording.history.append_record("fault", kind=f"upgrade after a {kind}", target="all nodes")
     (cluster.kill_nodes if kind == "crash" else cluster.stop_nodes)(cluster.nodes)
     recording.upgrade_clients(product)
-    recording.history.record_upgrade()
+    recording.history.record_upgrade(had_checksums)
     cluster.set_product(product)
     cluster.start_nodes(cluster.nodes)
     cluster.wait_until_recovered()
@@ -76,7 +76,8 @@ def run_local_audit(arguments: argparse.Namespace) -> bool:
 
     def run_scenario(recording: Recording) -> None:
         if arguments.upgrade_from:
-            upgrade_cluster(cluster, recording, Product(arguments.home), arguments.upgrade_after)
+            had_checksums = "SEQUENCE_CONFLICT" in (arguments.upgrade_from / "docs/clients.md").read_text()
+            upgrade_cluster(cluster, recording, Product(arguments.home), arguments.upgrade_after, had_checksums)
         if arguments.replace:
             recording.start_replacements()
         schedule = SCHEDULES[arguments.faults](cluster, recording, arguments.seed, arguments.output / "snapshots")

@@ -12,9 +12,12 @@ from math import inf
 from expected import group_by
 from history import Call, History
 from model import KEY_COUNT, MAX_AMOUNT, OPEN, Event, Violation, apply_seal, create_event
+from producers import GATEWAY_PRODUCER
 
 SAVED = "SAVED"
 REMEMBERED_REFUSAL_COUNT = 256
+LEGACY_EXACT_CHECKSUM_COUNT = 1024
+LEGACY_CHECKSUM_DELAY_SECONDS = 1
 
 
 @dataclass
@@ -27,6 +30,9 @@ class ProducerModel:
     violations: list[Violation]
     counts: Counter[str]
     upgraded_at: float
+    had_checksums: bool
+    # The events for which the earlier release has certainly logged a checksum of their own.
+    legacy_checksums: set[int] = field(default_factory=set)
     # The leading sequence numbers that an earlier release has used.
     legacy_count: int = 0
     # The event and the outcome of each sequence number; the audit leaves no gaps.
@@ -46,6 +52,7 @@ class ProducerModel:
         self._check_opening(opening)
         sealed_times = list(opening.result["sealed_times"])
         member_until = opening.ended_at
+        legacy_sends: list[tuple[Call, range]] = []
         for call in calls:
             if call.request["operation"] == "seal":
                 apply_seal(sealed_times, call.request)
@@ -55,7 +62,11 @@ class ProducerModel:
                     apply_seal(self.confirmed_seals, call.request)
             elif call.request["operation"] == "send":
                 is_new = call.request["first_sequence"] + len(call.request["rows"]) > len(self.log)
+                first_new = len(self.log)
                 self._replay_send(call, sealed_times)
+                if is_new and call.has_succeeded and call.ended_at < self.upgraded_at and self.had_checksums:
+                    legacy_sends.append((call, range(first_new, len(self.log))))
+                    self._record_legacy_checksums(legacy_sends, opening.result["last_saved"] + 1)
                 if is_new and call.has_succeeded:
                     member_until = call.started_at
                 if is_new and call.started_at > fenced_at:
@@ -71,6 +82,27 @@ class ProducerModel:
                     "fencing", f"the session opened at {opening.ended_at:.3f} s was fenced without a successor"
                 )
         self.memberships.append((opening.ended_at, member_until) if self.is_removable else (0, inf))
+
+    def _record_legacy_checksums(self, sends: list[tuple[Call, range]], first_sequence: int) -> None:
+        """b34eadf1 logs checksums after each HTTP request, and by a timer those of a session's first events.
+
+        They are committed once a later send of that session has succeeded.
+        """
+        if (self.source, self.name) == (GATEWAY_PRODUCER.source, GATEWAY_PRODUCER.name):
+            if len(self.log) > LEGACY_EXACT_CHECKSUM_COUNT:
+                self.legacy_checksums.clear()
+            elif len(sends) > 1:
+                self.legacy_checksums.update(sends[-2][1])
+        elif sends[-1][0].started_at > sends[0][0].ended_at + LEGACY_CHECKSUM_DELAY_SECONDS:
+            self.legacy_checksums.add(first_sequence)
+
+    def _may_lack_checksum(self, sequence: int, call: Call) -> bool:
+        return (
+            call.ended_at > self.upgraded_at
+            and sequence < self.legacy_count
+            and self.log[sequence][1] == SAVED
+            and sequence not in self.legacy_checksums
+        )
 
     def _check_opening(self, opening: Call) -> None:
         self.counts["sessions"] += 1
@@ -115,7 +147,7 @@ class ProducerModel:
                 continue
             self.counts["retried events" if is_retry else f"events with the outcome {actual}"] += 1
             self.confirmed_sequence = max(self.confirmed_sequence, sequence)
-            if actual == "OUTCOME_UNKNOWN" and sequence < self.legacy_count and call.ended_at > self.upgraded_at:
+            if actual == "OUTCOME_UNKNOWN" and self._may_lack_checksum(sequence, call):
                 # An earlier release may have stored no checksum, and only a compared retry counts as saved.
                 self.counts["uncompared retries of an earlier release's events"] += 1
             elif actual != expected and not (is_retry and actual == "OUTCOME_UNKNOWN" and self._is_forgotten(sequence)):
@@ -153,7 +185,9 @@ def replay_producers(history: History, violations: list[Violation], counts: Coun
         if not sessions:
             continue
         is_removable = sessions[0].request["removable"]
-        producer = ProducerModel(source, name, is_removable, violations, counts, history.upgraded_at)
+        producer = ProducerModel(
+            source, name, is_removable, violations, counts, history.upgraded_at, history.had_checksums
+        )
         for opening, successor in zip_longest(sessions, sessions[1:]):
             reopened_at = next((call.started_at for call in attempts if call.started_at > opening.ended_at), inf)
             producer.replay_session(opening, calls_by_session[opening.request["handle"]], successor, reopened_at)

@@ -29,9 +29,9 @@ class HistoryWriter:
             if not self._file.closed:
                 self._file.write(json.dumps(record, separators=(",", ":")) + "\n")
 
-    def record_upgrade(self) -> None:
+    def record_upgrade(self, had_checksums: bool) -> None:
         """Records that no node or client of the earlier release runs any more."""
-        self.append_record("upgrade")
+        self.append_record("upgrade", had_checksums=had_checksums)
         self.is_upgraded = True
 
     def close(self) -> None:
@@ -72,6 +72,7 @@ class History:
     failures: list[str] = field(default_factory=list)
     load_ended_at: float = float("inf")
     upgraded_at: float = 0
+    had_checksums: bool = False
     is_complete: bool = False
 
     def get_rows(self, sink: str, reader: str = "live") -> list[Row]:
@@ -102,6 +103,7 @@ def read_history(path: Path) -> History:
                     history.failures.append(record["message"])
                 case "upgrade":
                     history.upgraded_at = record["at"]
+                    history.had_checksums = record["had_checksums"]
                 case "load_end":
                     history.load_ended_at = record["at"]
                 case "end":

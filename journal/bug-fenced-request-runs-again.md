@@ -32,3 +32,7 @@ A request that the client itself sends after the opening, or pipelines behind an
 **What failed.** A `GET` at first counted as an opening too. That refused plain use: `GatewayTest` and the case `seal-returns-stale-next-sequence` both send a `GET` and then a `POST` on another, idle connection, which no gateway
 can tell from a request that the network has delayed. A `GET`, or a `POST` at another gateway, now excludes only a request that has been in the gateway for 2 s, or whose connection was idle during a pause of 0.5 s
 (`.refusesARequestThatAPauseMayHaveDelayedBeyondAGet`). A client that renumbers must send a `PUT`.
+
+**What the fix missed.** An independent, model-run test found that a refused request had already joined the producer set (`refused-delayed-request-rejoins-producer`), and that a delayed `PUT` fenced a successor (`delayed-put-fences-successor`). The gateway now also asks for the ages before it joins, which costs one round trip for each session. A `PUT` or `GET` is refused only if the gateway has delayed it; one that the network delays still fences, with an explicit error and no loss. The tests are `.refusesADelayedRequestWithoutAddingItsProducerAgain` and `.refusesAPutThatAPauseMayHaveDelayedBeyondAnOpening`.
+
+The 2 s at first included the upload, so a monitor that sent `GET`s starved a slow client (`periodic-get-starves-slow-upload`). They now start at the end of the body (`.savesASlowUploadThatAGetHasOvertaken`).

@@ -17,3 +17,5 @@ The errors that advise a new `--producer-prefix` now also say to remove the old 
 **Offsets without that number.** Those of earlier releases were at first accepted unchecked. Every well-formed record uses its sequence number, even if it is refused. So the start now reads the records between the producer's last number and such an offset, and stops if one is well-formed. 0.1.0 wrote no metadata, like Kafka's tools, so an operator can no longer skip well-formed records by setting an offset. Records that Kafka has deleted cannot be checked.
 
 **Tests.** `KafkaTest.stopsIfTheClusterLacksRecordsBeforeTheCommittedOffset`, `.stopsIfAnAddedPartitionHasLostRecords`, `.checksAnOffsetOfAnEarlierReleaseAgainstTheRecordsBeforeIt`.
+
+**A regression of that check.** An independent, model-run test found that a dead letter which a later definition accepts looked like a lost record (`kafka-import-stops-after-upgrade-behind-dead-letter`). Before it stops, the start now reads the origins in the dead-letter topic, once and into memory. If Kafka has deleted such a dead letter but not its record, the import still stops, and the advised reset imports that record.

@@ -33,3 +33,13 @@ One byte in each entry, and one schema in the topology for each change of a sour
 ## Test
 
 `ChangedSourceRetryTest`
+
+## What the fix missed
+
+An independent, model-run test of the fix found three more cases. `ChangedSourceRetryTest.linesThatAreParsedDifferentlyKeepTheirOutcomesAndAdvanceNoSeal` covers them.
+
+| Case | Cause | Fix |
+|---|---|---|
+| produce-repeat-confirms-malformed-last-lines, a regression | Malformed last lines use no number, so the next input takes those numbers, and they counted as the file's own | An input stores where its saved lines end, and rejects the lines from there on once those numbers are used. For an input of an earlier release, the start of the next stored input stands for that end |
+| retry-refused-after-string-becomes-optional | An empty CSV cell becomes null, which the earlier schema refuses | That change counts as one of a format |
+| produce-repeat-seals-behind-rejected-line | A line that parses only now advanced the seal | A retry that is unsaved, or had another format, advances none |

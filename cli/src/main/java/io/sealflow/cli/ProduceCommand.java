@@ -123,6 +123,7 @@ final class ProduceCommand implements Callable<Integer> {
             .printf(
                 "%d saved, %d already saved, %d rejected%n",
                 sender.getSavedCount(), sender.getDuplicateCount(), rejections.getCount());
+        numbering.recordEndSequence(input, producer.getLastSavedSequence() + 1);
         if (sender.hasConflict() && sender.getDuplicateCount() == 0) {
           numbering.endConflictingInput(input, producer.getLastSavedSequence() + 1);
         } else {
@@ -246,6 +247,9 @@ final class ProduceCommand implements Callable<Integer> {
         input.files() != null && input.files().isFromEarlierRelease()
             ? Long.MAX_VALUE
             : producer.getLegacySequenceCount());
+    if (input.endSequence() != null) {
+      sender.setEndSequence(input.endSequence());
+    }
     RepeatableSender repeatable = new RepeatableSender(producer, input, getMaxLatenessMillis());
     RecordSender.BatchSender target =
         input.fingerprint() == null ? producer::sendParsedBatch : repeatable;

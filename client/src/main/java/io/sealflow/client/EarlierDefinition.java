@@ -1,5 +1,7 @@
 package io.sealflow.client;
 
+import io.sealflow.api.Field;
+import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.protocol.log.ProducerState;
 import io.sealflow.protocol.topology.Source;
@@ -10,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * The definition of a source under which a sequence number was used, and that a replacement has
  * changed since.
  *
- * @param hasOtherFormats whether a field of {@code schema} had another unit or time zone
+ * @param schema accepts the present values of every saved event
+ * @param hasOtherFormats whether an unchanged text may now be parsed to other values
  * @param outcome what is known of the event without its values
  */
 public record EarlierDefinition(Schema schema, boolean hasOtherFormats, Outcome outcome) {
@@ -40,8 +43,22 @@ public record EarlierDefinition(Schema schema, boolean hasOtherFormats, Outcome 
                         !Objects.equals(
                             earlier.timestampFormats().get(name),
                             source.timestampFormats().get(name)));
+    Schema schema =
+        new Schema(
+            earlier.schema().fields().stream()
+                .map(field -> allowEmptyCell(field, source.schema()))
+                .toList());
     return new EarlierDefinition(
-        earlier.schema(), hasOtherFormats, getOutcome(state, sequence, isInputImmutable));
+        schema,
+        hasOtherFormats || !schema.equals(earlier.schema()),
+        getOutcome(state, sequence, isInputImmutable));
+  }
+
+  /** An empty CSV cell is an empty string in a required field, and null in an optional one. */
+  private static Field allowEmptyCell(Field earlier, Schema present) {
+    return earlier.type() == FieldType.STRING
+        ? present.getField(present.requireIndex(earlier.name()))
+        : earlier;
   }
 
   private static Outcome getOutcome(ProducerState state, long sequence, boolean isInputImmutable) {

@@ -20,8 +20,8 @@ final class RetryComparison {
    * A retry that is not known to have been refused.
    *
    * @param lateMessage the message of a forgotten WINDOW_SEALED that it may have got, or null
-   * @param knownOutcome null unless a timestamp format has changed, so that an equal retry may have
-   *     other values
+   * @param knownOutcome null unless a format has changed, so that an equal retry may have other
+   *     values
    */
   record Retry(
       EventsRequest request,
@@ -196,7 +196,7 @@ final class RetryComparison {
     if (retry.lateMessage != null) {
       refuseAsUnknown(retry, "it is no longer known whether it was saved or late");
     } else if (retry.knownOutcome == EarlierDefinition.Outcome.UNKNOWN) {
-      refuseAsUnknown(retry, "the unit or the time zone of a field has changed since");
+      refuseAsUnknown(retry, "the source has changed how it parses a field since");
     } else if (!isInputImmutable) {
       refuseAsUnknown(
           retry,

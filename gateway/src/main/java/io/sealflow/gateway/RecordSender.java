@@ -40,6 +40,7 @@ public final class RecordSender implements Consumer<ParsedRows> {
   private final RejectionListener listener;
   private final Queue<PendingBatch> pendingBatches = new ArrayDeque<>();
   private long legacySequenceCount;
+  private long endSequence = Long.MAX_VALUE;
   private long lastLine;
   private long savedCount;
   private long duplicateCount;
@@ -67,9 +68,19 @@ public final class RecordSender implements Consumer<ParsedRows> {
     legacySequenceCount = sequenceCount;
   }
 
+  /** Rejects the lines from {@code sequence} on, whose numbers other events have taken. */
+  public void setEndSequence(long sequence) {
+    endSequence = sequence;
+  }
+
   @Override
   public void accept(ParsedRows parsed) {
-    ParsedRows rows = parsed.rejectSurplusRowsAfter(legacySequenceCount - firstSequence);
+    ParsedRows rows =
+        parsed
+            .rejectSurplusRowsAfter(legacySequenceCount - firstSequence)
+            .rejectRowsAfter(
+                endSequence - firstSequence,
+                "the line was malformed when this input was first sent; send it in a file of its own");
     rows.rejections().forEach(this::handleMalformedRecord);
     if (rows.batch().rowCount() > 0) {
       long[] sequences = Arrays.stream(rows.lines()).map(this::getSequence).toArray();
@@ -153,7 +164,9 @@ public final class RecordSender implements Consumer<ParsedRows> {
   private void handleMalformedRecord(Rejection rejection) {
     long sequence = getSequence(rejection.line());
     EarlierDefinition earlier =
-        sequence <= previousLastSequence ? producer.findEarlierDefinition(sequence) : null;
+        sequence <= previousLastSequence && sequence < endSequence
+            ? producer.findEarlierDefinition(sequence)
+            : null;
     if (earlier == null
         || earlier.outcome() == EarlierDefinition.Outcome.NOT_SAVED
         || (!earlier.hasOtherFormats() && earlier.schema().size() == producer.getSchema().size())) {

@@ -8,6 +8,7 @@ import io.sealflow.node.LocalCluster;
 import io.sealflow.protocol.env.NodeRole;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -72,12 +73,54 @@ class ChangedSourceRetryTest {
     }
   }
 
+  @Test
+  void linesThatAreParsedDifferentlyKeepTheirOutcomesAndAdvanceNoSeal() throws Exception {
+    String template =
+        """
+        pipeline: changes
+        sources:
+          cards:
+            fields: {time: {type: timestamp%s}, note: {type: string, optional: %s}}
+            seal: [time]
+        components:
+          noted: {type: filter, input: cards, where: "note = 'x'"}
+        sinks: [noted]
+        """;
+    String first =
+        "time,note\n2026-01-01 18:00:00,x\n2026-01-01T10:00:00Z,\n"
+            + "2026-01-01 19:00:00,x\n".repeat(2)
+            + "n/a,x\n";
+    String second = "time,note\n" + "2026-01-01T10:00:01Z,x\n".repeat(5);
+    LocalCluster cluster =
+        LocalCluster.start(directory, new ClusterLayout(1, 3, 3).withSharedNodes());
+    try (var pipeline = new DeployedPipeline(cluster, template.formatted("", false), 1)) {
+      assertThat(produceText("cards", first, "--max-lateness=1s")).startsWith("1 saved");
+      assertThat(produceText("cards", second, "--max-lateness=1s")).startsWith("5 saved");
+      Path file =
+          Files.writeString(
+              directory.resolve("changed.yaml"), template.formatted(", time_zone: UTC", true));
+      CommandResult result =
+          CommandResult.execute("deploy", file, "--replace", "--cluster", directory);
+      assertThat(result.status()).as(result.error()).isZero();
+
+      assertThat(produceText("cards", first, "--max-lateness=1s"))
+          .startsWith("0 saved, 1 already saved, 4 rejected");
+      assertThat(pipeline.openProducers("cards", 1).getFirst().getSealedRegion().getMinTime())
+          .isEqualTo(Instant.parse("2026-01-01T10:00:00Z").toEpochMilli());
+    }
+  }
+
   private String produceFile(String source) throws Exception {
-    Path file = Files.writeString(directory.resolve(source + ".csv"), INPUTS.get(source));
+    return produceText(source, INPUTS.get(source), "--producer=0");
+  }
+
+  private String produceText(String source, String text, String option) throws Exception {
+    Path file = Files.writeString(directory.resolve(source + ".csv"), text);
     return CommandResult.execute(
             "produce",
             source,
             file,
+            option,
             "--cluster",
             directory,
             "--rejected",

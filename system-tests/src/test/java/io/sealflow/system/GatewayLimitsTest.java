@@ -406,6 +406,44 @@ class GatewayLimitsTest {
   }
 
   @Test
+  void refusesADelayedRequestWithoutAddingItsProducerAgain() throws Exception {
+    String body = createRecord("first", 1);
+    Socket delayed = startUpload(adminFile, body.length());
+    assertThat(admin.send("PUT", PRODUCER, "").status()).isEqualTo(200);
+    pipeline.client.getAdminClient().removeProducer("events", "0").join();
+
+    delayed.getOutputStream().write(body.getBytes(UTF_8));
+
+    assertThat(readStatusLine(delayed)).isEqualTo("HTTP/1.1 503");
+    assertThat(admin.get(PRODUCER).body()).contains("\"member\":false");
+  }
+
+  @Test
+  void refusesAPutThatAPauseMayHaveDelayedBeyondAnOpening() throws Exception {
+    assertThat(admin.get(PRODUCER).status()).isEqualTo(200);
+    pipeline.cluster.pause(gateway.id());
+    Producer successor = pipeline.openProducers("events", 1).getFirst();
+    Thread.sleep(1000);
+    pipeline.cluster.resume(gateway.id());
+
+    assertThat(admin.send("PUT", PRODUCER, "").status()).isEqualTo(503);
+    assertThat(successor.send(List.of(1L)).join()).isZero();
+  }
+
+  @Test
+  void savesASlowUploadThatAGetHasOvertaken() throws Exception {
+    String body = createRecord("first", 1);
+    assertThat(admin.send("PUT", PRODUCER, "").status()).isEqualTo(200);
+    Socket upload = startUpload(adminFile, body.length());
+    Thread.sleep(2100);
+    assertThat(admin.get(PRODUCER).status()).isEqualTo(200);
+
+    upload.getOutputStream().write(body.getBytes(UTF_8));
+
+    assertThat(readStatusLine(upload)).isEqualTo("HTTP/1.1 200");
+  }
+
+  @Test
   void repeatsCsvRowsWithEmptySurplusCellsThatAnEarlierReleaseHasSaved() throws Exception {
     saveLegacyEvent();
     String grown = "id\n1,\n2,\n3\n";

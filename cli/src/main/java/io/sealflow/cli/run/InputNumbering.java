@@ -104,7 +104,9 @@ public final class InputNumbering {
       // Other events may have taken the numbers after the earlier attempts.
       inputs.set(index, input);
     } else {
-      input = addAttempt(inputs.get(index), attempt);
+      input =
+          addAttempt(inputs.get(index), attempt)
+              .withEndSequence(findEndSequence(index, attempt.firstSequence()));
       if (input.files() == null && files != null) {
         input = changeFiles(input, new FileSet(files.sent(), files.skipped(), true));
       }
@@ -124,6 +126,33 @@ public final class InputNumbering {
             || (history.isResumable() && input.equals(history.inputs().getLast())))
         && !input.attempts().isEmpty()
         && input.attempts().getFirst().firstSequence() <= input.firstSequence();
+  }
+
+  /** Notes where the saved lines of {@code input} end, for the next change of the history. */
+  public void recordEndSequence(Input input, long nextSequence) {
+    int index = findIndex(input.fingerprint(), input.firstSequence());
+    if (input.endSequence() == null) {
+      inputs.set(index, inputs.get(index).withEndSequence(nextSequence));
+    }
+  }
+
+  /** Returns null unless other events have used the numbers after the input at {@code index}. */
+  private @Nullable Long findEndSequence(int index, long nextSequence) {
+    Input input = inputs.get(index);
+    // Earlier releases stored no end.
+    long endSequence =
+        input.endSequence() != null
+            ? input.endSequence()
+            : inputs.stream()
+                .skip(index + 1L)
+                .flatMap(later -> later.attempts().stream())
+                .mapToLong(Attempt::firstSequence)
+                .filter(
+                    sequence ->
+                        input.attempts().stream().allMatch(own -> own.firstSequence() <= sequence))
+                .findFirst()
+                .orElse(nextSequence);
+    return input.isComplete() && endSequence < nextSequence ? endSequence : null;
   }
 
   /** Stores that every line of the input has its outcome. */
@@ -202,7 +231,8 @@ public final class InputNumbering {
         isComplete,
         input.startMillis(),
         attempts,
-        input.files());
+        input.files(),
+        input.endSequence());
   }
 
   private static Input changeFiles(Input input, FileSet files) {
@@ -212,7 +242,8 @@ public final class InputNumbering {
         input.isComplete(),
         input.startMillis(),
         input.attempts(),
-        files);
+        files,
+        input.endSequence());
   }
 
   private boolean canResume(Input input) {

@@ -37,6 +37,7 @@ public final class InputSender {
   private final AtomicLong lastProgressNanos = new AtomicLong();
   private volatile boolean hasConflict;
   private volatile long legacySequenceCount;
+  private volatile long endSequence = Long.MAX_VALUE;
 
   public InputSender(RejectionFile rejections, PrintWriter progress) {
     this.rejections = rejections;
@@ -46,6 +47,11 @@ public final class InputSender {
   /** As {@link RecordSender#allowEmptySurplusCells}, for all inputs. */
   public void allowEmptySurplusCells(long sequenceCount) {
     legacySequenceCount = sequenceCount;
+  }
+
+  /** As {@link RecordSender#setEndSequence}, for all inputs. */
+  public void setEndSequence(long sequence) {
+    endSequence = sequence;
   }
 
   /** Sends all records, waits for their outcomes, and returns the next sequence number. */
@@ -132,6 +138,7 @@ public final class InputSender {
             firstSequence,
             (rejection, _) -> rejections.addRejection(name, rejection));
     sender.allowEmptySurplusCells(legacySequenceCount);
+    sender.setEndSequence(endSequence);
     return sender;
   }
 

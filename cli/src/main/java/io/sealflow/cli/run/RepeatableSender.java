@@ -107,6 +107,11 @@ public final class RepeatableSender implements RecordSender.BatchSender {
               row -> {
                 Attempt attempt = findAttempt(sequences[row]);
                 EarlierDefinition earlier = producer.findEarlierDefinition(sequences[row]);
+                if (earlier != null
+                    && (earlier.hasOtherFormats()
+                        || earlier.outcome() == EarlierDefinition.Outcome.NOT_SAVED)) {
+                  return false;
+                }
                 return EventRules.findViolation(
                             earlier == null ? producer.getSchema() : earlier.schema(), batch, row)
                         == null

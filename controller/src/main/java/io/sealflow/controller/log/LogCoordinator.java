@@ -87,6 +87,7 @@ public final class LogCoordinator implements LogCloser {
 
   private void setHandlers() {
     context.setCallHandler(LogRequests.JoinSource.class, this::handleJoin);
+    context.setCallHandler(LogRequests.GetOpeningAges.class, this::handleAgeQuery);
     context.setCallHandler(GetBlockedLogs.class, (_, call) -> call.reply(findBlockedLogs()));
     context
         .getProblems()
@@ -190,6 +191,19 @@ public final class LogCoordinator implements LogCloser {
           call.reply(describeLog(producer.getLog()));
           lastJoinNanos.put(producer.getLog(), context.getLoop().getMonotonicNanos());
         });
+  }
+
+  private void handleAgeQuery(
+      LogRequests.GetOpeningAges request, IncomingCall<LogRequests.OpeningAges> call) {
+    ProducerAdmission.authorizeProducer(call.getPrincipal(), request.source(), request.producer());
+    long termAgeNanos = context.getLoop().getMonotonicNanos() - termStartNanos;
+    call.reply(
+        metadata.getProducers(TopologyLookup.findSource(metadata, request.source())).stream()
+            .filter(producer -> producer.name().equals(request.producer()))
+            .findFirst()
+            .map(producer -> describeLog(producer.getLog()))
+            .map(log -> new LogRequests.OpeningAges(log.openingAgeNanos(), log.joinAgeNanos()))
+            .orElse(new LogRequests.OpeningAges(termAgeNanos, termAgeNanos)));
   }
 
   private void checkOwner(LogRequests.JoinSource request) {

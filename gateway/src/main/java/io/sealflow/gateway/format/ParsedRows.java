@@ -36,7 +36,22 @@ public record ParsedRows(
    * Returns the same records, of which the {@code surplusRows} after {@code line} are malformed.
    */
   public ParsedRows rejectSurplusRowsAfter(long line) {
-    List<Rejection> added = surplusRows.stream().filter(row -> row.line > line).toList();
+    return rejectRows(surplusRows.stream().filter(row -> row.line > line).toList());
+  }
+
+  /** Returns the same records, of which all after {@code line} are malformed. */
+  public ParsedRows rejectRowsAfter(long line, String reason) {
+    if (lines.length == 0 || lines[lines.length - 1] <= line) {
+      return this;
+    }
+    return rejectRows(
+        Arrays.stream(lines)
+            .filter(each -> each > line)
+            .mapToObj(each -> new Rejection(each, RowAssembler.MALFORMED, reason))
+            .toList());
+  }
+
+  private ParsedRows rejectRows(List<Rejection> added) {
     if (added.isEmpty()) {
       return this;
     }
@@ -51,7 +66,7 @@ public record ParsedRows(
         Stream.concat(rejections.stream(), added.stream())
             .sorted(Comparator.comparingLong(Rejection::line))
             .toList(),
-        surplusRows.subList(0, surplusRows.size() - added.size()));
+        surplusRows.stream().filter(row -> !rejectedLines.contains(row.line)).toList());
   }
 
   /** Returns the same records with {@code lineCount} added to every line number. */

@@ -21,7 +21,7 @@ final class RowAssembler {
   private static final int MAX_TEXT_LENGTH = 1 << 19;
   private static final int MAX_VALUE_COUNT = 1 << 19;
   private static final int MAX_REASON_LENGTH = 400;
-  private static final String MALFORMED = "INVALID_EVENT";
+  static final String MALFORMED = "INVALID_EVENT";
 
   private enum State {
     ABSENT,

@@ -156,6 +156,7 @@ final class ProducerSessions {
     if (session.producer != null && session.times != null && mayRun(request, session.times)) {
       return session.producer;
     }
+    refuseDelayedRequest(request, options, mode);
     long startNanos = System.nanoTime();
     var times = new AtomicReference<>(new OpeningTimes(startNanos, startNanos));
     ProducerOptions checkedOptions =
@@ -183,10 +184,24 @@ final class ProducerSessions {
    * exclude only a request that is known to be delayed.
    */
   private boolean mayRun(Request request, OpeningTimes times) {
-    return request.isSentAfter(times.openingNanos)
-        && (request.isSentAfter(times.sessionNanos)
-            || (request.getAge().compareTo(MAX_RERUN_DELAY) <= 0
-                && !pauses.mayHaveDelayed(request)));
+    return request.isSentAfter(times.openingNanos) && !isOvertaken(request, times);
+  }
+
+  private boolean isOvertaken(Request request, OpeningTimes times) {
+    return !request.isSentAfter(times.sessionNanos)
+        && (request.getAge().compareTo(MAX_RERUN_DELAY) > 0 || pauses.mayHaveDelayed(request));
+  }
+
+  /** Precedes the join, which adds a member and sets its timeout even if no session follows. */
+  private void refuseDelayedRequest(Request request, ProducerOptions options, Mode mode) {
+    var ages = client.getAdminClient().getOpeningAges(options.source(), options.name()).join();
+    long nowNanos = System.nanoTime();
+    var times = new OpeningTimes(nowNanos - ages.openingAgeNanos(), nowNanos - ages.joinAgeNanos());
+    if (mode == Mode.IDEMPOTENT ? !mayRun(request, times) : isOvertaken(request, times)) {
+      throw new ProducerException(
+          ProducerException.Code.OPEN_FAILED,
+          "the request may have been sent before the name was last opened; repeat the request");
+    }
   }
 
   private void runInSession(Request request, Session session, Producer producer, Task task)

@@ -43,7 +43,7 @@ final class Request {
   private final Principal principal;
   private final Supplier<@Nullable String> refusalFinder;
   private final long minSendNanos;
-  private final long arrivalNanos = System.nanoTime();
+  private long arrivalNanos = System.nanoTime();
   private final Map<String, String> parameters = new HashMap<>();
   private final List<MemoryPool.Reservation> reservations = new ArrayList<>();
   private byte[] requestBody = {};
@@ -67,7 +67,7 @@ final class Request {
     return minSendNanos - nanos >= 0;
   }
 
-  /** Returns the time since the headers arrived. */
+  /** Returns the time since the body arrived, so that a slow upload does not count as delayed. */
   Duration getAge() {
     return Duration.ofNanos(System.nanoTime() - arrivalNanos);
   }
@@ -144,6 +144,7 @@ final class Request {
       checkCredential();
       readBody(capacity);
     }
+    arrivalNanos = System.nanoTime();
   }
 
   int getBodyLength() {

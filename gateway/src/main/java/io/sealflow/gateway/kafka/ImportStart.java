@@ -3,8 +3,12 @@ package io.sealflow.gateway.kafka;
 import io.sealflow.client.Producer;
 import io.sealflow.gateway.format.JsonRecordParser;
 import io.sealflow.gateway.format.RecordInput;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -12,6 +16,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
+import org.jspecify.annotations.Nullable;
 
 /** Finds where the assigned partitions continue, and throws where that would skip records. */
 final class ImportStart {
@@ -24,8 +30,11 @@ final class ImportStart {
 
   private final Consumer<byte[], byte[]> reader;
   private final Map<TopicPartition, OffsetAndMetadata> committedOffsets;
+  private final String deadLetterTopic;
+  private @Nullable Set<String> deadLetterOrigins;
 
-  ImportStart(TopicIdentity identity, Consumer<byte[], byte[]> reader) {
+  ImportStart(TopicIdentity identity, Consumer<byte[], byte[]> reader, String deadLetterTopic) {
+    this.deadLetterTopic = deadLetterTopic;
     this.reader = reader;
     committedOffsets = new LinkedHashMap<>(reader.committed(reader.assignment()));
     committedOffsets.values().removeIf(Objects::isNull);
@@ -63,7 +72,8 @@ final class ImportStart {
 
   /**
    * Returns whether a well-formed record lies between the last sequence number of {@code producer}
-   * and {@code endOffset}. Importing it would have used its number, even if it was refused.
+   * and {@code endOffset}. Importing it would have used its number, even if it was refused, unless
+   * it is a dead letter that an earlier definition of the source found malformed.
    */
   private boolean hasUnsentRecord(
       KafkaClients kafka, TopicPartition partition, Producer producer, long endOffset) {
@@ -79,7 +89,11 @@ final class ImportStart {
     var parser =
         new JsonRecordParser(
             RecordInput.getInputSchema(producer.getSource()),
-            rows -> rowCount.addAndGet(rows.lines().length));
+            rows ->
+                rowCount.addAndGet(
+                    Arrays.stream(rows.lines())
+                        .filter(offset -> !isDeadLetter(kafka, partition, offset))
+                        .count()));
     try (var scanner = kafka.createConsumer(reader.groupMetadata().groupId())) {
       scanner.assign(partitions);
       scanner.seek(partition, fromOffset);
@@ -100,6 +114,36 @@ final class ImportStart {
     if (minLastSequence >= 0 && !committedOffsets.containsKey(partition)) {
       findStart(partition, minLastSequence);
     }
+  }
+
+  private boolean isDeadLetter(KafkaClients kafka, TopicPartition partition, long offset) {
+    if (deadLetterOrigins == null) {
+      deadLetterOrigins = readDeadLetterOrigins(kafka);
+    }
+    return deadLetterOrigins.contains(PartitionImport.formatOrigin(partition, offset));
+  }
+
+  private Set<String> readDeadLetterOrigins(KafkaClients kafka) {
+    Set<String> origins = new HashSet<>();
+    try (var scanner = kafka.createConsumer(reader.groupMetadata().groupId())) {
+      List<TopicPartition> partitions =
+          scanner.partitionsFor(deadLetterTopic).stream()
+              .map(info -> new TopicPartition(deadLetterTopic, info.partition()))
+              .toList();
+      scanner.assign(partitions);
+      scanner.seekToBeginning(partitions);
+      Map<TopicPartition, Long> endOffsets = scanner.endOffsets(partitions);
+      while (endOffsets.entrySet().stream()
+          .anyMatch(end -> scanner.position(end.getKey()) < end.getValue())) {
+        for (var record : scanner.poll(POLL_TIMEOUT)) {
+          Header origin = record.headers().lastHeader(PartitionImport.ORIGIN_HEADER);
+          if (origin != null && origin.value() != null) {
+            origins.add(new String(origin.value(), StandardCharsets.UTF_8));
+          }
+        }
+      }
+    }
+    return origins;
   }
 
   /** The leader epoch in the result makes the consumer detect a truncation below its offset. */

@@ -21,6 +21,7 @@ import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * every refusal of its last slice, so a restart can repeat that slice.
  */
 final class PartitionImport {
+  static final String ORIGIN_HEADER = "sealflow-origin";
+
   /** A zero byte and the id of a schema. */
   private static final int REGISTRY_HEADER_BYTES = 5;
 
@@ -165,9 +168,14 @@ final class PartitionImport {
     return ByteBuffer.wrap(value).position(hasHeader ? REGISTRY_HEADER_BYTES : 0);
   }
 
+  static String formatOrigin(TopicPartition partition, long offset) {
+    return partition.topic() + "-" + partition.partition() + "@" + offset;
+  }
+
   private void addDeadLetter(Rejection rejection) {
     var record = records.get(Arrays.binarySearch(offsets, rejection.line()));
-    String origin = record.topic() + "-" + record.partition() + "@" + record.offset();
+    String origin =
+        formatOrigin(new TopicPartition(record.topic(), record.partition()), record.offset());
     if (sender.hasConflict()) {
       throw new IllegalStateException(
           ("Kafka has replaced imported records, as after an unclean leader election: at %s, %s. To"
@@ -178,7 +186,7 @@ final class PartitionImport {
         new ProducerRecord<>(deadLetterTopic, null, record.key(), record.value(), record.headers());
     deadLetter
         .headers()
-        .add("sealflow-origin", origin.getBytes(UTF_8))
+        .add(ORIGIN_HEADER, origin.getBytes(UTF_8))
         .add("sealflow-code", rejection.code().getBytes(UTF_8))
         .add("sealflow-reason", rejection.reason().getBytes(UTF_8));
     sliceDeadLetters.add(deadLetter);

@@ -39,6 +39,19 @@ public final class LogRequests implements MessageCatalog {
     }
   }
 
+  /** Returns the ages that {@link JoinSource} would, without adding a member. */
+  @MessageType(id = 309, senders = Principal.Role.PRODUCER)
+  public record GetOpeningAges(String source, String producer)
+      implements ControlRequest<OpeningAges> {
+    @Override
+    public Class<OpeningAges> getReplyType() {
+      return OpeningAges.class;
+    }
+  }
+
+  /** As in {@link LogDescription}. */
+  public record OpeningAges(long openingAgeNanos, long joinAgeNanos) {}
+
   /**
    * Describes a log to its writer. During a replacement, a source has the lower {@code
    * max_seal_lead} of the two versions.

@@ -35,6 +35,8 @@ public record ProducerInputs(
    * @param startMillis the wall clock time of the first attempt; later event times advance no seal
    * @param attempts in sequence order; each lasts until the next one
    * @param files null for a stream, and if the single files are unknown
+   * @param endSequence no line was saved under this number or a later one, which malformed last
+   *     lines leave to other input; null if unknown
    */
   public record Input(
       @Nullable Long fingerprint,
@@ -42,7 +44,18 @@ public record ProducerInputs(
       boolean isComplete,
       long startMillis,
       List<Attempt> attempts,
-      @SinceRevision(3) @Nullable FileSet files) {
+      @SinceRevision(3) @Nullable FileSet files,
+      @SinceRevision(3) @Nullable Long endSequence) {
+    public Input(
+        @Nullable Long fingerprint,
+        long firstSequence,
+        boolean isComplete,
+        long startMillis,
+        List<Attempt> attempts,
+        @Nullable FileSet files) {
+      this(fingerprint, firstSequence, isComplete, startMillis, attempts, files, null);
+    }
+
     public Input(
         @Nullable Long fingerprint,
         long firstSequence,
@@ -50,6 +63,11 @@ public record ProducerInputs(
         long startMillis,
         List<Attempt> attempts) {
       this(fingerprint, firstSequence, isComplete, startMillis, attempts, null);
+    }
+
+    public Input withEndSequence(@Nullable Long sequence) {
+      return new Input(
+          fingerprint, firstSequence, isComplete, startMillis, attempts, files, sequence);
     }
   }
 
