@@ -17,7 +17,7 @@ from producers import GATEWAY_PRODUCER
 SAVED = "SAVED"
 REMEMBERED_REFUSAL_COUNT = 256
 LEGACY_EXACT_CHECKSUM_COUNT = 1024
-LEGACY_CHECKSUM_DELAY_SECONDS = 1
+LEGACY_DISTANCE_PER_RANGE_LENGTH = 16
 
 
 @dataclass
@@ -31,7 +31,7 @@ class ProducerModel:
     counts: Counter[str]
     upgraded_at: float
     had_checksums: bool
-    # The events for which the earlier release has certainly logged a checksum of their own.
+    # The events for which the earlier release has certainly logged a checksum, alone or in a range.
     legacy_checksums: set[int] = field(default_factory=set)
     # The leading sequence numbers that an earlier release has used.
     legacy_count: int = 0
@@ -50,9 +50,10 @@ class ProducerModel:
         """reopened_at is the start of the next attempt to open, which may fence the session even if it fails."""
         fenced_at = successor.ended_at if successor else inf
         self._check_opening(opening)
+        if self.had_checksums:
+            self._record_legacy_checksums(calls)
         sealed_times = list(opening.result["sealed_times"])
         member_until = opening.ended_at
-        legacy_sends: list[tuple[Call, range]] = []
         for call in calls:
             if call.request["operation"] == "seal":
                 apply_seal(sealed_times, call.request)
@@ -62,11 +63,7 @@ class ProducerModel:
                     apply_seal(self.confirmed_seals, call.request)
             elif call.request["operation"] == "send":
                 is_new = call.request["first_sequence"] + len(call.request["rows"]) > len(self.log)
-                first_new = len(self.log)
                 self._replay_send(call, sealed_times)
-                if is_new and call.has_succeeded and call.ended_at < self.upgraded_at and self.had_checksums:
-                    legacy_sends.append((call, range(first_new, len(self.log))))
-                    self._record_legacy_checksums(legacy_sends, opening.result["last_saved"] + 1)
                 if is_new and call.has_succeeded:
                     member_until = call.started_at
                 if is_new and call.started_at > fenced_at:
@@ -83,25 +80,36 @@ class ProducerModel:
                 )
         self.memberships.append((opening.ended_at, member_until) if self.is_removable else (0, inf))
 
-    def _record_legacy_checksums(self, sends: list[tuple[Call, range]], first_sequence: int) -> None:
-        """b34eadf1 logs checksums after each HTTP request, and by a timer those of a session's first events.
+    def _record_legacy_checksums(self, calls: list[Call]) -> None:
+        """b34eadf1 logs the checksums of a session's events after each HTTP request, and before each retry.
 
-        They are committed once a later send of that session has succeeded.
+        They are committed once a later send of new events has succeeded.
         """
-        if (self.source, self.name) == (GATEWAY_PRODUCER.source, GATEWAY_PRODUCER.name):
-            if len(self.log) > LEGACY_EXACT_CHECKSUM_COUNT:
-                self.legacy_checksums.clear()
-            elif len(sends) > 1:
-                self.legacy_checksums.update(sends[-2][1])
-        elif sends[-1][0].started_at > sends[0][0].ended_at + LEGACY_CHECKSUM_DELAY_SECONDS:
-            self.legacy_checksums.add(first_sequence)
+        is_gateway = (self.source, self.name) == (GATEWAY_PRODUCER.source, GATEWAY_PRODUCER.name)
+        committed_end = logged_end = sent_end = len(self.log)
+        for call in calls:
+            if call.request["operation"] != "send":
+                continue
+            if not call.has_succeeded or call.ended_at > self.upgraded_at:
+                return
+            end = call.request["first_sequence"] + len(call.request["rows"])
+            if is_gateway or call.request["first_sequence"] < sent_end:
+                logged_end = sent_end
+            if end > sent_end:
+                self.legacy_checksums.update(range(committed_end, logged_end))
+                committed_end, sent_end = logged_end, end
 
     def _may_lack_checksum(self, sequence: int, call: Call) -> bool:
-        return (
-            call.ended_at > self.upgraded_at
-            and sequence < self.legacy_count
-            and self.log[sequence][1] == SAVED
-            and sequence not in self.legacy_checksums
+        """Returns whether an earlier release has saved the event, and call may not repeat a whole range with it."""
+        if call.ended_at < self.upgraded_at or sequence >= self.legacy_count or self.log[sequence][1] != SAVED:
+            return False
+        radius = 0
+        if self.legacy_count > LEGACY_EXACT_CHECKSUM_COUNT:
+            radius = min(sequence, self.legacy_count - sequence) // LEGACY_DISTANCE_PER_RANGE_LENGTH
+        repeated = range(call.request["first_sequence"], call.request["first_sequence"] + len(call.request["rows"]))
+        return not all(
+            each in repeated and each in self.legacy_checksums
+            for each in range(sequence - radius, sequence + radius + 1)
         )
 
     def _check_opening(self, opening: Call) -> None:

@@ -11,7 +11,7 @@ retried events got `OUTCOME_UNKNOWN`:
 | Events | Saved by | Cause |
 |---|---|---|
 | 3,176 | This release | The state kept the boundaries of 256 requests, which is 13 s of that load and less than a client's timeout |
-| 1,325 | `b34eadf1` | It logged checksums only at a flush, which the audit's Java producers do not call. 7 came through the gateway |
+| 1,325 | `b34eadf1` | It logged checksums only at a flush or a retry, and beyond 1,024 events merged them across requests |
 
 In the long replay, retries that waited for the rest of their range filled the buffer, which blocked the sends that would complete it.
 
@@ -39,8 +39,13 @@ its last event; beyond a quarter of the heap they block the buffer as before. Wi
 
 ## The audit's check
 
-No checksum of the 1,325 events exists, or only that of a wider range, so demanding "saved" for them demands acknowledging without a comparison. For the
-events that an earlier release has saved, and only after the upgrade, the check now also accepts `OUTCOME_UNKNOWN`, and counts them. In exchange each random
+Where the earlier release has stored no checksum, or only that of a wider range, demanding "saved" demands acknowledging without a comparison. The check derives from the history which checksums that release
+has certainly logged, and how long their ranges can be. It accepts and counts `OUTCOME_UNKNOWN` only for a saved event of that release outside those.
+
+The first replacement exempted all of that release's numbers. An independent, model-run review found it weaker. The strict one then found a fault: this release merged the exact checksums of the earlier one, which has no request boundaries. They now all become
+points of `RequestDigests` (`LegacyDigestsTest`).
+
+Each random
 retry after an upgrade is also sent with changed ids, and none of those may be acknowledged. The check of all other retries is unchanged.
 
 ## Cost

@@ -75,7 +75,7 @@ public record ProducerState(
                   ? digests.appendUncomparableRange(lastSequence)
                   : digests,
               eventTimes,
-              added == null ? recentDigests : recentDigests.addEntry(lastSequence + 1, added),
+              added == null ? recentDigests : retainLegacyPoints().addEntry(lastSequence + 1, added),
               retiredSequenceCount);
       return added == null ? next : next.mergeDigests(added.acknowledgedSequence());
     }
@@ -162,6 +162,13 @@ public record ProducerState(
 
   public ProducerState withRequestDigests(RequestDigests requests) {
     return withDigests(digests, recentDigests.withRequests(requests));
+  }
+
+  /** Earlier releases stored no boundaries of requests, so any of their points may be one. */
+  private RecentDigests retainLegacyPoints() {
+    return recentDigests.schemaChanges().isEmpty()
+        ? recentDigests.withRequests(recentDigests.requests().appendPoints(digests))
+        : recentDigests;
   }
 
   private ProducerState mergeDigests(long acknowledgedSequence) {

@@ -128,7 +128,8 @@ public record RequestDigests(List<Page> pages, int maxBytes) {
     return pages.stream().mapToLong(page -> page.deltas.length).sum();
   }
 
-  private RequestDigests appendPoints(EventDigests points) {
+  /** Appends {@code points}, which must follow the present ones. */
+  RequestDigests appendPoints(EventDigests points) {
     List<Page> joined = new ArrayList<>(pages);
     int index = 0;
     while (index < points.size()) {
