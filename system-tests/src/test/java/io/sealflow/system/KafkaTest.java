@@ -440,6 +440,18 @@ class KafkaTest {
 
     broker.sendIds("unlabeled", 0, 3, 1);
     assertThat(importUntilCommitted("unlabeled", "intact", 5).metadata()).endsWith(":4");
+
+    // An earlier definition of the source may have found the records malformed.
+    try (var writer = broker.createTransactionalProducer("unlabeled")) {
+      writer.beginTransaction();
+      for (int offset = 0; offset < 3; offset++) {
+        var deadLetter = new ProducerRecord<String, String>("unlabeled.dead-letter", "{}");
+        deadLetter.headers().add("sealflow-origin", ("unlabeled-0@" + offset).getBytes(UTF_8));
+        writer.send(deadLetter);
+      }
+      writer.commitTransaction();
+    }
+    assertThat(importUntilCommitted("unlabeled", "", 5).metadata()).endsWith(":4");
   }
 
   private static String getGroup(String topic, String prefix) {

@@ -75,7 +75,9 @@ public record ProducerState(
                   ? digests.appendUncomparableRange(lastSequence)
                   : digests,
               eventTimes,
-              added == null ? recentDigests : retainLegacyPoints().addEntry(lastSequence + 1, added),
+              added == null
+                  ? recentDigests
+                  : retainLegacyPoints().addEntry(lastSequence + 1, added),
               retiredSequenceCount);
       return added == null ? next : next.mergeDigests(added.acknowledgedSequence());
     }
