@@ -33,3 +33,6 @@ upstream fields. `PartialResultsTest.constantIsRefusedOnlyIfItDecidesWhichRowsFa
 (`changed-field-behind-custom-not-refused`). Its rows and the fields that it reads are now compared for each stateful component downstream
 (`PartialResultsTest.fieldThatAStatelessCustomComponentReadsIsCompared`). `RandomChangeTest` had missed all of these, because it skipped every
 component behind a changed one. It now compares a kept component with the new pipeline however the stateless components before it change.
+
+**Exponents.** A further independent, model-run test changed `power(x, 2.0)` to `power(x, 1.5)`, which fails for refunds (`changed-exponent-not-refused`).
+An exponent now counts by its sign and by whether it is an integer (`PartialResultsTest.exponentThatFailsForOtherBasesIsRefused`).

@@ -4,6 +4,7 @@ import io.sealflow.api.FieldType;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expression.Arithmetic;
 import io.sealflow.model.expression.Expression.ArithmeticOperator;
+import io.sealflow.model.expression.ScalarFunction;
 import io.sealflow.operators.expression.ExpressionProperties;
 import io.sealflow.planner.change.Definitions.Constants;
 import java.util.ArrayList;
@@ -59,6 +60,7 @@ final class FailingOperations {
     return List.of(
         describeValue.apply(operation, Constants.IGNORED),
         restricted.stream().map(this::describeSign).toList(),
+        describeExponent(operation),
         guards.stream()
             .map(
                 guard ->
@@ -96,6 +98,17 @@ final class FailingOperations {
           };
       default -> List.of();
     };
+  }
+
+  /** A negative exponent fails for the base 0, and a fractional one for negative bases. */
+  private Object describeExponent(Expression operation) {
+    if (!(operation instanceof Expression.Call call) || call.function() != ScalarFunction.POWER) {
+      return List.of();
+    }
+    Expression exponent = call.getOperands().getLast();
+    return exponent instanceof Expression.Literal(_, Number number)
+        ? List.of(describeSign(exponent), number.doubleValue() % 1 == 0)
+        : describeValue.apply(exponent, Constants.COMPARED);
   }
 
   /** Describes {@code value} without the magnitude of its constant factors. */

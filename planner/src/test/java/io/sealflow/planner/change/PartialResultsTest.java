@@ -210,6 +210,15 @@ class PartialResultsTest {
         .containsEntry("own", ComponentStart.COMPLETE_WINDOWS);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3.0, false", "1.5, true", "-2.0, true"})
+  void exponentThatFailsForOtherBasesIsRefused(String exponent, boolean isRefused) {
+    String text = PIPELINE.replace("add: {", "add: {score: 'power(value, 2.0)', ");
+
+    assertThat(analyzeVersions(text, text.replace("2.0)", exponent + ")")).getRefusals().isEmpty())
+        .isNotEqualTo(isRefused);
+  }
+
   @Test
   void otherConstantInTheGuardOfADivisionIsRefused() {
     String text =
