@@ -27,3 +27,5 @@ A model-run review noticed that only a computed log tells a restarted replica wh
 **Cost.** A small write for each quantum of such a shard, which was not measured, and up to one more `callback_timeout` before the stop.
 
 **Test.** `UnorderedSkipTest.deliveredRecordThatFailsAfterARestartCannotBeSkipped`.
+
+**Still open,** with an expected failure in `system-tests/known-bugs`: `skip-after-power-loss`.
