@@ -4,12 +4,33 @@ import static io.sealflow.engine.ChangedLogicTest.finishAndRead;
 import static io.sealflow.engine.PipelineFixture.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealflow.api.Component;
+import io.sealflow.api.Configuration;
+import io.sealflow.api.FieldType;
+import io.sealflow.api.InputField;
+import io.sealflow.api.Output;
+import io.sealflow.api.Row;
+import io.sealflow.api.State;
+import io.sealflow.operators.EarlierDefinition;
+import io.sealflow.operators.OperatorOptions;
+import io.sealflow.operators.OperatorOutput;
+import io.sealflow.operators.RecordVersions;
+import io.sealflow.operators.StateHistory;
+import io.sealflow.operators.StatefulOperator;
+import io.sealflow.operators.row.Rows;
+import io.sealflow.plan.Plan;
+import io.sealflow.plan.StoredPlans;
+import io.sealflow.planner.Bundles;
+import io.sealflow.planner.change.ChangeAnalyzer;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.seal.SealMap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,6 +38,21 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A record that waits during a replacement keeps the definitions under which it was saved. */
 class RecordVersionsTest {
+  private static final String CUSTOM_FEES =
+      """
+        components:
+          fees:
+            type: custom
+            class: %s
+            parameters: {rate: 100, expiry: 10}
+            inputs: {in: local}
+            outputs: {out: {total: int64}}
+            order_by: [time]
+            release: prefix
+            paths: [{from: in, to: out, label: OW, gate: [key]}]
+        sinks: [fees.out]
+        """
+          .formatted(ChangedLogicTest.Fees.class.getName());
   private static final String DEDUPLICATE =
       "unique: {type: deduplicate, input: events, by: [key, hour, time, value]}";
 
@@ -181,5 +217,174 @@ class RecordVersionsTest {
 
     assertThat(finishAndRead(test, "fees"))
         .containsExactlyInAnyOrder(createRow(6), createRow(40), createRow(200));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"count(distinct time) >= 9", "count(time) >= 9"})
+  void removedFieldBreaksTiesOnlyBetweenEarlierRecords(String removed) throws IOException {
+    String text =
+        """
+        components:
+          holds: {type: threshold, input: events, by: [key, hour], order_by: [second], when: sum(value) >= 100 %s, select: {total: sum(value)}}
+          totals: {type: aggregate, input: events, by: [key, hour], compute: {latest: max(time)}}
+        sinks: [holds, totals]
+        """;
+    for (long memoryLimitBytes : new long[] {1, Long.MAX_VALUE}) {
+      PipelineFixture test =
+          new PipelineFixture(text.formatted("OR " + removed), Map.of(), memoryLimitBytes);
+      test.append("events", 1, 1, 120, 2, 1, -50, 1, 3, 60);
+      test.applyChange(text.formatted(""));
+      test.append("events", 1, 2, 120, 2, 2, -50, 3, 3, 50);
+
+      assertThat(finishAndRead(test, "holds"))
+          .containsExactlyInAnyOrder(createRow(1, 0, 120), createRow(3, 0, 110));
+      assertThat(test.drainAndRead("totals"))
+          .containsExactlyInAnyOrder(createRow(1, 0, 2), createRow(2, 0, 2), createRow(3, 0, 3));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "type: threshold, when: sum(value) >= 100 <OR count(distinct value) >= 2>",
+        "type: aggregate, emit: running, compute: {total: sum(value)<, value_count: count(distinct value)>}, having: total >= 100 <OR value_count >= 2>"
+      })
+  void removedAggregateOmitsLaterRecords(String definition) throws IOException {
+    String text =
+        "components: {holds: {input: events, by: [key], order_by: [time], release: prefix, %s}}\nsinks: [holds]";
+    PipelineFixture test =
+        new PipelineFixture(text.formatted(definition.replaceAll("<|>(?!=)", "")));
+    test.append("events", 9, 1, 1, 8, 2, 1, 9, 2, 2);
+    test.applyChange(text.formatted(definition.replaceAll("<.*?>(?!=)", "")));
+    test.append("events", 0, 1, 2, 1, 1, 3);
+
+    assertThat(finishAndRead(test, "holds")).map(List::getFirst).containsExactly(2L);
+  }
+
+  @Test
+  void rowsStoredWithoutAVersionGetThatOfTheirPlan() throws IOException {
+    String text =
+        """
+        components:
+          %s
+          firsts: {type: deduplicate, input: events, by: [key, hour]}
+          charges: {type: union, inputs: [unique, firsts]}
+          fees: {type: map, input: unique, select: {fee: value * 3}}
+        sinks: [fees, charges]
+        """
+            .formatted(DEDUPLICATE);
+    String extended = text.replace("input: unique", "input: charges");
+    PipelineFixture test = new PipelineFixture(text.replace("* 3", "* 2"));
+    test.applyChange(text);
+    test.applyChange(extended);
+    test.append("events", 0, 1, 10);
+    test.applyChange(extended.replace("* 3", "* 4"));
+
+    assertThat(finishAndRead(test, "fees")).containsExactly(createRow(30), createRow(30));
+  }
+
+  /** Emits a row for each record, and another one 5 ms later. */
+  public static final class TimerEmitter implements Component {
+    private InputField time;
+    private Output output;
+
+    @Override
+    public void configure(Configuration configuration) {
+      time = configuration.getInput("in").getField("time");
+      output = configuration.getOutput("out");
+      configuration.enableTimers();
+    }
+
+    @Override
+    public void onRecord(Row row, State state) {
+      output.emit();
+      state.setTimer(row.getLong(time) + 5);
+    }
+
+    @Override
+    public void onTimer(long timeMillis, State state) {
+      output.emit();
+    }
+  }
+
+  @Test
+  void timerResultGetsTheCurrentVersion() throws IOException {
+    String text =
+        """
+        components:
+          timers:
+            type: custom
+            class: %s
+            inputs: {in: local}
+            outputs: {out: {time: timestamp}}
+            order_by: [time]
+            release: prefix
+            paths: [{from: in, to: out, label: OW, gate: [key], preserves: [time]}]
+          fees: {type: map, input: timers.out, add: {fee: 20}}
+        sinks: [fees]
+        """
+            .formatted(TimerEmitter.class.getName());
+    PipelineFixture test = new PipelineFixture(text);
+    test.append("local", 10, 1, 0, 30, 1, 0);
+    test.applyChange(text.replace("fee: 20", "fee: 30"));
+
+    assertThat(finishAndRead(test, "fees"))
+        .containsExactlyInAnyOrder(
+            createRow(10, 20), createRow(15, 30), createRow(30, 20), createRow(35, 30));
+  }
+
+  @Test
+  void correctedClassKeepsOnlyTheEarlierParametersThatItAccepts() {
+    Plan plan = StoredPlans.read(Bundles.create(PipelineFixture.getText(CUSTOM_FEES), Map.of()));
+    // Fees requires the parameter rate, which version 0 lacks.
+    var definitions =
+        List.of(
+            new EarlierDefinition(1, null, List.of(), Map.of("expiry", 10)),
+            new EarlierDefinition(2, null, List.of(), Map.of("rate", 2, "expiry", 10)));
+    var versions =
+        new RecordVersions(2, 0, Map.of("fees", definitions), Map.of(), List.of(), List.of());
+    List<Long> totals = new ArrayList<>();
+    StatefulOperator operator =
+        plan.catalog()
+            .withHistory(
+                new StateHistory(Map.of(), List.of(), versions, List.of(), List.of(), false))
+            .withJars(List.of())
+            .createFactory(plan.graph().getPipeline().components().getFirst())
+            .createOperator(
+                OperatorOptions.DEFAULT,
+                new OperatorOutput() {
+                  @Override
+                  public void emit(int output, Batch rows) {
+                    totals.add(rows.getColumn(0).values()[0]);
+                  }
+
+                  @Override
+                  public void emitErrors(Batch errors) {
+                    throw new AssertionError("unexpected errors: " + errors);
+                  }
+                });
+    Column timestamp = Column.of(FieldType.TIMESTAMP, new long[] {0});
+    Column one = Column.of(FieldType.INT64, new long[] {1});
+    for (int version = 0; version <= 2; version++) {
+      operator.selectVersion(version);
+      operator.process(
+          0, Rows.of(new Batch(1, List.of(timestamp, one, one, timestamp, timestamp))));
+    }
+
+    assertThat(totals).containsExactly(100L, 102L, 202L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 10, 60})
+  void otherExpiryRequiresThatNoRecordWaits(int minutes) {
+    String next = CUSTOM_FEES.replace("rate: 100, expiry: 10", "rate: 2, expiry: " + minutes);
+    var running =
+        new ChangeAnalyzer.Running(
+            Bundles.create(PipelineFixture.getText(CUSTOM_FEES), Map.of()), Map.of(), Map.of());
+    var report =
+        ChangeAnalyzer.analyze(
+            running, Bundles.create(PipelineFixture.getText(next), Map.of()), Set.of(), Set.of());
+
+    assertThat(report.drainedComponents().containsKey("fees")).isEqualTo(minutes != 10);
   }
 }

@@ -12,6 +12,19 @@ public interface OperatorOutput extends ErrorSink {
   void emit(int output, Batch rows);
 
   /**
+   * Returns whether the record that is being processed has an earlier {@link RecordVersions
+   * version}.
+   */
+  default boolean hasEarlierVersion() {
+    return false;
+  }
+
+  /** Runs {@code emitter}, whose rows get the current version instead of that of the record. */
+  default void emitWithCurrentVersion(Runnable emitter) {
+    emitter.run();
+  }
+
+  /**
    * Takes errors that must wait for the close of their partition, whose gate values are {@code
    * keys}. Returns false if the operator has to keep them in its own state.
    */

@@ -12,10 +12,10 @@ import java.util.stream.Stream;
 
 /**
  * Lets a record that waits during a replacement keep the definitions under which it was saved. Its
- * version is a last column, which the engine adds and removes around each operator. Rows that were
- * stored without that column have version 0.
+ * version is a last column, which the engine adds and removes around each operator.
  *
  * @param current the version of the records from sources, closes and timers
+ * @param inherited the version of the rows that the previous plan stored without the column
  * @param definitions by component, oldest first
  * @param inputs by component, the indexes of the inputs that have the column
  * @param streams the streams that have the column
@@ -23,12 +23,13 @@ import java.util.stream.Stream;
  */
 public record RecordVersions(
     long current,
+    long inherited,
     Map<String, List<EarlierDefinition>> definitions,
     Map<String, List<Integer>> inputs,
     List<String> streams,
     List<String> unorderedThresholds) {
   public static final RecordVersions NONE =
-      new RecordVersions(0, Map.of(), Map.of(), List.of(), List.of());
+      new RecordVersions(0, 0, Map.of(), Map.of(), List.of(), List.of());
   public static final Field FIELD = Field.of("$version", FieldType.INT64);
 
   public static Schema appendField(Schema schema) {

@@ -2,6 +2,7 @@ package io.sealflow.operators;
 
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * One value for each range of {@link RecordVersions}.
@@ -33,5 +34,14 @@ public record Versioned<T>(List<T> values, List<Long> endVersions) {
 
   public <R> Versioned<R> mapValues(Function<T, R> function) {
     return new Versioned<>(values.stream().map(function).toList(), endVersions);
+  }
+
+  /** Applies {@code function} to the list of each value and all later ones. */
+  public <R> Versioned<R> mapSuffixes(Function<List<T>, R> function) {
+    return new Versioned<>(
+        IntStream.range(0, values.size())
+            .mapToObj(index -> function.apply(values.subList(index, values.size())))
+            .toList(),
+        endVersions);
   }
 }

@@ -7,6 +7,7 @@ import io.sealflow.operators.OperatorFactory;
 import io.sealflow.operators.StateHistory;
 import io.sealflow.operators.StatelessOperator;
 import io.sealflow.operators.custom.ComponentJars;
+import io.sealflow.operators.custom.CustomFactory;
 import io.sealflow.operators.factory.Operators;
 import java.util.HashMap;
 import java.util.List;
@@ -21,14 +22,19 @@ public final class OperatorCatalog {
   private final ClassLoader classLoader;
   private final Map<String, String> options;
   private final StateHistory history;
+  private final boolean hasCorrectedJars;
 
   /** Creates a catalog; {@code options} may hold the result of {@link #describeCustomReads}. */
   public OperatorCatalog(ClassLoader classLoader, Map<String, String> options) {
-    this(classLoader, options, StateHistory.NONE);
+    this(classLoader, options, StateHistory.NONE, false);
   }
 
   private OperatorCatalog(
-      ClassLoader classLoader, Map<String, String> options, StateHistory history) {
+      ClassLoader classLoader,
+      Map<String, String> options,
+      StateHistory history,
+      boolean hasCorrectedJars) {
+    this.hasCorrectedJars = hasCorrectedJars;
     this.history = history;
     this.classLoader = classLoader;
     this.options = options;
@@ -36,11 +42,11 @@ public final class OperatorCatalog {
 
   /** Returns a catalog that loads the custom classes from {@code jars}. */
   public OperatorCatalog withJars(List<byte[]> jars) {
-    return new OperatorCatalog(ComponentJars.createClassLoader(jars), options, history);
+    return new OperatorCatalog(ComponentJars.createClassLoader(jars), options, history, true);
   }
 
   public OperatorCatalog withHistory(StateHistory newHistory) {
-    return new OperatorCatalog(classLoader, options, newHistory);
+    return new OperatorCatalog(classLoader, options, newHistory, hasCorrectedJars);
   }
 
   public StateHistory getHistory() {
@@ -73,6 +79,14 @@ public final class OperatorCatalog {
 
   /** Returns the factory of a component that runs in a stage. Loads a custom class. */
   public OperatorFactory createFactory(Component component) {
+    if (hasCorrectedJars && component instanceof Component.Custom) {
+      return CustomFactory.loadCorrection(
+          history
+              .recordVersions()
+              .getDefinitions(component)
+              .mapValues(Component.Custom.class::cast),
+          classLoader);
+    }
     return Operators.isStateless(component)
         ? new StatelessOperatorFactory(history.recordVersions().getDefinitions(component))
         : Operators.createFactory(component, classLoader, history);

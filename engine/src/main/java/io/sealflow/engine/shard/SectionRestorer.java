@@ -237,7 +237,8 @@ final class SectionRestorer implements SnapshotFormat.SnapshotReader {
     Schema schema = members.getFirst().getSchema();
     List<Field> fields =
         layout.fields().stream().map(name -> schema.getField(schema.requireIndex(name))).toList();
-    StoredRows converter = new StoredRows(section.fields(), fields, readFields);
+    StoredRows converter =
+        new StoredRows(section.fields(), fields, readFields, inputs.getInheritedVersion());
     int[] targetBits = storedBits.keySet().stream().mapToInt(Integer::intValue).toArray();
     long[] maskBits = storedBits.values().stream().mapToLong(Long::longValue).toArray();
     ClosedRegion released = condition.resolve(sources);
@@ -275,7 +276,11 @@ final class SectionRestorer implements SnapshotFormat.SnapshotReader {
           runs = List.of();
         }
         StoredRows converter =
-            new StoredRows(section.fields(), held.getOutput().schema().fields(), own.fields());
+            new StoredRows(
+                section.fields(),
+                held.getOutput().schema().fields(),
+                own.fields(),
+                inputs.getInheritedVersion());
         targets.add(
             (stored, hasReleasedRows) -> {
               Batch rows =
@@ -295,7 +300,9 @@ final class SectionRestorer implements SnapshotFormat.SnapshotReader {
   /** Returns a target that emits the held output of a task that no longer waits. */
   private RowTarget createEmitter(Section.HeldRows section, TaskRunner runner) {
     Schema schema = runner.getTask().outputs().getFirst().schema();
-    StoredRows converter = new StoredRows(section.fields(), schema.fields(), schema.getNames());
+    StoredRows converter =
+        new StoredRows(
+            section.fields(), schema.fields(), schema.getNames(), inputs.getInheritedVersion());
     return (stored, _) -> {
       Batch rows = converter.convertFields(stored);
       runner.emitRows(
@@ -314,7 +321,11 @@ final class SectionRestorer implements SnapshotFormat.SnapshotReader {
         errors.adoptSpill(section.spill());
       }
       StoredRows converter =
-          new StoredRows(section.fields(), errors.getFields(), errors.getFieldNames());
+          new StoredRows(
+              section.fields(),
+              errors.getFields(),
+              errors.getFieldNames(),
+              inputs.getInheritedVersion());
       targets.add(
           (stored, _) -> {
             Batch rows = converter.convertFields(stored);

@@ -1,6 +1,7 @@
 package io.sealflow.engine.shard;
 
 import io.sealflow.api.Field;
+import io.sealflow.operators.RecordVersions;
 import io.sealflow.plan.Shuffle;
 import io.sealflow.plan.Task;
 import io.sealflow.protocol.batch.Batch;
@@ -23,6 +24,7 @@ final class StageInputs {
   private final List<TaskRunner> runners;
   private final Map<String, SealMap> sources;
   private final StageEngine.Context context;
+  private final RecordVersions recordVersions;
 
   StageInputs(
       List<Shuffle> shuffles,
@@ -33,6 +35,7 @@ final class StageInputs {
     this.runners = runners;
     this.sources = sources;
     this.context = context;
+    recordVersions = outputs.getRecordVersions();
     for (Shuffle shuffle : shuffles) {
       routes.add(
           switch (shuffle) {
@@ -83,7 +86,8 @@ final class StageInputs {
     for (List<Member> members : sharing.values()) {
       bufferedInputs.add(new BufferedInput(members, layout, sources, context));
       // A buffer copies the batch before an operator's state evicts it from the CPU cache.
-      targets.addFirst(bufferedInputs.getLast()::accept);
+      targets.addFirst(
+          RemovedFieldMask.createRoute(recordVersions, bufferedInputs.getLast(), layout));
     }
     return rows -> targets.forEach(target -> target.accept(rows));
   }
@@ -108,5 +112,9 @@ final class StageInputs {
   /** Returns the fields whose hash selects the shard of the task's partitions. */
   List<String> getShardFields(TaskRunner runner) {
     return Objects.requireNonNull(shardFields.get(runner));
+  }
+
+  long getInheritedVersion() {
+    return recordVersions.inherited();
   }
 }

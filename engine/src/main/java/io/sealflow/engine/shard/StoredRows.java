@@ -14,13 +14,20 @@ import java.util.List;
 final class StoredRows {
   private final List<String> storedFields;
   private final List<Field> fields;
+  private final long inheritedVersion;
 
   /**
    * Creates a converter to {@code fields}.
    *
    * @param readFields those of {@code fields} that a reader of the stored rows needs
+   * @param inheritedVersion the record version, if {@code storedFields} lack it
    */
-  StoredRows(List<String> storedFields, List<Field> fields, Collection<String> readFields) {
+  StoredRows(
+      List<String> storedFields,
+      List<Field> fields,
+      Collection<String> readFields,
+      long inheritedVersion) {
+    this.inheritedVersion = inheritedVersion;
     this.storedFields = storedFields;
     this.fields = fields;
     for (Field field : fields) {
@@ -38,17 +45,21 @@ final class StoredRows {
     List<Column> columns = new ArrayList<>();
     for (Field field : fields) {
       int column = storedFields.indexOf(field.name());
-      columns.add(
-          column < 0 ? createMissingColumn(field, stored.rowCount()) : stored.getColumn(column));
+      if (column >= 0) {
+        columns.add(stored.getColumn(column));
+      } else if (field.equals(RecordVersions.FIELD)) {
+        columns.add(RecordVersions.createColumn(inheritedVersion, stored.rowCount()));
+      } else {
+        columns.add(createMissingColumn(field, stored.rowCount()));
+      }
     }
     return new Batch(stored.rowCount(), columns);
   }
 
   /**
-   * Returns nulls, or zeros for the record version and for a required field that only other readers
-   * of a shared buffer need.
+   * Returns nulls, or zeros for a required field that only other readers of a shared buffer need.
    */
-  private static Column createMissingColumn(Field field, int rowCount) {
+  static Column createMissingColumn(Field field, int rowCount) {
     boolean[] nulls = new boolean[rowCount];
     Arrays.fill(nulls, true);
     return new Column(

@@ -500,6 +500,16 @@ final class TaskRunner {
     }
 
     @Override
+    public boolean hasEarlierVersion() {
+      return versionColumn.hasEarlierVersion();
+    }
+
+    @Override
+    public void emitWithCurrentVersion(Runnable emitter) {
+      versionColumn.emitWithCurrentVersion(emitter);
+    }
+
+    @Override
     public boolean holdErrors(Batch keys, Batch errors) {
       if (heldErrors != null) {
         heldErrors.addErrors(keys, errors);

@@ -64,6 +64,17 @@ final class VersionColumn {
     operator.selectVersion(version);
   }
 
+  boolean hasEarlierVersion() {
+    return version != versions.current();
+  }
+
+  void emitWithCurrentVersion(Runnable emitter) {
+    long recordVersion = version;
+    version = versions.current();
+    emitter.run();
+    version = recordVersion;
+  }
+
   Batch appendVersion(String stream, Batch rows) {
     return versions.isStreamVersioned(stream)
         ? Batches.appendColumn(rows, RecordVersions.createColumn(version, rows.rowCount()))

@@ -88,11 +88,14 @@ public final class AggregateFactories {
             && readsOnlyGate(gate, all);
     // An earlier deployment that can fail has committed such overflows to its errors.
     boolean hasWideFunctions = !canFail || component.rules().isAtLeast(RuleVersion.V3);
+    // A speculation applies the rows of all versions alike.
+    boolean hasEqualInputs =
+        DefinitionInputs.of(definitions, list).values().stream().distinct().count() == 1;
     return new BuiltInFactory(
         component.signature(),
         List.of(getReadColumns(gate, all)),
         canFail,
-        list.isCombinable() && RelaxedCondition.of(when).isPresent(),
+        hasEqualInputs && list.isCombinable() && RelaxedCondition.of(when).isPresent(),
         isCombinable
             ? () -> new GroupCombiner(gate, list, new ThresholdPrefilter(definitions.values()))
             : null,
@@ -140,7 +143,7 @@ public final class AggregateFactories {
     };
   }
 
-  private static List<Expression> getExpressions(List<NamedExpression> fields) {
+  static List<Expression> getExpressions(List<NamedExpression> fields) {
     return fields.stream().map(NamedExpression::expression).toList();
   }
 
@@ -152,7 +155,7 @@ public final class AggregateFactories {
                     || ExpressionProperties.containsIntegerSum(each));
   }
 
-  private static BitSet getReadColumns(Gate gate, List<Expression> expressions) {
+  static BitSet getReadColumns(Gate gate, List<Expression> expressions) {
     BitSet columns = gate.getColumns(0);
     expressions.forEach(each -> columns.or(ExpressionProperties.getReadColumns(each)));
     return columns;

@@ -11,6 +11,7 @@ import io.sealflow.operators.expression.ValueEvaluator;
 import io.sealflow.operators.expression.ValueVector;
 import io.sealflow.operators.expression.VectorBuilder;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 
@@ -61,6 +62,17 @@ record AggregateList(List<Aggregate> declared, List<Aggregate> accumulated, List
         aggregate.argument(),
         filter == null ? marker : new Expression.And(List.of(filter, marker)),
         aggregate.type());
+  }
+
+  /** Returns the indexes in {@code accumulated} that {@code expressions} do not need. */
+  BitSet findUnusedAccumulators(List<Expression> expressions) {
+    List<Aggregate> used =
+        of(expressions, added.stream().map(ExpressionText::format).toList()).accumulated;
+    BitSet unused = new BitSet();
+    for (int index = 0; index < accumulated.size(); index++) {
+      unused.set(index, !used.contains(accumulated.get(index)));
+    }
+    return unused;
   }
 
   /** Returns whether evaluating a filter or an argument can fail. */

@@ -28,6 +28,7 @@ final class AggregateLogic implements OperatorLogic {
   private final AggregateState aggregates;
   private final PartitionTable table;
   private final Versioned<Definition> definitions;
+  private final Versioned<DefinitionInputs> inputs;
 
   /** An earlier definition may compute further fields, which only its {@code having} reads. */
   private final int[] outputColumns;
@@ -36,6 +37,7 @@ final class AggregateLogic implements OperatorLogic {
   private final StateLayout.@Nullable Flag isPresent;
 
   private Definition definition;
+  private DefinitionInputs usedInputs;
 
   AggregateLogic(
       Versioned<Component.Aggregate> components, AggregateList list, OperatorContext context) {
@@ -58,6 +60,8 @@ final class AggregateLogic implements OperatorLogic {
                         new ExpressionCompiler(list.declared())),
                     new HavingFilter(each.having())));
     definition = definitions.getCurrent();
+    inputs = DefinitionInputs.of(components, list);
+    usedInputs = inputs.getCurrent();
     outputColumns = IntStream.range(0, component.getOutputs().getFirst().schema().size()).toArray();
     table = context.createTable(layout, isRunning ? null : this::finishPartitions);
     layout.setMerger(aggregates.createMerger(() -> table));
@@ -75,12 +79,14 @@ final class AggregateLogic implements OperatorLogic {
   @Override
   public void selectVersion(long version) {
     definition = definitions.getValue(version);
+    usedInputs = inputs.getValue(version);
   }
 
   @Override
   public void processChunk(int input, Rows rows) {
     Failures failures = new Failures(rows.getRowCount());
     AggregateState.Arguments arguments = aggregates.evaluateArguments(rows, failures);
+    usedInputs.maskArguments(arguments);
     Batch keys = context.getGate().getKeys(0, arguments.rows()).toBatch();
     if (keys.rowCount() > 0) {
       List<ValueVector> running =
@@ -97,7 +103,7 @@ final class AggregateLogic implements OperatorLogic {
         failures.addSelected(outputFailures, arguments.inputRows());
       }
     }
-    context.reportFailures(0, rows, failures);
+    context.reportFailures(0, rows.retainColumns(usedInputs.columns()), failures);
   }
 
   @Override

@@ -47,6 +47,7 @@ final class ThresholdLogic implements OperatorLogic {
   private final StateLayout.Flag hasCrossed;
   private final SharedTable table;
   private final Versioned<Definition> definitions;
+  private final Versioned<DefinitionInputs> inputs;
   private final @Nullable UnorderedVersions unorderedVersions;
   private final @Nullable ThresholdSpeculation speculation;
 
@@ -65,6 +66,7 @@ final class ThresholdLogic implements OperatorLogic {
     this.context = context;
     Component.Threshold component = components.getCurrent();
     hasChangedCondition = history.changedThresholds().contains(component.getName());
+    inputs = DefinitionInputs.of(components, list);
     prefilter = new ThresholdPrefilter(components.values());
     retriesFailedSelect = component.rules().isAtLeast(RuleVersion.V3);
     SharedTable sharedTable = context.getOptions().sharedTable();
@@ -132,6 +134,8 @@ final class ThresholdLogic implements OperatorLogic {
     Rows rows = prefilter.apply(chunk);
     Failures failures = new Failures(rows.getRowCount());
     AggregateState.Arguments arguments = aggregates.evaluateArguments(rows, failures);
+    DefinitionInputs usedInputs = inputs.values().get(definitionIndex);
+    usedInputs.maskArguments(arguments);
     Batch keys = context.getGate().getKeys(0, arguments.rows()).toBatch();
     Failures selectFailures = new Failures(rows.getRowCount());
     if (keys.rowCount() > 0) {
@@ -153,7 +157,7 @@ final class ThresholdLogic implements OperatorLogic {
       failures.addSelected(whenFailures, arguments.inputRows());
       selectFailures.addSelected(emitCrossings(scope, crossings), arguments.inputRows());
     }
-    reportFailures(rows, failures, selectFailures);
+    reportFailures(rows.retainColumns(usedInputs.columns()), failures, selectFailures);
   }
 
   @Override

@@ -18,9 +18,12 @@ import io.sealflow.protocol.engine.PoisonRecordException;
 import java.lang.reflect.InvocationTargetException;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,9 +47,7 @@ public final class CustomFactory implements OperatorFactory {
     this.definitions = definitions;
     definition = definitions.getCurrent();
     this.componentClass = componentClass;
-    ComponentBinding binding = configureInstance(OperatorOptions.DEFAULT);
-    configureEarlierInstances(binding);
-    readColumns = binding.getReadColumns();
+    readColumns = configureInstance(OperatorOptions.DEFAULT).getReadColumns();
     policy = CallbackPolicy.UNLIMITED;
     scratchStore = new ScratchStore();
   }
@@ -88,6 +89,42 @@ public final class CustomFactory implements OperatorFactory {
     }
   }
 
+  /**
+   * Loads a corrected class. It gets the current parameters instead of any earlier ones with which
+   * it cannot be configured.
+   */
+  public static CustomFactory loadCorrection(
+      Versioned<Custom> definitions, ClassLoader classLoader) {
+    Custom current = definitions.getCurrent();
+    return load(
+        definitions.mapValues(
+            each -> acceptsParameters(each, current, classLoader) ? each : current),
+        classLoader);
+  }
+
+  /** Returns whether an instance of {@code earlier} can use the state of one of {@code current}. */
+  public static boolean acceptsParameters(Custom earlier, Custom current, ClassLoader classLoader) {
+    if (earlier.parameters().equals(current.parameters())) {
+      return true;
+    }
+    CustomFactory factory = load(current, classLoader);
+    try {
+      CallbackMonitor.callGuarded(
+          LOADING_POLICY,
+          current.getName(),
+          "its initializers or configure",
+          () ->
+              factory.configureEarlierInstance(
+                  factory.configureInstance(OperatorOptions.DEFAULT), earlier.parameters()));
+      return true;
+    } catch (PoisonRecordException exception) {
+      // A timeout depends on the node, so it must not select the parameters.
+      throw new InvalidComponentException(String.valueOf(exception.getMessage()), exception);
+    } catch (InvalidComponentException exception) {
+      return false;
+    }
+  }
+
   @Override
   public boolean canFail() {
     return true;
@@ -104,13 +141,16 @@ public final class CustomFactory implements OperatorFactory {
   }
 
   /** What a class declares about its state in {@code configure}. */
-  public record DeclaredState(List<String> slotNames, boolean hasTimers, boolean hasExpiry) {}
+  public record DeclaredState(List<String> slotNames, boolean hasTimers, long timeToLiveMillis) {
+    public boolean hasExpiry() {
+      return timeToLiveMillis > 0;
+    }
+  }
 
   /** Configures an instance, and returns its declarations. */
   public DeclaredState describeState() {
     ComponentBinding binding = configureInstance(OperatorOptions.DEFAULT);
-    return new DeclaredState(
-        binding.slotNames, binding.hasTimers(), binding.getTimeToLiveMillis() > 0);
+    return new DeclaredState(binding.slotNames, binding.hasTimers(), binding.getTimeToLiveMillis());
   }
 
   @Override
@@ -140,7 +180,7 @@ public final class CustomFactory implements OperatorFactory {
     CustomLogic logic =
         new CustomLogic(
             binding,
-            configureEarlierInstances(binding),
+            createInstanceSuppliers(binding),
             context,
             policy,
             scratchStore,
@@ -170,16 +210,25 @@ public final class CustomFactory implements OperatorFactory {
         instance -> ComponentBinding.configure(definition, instance, options.timerRules(), layout));
   }
 
-  private Versioned<Component> configureEarlierInstances(ComponentBinding binding) {
+  /** An instance with earlier parameters is created only if a record of their version arrives. */
+  private Versioned<Supplier<Component>> createInstanceSuppliers(ComponentBinding binding) {
+    Map<Map<String, Object>, Component> instances = new HashMap<>();
+    instances.put(definition.parameters(), binding.instance);
     return definitions.mapValues(
         each ->
-            each.parameters().equals(definition.parameters())
-                ? binding.instance
-                : configureNewInstance(
-                    instance -> {
-                      binding.configureEarlierInstance(instance, each.parameters());
-                      return instance;
-                    }));
+            () ->
+                instances.computeIfAbsent(
+                    each.parameters(),
+                    parameters -> configureEarlierInstance(binding, parameters)));
+  }
+
+  private Component configureEarlierInstance(
+      ComponentBinding binding, Map<String, Object> parameters) {
+    return configureNewInstance(
+        instance -> {
+          binding.configureEarlierInstance(instance, parameters);
+          return instance;
+        });
   }
 
   private <T> T configureNewInstance(Function<Component, T> configure) {

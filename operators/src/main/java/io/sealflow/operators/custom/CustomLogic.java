@@ -41,7 +41,7 @@ final class CustomLogic implements OperatorLogic {
   private final OperatorContext context;
   private final ComponentBinding binding;
   private final Component component;
-  private final Versioned<Component> instances;
+  private final Versioned<Supplier<Component>> instances;
   private final Invocation invocation;
   private final CallbackGuard guard;
   private final Consumer<Throwable> failureListener;
@@ -57,12 +57,15 @@ final class CustomLogic implements OperatorLogic {
   private final SharedTable sharing;
   private final TableSweep sweep;
 
+  /** The instances that {@link #selectVersion} has created, by definition index. */
+  private final Component[] selectedInstances;
+
   /** The rest of the sweep that {@link #advanceTime} has begun. */
   private @Nullable BooleanSupplier pendingSweep;
 
   CustomLogic(
       ComponentBinding binding,
-      Versioned<Component> instances,
+      Versioned<Supplier<Component>> instances,
       OperatorContext context,
       CallbackPolicy policy,
       ScratchStore scratchStore,
@@ -74,6 +77,8 @@ final class CustomLogic implements OperatorLogic {
     invocation = binding.invocation;
     this.instances = instances;
     invocation.definitionIndex = instances.endVersions().size();
+    selectedInstances = new Component[instances.values().size()];
+    selectedInstances[invocation.definitionIndex] = component;
     Signature signature = context.getSignature();
     isWriter = new boolean[signature.inputs().size()];
     signature.getWriters().forEach(input -> isWriter[signature.inputs().indexOf(input)] = true);
@@ -111,6 +116,7 @@ final class CustomLogic implements OperatorLogic {
   @Override
   public void selectVersion(long version) {
     invocation.definitionIndex = instances.findIndex(version);
+    selectedInstances[invocation.definitionIndex] = instances.getValue(version).get();
   }
 
   @Override
@@ -274,7 +280,7 @@ final class CustomLogic implements OperatorLogic {
 
       state.bindRow(row, true);
       while (hasTimers && time.getTimer(state) < timeMillis) {
-        fireTimer();
+        fireTimerBeforeRecord();
         invocation.callback = Invocation.Callback.RECORD;
       }
       clearIfExpired(timeMillis);
@@ -291,6 +297,22 @@ final class CustomLogic implements OperatorLogic {
         time.enqueueTimer(state, invocation.key.getRows(), row);
       }
     }
+  }
+
+  /** The output gets the same record version as if {@link #advanceTime} had fired the timer. */
+  private void fireTimerBeforeRecord() {
+    if (!context.getOutput().hasEarlierVersion()) {
+      fireTimer();
+      return;
+    }
+    flushOutputs(false);
+    context
+        .getOutput()
+        .emitWithCurrentVersion(
+            () -> {
+              fireTimer();
+              flushOutputs(false);
+            });
   }
 
   private void fireTimer() {
@@ -388,7 +410,7 @@ final class CustomLogic implements OperatorLogic {
 
   private void callComponent() {
     if (invocation.callback == Invocation.Callback.RECORD) {
-      instances.values().get(invocation.definitionIndex).onRecord(invocation.record, state);
+      selectedInstances[invocation.definitionIndex].onRecord(invocation.record, state);
     } else if (invocation.callback == Invocation.Callback.TIMER) {
       component.onTimer(invocation.timeMillis, state);
     } else {

@@ -64,6 +64,10 @@ public final class OperatorContext {
     return options;
   }
 
+  public OperatorOutput getOutput() {
+    return output;
+  }
+
   public Gate getGate() {
     return gate;
   }

@@ -21,7 +21,7 @@ import java.util.TreeMap;
  * @param graph that of the bundle's plan
  * @param settledComponents the restored components whose logic changes
  * @param drainedComponents by component in which no record may wait at the switch, the components
- *     whose new code such a record would reach
+ *     whose new code or state expiry such a record would reach
  */
 public record ChangeReport(
     List<ComponentChange> components,
@@ -72,7 +72,7 @@ public record ChangeReport(
       }
       for (String name : drainedComponents.getOrDefault(change.name(), Set.of())) {
         details.add(
-            "no record may wait here at the switch (--accept %s gives such records the new code)"
+            "no record may wait here at the switch (--accept %s gives such records its new definition)"
                 .formatted(name));
       }
       if (change.risk() != null) {

@@ -7,8 +7,6 @@ import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expressions;
 import io.sealflow.model.expression.NamedExpression;
 import io.sealflow.operators.EarlierDefinition;
-import io.sealflow.operators.InvalidComponentException;
-import io.sealflow.operators.Versioned;
 import io.sealflow.operators.aggregate.AggregateFactories;
 import io.sealflow.operators.custom.ComponentJars;
 import io.sealflow.operators.custom.CustomFactory;
@@ -91,13 +89,10 @@ final class DefinitionAdapter {
     if (isCurrent(earlier) || before.hasOtherCode(after, custom.getName())) {
       return new Result(replacement, true);
     }
-    try {
-      CustomFactory.load(
-          new Versioned<>(
-              List.of((Component.Custom) earlier.applyTo(custom), custom),
-              List.of(earlier.endVersion())),
-          ComponentJars.createClassLoader(after.bundle().jars()));
-    } catch (InvalidComponentException exception) {
+    if (!CustomFactory.acceptsParameters(
+        (Component.Custom) earlier.applyTo(custom),
+        custom,
+        ComponentJars.createClassLoader(after.bundle().jars()))) {
       return new Result(replacement, false);
     }
     boolean isStorable = StoredExpressions.canStoreParameters(earlier.parameters());

@@ -4,8 +4,10 @@ import io.sealflow.model.Component;
 import io.sealflow.model.ComponentPath;
 import io.sealflow.model.Signature;
 import io.sealflow.model.expression.Expressions;
+import io.sealflow.model.expression.NamedExpression;
 import io.sealflow.operators.EarlierDefinition;
 import io.sealflow.operators.RecordVersions;
+import io.sealflow.operators.custom.CustomFactory;
 import io.sealflow.plan.Task;
 import io.sealflow.planner.change.ComponentChange.Risk;
 import io.sealflow.protocol.metadata.ComponentStart;
@@ -58,6 +60,9 @@ final class RecordVersionPlanner {
                   .toList());
     }
     names.stream().filter(this::appliesToEarlierRecords).forEach(this::addDefinitions);
+    before.analysis().components().keySet().stream()
+        .filter(this::dropsNeededDefinition)
+        .forEach(name -> addRisk(name, "it is removed or renamed"));
     definitions
         .keySet()
         .forEach(name -> visitDelayedInputs(name, versionedStreams, this::addVersionedInput));
@@ -66,8 +71,12 @@ final class RecordVersionPlanner {
   RecordVersions createVersions() {
     Map<String, List<Integer>> inputs = new TreeMap<>();
     versionedInputs.forEach((name, indexes) -> inputs.put(name, List.copyOf(indexes)));
+    // Unless a section gains the column, an identical replacement must yield an equal plan.
+    boolean hasEqualColumns =
+        inputs.equals(running.inputs()) && versionedStreams.equals(Set.copyOf(running.streams()));
     return new RecordVersions(
         currentVersion,
+        hasEqualColumns ? running.inherited() : running.current(),
         definitions,
         inputs,
         List.copyOf(versionedStreams),
@@ -93,7 +102,7 @@ final class RecordVersionPlanner {
     for (String name : after.analysis().components().keySet()) {
       if (appliesToEarlierRecords(name)
           && !Objects.requireNonNull(changes.get(name)).isAccepted()
-          && before.hasOtherCode(after, name)) {
+          && (before.hasOtherCode(after, name) || hasOtherExpiry(name))) {
         visitDelayedInputs(
             name,
             new HashSet<>(),
@@ -107,6 +116,20 @@ final class RecordVersionPlanner {
     return drained;
   }
 
+  /** The records of all versions share the state, so they cannot have different times to live. */
+  private boolean hasOtherExpiry(String name) {
+    return before.getComponent(name) instanceof Component.Custom previous
+        && after.getComponent(name) instanceof Component.Custom next
+        && !previous.parameters().equals(next.parameters())
+        && getTimeToLiveMillis(before, previous) != getTimeToLiveMillis(after, next);
+  }
+
+  private static long getTimeToLiveMillis(PlannedVersion version, Component.Custom component) {
+    return ((CustomFactory) version.plan().catalog().createFactory(component))
+        .describeState()
+        .timeToLiveMillis();
+  }
+
   private boolean inheritsWaitingRows(String name, int input) {
     return hasStart(name, ComponentStart.RESTORED) && isBuffered(before, name, input);
   }
@@ -117,8 +140,7 @@ final class RecordVersionPlanner {
 
   private boolean appliesToEarlierRecords(String name) {
     Component component = after.getComponent(name);
-    return before.hasComponent(name)
-        && before.getComponent(name).getClass() == component.getClass()
+    return isInBothVersions(name)
         && (!after.hasState(name) || hasStart(name, ComponentStart.RESTORED))
         && !(component instanceof Component.Aggregate aggregate && !aggregate.running())
         && findDelayedInputs(name).findAny().isPresent();
@@ -197,15 +219,17 @@ final class RecordVersionPlanner {
     }
     var adapter = new DefinitionAdapter(before, after, name);
     List<EarlierDefinition> earlier = new ArrayList<>();
-    running
-        .getEarlierDefinitions(name)
-        .forEach(each -> earlier.add(adapter.adaptDefinition(each).definition()));
+    boolean isExact = true;
+    for (EarlierDefinition definition : running.getEarlierDefinitions(name)) {
+      DefinitionAdapter.Result adapted = adapter.adaptDefinition(definition);
+      earlier.add(adapted.definition());
+      isExact &= adapted.isExact();
+    }
     DefinitionAdapter.Result latest = adapter.adaptRunningDefinition(running.current() + 1);
-    if (!latest.isExact()) {
+    if (!isExact || !latest.isExact()) {
       addRisk(name, "the previous one cannot be evaluated in the new pipeline");
     }
-    boolean isChanged = !adapter.isCurrent(latest.definition());
-    if (isChanged) {
+    if (!adapter.isCurrent(latest.definition())) {
       earlier.add(latest.definition());
     }
     if (earlier.stream().allMatch(adapter::isCurrent)) {
@@ -214,9 +238,70 @@ final class RecordVersionPlanner {
     if (staysConfluent(name, earlier) && !hasNewlyConfluentReader(name)) {
       definitions.put(name, earlier);
       currentVersion = Math.max(currentVersion, earlier.getLast().endVersion());
-    } else if (isChanged) {
+    } else {
       addRisk(name, "with the previous one a result would depend on the order of arrival");
     }
+  }
+
+  /** Earlier definitions are kept by name, so they do not pass to a renamed stateless component. */
+  private boolean dropsNeededDefinition(String name) {
+    if (before.hasState(name) || isInBothVersions(name)) {
+      return false;
+    }
+    boolean getsWaitingRecords =
+        before.findUpstream(name, upstream -> !isInBothVersions(upstream)).stream()
+            .filter(this::isInBothVersions)
+            .flatMap(upstream -> after.getComponent(upstream).getOutputs().stream())
+            .anyMatch(output -> delayedStreams.contains(output.stream()));
+    if (!getsWaitingRecords) {
+      return false;
+    }
+    Component dropped = before.getComponent(name);
+    List<Component> successors =
+        after.analysis().components().keySet().stream()
+            .filter(each -> !isInBothVersions(each))
+            .map(after::getComponent)
+            .filter(added -> describeShape(added).equals(describeShape(dropped)))
+            .toList();
+    boolean hasEarlierDefinitions = !running.getEarlierDefinitions(name).isEmpty();
+    return successors.isEmpty()
+        ? hasEarlierDefinitions && hasRemainingReader(name)
+        : hasEarlierDefinitions
+            || successors.stream()
+                .map(RecordVersionPlanner::describeSyntax)
+                .noneMatch(describeSyntax(dropped)::equals);
+  }
+
+  private boolean isInBothVersions(String name) {
+    return before.hasComponent(name)
+        && after.hasComponent(name)
+        && before.getComponent(name).getClass() == after.getComponent(name).getClass();
+  }
+
+  private boolean hasRemainingReader(String name) {
+    return after.analysis().components().keySet().stream()
+        .filter(before::hasComponent)
+        .anyMatch(reader -> before.findUpstream(reader, _ -> true).contains(name));
+  }
+
+  /** Returns the type and the expressions of {@code component}, without their constants. */
+  private static Object describeShape(Component component) {
+    EarlierDefinition definition = EarlierDefinition.of(0, component);
+    return List.of(
+        component instanceof Component.Custom custom
+            ? String.valueOf(custom.className())
+            : component.getTypeName(),
+        Stream.concat(
+                Stream.ofNullable(definition.condition()),
+                definition.results().stream().map(NamedExpression::expression))
+            .map(Definitions::describeShape)
+            .toList());
+  }
+
+  private static Object describeSyntax(Component component) {
+    EarlierDefinition definition = EarlierDefinition.of(0, component);
+    return List.of(
+        Definitions.describeSyntax(definition, Set.of("parameters")), definition.parameters());
   }
 
   /** Only a confluent {@code when} can differ between the records of an unordered component. */

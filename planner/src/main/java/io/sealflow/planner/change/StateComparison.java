@@ -13,6 +13,7 @@ import io.sealflow.model.expression.Expressions;
 import io.sealflow.model.expression.NamedExpression;
 import io.sealflow.operators.aggregate.RelevantRows;
 import io.sealflow.operators.custom.CustomFactory;
+import io.sealflow.plan.RemovedFields;
 import io.sealflow.plan.Task;
 import io.sealflow.plan.Task.Handling;
 import io.sealflow.planner.change.Definitions.Constants;
@@ -290,8 +291,11 @@ final class StateComparison {
             || next.component() instanceof Component.Top;
     List<String> keyFields = new ArrayList<>(next.gate());
     keyFields.addAll(SealTerm.getFields(nextInput.waitTerms()));
+    List<String> removedFields =
+        RemovedFields.findFields(before.plan().graph().getRecordVersions(), previous, input)
+            .getCurrent();
     for (String field : nextInput.fields()) {
-      if (input.fields().contains(field)) {
+      if (input.fields().contains(field) && !removedFields.contains(field)) {
         compareField(oldInput, newInput, field, keyFields.contains(field));
       } else if (storesRows) {
         checkAddedField(oldInput, newInput, field);

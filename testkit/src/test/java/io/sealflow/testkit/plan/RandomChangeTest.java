@@ -67,6 +67,9 @@ class RandomChangeTest {
       >= \\d+ -> >= 5
       v > 0 -> v > 3
       limit: 2 -> limit: 3
+      add: \\{ -> add: {ratio: 100 / v,\s
+      v: v, ts -> v: k, ts
+      k: k, v -> k: id, v
       '30ms' -> '60ms'
       """
           .lines()

@@ -161,8 +161,8 @@ public final class BarrierParticipant {
   private @Nullable String getFailure() {
     return undrainedComponents == null || undrainedComponents.isEmpty()
         ? codecCheck.getFailure()
-        : ("REFUSED: records from before the switch wait for a seal in %s, and would get new custom code. Replace the pipeline"
-                + " when they are sealed, or give them the new code with the --accept that the report names for those components")
+        : ("REFUSED: records from before the switch wait for a seal in %s, and would get new custom code or another state expiry. Replace the pipeline"
+                + " when they are sealed, or give them the new definition with the --accept that the report names for those components")
             .formatted(undrainedComponents);
   }
 
