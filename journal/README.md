@@ -133,6 +133,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [Partial results were not passed downstream](bug-distant-partial-results.md)
 - [A drained node kept the cluster unhealthy](bug-drained-journal-alarm.md)
 - [A new `when` was applied to records from before the switch](bug-earlier-condition.md)
+- [Record versions affected later records, or were lost](bug-record-versions.md)
 - [Going back to the earlier jar stopped the other shards](bug-earlier-jar.md)
 - [Rows with one timestamp were released as one slice](bug-equal-timestamps.md)
 - [A reader without a cursor got `CURSOR_EXPIRED`](bug-expired-without-cursor.md)

@@ -12,7 +12,7 @@ the hold was never placed.
 rows that wait upstream, and every other part of a definition.
 
 **Fix.** Each record has a version (`RecordVersions`). `RecordVersionPlanner` finds the changed components that a waiting record
-can reach, and only the streams that lead to them get the column `$version`. Stored rows without it have version 0. No operator sees it:
+can reach, and only the streams that lead to them get the column `$version`. Stored rows without it have [the version of their plan](bug-record-versions.md). No operator sees it:
 
 - A task passes on runs of one version, and gives their output that version (`VersionColumn`). Thresholds, running aggregates and custom
   components select a definition for each run. Earlier `parameters` configure a second instance with the same slots.
