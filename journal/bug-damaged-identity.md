@@ -11,7 +11,11 @@ byte is written again. If it names another, the directory is refused, now also w
 but not tell whose directory it is. The check for an abandoned history uses other files, and follows as before.
 
 Two kinds of damage are still refused, because the same bytes can belong to a directory that must not be opened: a version that has become a later
-one, and damage to a directory that this release has never opened.
+one, and, in a directory that this release has never opened, damage to the version, the node id or more than one byte. One wrong byte elsewhere is repaired there too,
+because random cluster ids differ in more.
+
+A second copy of the version in a file name was not built. A restore that copies a later release's files over this one's would leave that name, and the node would
+open a format that it must refuse. `damaged-identity-version-stops-node` is expected to fail.
 
 **Cost.** None.
 

@@ -67,7 +67,9 @@ final class DataDirectory {
     String ownerName = OWNER_PREFIX + clusterId + "-" + nodeId;
     List<String> ownerNames = listOwnerNames();
     String stored = readOptionalFile(IDENTITY_FILE);
-    if (ownerNames.equals(List.of(ownerName)) && isDamaged(stored, identity)) {
+    if (ownerNames.isEmpty()
+        ? isDamagedWithIntactIds(stored, identity)
+        : ownerNames.equals(List.of(ownerName)) && isDamaged(stored, identity)) {
       LoggerFactory.getLogger(DataDirectory.class)
           .warn("{} is damaged, and is written again", identityFile);
     } else if (Files.exists(identityFile)) {
@@ -161,12 +163,36 @@ final class DataDirectory {
     if (version.lookingAt() && Integer.parseInt(version.group(1)) > FORMAT_VERSION) {
       return false;
     }
-    return !IDENTITY_SYNTAX.matcher(actual).matches()
-        || (actual.length() == expected.length()
-            && IntStream.range(0, actual.length())
-                    .filter(index -> actual.charAt(index) != expected.charAt(index))
-                    .count()
-                == 1);
+    return !IDENTITY_SYNTAX.matcher(actual).matches() || findOnlyDifference(actual, expected) >= 0;
+  }
+
+  /**
+   * Returns whether {@code actual} has a known version, the expected node id and one wrong byte
+   * elsewhere. Cluster ids are random, so that of another cluster differs in more.
+   */
+  private static boolean isDamagedWithIntactIds(String actual, String expected) {
+    return IntStream.rangeClosed(RELEASED_FORMAT_VERSION, FORMAT_VERSION)
+        .mapToObj(
+            version ->
+                expected.replace(formatVersionLine(FORMAT_VERSION), formatVersionLine(version)))
+        .mapToInt(candidate -> findOnlyDifference(actual, candidate))
+        .anyMatch(
+            index ->
+                index >= 0
+                    && index != expected.indexOf('=') + 1
+                    && index <= expected.lastIndexOf('='));
+  }
+
+  /** Returns the index of the only differing character, or -1 unless there is exactly one. */
+  private static int findOnlyDifference(String actual, String expected) {
+    if (actual.length() != expected.length()) {
+      return -1;
+    }
+    int[] indexes =
+        IntStream.range(0, actual.length())
+            .filter(index -> actual.charAt(index) != expected.charAt(index))
+            .toArray();
+    return indexes.length == 1 ? indexes[0] : -1;
   }
 
   private void checkIdentity(String actual, String expected) throws IOException {

@@ -69,7 +69,25 @@ class DataDirectoryTest {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "xormat=3\ncluster=abc\nnode=1\n",
+        "format=4\ncluster=abb\nnode=1\n",
+        "format=4\ncluster=abc\nnodé=1\n"
+      })
+  void repairsOneWrongByteInTheIdentityOfAnEarlierRelease(String damaged) throws IOException {
+    Files.writeString(directory.resolve("identity"), damaged, StandardCharsets.ISO_8859_1);
+
+    new DataDirectory(directory).claim("abc", 1);
+
+    assertThat(directory.resolve("identity")).hasContent("format=5\ncluster=abc\nnode=1\n");
+  }
+
+  @ParameterizedTest
   @CsvSource({
+    "journal, format=x;cluster=abc;node=1;",
+    "journal, format=4;cluster=abc;node=x;",
+    "journal, xormat=6;cluster=abc;node=1;",
     "owner-def-1, damaged",
     "owner-abc-2, damaged",
     "journal, damaged",
