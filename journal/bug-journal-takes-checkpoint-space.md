@@ -10,7 +10,8 @@ Suspected in [cluster-simulation.md](cluster-simulation.md) (`KB10`), and reprod
 
 **Wrong guess.** That the logs starve each other. Three real nodes on file systems of 800 MiB passed 600 MB of events, which the pipeline multiplied, through an unread sink and a crash at the full disk. All arrived once the sink was read.
 
-**Limit.** State that outgrows the free space between two checkpoints, or other programs' files, still stop the pipeline until space is added.
+**Limit.** State that outgrows the free space between two checkpoints, or other programs' files, still stop the pipeline until space is added. The input is then the only durable
+form of that state, so it cannot be deleted. Overwriting the previous checkpoint would gain its size, but leave a crashed replica without any; that was not built. `state-outgrows-free-disk` is expected to fail.
 
 **Cost.** Backpressure starts earlier on such a disk.
 

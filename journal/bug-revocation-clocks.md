@@ -10,6 +10,7 @@ Case: `revocation-by-name-depends-on-clocks`. Found by an independent, model-run
 
 **Limit.** Issuing is offline, so a revocation on a machine without that directory cannot tell an earlier credential with a fast clock from a later one. The command says so.
 Covering a whole day of skew was not built: it would refuse the replacement that the manual says to issue.
+`remote-revocation-misses-later-clock` is expected to fail.
 
 **Cost.** None.
 

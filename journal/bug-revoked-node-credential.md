@@ -27,7 +27,8 @@ An HTTP client decides from its `ca.pem` and the server's chain alone. A revocat
 | A unique DNS name in each node certificate, which a name constraint in `ca.pem` excludes | Chosen. `curl` and Python refuse the revoked server with no setting, and earlier copies of `ca.pem` keep working |
 
 Java's own HTTP client ignores the constraints of a trust anchor, and the certificates of earlier releases have no unique name. Both still need
-`credentials rotate`, as the command says.
+`credentials rotate`, as the command says. Such a client accepts whatever the authority in its `ca.pem` has signed, so only a file without that authority excludes the server:
+a rotation, or the intermediate authorities above. `java-http-client-accepts-revoked-node` is expected to fail.
 
 **Cost.** Connecting takes up to 1 s longer while most controllers are silent. A hello grows by 33 bytes for each revoked certificate.
 
