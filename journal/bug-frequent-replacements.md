@@ -11,5 +11,4 @@ than the time between two switches never ended.
 
 **Test.** `ShardMoveTest.aReplacementWaitsUntilALiveReplicaIsRebuilt`.
 
-**Still open,** with an expected failure in `system-tests/known-bugs`: `topologies-fill-up`. Ids are indexes into the lists of one topology, and cursors,
-subscriptions and retention samples refer to the logs of all versions. Forgetting a version needs a change to each of them, which was not attempted.
+The [limit on all versions' topologies](bug-topologies-fill-up.md) had another cause.

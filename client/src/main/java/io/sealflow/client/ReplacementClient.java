@@ -191,7 +191,13 @@ public final class ReplacementClient {
   /** Returns the activated version, or null while the replacement runs. */
   private static @Nullable PipelineVersion findOutcome(
       StartReplacement request, VersionStatus status) {
-    if (status.versions().size() > request.activeVersion()) {
+    if (status.versions().get(0).number() > request.activeVersion() + 1) {
+      throw new ControlException(
+          ControlException.Code.UNAVAILABLE,
+          "the outcome of the replacement of version %d is unknown: other replacements have followed it, and version %d is active"
+              .formatted(request.activeVersion(), status.getVersions().getActive().number()));
+    }
+    if (status.getVersions().getActive().number() > request.activeVersion()) {
       PipelineVersion next = status.getVersions().getVersion(request.activeVersion() + 1);
       if (next.fingerprint().equals(request.planned().fingerprint())) {
         return next;

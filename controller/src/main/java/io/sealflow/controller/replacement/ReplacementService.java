@@ -29,12 +29,15 @@ import io.sealflow.protocol.metadata.PoisonDecisions;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.Replacement;
+import io.sealflow.protocol.wire.RecordCodec;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
 /** Answers the calls by which an administrator starts and follows a {@link Replacement}. */
 public final class ReplacementService {
+  private static final int MAX_REPORTED_VERSION_BYTES = 1 << 20;
+
   private final ClusterMetadata metadata;
   private final Deployer deployer;
   private final ShardReports shardReports;
@@ -77,13 +80,23 @@ public final class ReplacementService {
     Deployment deployment = TopologyLookup.requireDeployment(metadata);
     return new VersionStatus(
         deployment,
-        metadata.getVersions().versions(),
+        listLatestVersions(),
         ReplacementStatus.of(metadata.getReplacement()),
         activator.getLastEventTimes(),
         activator.getPresentTimes(),
         activator.getUnboundedSources(),
         activator.getSourcesSealedAhead(),
         !PoisonDecisions.getCorrectionFingerprints(metadata).isEmpty());
+  }
+
+  private List<PipelineVersion> listLatestVersions() {
+    List<PipelineVersion> versions = metadata.getVersions().versions();
+    int firstIndex = versions.size();
+    long byteCount = 0;
+    while (firstIndex > 0 && byteCount < MAX_REPORTED_VERSION_BYTES) {
+      byteCount += RecordCodec.of(PipelineVersion.class).encode(versions.get(--firstIndex)).length;
+    }
+    return versions.subList(firstIndex, versions.size());
   }
 
   Done storeChunk(BundleChunk chunk, Transaction transaction) {
@@ -135,7 +148,7 @@ public final class ReplacementService {
             request.id(),
             Replacement.Phase.COMPILING,
             new Replacement.Timeout(request.timeoutMillis(), 0),
-            new Deployment(next.topology(), planned.fingerprint(), planned.chunkCount()),
+            next.createDeployment(planned.chunkCount()),
             next.version(),
             request.components(),
             request.futureDatedSources(),

@@ -1,5 +1,7 @@
 package io.sealflow.controller.replacement;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sealflow.controller.cluster.Deployer;
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.seal.SealProgress;
@@ -9,6 +11,7 @@ import io.sealflow.controller.store.Transaction;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.ComponentStart;
+import io.sealflow.protocol.metadata.EndedTopology;
 import io.sealflow.protocol.metadata.Handover;
 import io.sealflow.protocol.metadata.PipelineVersion;
 import io.sealflow.protocol.metadata.PipelineVersions;
@@ -68,6 +71,11 @@ public final class VersionActivator {
         .requireLastStep()
         .put(replacement.withPhase(Replacement.Phase.ACTIVATED))
         .put(replacement.deployment())
+        .put(
+            EndedTopology.of(
+                versions.getActive().number(),
+                requireNonNull(metadata.getDeployment()),
+                replacement.deployment()))
         .put(
             versions
                 .getActive()

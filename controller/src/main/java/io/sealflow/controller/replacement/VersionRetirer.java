@@ -43,7 +43,7 @@ public final class VersionRetirer {
     if (metadata.getHandover() != null) {
       PipelineVersions versions = metadata.getVersions();
       PipelineVersion previous = versions.getVersion(versions.getActive().number() - 1);
-      transaction.put(previous.withState(PipelineVersion.State.RETIRED, previous.outputEnds()));
+      transaction.put(previous.createRetiredRecord(versions.getActive()));
     }
   }
 

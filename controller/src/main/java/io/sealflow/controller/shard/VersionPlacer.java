@@ -53,7 +53,8 @@ final class VersionPlacer {
         metadata.getActivePlacements().stream()
             .collect(
                 Collectors.groupingBy(
-                    placement -> topology.stages().get(placement.stage()).name()));
+                    placement ->
+                        metadata.getVersions().topology().stages().get(placement.stage()).name()));
   }
 
   /** Returns no placement if there are too few workers. */

@@ -6,6 +6,7 @@ import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.metadata.Barrier;
 import io.sealflow.protocol.metadata.ComponentStart;
 import io.sealflow.protocol.metadata.Deployment;
+import io.sealflow.protocol.metadata.EndedTopology;
 import io.sealflow.protocol.metadata.Handover;
 import io.sealflow.protocol.metadata.LogEnd;
 import io.sealflow.protocol.metadata.NextVersion;
@@ -31,7 +32,8 @@ public final class ReplacementWarmUp {
    */
   public static void linkReplacementCode(CompiledPipeline compiled) {
     Topology topology = compiled.getTopology();
-    PipelineVersions first = PipelineVersions.createInitial(new Deployment(topology, "", 1));
+    Deployment deployment = new Deployment(topology, "", 1);
+    PipelineVersions first = PipelineVersions.createInitial(deployment);
     NextVersion next = NextVersion.allocateIds(first, topology, "");
     Map<String, ComponentStart> components = Map.of("", ComponentStart.RESTORED);
     Replacement replacement =
@@ -41,7 +43,7 @@ public final class ReplacementWarmUp {
                 0,
                 Replacement.Phase.COMPILING,
                 new Replacement.Timeout(0, 0),
-                new Deployment(next.topology(), "", 1),
+                next.createDeployment(1),
                 next.version(),
                 components,
                 List.of(),
@@ -55,8 +57,12 @@ public final class ReplacementWarmUp {
     CompiledPipeline translated =
         ActivePipeline.translateIds(
             compiled,
-            new PipelineVersions(
-                replacement.deployment().topology(),
+            PipelineVersions.joinRecords(
+                replacement.deployment(),
+                List.of(
+                    copyRecord(
+                        EndedTopology.class,
+                        EndedTopology.of(1, deployment, replacement.deployment()))),
                 List.of(first.getActive(), replacement.version())));
     for (int source : replacement.version().sources()) {
       translated.createEvaluator(new LogGroup(LogGroup.Kind.SOURCE, source));

@@ -64,6 +64,7 @@ public final class ReplacementMessages implements MessageCatalog {
   /**
    * The answer to {@link GetVersionStatus}.
    *
+   * @param versions the latest ones, oldest first; those that do not fit the answer are omitted
    * @param lastEventTimes what {@link PipelineVersion#lastEventTimes} would be for a barrier now
    * @param presentTimes for each source with an event far in the future, the time that would
    *     replace its last event time if it is one of {@link Replacement#futureDatedSources}

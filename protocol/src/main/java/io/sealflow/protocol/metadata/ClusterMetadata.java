@@ -127,8 +127,7 @@ public final class ClusterMetadata {
 
   /** Returns the deployed topology, or null before deployment. */
   public @Nullable Topology getTopology() {
-    Deployment deployment = getDeployment();
-    return deployment == null ? null : deployment.topology();
+    return getDeployment() == null ? null : getVersions().topology();
   }
 
   /** Returns the versions of the deployed pipeline. Throws before deployment. */
@@ -139,7 +138,8 @@ public final class ClusterMetadata {
       cachedVersions =
           stored.isEmpty()
               ? PipelineVersions.createInitial(deployment)
-              : new PipelineVersions(deployment.topology(), stored);
+              : PipelineVersions.joinRecords(
+                  deployment, getRecords(Kind.ENDED_TOPOLOGY, EndedTopology.class), stored);
     }
     return cachedVersions;
   }
@@ -341,7 +341,9 @@ public final class ClusterMetadata {
     RecordKey key = entry.record().getKey();
     entries.put(key, entry);
     sortedEntries.put(key, entry);
-    if (key.kind() == Kind.DEPLOYMENT || key.kind() == Kind.PIPELINE_VERSION) {
+    if (key.kind() == Kind.DEPLOYMENT
+        || key.kind() == Kind.PIPELINE_VERSION
+        || key.kind() == Kind.ENDED_TOPOLOGY) {
       cachedVersions = null;
     } else if (entry.record() instanceof WrittenLogRecord written) {
       logVersions.set(written.log().id(), entry.version());

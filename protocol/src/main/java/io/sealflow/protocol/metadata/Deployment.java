@@ -1,21 +1,79 @@
 package io.sealflow.protocol.metadata;
 
+import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.topology.Bundle;
+import io.sealflow.protocol.topology.Feed;
+import io.sealflow.protocol.topology.Output;
+import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
+import io.sealflow.protocol.wire.SinceRevision;
+import java.util.AbstractList;
+import java.util.List;
+import java.util.Objects;
 
 /**
- * The bundle of the active pipeline version.
+ * The bundle of the active pipeline version. Its size does not depend on the number of versions.
  *
- * @param topology that of all versions; see {@link PipelineVersion}
+ * @param storedTopology its lists begin at the ids {@code firstStage}, {@code firstFeed} and {@code
+ *     firstOutput}; {@link EndedTopology} records hold the elements before those
  * @param fingerprint the SHA-256 of the encoded {@link Bundle}, in hexadecimal
  * @param chunkCount the number of {@link BundleChunk} records
  */
-public record Deployment(Topology topology, String fingerprint, int chunkCount)
+public record Deployment(
+    Topology storedTopology,
+    String fingerprint,
+    int chunkCount,
+    @SinceRevision(3) int firstStage,
+    @SinceRevision(3) int firstFeed,
+    @SinceRevision(3) int firstOutput)
     implements MetadataRecord {
   public static final RecordKey KEY = RecordKey.of(RecordKey.Kind.DEPLOYMENT, 0, 0);
+
+  private static final Stage PLACEHOLDER_STAGE =
+      new Stage("", Stage.Mode.SEAL, 0, List.of(), List.of(), List.of(), List.of());
+  private static final Feed PLACEHOLDER_FEED =
+      new Feed(new LogGroup(LogGroup.Kind.SOURCE, 0), 0, false);
+  private static final Output PLACEHOLDER_OUTPUT =
+      new Output("", 0, EndedTopology.OMITTED_SCHEMA, false);
+
+  public Deployment(Topology topology, String fingerprint, int chunkCount) {
+    this(topology, fingerprint, chunkCount, 0, 0, 0);
+  }
+
+  /**
+   * Returns the topology, indexed by the cluster's ids. The elements of ended versions may be
+   * placeholders, and removed sinks may lack schemas; {@link PipelineVersions#topology} has both.
+   */
+  public Topology topology() {
+    return new Topology(
+        storedTopology.name(),
+        storedTopology.sources(),
+        padList(PLACEHOLDER_STAGE, firstStage, storedTopology.stages()),
+        padList(PLACEHOLDER_FEED, firstFeed, storedTopology.feeds()),
+        padList(PLACEHOLDER_OUTPUT, firstOutput, storedTopology.outputs()),
+        storedTopology.sinks());
+  }
 
   @Override
   public RecordKey getKey() {
     return KEY;
+  }
+
+  private static <T> List<T> padList(T placeholder, int firstIndex, List<T> elements) {
+    return firstIndex == 0
+        ? elements
+        : new AbstractList<>() {
+          @Override
+          public T get(int index) {
+            return Objects.checkIndex(index, size()) < firstIndex
+                ? placeholder
+                : elements.get(index - firstIndex);
+          }
+
+          @Override
+          public int size() {
+            return firstIndex + elements.size();
+          }
+        };
   }
 }

@@ -26,6 +26,7 @@ public sealed interface MetadataRecord
         Handover,
         PoisonDecisions,
         Revocations,
-        DigestArchive {
+        DigestArchive,
+        EndedTopology {
   RecordKey getKey();
 }

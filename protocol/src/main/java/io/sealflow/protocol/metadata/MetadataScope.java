@@ -12,7 +12,13 @@ public enum MetadataScope {
   public boolean includes(RecordKey.Kind kind) {
     return switch (kind) {
       case NODE, DEPLOYMENT, CLUSTER_IDENTITY -> true;
-      case PRODUCER_SET, WRITTEN_LOG, SHARD_PLACEMENT, TRUNCATION, TIMELINE, PIPELINE_VERSION ->
+      case PRODUCER_SET,
+          WRITTEN_LOG,
+          SHARD_PLACEMENT,
+          TRUNCATION,
+          TIMELINE,
+          PIPELINE_VERSION,
+          ENDED_TOPOLOGY ->
           this != WRITER;
       case BUNDLE_CHUNK,
           PRODUCER,

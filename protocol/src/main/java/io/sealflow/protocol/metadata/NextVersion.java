@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  * @param topology the cluster's topology once {@code version} is active
  */
 public record NextVersion(Topology topology, PipelineVersion version) {
-  /** An activation commits the topology twice, in one metadata change of at most 16 MiB. */
+  /** An activation commits the deployment twice, in one metadata change of at most 16 MiB. */
   private static final int MAX_TOPOLOGY_BYTES = 7 << 20;
 
   /**
@@ -61,6 +61,7 @@ public record NextVersion(Topology topology, PipelineVersion version) {
                 .toList(),
             Barrier.ORIGIN,
             Map.of(),
+            List.of(),
             List.of());
     Topology topology =
         new Topology(
@@ -71,13 +72,45 @@ public record NextVersion(Topology topology, PipelineVersion version) {
             append(
                 deployed.outputs(), planned.outputs(), output -> translateOutput(output, version)),
             mergeSinks(deployed.sinks(), version));
-    int sizeBytes = RecordCodec.of(Topology.class).encode(topology).length;
+    NextVersion next = new NextVersion(topology, version);
+    int sizeBytes = RecordCodec.of(Topology.class).encode(next.createStoredTopology()).length;
     if (sizeBytes > MAX_TOPOLOGY_BYTES) {
       throw new IllegalArgumentException(
-          "the topologies of the %d versions have %d bytes, but the limit is %d"
+          "the topology of version %d has %d bytes, but the limit is %d"
               .formatted(version.number(), sizeBytes, MAX_TOPOLOGY_BYTES));
     }
-    return new NextVersion(topology, version);
+    return next;
+  }
+
+  /** Returns the cluster's deployment once {@link #version} is active. */
+  public Deployment createDeployment(int chunkCount) {
+    return new Deployment(
+        createStoredTopology(),
+        version.fingerprint(),
+        chunkCount,
+        version.stages().start(),
+        version.feeds().start(),
+        version.outputs().start());
+  }
+
+  private Topology createStoredTopology() {
+    return new Topology(
+        topology.name(),
+        topology.sources(),
+        copyRange(topology.stages(), version.stages()),
+        copyRange(topology.feeds(), version.feeds()),
+        copyRange(topology.outputs(), version.outputs()),
+        topology.sinks().stream()
+            .map(
+                sink ->
+                    version.findSink(sink.name()) == null
+                        ? sink.withSchema(EndedTopology.OMITTED_SCHEMA)
+                        : sink)
+            .toList());
+  }
+
+  private static <T> List<T> copyRange(List<T> elements, IdRange ids) {
+    return List.copyOf(elements.subList(ids.start(), ids.end()));
   }
 
   /**
@@ -105,9 +138,7 @@ public record NextVersion(Topology topology, PipelineVersion version) {
 
   private static <T> boolean matchesRange(
       List<T> deployed, IdRange ids, List<T> planned, UnaryOperator<T> translate) {
-    return deployed
-        .subList(ids.start(), ids.end())
-        .equals(planned.stream().map(translate).toList());
+    return copyRange(deployed, ids).equals(planned.stream().map(translate).toList());
   }
 
   private static IdRange createRange(List<?> deployed, List<?> planned) {

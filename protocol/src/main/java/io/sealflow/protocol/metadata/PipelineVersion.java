@@ -1,10 +1,14 @@
 package io.sealflow.protocol.metadata;
 
+import io.sealflow.api.Schema;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.topology.Sink;
 import io.sealflow.protocol.topology.Topology;
+import io.sealflow.protocol.wire.SinceRevision;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param lastEventTimes by source name, a time that no event before {@code start} exceeds; absent
  *     if the source has no such event
  * @param outputEnds the end of each of the version's output logs; empty while it is active
+ * @param omittedSchemas in the stored record of a retired version, the names of the sinks whose
+ *     schemas are omitted because the next version has them too
  */
 public record PipelineVersion(
     int number,
@@ -31,7 +37,8 @@ public record PipelineVersion(
     List<Sink> sinks,
     Barrier start,
     Map<String, Long> lastEventTimes,
-    List<LogEnd> outputEnds)
+    List<LogEnd> outputEnds,
+    @SinceRevision(3) List<String> omittedSchemas)
     implements MetadataRecord {
   /** A version passes through the states in this order. */
   public enum State {
@@ -77,7 +84,8 @@ public record PipelineVersion(
         sinks,
         barrier,
         eventTimes,
-        outputEnds);
+        outputEnds,
+        omittedSchemas);
   }
 
   public PipelineVersion withState(State newState, List<LogEnd> ends) {
@@ -92,6 +100,52 @@ public record PipelineVersion(
         sinks,
         start,
         lastEventTimes,
-        ends);
+        ends,
+        omittedSchemas);
+  }
+
+  /** Returns the record to store once this version, which {@code next} follows, is retired. */
+  public PipelineVersion createRetiredRecord(PipelineVersion next) {
+    List<Sink> storedSinks = new ArrayList<>();
+    List<String> omittedNames = new ArrayList<>();
+    for (Sink sink : sinks) {
+      Sink successor = next.findSink(sink.name());
+      if (successor != null && successor.schema().equals(sink.schema())) {
+        storedSinks.add(sink.withSchema(EndedTopology.OMITTED_SCHEMA));
+        omittedNames.add(sink.name());
+      } else {
+        storedSinks.add(sink);
+      }
+    }
+    return withSinks(storedSinks, omittedNames).withState(State.RETIRED, outputEnds);
+  }
+
+  /** Takes the {@link #omittedSchemas} from {@code nextSchemas}, which is by sink name. */
+  PipelineVersion restoreSchemas(Map<String, Schema> nextSchemas) {
+    return withSinks(
+        sinks.stream()
+            .map(
+                sink ->
+                    omittedSchemas.contains(sink.name())
+                        ? sink.withSchema(Objects.requireNonNull(nextSchemas.get(sink.name())))
+                        : sink)
+            .toList(),
+        List.of());
+  }
+
+  private PipelineVersion withSinks(List<Sink> newSinks, List<String> omittedNames) {
+    return new PipelineVersion(
+        number,
+        fingerprint,
+        state,
+        stages,
+        feeds,
+        outputs,
+        sources,
+        List.copyOf(newSinks),
+        start,
+        lastEventTimes,
+        outputEnds,
+        List.copyOf(omittedNames));
   }
 }

@@ -1,14 +1,19 @@
 package io.sealflow.protocol.metadata;
 
+import io.sealflow.api.Schema;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.topology.Sink;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The versions of the deployed pipeline, oldest first. The last one is active.
@@ -33,7 +38,42 @@ public record PipelineVersions(Topology topology, List<PipelineVersion> versions
                 topology.sinks(),
                 Barrier.ORIGIN,
                 Map.of(),
+                List.of(),
                 List.of())));
+  }
+
+  /** Joins the stored records of a replaced pipeline. Both lists are ordered oldest first. */
+  public static PipelineVersions joinRecords(
+      Deployment deployment, List<EndedTopology> ended, List<PipelineVersion> stored) {
+    List<PipelineVersion> versions = new ArrayList<>(stored);
+    Map<String, Schema> nextSchemas = new HashMap<>();
+    Map<String, Schema> latestSchemas = new HashMap<>();
+    for (int index = versions.size() - 1; index >= 0; index--) {
+      versions.set(index, versions.get(index).restoreSchemas(nextSchemas));
+      for (Sink sink : versions.get(index).sinks()) {
+        nextSchemas.put(sink.name(), sink.schema());
+        latestSchemas.putIfAbsent(sink.name(), sink.schema());
+      }
+    }
+    Topology active = deployment.storedTopology();
+    return new PipelineVersions(
+        new Topology(
+            active.name(),
+            active.sources(),
+            joinElements(ended, EndedTopology::stages, active.stages()),
+            joinElements(ended, EndedTopology::feeds, active.feeds()),
+            joinElements(ended, EndedTopology::outputs, active.outputs()),
+            active.sinks().stream()
+                .map(
+                    sink -> sink.withSchema(Objects.requireNonNull(latestSchemas.get(sink.name()))))
+                .toList()),
+        List.copyOf(versions));
+  }
+
+  private static <T> List<T> joinElements(
+      List<EndedTopology> ended, Function<EndedTopology, List<T>> getElements, List<T> active) {
+    return Stream.concat(ended.stream().map(getElements).flatMap(List::stream), active.stream())
+        .toList();
   }
 
   public PipelineVersion getActive() {
@@ -41,11 +81,11 @@ public record PipelineVersions(Topology topology, List<PipelineVersion> versions
   }
 
   public PipelineVersion getVersion(int number) {
-    return versions.get(number - 1);
+    return versions.get(number - versions.get(0).number());
   }
 
   public PipelineVersion getVersionOfStage(int stage) {
-    for (int number = versions.size(); number > 0; number--) {
+    for (int number = getActive().number(); number >= versions.get(0).number(); number--) {
       if (getVersion(number).stages().contains(stage)) {
         return getVersion(number);
       }

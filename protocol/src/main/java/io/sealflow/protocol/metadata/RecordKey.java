@@ -30,7 +30,8 @@ public record RecordKey(Kind kind, int first, int second, String name)
     HANDOVER,
     POISON_DECISIONS,
     REVOCATIONS,
-    DIGEST_ARCHIVE
+    DIGEST_ARCHIVE,
+    ENDED_TOPOLOGY
   }
 
   private static final Comparator<RecordKey> ORDER =

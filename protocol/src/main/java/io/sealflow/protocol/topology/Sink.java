@@ -14,4 +14,8 @@ public record Sink(String name, Schema schema, List<Integer> outputs, long reten
 
   /** The sink of records that made a component fail. Every topology has it. */
   public static final String ERRORS = "errors";
+
+  public Sink withSchema(Schema newSchema) {
+    return new Sink(name, newSchema, outputs, retentionMillis);
+  }
 }
