@@ -211,6 +211,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [A standby that took a join's burst in the opposite order exhausted its heap](bug-opposite-join-order.md)
 - [An upgraded deployment kept the wrong results of its release](bug-outdated-rules.md)
 - [An oversized activation paused all outputs for good](bug-oversized-activation.md)
+- [Replacements were refused for good after 7 MiB of topologies](bug-topologies-fill-up.md)
 - [Long names and keys stopped controllers and seal steps](bug-oversized-input.md)
 - [Revoking `node.pem` left its distributed copies valid](bug-overwritten-node-credential.md)
 - [Outputs placed `none` stayed paused without a controller leader](bug-pause-without-leader.md)
