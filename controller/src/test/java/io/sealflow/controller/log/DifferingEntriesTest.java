@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -39,6 +40,31 @@ class DifferingEntriesTest {
     cluster.openProducer();
 
     cluster.ingestNodes.getFirst().restart();
+    cluster.runUntil(() -> cluster.isFullyReplicated(FIRST_LOG, 1));
+
+    assertThat(cluster.getServedIds(FIRST_LOG)).containsExactly(8L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1", "0, 2", "1, 0", "1, 2", "2, 0", "2, 1"})
+  void emptyReplicaDoesNotCopyTheEntryOfOneThatMissedTheRecovery(int absentId, int emptyId) {
+    openLog(1);
+    appendEntry(absentId, 0, createEvent(0, 7, 100), 1);
+    cluster.runFor(20);
+    cluster.ingestNodes.get(absentId).crash();
+    appendEntry((absentId + 1) % 3, 0, createEvent(0, 8, 100), 1);
+    appendEntry((absentId + 2) % 3, 0, createEvent(0, 8, 100), 1);
+    cluster.runFor(20);
+    cluster.openProducer();
+    cluster.runFor(1000);
+
+    cluster.ingestNodes.get(emptyId).getDisk().wipe();
+    cluster.simulation.getNetwork().cut(absentId, 3 - absentId - emptyId);
+    cluster.ingestNodes.get(absentId).restart();
+    cluster.runFor(1000);
+    cluster.ingestNodes.get(emptyId).restart();
+    cluster.runFor(3000);
+    cluster.simulation.getNetwork().heal();
     cluster.runUntil(() -> cluster.isFullyReplicated(FIRST_LOG, 1));
 
     assertThat(cluster.getServedIds(FIRST_LOG)).containsExactly(8L);
