@@ -14,6 +14,8 @@ import io.sealflow.simulator.SimulatedClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -67,6 +69,47 @@ class SlowCommitTest {
   @ParameterizedTest
   @ValueSource(longs = {150, 600, 1500})
   void operatorSealsASourceBetweenContinuousStepsOfAnother(long commitMillis) {
+    SimulatedControlPlane cluster = startBusyAndIdleSources();
+    cluster.consensus.setCommitDelay(Duration.ofMillis(commitMillis));
+    cluster.runForSeconds(5);
+
+    long firstStep = cluster.getMetadata().getLastStep();
+    cluster.call(Principal.Role.ADMIN, new SealSource("idle", SealMap.ofAllKeys(1000)));
+    long lastStep = cluster.getMetadata().getLastStep();
+    cluster.runForSeconds(5);
+
+    assertThat(lastStep - firstStep).isLessThanOrEqualTo(3);
+    assertThat(cluster.getMetadata().getClosure(1).region().getMinTime()).isEqualTo(1000);
+    assertThat(cluster.getMetadata().getLastStep()).isGreaterThan(lastStep);
+  }
+
+  @Test
+  void stepsContinueBetweenOverlappingSealsOfAnOperator() {
+    SimulatedControlPlane cluster = startBusyAndIdleSources();
+    cluster.consensus.setCommitDelay(Duration.ofMillis(150));
+    AtomicLong sealTime = new AtomicLong();
+    for (int index = 0; index < 3; index++) {
+      sealRepeatedly(cluster, sealTime);
+    }
+    cluster.runForSeconds(2);
+    long closedTime = cluster.getMetadata().getClosure(0).region().getMinTime();
+
+    cluster.runForSeconds(10);
+
+    assertThat(sealTime).hasValueGreaterThan(10);
+    assertThat(cluster.getMetadata().getClosure(0).region().getMinTime())
+        .isGreaterThan(closedTime + 5000);
+  }
+
+  private static void sealRepeatedly(SimulatedControlPlane cluster, AtomicLong sealTime) {
+    var _ =
+        cluster
+            .admin
+            .sealSource("idle", SealMap.ofAllKeys(sealTime.incrementAndGet()))
+            .thenRun(() -> sealRepeatedly(cluster, sealTime));
+  }
+
+  private static SimulatedControlPlane startBusyAndIdleSources() {
     SimulatedControlPlane cluster = new SimulatedControlPlane(1, 3, 3);
     Topology topology =
         SimulatedControlPlane.createTopology(
@@ -83,17 +126,7 @@ class SlowCommitTest {
             topology.outputs(),
             topology.sinks()));
     startSealing(cluster);
-    cluster.consensus.setCommitDelay(Duration.ofMillis(commitMillis));
-    cluster.runForSeconds(5);
-
-    long firstStep = cluster.getMetadata().getLastStep();
-    cluster.call(Principal.Role.ADMIN, new SealSource("idle", SealMap.ofAllKeys(1000)));
-    long lastStep = cluster.getMetadata().getLastStep();
-    cluster.runForSeconds(5);
-
-    assertThat(lastStep - firstStep).isLessThanOrEqualTo(3);
-    assertThat(cluster.getMetadata().getClosure(1).region().getMinTime()).isEqualTo(1000);
-    assertThat(cluster.getMetadata().getLastStep()).isGreaterThan(lastStep);
+    return cluster;
   }
 
   private static void startSealing(SimulatedControlPlane cluster) {

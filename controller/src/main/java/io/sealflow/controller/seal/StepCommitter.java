@@ -49,6 +49,7 @@ public final class StepCommitter {
   private boolean isCommitting;
   private boolean isDeferred;
   private boolean hasBacklog;
+  private final List<Runnable> queuedSeals = new ArrayList<>();
   private long lastStepNanos;
   private long commitNanos;
   private int firstSourceIndex;
@@ -75,7 +76,21 @@ public final class StepCommitter {
   }
 
   private void handleSealCall(SealSource request, IncomingCall<Done> call) {
-    pendingSealCount++;
+    queuedSeals.add(() -> commitSeal(request, call));
+    startQueuedSeals();
+  }
+
+  /** Starts the seals in batches, so that a deferred step is proposed between two of them. */
+  private void startQueuedSeals() {
+    if (pendingSealCount == 0) {
+      List<Runnable> batch = List.copyOf(queuedSeals);
+      queuedSeals.clear();
+      pendingSealCount = batch.size();
+      batch.forEach(Runnable::run);
+    }
+  }
+
+  private void commitSeal(SealSource request, IncomingCall<Done> call) {
     CallTransactions.commitAndReply(
         context.getStore(),
         call,
@@ -83,6 +98,7 @@ public final class StepCommitter {
         () -> {
           pendingSealCount--;
           proposeDeferredStep();
+          startQueuedSeals();
         });
   }
 
