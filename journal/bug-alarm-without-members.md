@@ -8,6 +8,10 @@ Case: `no-stall-alarm-without-members`. Found by an independent, model-run test 
 
 **Fix.** The alarm is also raised while the closed region ends before the release period of the latest event does. That is the source's finest window, so a coarser one that alone stays open is not reported.
 
+**Regressions.** An independent, model-run test of this fix suspected three, and simulations confirmed them. The alarm named a source whose seals no stage needs. After an event beyond
+`max_seal_lead`, no `seal --before` could end it, and the [alarm for members that do not seal](bug-unsealed-source-status.md) stayed off. Both alarms now ignore such a source, and the event times of such a producer.
+If that is the only producer, neither is raised for its events.
+
 **Cost.** None.
 
-**Test.** `StallAlarmTest.openEventBeforeTheLastMarkOfARemovedProducerNeedsAnOperator`.
+**Test.** `StallAlarmTest.openEventBeforeTheLastMarkOfARemovedProducerNeedsAnOperator`, `.sourceWhoseSealsNoStageNeedsIsNotNamed`, `.eventThatNoFiniteSealMayPassNeedsNoOperator`, `.futureEventOfOneProducerDoesNotHideThatNoneSeals`.

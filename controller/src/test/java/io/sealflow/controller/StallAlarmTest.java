@@ -9,8 +9,11 @@ import io.sealflow.protocol.control.StallRequests.Stall;
 import io.sealflow.protocol.seal.KeyRange;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.Source;
+import io.sealflow.protocol.topology.Stage;
+import io.sealflow.protocol.topology.Topology;
 import io.sealflow.protocol.wire.Principal;
 import io.sealflow.simulator.SimulatedClient;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -20,6 +23,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The alarms of windows and stages that make no progress. Workers here never apply a step. */
 class StallAlarmTest {
+  private static final long FUTURE_TIME = Instant.parse("2200-01-01T00:00:00Z").toEpochMilli();
+
   private final SimulatedControlPlane cluster = new SimulatedControlPlane(1, 3, 3);
 
   @Test
@@ -256,6 +261,60 @@ class StallAlarmTest {
           .as("at %d ms", time)
           .noneMatch(stall -> stall.subject().equals(SOURCE));
     }
+  }
+
+  @Test
+  void sourceWhoseSealsNoStageNeedsIsNotNamed() {
+    Topology topology =
+        SimulatedControlPlane.createTopology(SimulatedControlPlane.TIMED_SEAL, 1, 10_000, 1, 0);
+    Stage stage =
+        new Stage("stage", Stage.Mode.ARRIVAL, 1, List.of(), List.of(0), List.of(0), List.of());
+    cluster.deploy(
+        new Topology(
+            topology.name(),
+            topology.sources(),
+            List.of(stage),
+            topology.feeds(),
+            topology.outputs(),
+            topology.sinks()));
+
+    sendAndLeave(200, 150);
+
+    assertThat(getStalls()).noneMatch(stall -> stall.subject().equals(SOURCE));
+  }
+
+  @Test
+  void eventThatNoFiniteSealMayPassNeedsNoOperator() {
+    cluster.deploy(1, 10_000);
+
+    sendAndLeave(FUTURE_TIME, 150);
+
+    assertThat(getStalls()).noneMatch(stall -> stall.subject().equals(SOURCE));
+  }
+
+  @Test
+  void futureEventOfOneProducerDoesNotHideThatNoneSeals() {
+    cluster.deploy(2, 10_000);
+    cluster.waitFor(cluster.openProducer("0").send(List.of(1L, FUTURE_TIME)));
+    Producer producer = cluster.openProducer("1");
+
+    for (long second = 1; second <= 95; second++) {
+      producer.send(List.of(1L, second * 1000));
+      cluster.runForSeconds(1);
+    }
+
+    assertThat(getStalls().toString()).contains("producers do not seal");
+  }
+
+  private void sendAndLeave(long eventTime, long sealTime) {
+    Producer producer = cluster.openProducer("0");
+    cluster.waitFor(producer.send(List.of(1L, eventTime)));
+    for (long time : List.of(sealTime - 1, sealTime)) {
+      cluster.waitFor(producer.seal(time));
+      cluster.runForSeconds(2);
+    }
+    cluster.waitFor(cluster.admin.removeProducer(SOURCE, "0"));
+    cluster.runForSeconds(35);
   }
 
   private List<Stall> getStalls() {

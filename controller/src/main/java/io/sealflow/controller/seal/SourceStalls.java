@@ -4,11 +4,14 @@ import static io.sealflow.protocol.control.StallRequests.STALL_TIME;
 
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.protocol.control.StallRequests.Stall;
+import io.sealflow.protocol.metadata.IdRange;
+import io.sealflow.protocol.metadata.PipelineVersions;
 import io.sealflow.protocol.metadata.SourceClosure;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.SealSpec;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -108,7 +111,12 @@ public final class SourceStalls {
     lagging.addAll(
         unsealedEvents
             .computeIfAbsent(source.getIndex(), _ -> new UnsealedEvents())
-            .findOverdueMembers(source, active, closure, context.getLoop().getMonotonicNanos()));
+            .findOverdueMembers(
+                source,
+                active,
+                findMaxAwaitedTime(source, active),
+                closure,
+                context.getLoop().getMonotonicNanos()));
     return lagging.isEmpty()
         ? null
         : describeWait(
@@ -119,15 +127,33 @@ public final class SourceStalls {
   }
 
   /** Returns whether {@code closed} ends before the window of the source's latest event does. */
-  private static boolean hasUnreleasedEvents(SourceProgress source, SealMap closed) {
-    long maxTime =
-        source.getProducers().stream()
-            .mapToLong(producer -> producer.eventTimes.maxTime())
-            .max()
-            .orElse(Long.MIN_VALUE);
+  private boolean hasUnreleasedEvents(SourceProgress source, SealMap closed) {
+    long maxTime = findMaxAwaitedTime(source, source.getProducers());
     return maxTime != Long.MIN_VALUE
         && !source.mayReleaseOutput(
             SealMap.ofAllKeys(closed.getMinTime()), SealMap.ofAllKeys(maxTime));
+  }
+
+  /**
+   * Returns the latest event time of {@code producers}, or {@link Long#MIN_VALUE} if no stage needs
+   * the source's seals. Ignores a producer whose latest event no finite seal may pass.
+   */
+  private long findMaxAwaitedTime(SourceProgress source, Collection<ProducerEntry> producers) {
+    PipelineVersions versions = context.getMetadata().getVersions();
+    IdRange ids = versions.getActive().stages();
+    if (versions.topology().stages().subList(ids.start(), ids.end()).stream()
+        .noneMatch(stage -> stage.stepSources().contains(source.getIndex()))) {
+      return Long.MIN_VALUE;
+    }
+    long wallClockMillis = context.getLoop().getWallClockMillis();
+    return producers.stream()
+        .mapToLong(producer -> producer.eventTimes.maxTime())
+        .filter(
+            time ->
+                time <= wallClockMillis
+                    || time - wallClockMillis <= source.getSource().maxSealLeadMillis())
+        .max()
+        .orElse(Long.MIN_VALUE);
   }
 
   /** Returns those of {@code active} that are behind in time or, if none is, in keys. */

@@ -24,14 +24,16 @@ final class UnsealedEvents {
 
   private long startNanos;
 
-  /** Called once in each check of the source. {@code active} are its unfinished members. */
+  /**
+   * Called once in each check of the source. {@code active} are its unfinished members, and {@code
+   * maxTime} is their latest event time.
+   */
   List<ProducerEntry> findOverdueMembers(
-      SourceProgress source, List<ProducerEntry> active, SourceClosure closure, long nowNanos) {
-    long maxTime =
-        active.stream()
-            .mapToLong(member -> member.eventTimes.maxTime())
-            .max()
-            .orElse(Long.MIN_VALUE);
+      SourceProgress source,
+      List<ProducerEntry> active,
+      long maxTime,
+      SourceClosure closure,
+      long nowNanos) {
     if (closure.lastStep() != lastStep
         || startTime == Long.MIN_VALUE
         || startTime < closure.region().getMinTime()) {
