@@ -6,6 +6,8 @@ import io.sealflow.protocol.seal.SealMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * For each value of an operator's gate, the least time that an input can still deliver.
@@ -74,6 +76,10 @@ public record InputTimes(List<Bound> bounds) {
           .orElseThrow();
     }
 
+    private List<List<Integer>> getKeyColumns() {
+      return terms.stream().map(Term::keyColumns).toList();
+    }
+
     private boolean covers(Bound other) {
       return other.findMaxAdvancedMillis(this) == SealMap.OPEN;
     }
@@ -108,6 +114,34 @@ public record InputTimes(List<Bound> bounds) {
                     .orElseGet(bound::getMaxMillis))
         .max()
         .orElse(SealMap.OPEN);
+  }
+
+  /**
+   * Returns the advance of each term over {@code previous}, in times that the monotonic {@code
+   * rounding} has mapped. A key whose rounded time has advanced is sealed in one of the results.
+   *
+   * @return null if the terms of {@code previous} have other key columns
+   */
+  public @Nullable List<Term> findAdvances(InputTimes previous, LongUnaryOperator rounding) {
+    List<Term> advances = new ArrayList<>();
+    for (Bound bound : bounds) {
+      if (previous.bounds.contains(bound)) {
+        continue;
+      }
+      if (previous.bounds.isEmpty()
+          || !previous.bounds.getLast().getKeyColumns().equals(bound.getKeyColumns())) {
+        return null;
+      }
+      for (int index = 0; index < bound.terms.size(); index++) {
+        Term term = bound.terms.get(index);
+        SealMap earlier = previous.bounds.getLast().terms.get(index).times.mapTimes(rounding);
+        SealMap advance = term.times.mapTimes(rounding).getAdvanceOver(earlier);
+        if (!advance.isEmpty()) {
+          advances.add(new Term(term.keyColumns, term.hasOptionalKeys, advance));
+        }
+      }
+    }
+    return advances;
   }
 
   /** Returns the time of each row of {@code gateValues}, whose first columns are the gate. */

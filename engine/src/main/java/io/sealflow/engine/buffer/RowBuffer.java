@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -102,10 +103,11 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
     if (!newRegion.equals(region)) {
       ClosedRegion previous = region;
       region = newRegion;
+      Predicate<long[]> mayClose = region.createAdvanceFilter(previous);
       List<Chunk> candidates = chunks;
       chunks = new ArrayList<>();
       for (Chunk chunk : candidates) {
-        if (region.mayContain(chunk.minimums())) {
+        if (mayClose.test(chunk.minimums())) {
           runs.add(new Run(splitChunk(chunk)));
         } else {
           chunks.add(chunk);
@@ -114,7 +116,7 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
       removeEmptyRuns();
       long partBytes = spilledRuns.isEmpty() ? 0 : budget.getMergeBytesPerRun();
       for (SpilledRun run : spilledRuns) {
-        runs.add(new Run(run.release(directory, previous, newRegion, partBytes)));
+        runs.add(new Run(run.release(directory, previous, newRegion, mayClose, partBytes)));
       }
     }
     return new SortedRows(order, runs, this::recycleBatches);

@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -92,10 +93,15 @@ public record SpilledRun(String fileName, List<Block> blocks) {
    * Returns a supplier of the rows that are closed in {@code region} and not in {@code previous}.
    * It removes each block that has no open row left.
    *
+   * @param mayClose as by {@link ClosedRegion#createAdvanceFilter}
    * @param partBytes the size of a result. A larger block is read again for each of its parts
    */
   Supplier<@Nullable Batch> release(
-      Disk directory, ClosedRegion previous, ClosedRegion region, long partBytes) {
+      Disk directory,
+      ClosedRegion previous,
+      ClosedRegion region,
+      Predicate<long[]> mayClose,
+      long partBytes) {
     Iterator<Block> remaining = blocks.iterator();
     return new Supplier<@Nullable Batch>() {
       private @Nullable Block unfinishedBlock;
@@ -108,7 +114,7 @@ public record SpilledRun(String fileName, List<Block> blocks) {
         }
         while (remaining.hasNext()) {
           Block block = remaining.next();
-          if (region.mayContain(block.minimums())) {
+          if (mayClose.test(block.minimums())) {
             position = 0;
             return readPart(block);
           }

@@ -6,6 +6,7 @@ import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;
 import io.sealflow.protocol.batch.Batch;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -13,9 +14,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Emits the windows of a sliding aggregate that a step closes for only some groups. One scan finds
- * the panes of those windows. If they are a small share of the state, the windows are merged from a
- * copy of them, so that the other groups are not merged again for each window.
+ * Emits the windows of a sliding aggregate that a step closes for only some groups. It looks up the
+ * panes of those groups. If they are a small share of the state, the windows are merged from a copy
+ * of them, so that the other groups are not merged again for each window.
  */
 final class KeyRangeMerger {
   /** The copy has at most one in this many partitions, because it cannot spill. */
@@ -50,13 +51,17 @@ final class KeyRangeMerger {
             component, list, panes, copiedPanes, inheritedWindows, copiedAggregates, results);
   }
 
-  /** Returns the work of emitting the windows from {@link WindowAdvance#getCommonEnd} on. */
-  BooleanSupplier emitWindows(WindowAdvance advance) {
-    return advance.getMaxEnd() == advance.getCommonEnd() ? () -> true : new Emission(advance);
+  /**
+   * Returns the work of emitting the closing windows of {@code groups} from {@code minWindow} on.
+   */
+  BooleanSupplier emitWindows(WindowAdvance advance, Batch groups, long minWindow) {
+    return new Emission(advance, groups, minWindow);
   }
 
   private final class Emission implements BooleanSupplier {
     private final WindowAdvance advance;
+    private final Batch groups;
+    private final long minWindow;
     private final Queue<Runnable> scan = new ArrayDeque<>();
 
     /** Negative once the panes are too many to copy. */
@@ -66,8 +71,12 @@ final class KeyRangeMerger {
     private long toWindow = Long.MIN_VALUE;
     private @Nullable BooleanSupplier merge;
 
-    Emission(WindowAdvance advance) {
+    Emission(WindowAdvance advance, Batch groups, long minWindow) {
       this.advance = advance;
+      this.groups = groups;
+      this.minWindow =
+          Math.max(
+              minWindow, Arrays.stream(advance.getStarts(groups)).min().orElse(Long.MAX_VALUE));
       planScan(paneTable, paneCount, this::copyClosingPanes);
       planScan(inheritedWindows, 1, (_, keys) -> addClosingWindows(keys, 1));
     }
@@ -76,8 +85,9 @@ final class KeyRangeMerger {
     private void planScan(PartitionTable table, int windowCount, BiConsumer<Slots, Batch> visitor) {
       for (Batch values : table.getFirstWindows(Integer.MAX_VALUE)) {
         long number = values.getColumn(0).values()[0];
-        if (number >= advance.getCommonEnd() && number - windowCount + 1 < advance.getMaxEnd()) {
-          scan.addAll(table.planVisit(values, (slots, keys) -> visitor.accept(slots, keys.get())));
+        if (number >= minWindow && number - windowCount + 1 < advance.getMaxEnd()) {
+          scan.addAll(
+              table.planVisit(values, groups, (slots, keys) -> visitor.accept(slots, keys.get())));
         }
       }
     }
@@ -98,7 +108,7 @@ final class KeyRangeMerger {
     /** Returns the rows that are in a closing window, and extends the range of windows to those. */
     private int[] addClosingWindows(Batch keys, int windowCount) {
       long number = keys.columns().getLast().values()[0];
-      long firstWindow = Math.max(number - windowCount + 1, advance.getCommonEnd());
+      long firstWindow = Math.max(number - windowCount + 1, minWindow);
       long[] starts = advance.getStarts(keys);
       long[] ends = advance.getEnds(keys);
       IntStream.Builder rows = IntStream.builder();

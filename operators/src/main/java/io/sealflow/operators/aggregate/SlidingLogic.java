@@ -4,6 +4,7 @@ import io.sealflow.api.FieldType;
 import io.sealflow.model.Component;
 import io.sealflow.operators.InputTimes;
 import io.sealflow.operators.expression.Failures;
+import io.sealflow.operators.keyed.Gate;
 import io.sealflow.operators.keyed.OperatorContext;
 import io.sealflow.operators.keyed.OperatorLogic;
 import io.sealflow.operators.row.Rows;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * their windows, and inherited windows to the merged panes.
  */
 final class SlidingLogic implements OperatorLogic {
+  /** A scan of all groups runs only for at least one closing group in this many. */
+  private static final int MAX_SCANNED_GROUPS_PER_CLOSE = 8;
+
   private final OperatorContext context;
   private final Panes panes;
   private final AggregateState aggregates;
@@ -41,7 +45,11 @@ final class SlidingLogic implements OperatorLogic {
 
   private final @Nullable PaneMerger merger;
   private final @Nullable KeyRangeMerger rangeMerger;
+  private final GroupIndex groupIndex;
   private WindowAdvance advance;
+
+  /** The groups that have closed windows since the last scan of the tables of distinct values. */
+  private long deferredGroupCount;
 
   /** Creates the logic; {@code context} has the signature of {@link Panes#extendSignature}. */
   SlidingLogic(
@@ -64,6 +72,8 @@ final class SlidingLogic implements OperatorLogic {
             : null;
     rangeMerger =
         merger == null ? null : new KeyRangeMerger(component, list, panes, merger, results);
+    groupIndex =
+        new GroupIndex(Gate.of(component.signature()).getSchema(), List.of(table, inheritedTable));
     advance = new WindowAdvance(panes, InputTimes.OPEN, InputTimes.OPEN);
   }
 
@@ -90,7 +100,11 @@ final class SlidingLogic implements OperatorLogic {
     int updateCount = merger == null ? panes.sliding().getPaneCount() : 1;
     for (int offset = 0; offset < updateCount && arguments.rows().getRowCount() > 0; offset++) {
       Rows numbered = panes.appendPane(arguments.rows(), offset);
-      Slots slots = table.findOrInsert(context.getGate().getKeys(0, numbered).toBatch());
+      Batch keys = context.getGate().getKeys(0, numbered).toBatch();
+      if (offset == 0) {
+        groupIndex.addGroups(keys);
+      }
+      Slots slots = table.findOrInsert(keys);
       aggregates.addRows(
           slots,
           new AggregateState.Arguments(
@@ -105,6 +119,7 @@ final class SlidingLogic implements OperatorLogic {
   @Override
   public void mergeChunk(Rows partials) {
     Batch batch = partials.toBatch();
+    groupIndex.addGroups(batch);
     aggregates.mergePartials(
         table.findOrInsert(batch), batch, context.getGate().fields().size(), false);
   }
@@ -116,18 +131,59 @@ final class SlidingLogic implements OperatorLogic {
       return () -> true;
     }
     Queue<BooleanSupplier> phases = new ArrayDeque<>();
-    if (merger != null && rangeMerger != null) {
-      phases.add(merger.emitWindows(advance.getCommonStart(), advance.getCommonEnd(), advance));
-      phases.add(rangeMerger.emitWindows(advance));
+    if (advance.getMaxEnd() == advance.getCommonEnd()) {
+      groupIndex.recordUnusedStep();
+      if (merger != null) {
+        phases.add(merger.emitWindows(advance.getCommonStart(), advance.getCommonEnd(), advance));
+      }
+      planClose(phases);
+    } else {
+      phases.add(groupIndex.planBuild());
+      phases.add(
+          () -> {
+            planKeyRanges(phases);
+            planClose(phases);
+            return true;
+          });
     }
-    phases.add(context.releaseErrorsBefore(panes::getFirstOpenWindow));
-    phases.add(context.closePartitions(advance, false));
     return () -> {
       while (!phases.isEmpty() && phases.element().getAsBoolean()) {
         phases.remove();
       }
       return phases.isEmpty();
     };
+  }
+
+  /** Plans the merges of a step that closes some window for only a part of the keys. */
+  private void planKeyRanges(Queue<BooleanSupplier> phases) {
+    Batch groups = advance.selectClosingGroups(groupIndex.findGroups(advance.findAdvances()));
+    long scanThreshold = groupIndex.getGroupCount() / MAX_SCANNED_GROUPS_PER_CLOSE;
+    deferredGroupCount += groups.rowCount();
+    advance.restrictSelection(groups, deferredGroupCount < scanThreshold);
+    if (!advance.isScanDeferred()) {
+      deferredGroupCount = 0;
+    }
+    if (merger == null || rangeMerger == null) {
+      return;
+    }
+    long minWindow = advance.getCommonStart();
+    if (groups.rowCount() >= scanThreshold) {
+      phases.add(merger.emitWindows(minWindow, advance.getCommonEnd(), advance));
+      minWindow = advance.getCommonEnd();
+    } else if (minWindow < advance.getCommonEnd()) {
+      merger.clearTotals();
+    }
+    phases.add(rangeMerger.emitWindows(advance, groups, minWindow));
+  }
+
+  private void planClose(Queue<BooleanSupplier> phases) {
+    phases.add(context.releaseErrorsBefore(panes::getFirstOpenWindow));
+    phases.add(context.closePartitions(advance, false));
+    phases.add(
+        () -> {
+          groupIndex.clearIfStale();
+          return true;
+        });
   }
 
   @Override

@@ -4,6 +4,9 @@ import io.sealflow.operators.InputTimes;
 import io.sealflow.operators.row.PartitionSelector;
 import io.sealflow.protocol.batch.Batch;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The windows of a sliding aggregate that one step closes for each group. As a selector, it matches
@@ -17,6 +20,8 @@ final class WindowAdvance implements PartitionSelector {
   private final long commonEnd;
   private final long maxStart;
   private final long maxEnd;
+  private @Nullable Batch closingGroups;
+  private boolean isScanDeferred;
 
   WindowAdvance(Panes panes, InputTimes previous, InputTimes times) {
     this.panes = panes;
@@ -65,6 +70,35 @@ final class WindowAdvance implements PartitionSelector {
     long[] starts = getStarts(keys);
     long[] ends = getEnds(keys);
     return Arrays.stream(rows).filter(row -> window >= starts[row] && window < ends[row]).toArray();
+  }
+
+  /** See {@link InputTimes#findAdvances}; an advance within a pane is omitted. */
+  @Nullable List<InputTimes.Term> findAdvances() {
+    return times.findAdvances(previous, panes::getFirstOpenWindow);
+  }
+
+  /** Returns those {@code groups} for which this step closes a window. */
+  Batch selectClosingGroups(Batch groups) {
+    long[] starts = getStarts(groups);
+    long[] ends = getEnds(groups);
+    int[] rows = IntStream.range(0, ends.length).filter(row -> starts[row] < ends[row]).toArray();
+    return groups.gather(rows, 0, rows.length);
+  }
+
+  /** Sets the results of {@link #getCandidateKeys} and {@link #isScanDeferred}. */
+  void restrictSelection(Batch closingGroups, boolean isScanDeferred) {
+    this.closingGroups = closingGroups;
+    this.isScanDeferred = isScanDeferred;
+  }
+
+  @Override
+  public @Nullable Batch getCandidateKeys() {
+    return closingGroups;
+  }
+
+  @Override
+  public boolean isScanDeferred() {
+    return isScanDeferred;
   }
 
   @Override

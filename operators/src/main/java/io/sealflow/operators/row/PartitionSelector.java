@@ -2,6 +2,7 @@ package io.sealflow.operators.row;
 
 import io.sealflow.protocol.batch.Batch;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A predicate on gate values. State is grouped by window, so that most steps inspect no key. */
 public interface PartitionSelector {
@@ -39,4 +40,20 @@ public interface PartitionSelector {
    * @param gateValues the columns of {@link OperatorFactory#getGateFields}, in that order
    */
   void matchPartitions(Batch gateValues, boolean[] isMatch);
+
+  /**
+   * Returns gate values, without the window fields, that include all matches in the windows
+   * classified as {@code SOME}; null if they are unknown.
+   */
+  default @Nullable Batch getCandidateKeys() {
+    return null;
+  }
+
+  /**
+   * Returns whether a table without final output, whose key is longer than the gate, may keep its
+   * matches in the windows classified as {@code SOME}. A later selector matches them again.
+   */
+  default boolean isScanDeferred() {
+    return false;
+  }
 }

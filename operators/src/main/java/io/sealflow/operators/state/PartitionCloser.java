@@ -64,7 +64,7 @@ public final class PartitionCloser {
       return;
     }
     PartitionSelector.Match match = selector.matchWindow(window.windowValues);
-    if (match == PartitionSelector.Match.NONE) {
+    if (match == PartitionSelector.Match.NONE || isDeferred(match)) {
       return;
     }
     boolean isWhole = match == PartitionSelector.Match.ALL;
@@ -82,6 +82,17 @@ public final class PartitionCloser {
     } else if (!isStateRetained) {
       slices.add(() -> removeMatchingPartitions(window));
     }
+  }
+
+  private boolean isDeferred(PartitionSelector.Match match) {
+    return match == PartitionSelector.Match.SOME
+        && finisher == null
+        && !isKeyedByGate()
+        && selector.isScanDeferred();
+  }
+
+  private boolean isKeyedByGate() {
+    return table.getFields().size() == gateColumns.length;
   }
 
   private void planFinalOutput(WindowTable window, int[] slots, Finisher target) {
@@ -117,7 +128,11 @@ public final class PartitionCloser {
   }
 
   private int[] selectSlots(WindowTable window, long excludedFlags, boolean isWhole) {
-    int[] slots = window.getLiveSlots(excludedFlags);
+    Batch candidates = isWhole || !isKeyedByGate() ? null : selector.getCandidateKeys();
+    int[] slots =
+        candidates != null && PartitionTable.isProbeCheaper(window, candidates)
+            ? table.findLiveSlots(window, candidates, excludedFlags)
+            : window.getLiveSlots(excludedFlags);
     if (isWhole || slots.length == 0) {
       return slots;
     }

@@ -33,6 +33,9 @@ public final class PartitionTable {
   /** A search for idle windows inspects at most this many for each accessed row. */
   private static final int SCANNED_WINDOWS_PER_ROW = 2;
 
+  /** A probe for one key costs about as much as a visit of this many partitions. */
+  private static final int VISITS_PER_PROBE = 2;
+
   private final TreeMap<Batch, WindowTable> windows =
       new TreeMap<>(CanonicalOrder::compareFirstRows);
   private final List<Field> fields;
@@ -174,6 +177,55 @@ public final class PartitionTable {
                   visitWindow(window, (double) slice / count, (slice + 1.0) / count, visitor);
                 })
         .toList();
+  }
+
+  /**
+   * As {@link #planVisit(Batch, BiConsumer)}, but may omit the partitions that are not among {@code
+   * keys}, which lack the window fields.
+   */
+  public List<Runnable> planVisit(
+      Batch windowValues, Batch keys, BiConsumer<Slots, Supplier<Batch>> visitor) {
+    WindowTable window = windows.get(windowValues);
+    if (window == null || !isProbeCheaper(window, keys)) {
+      return planVisit(windowValues, visitor);
+    }
+    return List.of(
+        () -> {
+          int[] found = findLiveSlots(loadWindow(windowValues, 0, false), keys, 0);
+          accessWindow(window, window.getPartitionCount());
+          for (int from = 0; from < found.length; from += Slots.CHUNK_ROW_COUNT) {
+            int[] chunk =
+                Arrays.copyOfRange(
+                    found, from, Math.min(found.length, from + Slots.CHUNK_ROW_COUNT));
+            store.preserveSlots(chunk, chunk.length);
+            visitor.accept(new Slots(store, chunk), () -> readKeys(window, chunk));
+          }
+        });
+  }
+
+  static boolean isProbeCheaper(WindowTable window, Batch keys) {
+    return keys.rowCount() <= window.getPartitionCount() / VISITS_PER_PROBE;
+  }
+
+  /**
+   * Returns the distinct slots of {@code keys} whose header has none of {@code excludedFlags}.
+   *
+   * @param window must be in memory
+   */
+  int[] findLiveSlots(WindowTable window, Batch keys, long excludedFlags) {
+    IntStream.Builder found = IntStream.builder();
+    for (int from = 0; from < keys.rowCount(); from += Slots.CHUNK_ROW_COUNT) {
+      Batch chunk = keys.slice(from, Math.min(keys.rowCount(), from + Slots.CHUNK_ROW_COUNT));
+      reserveRows(chunk.rowCount());
+      probeRows(new WindowTable[] {window}, chunk, false);
+      for (int row = 0; row < chunk.rowCount(); row++) {
+        if (slots[row] != SlotStore.NO_SLOT
+            && (store.getPage(slots[row])[offsets[row]] & excludedFlags) == 0) {
+          found.add(slots[row]);
+        }
+      }
+    }
+    return found.build().sorted().distinct().toArray();
   }
 
   private void visitWindow(

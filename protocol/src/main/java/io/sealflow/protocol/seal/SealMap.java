@@ -141,6 +141,14 @@ public final class SealMap {
         : getTime(SealKey.ofRow(keyColumns, row));
   }
 
+  /** Returns whether all keys from {@code first} to {@code last} have the same time. */
+  public boolean isUniformBetween(SealKey first, SealKey last) {
+    int block = findBlock(first.head(), first.tail());
+    return block == findBlock(last.head(), last.tail())
+        && blocks[block].findInterval(first.head(), first.tail())
+            == blocks[block].findInterval(last.head(), last.tail());
+  }
+
   /** Returns the region that is sealed in this map or in {@code other}. */
   public SealMap union(SealMap other) {
     if (other.maxTime <= minTime) {
