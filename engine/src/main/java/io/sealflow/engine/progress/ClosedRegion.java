@@ -186,10 +186,13 @@ public record ClosedRegion(List<Part> parts) {
   }
 
   /**
-   * As {@link #mayContain}, for the rows that are open in {@code previous}, a region of the same
-   * condition. A key that was sealed far ahead therefore does not select every batch again.
+   * As {@link #mayContain}, for the rows that are open in {@code previous}. A key that was sealed far ahead therefore does not select every batch again.
    */
   public Predicate<long[]> createAdvanceFilter(ClosedRegion previous) {
+    if (!limitTimes(SealMap.OPEN).equals(previous.limitTimes(SealMap.OPEN))) {
+      // A region from a snapshot may have another condition.
+      return this::mayContain;
+    }
     List<Bound> bounds = getBounds();
     List<Bound> previousBounds = previous.getBounds();
     long[] advancedTimes = new long[bounds.size()];
