@@ -51,7 +51,8 @@ class KeyRangeCostTest {
 
   private static long measureBytesPerStep(String total, int keyCount) {
     PipelineFixture test = createFixture(PIPELINE.formatted("int64", total), keyCount, 0);
-    // The first steps build the index.
+    // The first steps fold the buffered rows and build the index.
+    test.pipeline.seal("events", SealMap.ofAllKeys(MINUTE));
     sealTenKeys(test, 0);
     sealTenKeys(test, 10);
 
@@ -62,7 +63,7 @@ class KeyRangeCostTest {
     }
     long bytesPerStep = (getAllocatedBytes() - startBytes) / stepCount;
 
-    assertThat(test.drainAndRead("counts")).hasSize(10 * (stepCount + 2) * PANE_COUNT);
+    assertThat(test.drainAndRead("counts")).hasSize(keyCount + 10 * (stepCount + 2) * (PANE_COUNT - 1));
     return bytesPerStep;
   }
 

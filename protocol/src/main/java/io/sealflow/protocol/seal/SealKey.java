@@ -24,6 +24,7 @@ public record SealKey(long head, byte[] tail, List<FieldType> types)
     implements Comparable<SealKey> {
   static final byte[] NO_TAIL = {};
   private static final List<FieldType> SINGLE_NUMBER = List.of(FieldType.INT64);
+  private static final List<FieldType> SINGLE_STRING = List.of(FieldType.STRING);
 
   public SealKey(long head, byte[] tail) {
     this(head, tail, List.of());
@@ -41,7 +42,11 @@ public record SealKey(long head, byte[] tail, List<FieldType> types)
     for (Object value : values) {
       types.add(writeValue(value, bytes));
     }
-    byte[] padded = Arrays.copyOf(bytes.toByteArray(), Math.max(Long.BYTES, bytes.size()));
+    return ofBytes(bytes.toByteArray(), types);
+  }
+
+  private static SealKey ofBytes(byte[] bytes, List<FieldType> types) {
+    byte[] padded = bytes.length < Long.BYTES ? Arrays.copyOf(bytes, Long.BYTES) : bytes;
     return new SealKey(
         ByteBuffer.wrap(padded).getLong() ^ Long.MIN_VALUE,
         Arrays.copyOfRange(padded, Long.BYTES, padded.length),
@@ -50,6 +55,11 @@ public record SealKey(long head, byte[] tail, List<FieldType> types)
 
   /** Returns the key of {@code row}. */
   public static SealKey ofRow(List<Column> keyColumns, int row) {
+    if (keyColumns.size() == 1
+        && keyColumns.get(0).type() == FieldType.STRING
+        && !keyColumns.get(0).isNull(row)) {
+      return ofBytes(encodeString(keyColumns.get(0).getString(row)), SINGLE_STRING);
+    }
     return ofValues(keyColumns.stream().map(column -> column.getObject(row)).toList());
   }
 
@@ -71,14 +81,7 @@ public record SealKey(long head, byte[] tail, List<FieldType> types)
   /** Returns the type as which {@code value} is encoded. */
   private static FieldType writeValue(@Nullable Object value, ByteArrayOutputStream bytes) {
     if (value instanceof String text) {
-      if (CanonicalValues.hasUnpairedSurrogate(text)) {
-        throw new IllegalArgumentException("a seal key has an unpaired surrogate");
-      }
-      // Valid UTF-8 has no byte 0xff, so adding 1 frees 0 as the terminator.
-      for (byte textByte : text.getBytes(StandardCharsets.UTF_8)) {
-        bytes.write(textByte + 1);
-      }
-      bytes.write(0);
+      bytes.writeBytes(encodeString(text));
       return FieldType.STRING;
     } else if (value instanceof Boolean flag) {
       bytes.write(flag ? 1 : 0);
@@ -94,6 +97,19 @@ public record SealKey(long head, byte[] tail, List<FieldType> types)
       throw new IllegalArgumentException(
           "a seal key value must be a Long, Integer, Double, Boolean or String, but is " + value);
     }
+  }
+
+  private static byte[] encodeString(String text) {
+    if (CanonicalValues.hasUnpairedSurrogate(text)) {
+      throw new IllegalArgumentException("a seal key has an unpaired surrogate");
+    }
+    // Valid UTF-8 has no byte 0xff, so adding 1 frees 0 as the terminator.
+    byte[] textBytes = text.getBytes(StandardCharsets.UTF_8);
+    byte[] encoded = new byte[textBytes.length + 1];
+    for (int index = 0; index < textBytes.length; index++) {
+      encoded[index] = (byte) (textBytes[index] + 1);
+    }
+    return encoded;
   }
 
   private static void writeLong(long value, ByteArrayOutputStream bytes) {
