@@ -63,7 +63,8 @@ class KeyRangeCostTest {
     }
     long bytesPerStep = (getAllocatedBytes() - startBytes) / stepCount;
 
-    assertThat(test.drainAndRead("counts")).hasSize(keyCount + 10 * (stepCount + 2) * (PANE_COUNT - 1));
+    assertThat(test.drainAndRead("counts"))
+        .hasSize(keyCount + 10 * (stepCount + 2) * (PANE_COUNT - 1));
     return bytesPerStep;
   }
 

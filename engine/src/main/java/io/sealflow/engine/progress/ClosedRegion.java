@@ -186,7 +186,8 @@ public record ClosedRegion(List<Part> parts) {
   }
 
   /**
-   * As {@link #mayContain}, for the rows that are open in {@code previous}. A key that was sealed far ahead therefore does not select every batch again.
+   * As {@link #mayContain}, for the rows that are open in {@code previous}. A key that was sealed
+   * far ahead therefore does not select every batch again.
    */
   public Predicate<long[]> createAdvanceFilter(ClosedRegion previous) {
     if (!limitTimes(SealMap.OPEN).equals(previous.limitTimes(SealMap.OPEN))) {
