@@ -14,6 +14,6 @@ The result is that of a run without the failed callback, wherever the snapshot w
 
 **Rejected.** Restoring the whole replica from its checkpoint at such a failure stalls all three replicas at once, and still needs this mechanism afterwards.
 
-**Cost.** A million appends to one list in `ComponentHarness` took 3.4, 4.4 and 1.3 s, against 2.6, 1.8 and 1.2 s in `b34eadf1`, on a busy machine. A failure after reading that list took 30 to 60 ms instead of about 1 ms, and would also if it had changed nothing. The scratch file takes 16 MiB plus about three times the snapshots in use; without disk space they stay in the heap. A deployment of an earlier release keeps its behavior until it is replaced.
+**Cost.** A million appends to one list in `ComponentHarness` took 3.4, 4.4 and 1.3 s, against 2.6, 1.8 and 1.2 s in `b34eadf1`, on a busy machine. A failure after reading that list took 30 to 60 ms instead of about 1 ms, and at first also [if it had changed nothing](bug-failing-callbacks-block-workers.md). The scratch file takes 16 MiB plus about three times the snapshots in use; without disk space they stay in the heap. A deployment of an earlier release keeps its behavior until it is replaced.
 
 **Tests.** `ObjectRollbackTest`, `CallbackReplayTest`, `FoldRollbackTest`.

@@ -2,6 +2,7 @@ package io.sealflow.verifier;
 
 import io.sealflow.operators.guard.AbortInstrumentation;
 import io.sealflow.operators.guard.AbortPoints;
+import io.sealflow.operators.guard.MutationTracker;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.ClassFile;
@@ -37,7 +38,8 @@ final class InstrumentingLoader extends ClassLoader {
           "io.sealflow.api.",
           "org.slf4j.",
           SimulatedClock.class.getName(),
-          AbortPoints.class.getName());
+          AbortPoints.class.getName(),
+          MutationTracker.class.getName());
 
   private final ClassLoader source;
   private final Set<Object> constants = new LinkedHashSet<>();

@@ -142,7 +142,11 @@ public final class StallService {
         ? null
         : new Stall(
             stage.name(),
-            "%s has had work but no progress for %d s.".formatted(subject, STALL_TIME.toSeconds()),
+            "%s has had work but no progress for %d s (components: %s)."
+                .formatted(
+                    subject,
+                    STALL_TIME.toSeconds(),
+                    stage.components().isEmpty() ? "none" : String.join(", ", stage.components())),
             "Resolve the alarms of sources, nodes, logs and earlier stages first; then read the logs of its workers.");
   }
 }

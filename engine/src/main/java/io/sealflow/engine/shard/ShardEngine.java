@@ -62,6 +62,7 @@ public final class ShardEngine implements StageEngine {
   private final MemoryBudget budget;
   private final WindowSpiller spiller;
   private final ScratchStore scratchStore;
+  private final CallbackQueue callbackQueue;
   private long reportedStateBytes;
   private long reportedSpilledBytes;
   private int orderedShuffle;
@@ -78,6 +79,7 @@ public final class ShardEngine implements StageEngine {
     stage.stepSources().forEach(source -> sources.put(getSourceName(source), SealMap.EMPTY));
     outputs = new StageOutputs(plan.graph(), stagePlan, context.emitter());
     scratchStore = new ScratchStore(context.spillDirectory(), budget);
+    callbackQueue = new CallbackQueue(scratchStore);
     runners = createRunners(stagePlan, context);
     spiller =
         new WindowSpiller(
@@ -126,6 +128,7 @@ public final class ShardEngine implements StageEngine {
                   factories.get(index),
                   sharing,
                   outputs,
+                  callbackQueue,
                   orderOutput,
                   sources,
                   context));
@@ -234,6 +237,7 @@ public final class ShardEngine implements StageEngine {
     if (rows.rowCount() == 0) {
       return;
     }
+    callbackQueue.enableQueueing();
     reportWindowState();
     int shuffle = plan.feeds().get(feed).shuffle();
     if (orderedRows == null) {
@@ -249,14 +253,31 @@ public final class ShardEngine implements StageEngine {
 
   @Override
   public void flush() {
+    for (boolean isComplete = false; !isComplete; ) {
+      isComplete = continueFlush();
+    }
+  }
+
+  @Override
+  public boolean continueFlush() {
     if (orderedRows != null) {
       orderedRows.flush();
     }
+    if (!callbackQueue.applySlice()) {
+      return false;
+    }
     outputs.flush();
+    return true;
+  }
+
+  @Override
+  public boolean applyQueuedRows() {
+    return callbackQueue.applySlice();
   }
 
   @Override
   public void beginStep(SealStep step) {
+    callbackQueue.enableQueueing();
     flush();
     for (SealStep.SourceAdvance advance : step.advances()) {
       sources.computeIfPresent(
@@ -276,16 +297,19 @@ public final class ShardEngine implements StageEngine {
         work = SlicedTask.DONE;
         return true;
       }
-      work = phases.get(nextPhase++).get();
+      work = callbackQueue.wrapTask(phases.get(nextPhase++).get());
     }
     return false;
   }
 
   @Override
   public Settlement settleState(Set<String> components, LongPredicate isMemoryFull) {
+    callbackQueue.enableQueueing();
+    callbackQueue.applyAllRows();
     return new ShardSettlement(
         runners,
         inputs,
+        callbackQueue,
         components,
         () -> {
           reportWindowState();
@@ -295,6 +319,7 @@ public final class ShardEngine implements StageEngine {
 
   @Override
   public SnapshotWriter writeSnapshot(DataOutput output) throws IOException {
+    callbackQueue.applyAllRows();
     return snapshots.writeSnapshot(output);
   }
 

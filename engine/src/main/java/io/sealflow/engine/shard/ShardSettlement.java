@@ -16,6 +16,7 @@ import java.util.function.Supplier;
  */
 final class ShardSettlement implements Settlement {
   private final Queue<Supplier<SlicedTask>> phases = new ArrayDeque<>();
+  private final CallbackQueue callbackQueue;
   private final BooleanSupplier isMemoryFull;
   private SlicedTask work = SlicedTask.DONE;
   private boolean isOutOfMemory;
@@ -23,8 +24,10 @@ final class ShardSettlement implements Settlement {
   ShardSettlement(
       List<TaskRunner> runners,
       StageInputs inputs,
+      CallbackQueue callbackQueue,
       Set<String> components,
       BooleanSupplier isMemoryFull) {
+    this.callbackQueue = callbackQueue;
     this.isMemoryFull = isMemoryFull;
     Predicate<TaskRunner> isSelected = runner -> components.contains(runner.getTask().getName());
     for (FoldedLanes lanes : inputs.getFoldedLanes()) {
@@ -63,7 +66,7 @@ final class ShardSettlement implements Settlement {
       if (phases.isEmpty()) {
         return Status.SETTLED;
       }
-      work = phases.remove().get();
+      work = callbackQueue.wrapTask(phases.remove().get());
     }
     return isOutOfMemory ? Status.OUT_OF_MEMORY : Status.RUNNING;
   }

@@ -53,6 +53,7 @@ final class TaskRunner {
   private final Component component;
   private final OperatorFactory factory;
   private final StageOutputs outputs;
+  private final CallbackQueue callbackQueue;
   private final VersionColumn versionColumn;
   private final @Nullable Integer orderOutput;
   private final Map<String, SealMap> sources;
@@ -85,12 +86,14 @@ final class TaskRunner {
       OperatorFactory factory,
       Sharing sharing,
       StageOutputs outputs,
+      CallbackQueue callbackQueue,
       @Nullable Integer orderOutput,
       Map<String, SealMap> sources,
       StageEngine.Context context) {
     this.task = task;
     this.factory = factory;
     this.outputs = outputs;
+    this.callbackQueue = callbackQueue;
     this.orderOutput = orderOutput;
     this.sources = sources;
     component = task.component();
@@ -304,6 +307,14 @@ final class TaskRunner {
 
   /** As {@link #process}, without a check or a delay. */
   void applyRows(Task.Input input, Rows rows) {
+    if (operator instanceof CustomOperator) {
+      callbackQueue.submitRows(rows, part -> applyPart(input, part));
+    } else {
+      applyPart(input, rows);
+    }
+  }
+
+  private void applyPart(Task.Input input, Rows rows) {
     versionColumn.visitRuns(input, rows, operator, run -> applyRun(input, run));
   }
 

@@ -135,6 +135,7 @@ final class ObjectBackup {
           "a failed callback cannot be undone, because a codec threw " + codecFailure,
           codecFailure);
     }
+    store.recordDecoding(source.byteCount);
     decodeFields(mutableFields, source, state);
     if (source.log != null && source.log.getByteCount() > 0) {
       // The runtime changes timers and access times between callbacks, which a replay omits.
@@ -177,6 +178,7 @@ final class ObjectBackup {
     Snapshot taken = new Snapshot(snapshotIndex, store.getGeneration());
     if (encodeFields(mutableFields, state, taken)) {
       encodeFields(otherFields, state, taken);
+      store.recordSnapshot(taken.byteCount);
       taken.words = state.copyWords();
       taken.log = new CallbackLog();
       taken.definitionIndex = invocation.definitionIndex;

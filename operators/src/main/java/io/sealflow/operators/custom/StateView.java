@@ -1,16 +1,19 @@
 package io.sealflow.operators.custom;
 
+import io.sealflow.api.Component;
 import io.sealflow.api.DoubleSlot;
 import io.sealflow.api.LongArraySlot;
 import io.sealflow.api.LongSlot;
 import io.sealflow.api.ObjectSlot;
 import io.sealflow.api.State;
 import io.sealflow.api.Values;
+import io.sealflow.operators.guard.MutationTracker;
 import io.sealflow.operators.row.ErrorCode;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateField;
 import io.sealflow.operators.state.StateLayout;
 import io.sealflow.operators.state.StringPool;
+import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -41,6 +44,7 @@ final class StateView implements State {
   private final StateLayout.@Nullable BitField[] stringCodes;
 
   private final BitSet mutableObjects;
+  private final boolean isMutationTracked;
   private boolean hasExposedObject;
   private Slots slots;
   private int row;
@@ -75,6 +79,16 @@ final class StateView implements State {
     stringCodes = new StateLayout.BitField[layout.getObjectCount()];
     Arrays.setAll(stringCodes, binding.stringCodes::get);
     mutableObjects = binding.mutableObjects;
+    isMutationTracked = isInstrumented(binding.instance.getClass());
+  }
+
+  /** Returns whether all callbacks of {@code type} are those of a deployed jar, or the defaults. */
+  private static boolean isInstrumented(Class<?> type) {
+    return Arrays.stream(type.getMethods())
+        .filter(method -> List.of("onRecord", "onTimer", "onClose").contains(method.getName()))
+        .map(Method::getDeclaringClass)
+        .allMatch(
+            owner -> owner == Component.class || owner.getClassLoader() instanceof ComponentJars);
   }
 
   /** Selects the chunk to which {@link #bindRow} refers. */
@@ -142,7 +156,7 @@ final class StateView implements State {
 
   /** Returns whether the running callback may have changed a stored object in place. */
   boolean hasExposedObject() {
-    return hasExposedObject;
+    return hasExposedObject && (!isMutationTracked || MutationTracker.mayHaveMutated());
   }
 
   long[] copyWords() {
@@ -280,7 +294,10 @@ final class StateView implements State {
   /** Returns a stored object to the component, which may change it in place and then fail. */
   private @Nullable Object exposeObject(int index) {
     Object value = getStoredObject(index);
-    hasExposedObject |= value != null && mutableObjects.get(index);
+    if (!hasExposedObject && value != null && mutableObjects.get(index)) {
+      hasExposedObject = true;
+      MutationTracker.beginTracking();
+    }
     return value;
   }
 

@@ -42,8 +42,9 @@ public final class AbortInstrumentation implements CodeTransform {
   private AbortInstrumentation() {}
 
   /**
-   * Returns {@code classBytes} with polls, after {@code firstTransform}. Returns them unchanged if
-   * they cannot be transformed, as when a library class names an absent optional dependency.
+   * Returns {@code classBytes} with polls and {@link MutationInstrumentation}, after {@code
+   * firstTransform}. Returns them unchanged if they cannot be transformed, as when a library class
+   * names an absent optional dependency.
    *
    * @param source supplies the class files of the types that the class uses
    */
@@ -54,14 +55,26 @@ public final class AbortInstrumentation implements CodeTransform {
             ClassFile.ClassHierarchyResolverOption.of(
                 ClassHierarchyResolver.defaultResolver()
                     .orElse(ClassHierarchyResolver.ofResourceParsing(source))));
-    CodeTransform transform =
-        firstTransform.andThen(CodeTransform.ofStateful(AbortInstrumentation::new));
     try {
-      return classFile.transformClass(
-          classFile.parse(classBytes), ClassTransform.transformingMethodBodies(transform));
+      CodeTransform tracking = new MutationInstrumentation(classFile.parse(classBytes), source);
+      return addPolls(classFile, classBytes, firstTransform.andThen(tracking));
+    } catch (IllegalArgumentException _) {
+      // A method near the size limit may still have space for the polls.
+      MutationTracker.recordUntrackedClass();
+    }
+    try {
+      return addPolls(classFile, classBytes, firstTransform);
     } catch (IllegalArgumentException _) {
       return classBytes;
     }
+  }
+
+  private static byte[] addPolls(
+      ClassFile classFile, byte[] classBytes, CodeTransform firstTransform) {
+    CodeTransform transform =
+        firstTransform.andThen(CodeTransform.ofStateful(AbortInstrumentation::new));
+    return classFile.transformClass(
+        classFile.parse(classBytes), ClassTransform.transformingMethodBodies(transform));
   }
 
   @Override

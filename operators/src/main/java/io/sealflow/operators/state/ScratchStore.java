@@ -22,6 +22,8 @@ public final class ScratchStore implements AutoCloseable {
   private long generation;
   private long writtenBytes;
   private long rewrittenBytes;
+  private long maxSnapshotBytes;
+  private long decodedBytes;
 
   /** Creates a store that keeps its blocks in the heap. */
   public ScratchStore() {
@@ -53,6 +55,23 @@ public final class ScratchStore implements AutoCloseable {
   /** Records that {@code byteCount} bytes of an earlier generation were still in use. */
   public void recordRewrite(long byteCount) {
     rewrittenBytes += byteCount;
+  }
+
+  /** Records the size of blocks that their owner can only decode together. */
+  public void recordSnapshot(long byteCount) {
+    maxSnapshotBytes = Math.max(maxSnapshotBytes, byteCount);
+  }
+
+  public long getMaxSnapshotBytes() {
+    return maxSnapshotBytes;
+  }
+
+  public void recordDecoding(long byteCount) {
+    decodedBytes += byteCount;
+  }
+
+  public long getDecodedBytes() {
+    return decodedBytes;
   }
 
   /** Starts a new generation if the file has outgrown the blocks that are known to be in use. */

@@ -93,11 +93,13 @@ public class ObjectRollbackTest {
     List.of("x".repeat(LARGE_LENGTH), "a").forEach(this::sendName);
     harness.restartComponent();
     LARGE_WRITE_COUNT.set(0);
+    long startNanos = System.nanoTime();
     for (int count = 0; count < 1000; count++) {
       sendName("a");
     }
-    // The log of these records fills about five snapshots.
-    assertThat(LARGE_WRITE_COUNT).hasValueLessThan(50);
+    // The log of these records fills five snapshots. Each further one needs 10 ms of callbacks.
+    int maxTimedCount = (int) ((System.nanoTime() - startNanos) / 10_000_000);
+    assertThat(LARGE_WRITE_COUNT).hasValueLessThanOrEqualTo(5 + maxTimedCount).hasValueLessThan(50);
 
     List.of("fail", "b").forEach(this::sendName);
     assertThat(harness.getOutput("out").getLast()).containsEntry("value", LARGE_LENGTH + 1002L);

@@ -33,6 +33,16 @@ public abstract class ForwardingEngine implements StageEngine {
   }
 
   @Override
+  public boolean continueFlush() {
+    return engine.continueFlush();
+  }
+
+  @Override
+  public boolean applyQueuedRows() {
+    return engine.applyQueuedRows();
+  }
+
+  @Override
   public boolean continueStep() {
     return engine.continueStep();
   }

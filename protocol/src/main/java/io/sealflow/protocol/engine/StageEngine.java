@@ -54,6 +54,20 @@ public interface StageEngine extends AutoCloseable {
   /** Emits buffered output: after each cut or inherited entry, and at any time in mode ARRIVAL. */
   void flush();
 
+  /** Does a slice of {@link #flush}; returns true when that is complete. */
+  default boolean continueFlush() {
+    flush();
+    return true;
+  }
+
+  /**
+   * Applies a slice of the accepted rows that wait because failed callbacks are slow to undo.
+   * Returns true when none remains. A flush, a step or a snapshot would apply them all at once.
+   */
+  default boolean applyQueuedRows() {
+    return true;
+  }
+
   /**
    * Starts the release of {@code step}, after all awaited feeds have been read up to it. Steps come
    * in order; those that advance none of the stage's step sources are skipped.

@@ -96,13 +96,18 @@ public final class CutDriver implements InputDriver {
     if (!(cuts.peek() instanceof LogEntry.Cut cut)) {
       return false;
     }
+    if (!engine.applyQueuedRows()) {
+      return true;
+    }
     if (inputIndex < cut.inputs().size()) {
       return processRows(cut.inputs().get(inputIndex));
     }
     if (!isFlushed) {
-      engine.flush();
+      isFlushed = engine.continueFlush();
       isStarted = true;
-      isFlushed = true;
+      if (!isFlushed) {
+        return true;
+      }
     }
     if (steps.getAppliedStep() < cut.step()) {
       return steps.beginNextStep();

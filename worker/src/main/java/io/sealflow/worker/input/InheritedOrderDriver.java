@@ -21,6 +21,9 @@ public final class InheritedOrderDriver implements InputDriver {
   private final FeedInput chunks;
   private final Queue<ChunkEntry> entries = new ArrayDeque<>();
 
+  /** Whether the engine has the rows of the first entry, but has not emitted all their output. */
+  private boolean isFlushing;
+
   public InheritedOrderDriver(
       ShardContext context, StageEngine engine, StepRunner steps, Frontier start, int windowBytes) {
     this.context = context;
@@ -48,8 +51,13 @@ public final class InheritedOrderDriver implements InputDriver {
       return steps.beginNextStep();
     }
     if (entry.rows() != null) {
-      engine.acceptRows(feed, entry.rows());
-      engine.flush();
+      if (!isFlushing) {
+        engine.acceptRows(feed, entry.rows());
+      }
+      isFlushing = !engine.continueFlush();
+      if (isFlushing) {
+        return true;
+      }
     }
     tracker.advance(entries.remove().range());
     return true;
@@ -57,7 +65,7 @@ public final class InheritedOrderDriver implements InputDriver {
 
   @Override
   public boolean isAtBoundary() {
-    return true;
+    return !isFlushing;
   }
 
   @Override

@@ -37,6 +37,9 @@ final class SlicedRows {
   boolean applySlices(StageEngine engine, LongSupplier emittedRowCount) {
     long endCount = emittedRowCount.getAsLong() + TARGET_OUTPUT_ROW_COUNT;
     while (!batches.isEmpty() && emittedRowCount.getAsLong() < endCount) {
+      if (!engine.applyQueuedRows()) {
+        return false;
+      }
       Batch rows = batches.element();
       long startCount = emittedRowCount.getAsLong();
       int end = Math.min(rows.rowCount(), position + sliceRowCount);
@@ -53,7 +56,6 @@ final class SlicedRows {
               1,
               Math.min(MAX_SLICE_ROW_COUNT, 4 * sliceRowCount));
     }
-    engine.flush();
-    return batches.isEmpty();
+    return engine.continueFlush() && batches.isEmpty();
   }
 }

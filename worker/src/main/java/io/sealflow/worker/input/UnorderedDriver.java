@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +59,9 @@ public final class UnorderedDriver implements InputDriver {
   private boolean isReadAheadPaused;
   private boolean isFeedbackOnly;
   private @Nullable OpenChunk openChunk;
+
+  /** The frontier before the rows that the engine has queued, or null if it has none. */
+  private @Nullable Frontier queuedRowsStart;
 
   /** The received bytes up to which input is taken although open windows have filled the memory. */
   private long admittedBytesEnd;
@@ -104,6 +108,10 @@ public final class UnorderedDriver implements InputDriver {
 
   @Override
   public boolean processInput(@Nullable Frontier limit) {
+    if (queuedRowsStart != null) {
+      continueAcceptedRows(this::getCompletedFrontier);
+      return true;
+    }
     if (openChunk != null) {
       continueChunk(openChunk);
       return true;
@@ -197,7 +205,7 @@ public final class UnorderedDriver implements InputDriver {
 
   @Override
   public boolean isAtBoundary() {
-    return openChunk == null && postponed.getStart() == null;
+    return queuedRowsStart == null && openChunk == null && postponed.getStart() == null;
   }
 
   @Override
@@ -217,6 +225,9 @@ public final class UnorderedDriver implements InputDriver {
 
   @Override
   public Frontier getCompletedFrontier() {
+    if (queuedRowsStart != null) {
+      return queuedRowsStart;
+    }
     return openChunk == null
         ? Objects.requireNonNullElseGet(postponed.getStart(), this::getFrontier)
         : openChunk.start;
@@ -348,9 +359,7 @@ public final class UnorderedDriver implements InputDriver {
       continueChunk(openChunk);
     } else if (rows != null && !postponeRows(input, rows)) {
       engine.acceptRows(input.feed, rows);
-      if (!isSealed) {
-        engine.flush();
-      }
+      continueAcceptedRows(this::getCompletedFrontier);
     }
     merged.getChunks().forEach(input.getTracker()::advance);
   }
@@ -362,16 +371,22 @@ public final class UnorderedDriver implements InputDriver {
   }
 
   private boolean applyPostponedRows() {
-    if (postponed.getStart() == null) {
+    Frontier start = postponed.getStart();
+    if (start == null) {
       return false;
     }
     SealStep step = steps.getNextStep();
     boolean hasApplied =
         postponed.applyDueRows(!hasSpillSpace.getAsBoolean() || (step != null && isReady(step)));
-    if (hasApplied && !isSealed) {
-      engine.flush();
+    if (hasApplied) {
+      continueAcceptedRows(() -> start);
     }
     return hasApplied;
+  }
+
+  private void continueAcceptedRows(Supplier<Frontier> start) {
+    boolean isComplete = isSealed ? engine.applyQueuedRows() : engine.continueFlush();
+    queuedRowsStart = isComplete ? null : start.get();
   }
 
   private void continueChunk(OpenChunk chunk) {
