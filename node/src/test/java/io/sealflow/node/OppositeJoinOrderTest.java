@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -45,6 +46,7 @@ class OppositeJoinOrderTest {
       """;
 
   private Simulation simulation;
+  private Consumer<List<SimulatedNode>> beforeBurst = _ -> {};
 
   @Test
   void standbyCopiesACheckpointInsteadOfHoldingTheBurst() {
@@ -57,6 +59,21 @@ class OppositeJoinOrderTest {
   void standbyContinuesIfAPeerFails(int peerIndex) {
     runBurst(SOURCES, List.of(peerIndex));
     runBurst(SOURCES.reversed(), List.of(peerIndex));
+  }
+
+  @Test
+  void standbyCopiesTheWritersCheckpointIfTheThirdReplicaWasDownBeforeTheBurst() {
+    beforeBurst = workers -> workers.get(1).crash();
+
+    standbyCopiesACheckpointInsteadOfHoldingTheBurst();
+  }
+
+  @Test
+  void standbyCopiesTheWritersCheckpointIfTheThirdReplicaFailsDuringTheBurst() {
+    List<Integer> failingPeers = List.of(1);
+
+    assertThat(List.of(runBurst(SOURCES, failingPeers), runBurst(SOURCES.reversed(), failingPeers)))
+        .containsExactlyInAnyOrder(0.0, 1.0);
   }
 
   /** Asserts that all pairs are delivered, and returns the standby's number of downloads. */
@@ -85,6 +102,7 @@ class OppositeJoinOrderTest {
             .filter(node -> node.getSpec().roles().contains(NodeRole.WORKER))
             .toList();
 
+    beforeBurst.accept(workers);
     workers.getLast().crash();
     producers.forEach(this::sendRows);
     workers.getLast().restart();

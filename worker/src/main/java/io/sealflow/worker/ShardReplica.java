@@ -314,7 +314,7 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
     return driver.isLagging();
   }
 
-  /** A replica at the limit confirms no output, so it may apply only while both peers can. */
+  /** A replica at the limit confirms no output until it has copied a checkpoint. */
   void setUnmatchedRowsLimited(boolean isLimited) {
     outputs.forEach(
         log -> log.setUnmatchedRowLimit(isLimited ? unmatchedRowLimit : Long.MAX_VALUE));
@@ -323,6 +323,10 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
   /** Returns whether the order of its output differs too much from that of a written log. */
   boolean isAtUnmatchedRowLimit() {
     return matchesAnyOutput(OutputLog::isAtUnmatchedRowLimit);
+  }
+
+  List<Integer> getUnconfirmedWriters() {
+    return outputs.stream().flatMap(log -> Stream.ofNullable(log.findUnconfirmedWriter())).toList();
   }
 
   boolean hasInputLimit() {

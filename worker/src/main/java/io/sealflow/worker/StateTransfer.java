@@ -32,8 +32,11 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
   /** A replica is current if it has applied the steps that were committed about 3 s ago. */
   private static final int CURRENT_TICKS = 19;
 
-  /** About 5 s. A peer that has not reported for less may only be busy. */
-  private static final int MISSING_PEER_TICKS = 32;
+  /**
+   * About 30 s. An idle replica that is needed for the quorum waits this long for a checkpoint with
+   * the writer's output order, and then matches rows without a limit.
+   */
+  private static final int COPY_TIMEOUT_TICKS = 190;
 
   /** The host of the replica. */
   interface Owner {
@@ -56,7 +59,8 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
   private final CheckpointServer server;
   private final ReplicaLag lag = new ReplicaLag();
   private final Queue<Long> recentLastSteps = new ArrayDeque<>();
-  private long missingPeerTickCount;
+  private long copyWaitTickCount;
+  private long lastEmittedRowCount;
 
   StateTransfer(
       ShardContext context,
@@ -94,14 +98,25 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
       recentLastSteps.remove();
     }
     lag.removeStalePeers(context.getPeerNodes(), getNowNanos());
-    missingPeerTickCount = lag.hasTwoVotingPeers() ? 0 : missingPeerTickCount + 1;
     if (owner.getState() instanceof Running running) {
-      running.replica().setUnmatchedRowsLimited(missingPeerTickCount < MISSING_PEER_TICKS);
+      updateUnmatchedRowLimit(running);
     }
     CheckpointDownload download = owner.getState().download();
     if (download != null) {
       download.onTick();
     }
+  }
+
+  private void updateUnmatchedRowLimit(Running running) {
+    long emittedRowCount = running.replica().getEmittedRowCount();
+    CheckpointDownload download = running.download();
+    boolean isWaiting =
+        !lag.hasTwoVotingPeers()
+            && emittedRowCount == lastEmittedRowCount
+            && (download == null || !download.hasSource());
+    lastEmittedRowCount = emittedRowCount;
+    copyWaitTickCount = isWaiting ? copyWaitTickCount + 1 : 0;
+    running.replica().setUnmatchedRowsLimited(copyWaitTickCount < COPY_TIMEOUT_TICKS);
   }
 
   boolean isNeededForQuorum() {
@@ -205,11 +220,15 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
 
   @Override
   public List<Integer> getSourceNodes() {
-    return owner.getState() instanceof Running running
-            && !owner.awaitsSwitch()
-            && !running.replica().isAtUnmatchedRowLimit()
-        ? lag.findSourceNodes(getPosition())
-        : context.getPeerNodes();
+    if (!(owner.getState() instanceof Running running) || owner.awaitsSwitch()) {
+      return context.getPeerNodes();
+    }
+    if (!running.replica().isAtUnmatchedRowLimit()) {
+      return lag.findSourceNodes(getPosition());
+    }
+    // The other standby may have the same order as this one.
+    List<Integer> writers = running.replica().getUnconfirmedWriters();
+    return writers.isEmpty() ? context.getPeerNodes() : writers;
   }
 
   /**
@@ -232,6 +251,9 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
     long[] offsets = replica.getCommittedOffsets();
     return InputPosition.of(offered.frontier()).isAheadOf(getPosition())
         || (replica.isAtUnmatchedRowLimit()
+            // From a checkpoint before the unmatched rows, it would produce the same order again.
+            && (replica.getUnconfirmedWriters().isEmpty()
+                || offered.frontier().hasReached(replica.getFrontier()))
             && IntStream.range(0, offsets.length)
                 .allMatch(index -> offered.outputs().get(index).offset() >= offsets[index]));
   }

@@ -74,6 +74,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   private final RowAudit audit;
   private final WriterElection election;
   private final SpilledOutput spilled;
+  private final LogHashScan hashScan;
   private final boolean isOnCycle;
 
   /** Null exactly while this replica is the writer and has read the log up to its own entries. */
@@ -100,6 +101,9 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
    */
   private long searchRowCount;
 
+  /** Whether a row of the writer is not among the pending rows that fit the memory. */
+  private boolean isSearchExhausted;
+
   ArrivalLog(
       ArrivalLogs owner,
       ShardContext context,
@@ -118,6 +122,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
     slowWriter = new SlowWriterDetector(context.node().loop(), owner::getBusyNanos);
     maxPendingRows = owner.getMaxPendingRows();
     difference = new OutputDifference(offset);
+    hashScan = new LogHashScan(context, log);
     confirmedRows = new ConfirmedRows(maxPendingRows, offset);
     confirmations = new ConfirmationSender(context, log, difference);
     audit = new RowAudit(context, log, difference, startedFrontier);
@@ -266,15 +271,16 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   }
 
   Digest getDigest() {
-    return new Digest(difference.getOffset(), difference.getHashSum() + spilled.getHashSum());
+    return hashScan.advanceDigest(new Digest(difference.getOffset(), difference.getHashSum() + spilled.getHashSum()));
   }
 
   /** Compares the digest of a peer whose frontier equals this replica's. */
   void compareDigest(int nodeId, Digest digest) {
-    if (digest.equals(getDigest())) {
+    Digest own = getDigest();
+    if (digest.equals(own)) {
       comparedCount = appendedCount;
       peersWithOtherDigest.clear();
-    } else if (digest.logOffset() == difference.getOffset()
+    } else if (digest.logOffset() == own.logOffset()
         && peersWithOtherDigest.add(nodeId)
         && peersWithOtherDigest.containsAll(context.getPeerNodes())) {
       owner.recordMismatch();
@@ -378,6 +384,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   public void setUnmatchedRowLimit(long rowCount) {
     boolean wasAtLimit = isAtUnmatchedRowLimit();
     unmatchedRowLimit = Math.max(rowCount, (long) SPILL_FACTOR * maxPendingRows);
+    isSearchExhausted &= searchRowCount >= unmatchedRowLimit;
     if (wasAtLimit != isAtUnmatchedRowLimit()) {
       advanceLog();
     }
@@ -385,6 +392,15 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
 
   @Override
   public boolean isAtUnmatchedRowLimit() {
+    return findUnconfirmedWriter() != null || isAtLogRowLimit();
+  }
+
+  @Override
+  public @Nullable Integer findUnconfirmedWriter() {
+    return isSearchExhausted && writer == null && writerNode != NO_NODE ? writerNode : null;
+  }
+
+  private boolean isAtLogRowLimit() {
     return writer == null
         && difference.getHead() != null
         && difference.getUnmatchedLogRowCount() >= unmatchedRowLimit;
@@ -451,7 +467,11 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
 
   /** A peer's row may be among the spilled ones, if it has read its input in another order. */
   private void extendSearch() {
-    while (!isAtUnmatchedRowLimit() && !spilled.isEmpty() && !isPendingBelow(searchRowCount)) {
+    while (!isAtLogRowLimit() && !spilled.isEmpty() && !isPendingBelow(searchRowCount)) {
+      if (writer == null && searchRowCount >= unmatchedRowLimit) {
+        isSearchExhausted = stalledTickCount == STALL_TICKS;
+        return;
+      }
       searchRowCount += maxPendingRows;
     }
   }
@@ -460,6 +480,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
     boolean isStalled = !hasCredit() && difference.getSettledCount() == lastSettledCount;
     lastSettledCount = difference.getSettledCount();
     stalledTickCount = isStalled ? Math.min(STALL_TICKS, stalledTickCount + 1) : 0;
+    isSearchExhausted &= isStalled;
     searchRowCount = hasCredit() ? 0 : searchRowCount;
     cycleFullTickCount = Math.max(0, cycleFullTickCount - 1);
     if (isUsingJournalReserve()) {
@@ -480,6 +501,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   void onWriterBehind(WriterBehind reply) {
     if (!isStopped
         && !isLagging()
+        && !isSearchExhausted
         && (audit.isCurrentQuery(reply.queryId()) || audit.isLatestMarkerQuery(reply.queryId()))) {
       election.takeOver();
     }
@@ -494,6 +516,9 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
       return;
     }
     updateBackpressure();
+    if (isAtLogRowLimit()) {
+      hashScan.startAt(difference.getOffset());
+    }
     confirmedRows.onTick();
     backlogOrder.onTick(writer != null);
     boolean isWriting = writer != null && subscription == null;
@@ -521,6 +546,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   }
 
   private void onLogChunk(FeedChunk chunk) {
+    hashScan.reset();
     chunk.entries().forEach(entry -> difference.addLogEntry(entry, confirmedRows));
     advanceLog();
     context.listener().onReady();
@@ -529,10 +555,10 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   private void advanceLog() {
     if (subscription != null) {
       if (writer == null || difference.getOffset() < writer.getNextOffset()) {
-        // A lagging standby reads no further ahead than it needs to match its own output.
+        // A lagging replica reads no further ahead than it needs to match its own output.
         subscription.setPaused(
-            isAtUnmatchedRowLimit()
-                || (writer == null && difference.getHead() == null && isLagging()));
+            isAtLogRowLimit()
+                || (difference.getHead() == null && isLagging()));
         return;
       }
       unsubscribe();
@@ -554,6 +580,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   }
 
   private void unsubscribe() {
+    hashScan.reset();
     if (subscription != null) {
       subscription.close();
       subscription = null;

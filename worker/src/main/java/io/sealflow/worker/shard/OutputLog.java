@@ -53,14 +53,19 @@ public interface OutputLog {
     return false;
   }
 
-  /** Sets how many rows of a written log the replica may read without having produced them. */
+  /** Limits the rows in memory that only the written log, or only the replica, has produced. */
   default void setUnmatchedRowLimit(long rowCount) {}
 
   /**
-   * Returns whether the replica reads the log no further, because of {@link #setUnmatchedRowLimit}.
+   * Returns whether the replica confirms no further output, because of {@link #setUnmatchedRowLimit}.
    */
   default boolean isAtUnmatchedRowLimit() {
     return false;
+  }
+
+  /** Returns the node of a writer that waits for a row beyond that limit, or null. */
+  default @Nullable Integer findUnconfirmedWriter() {
+    return null;
   }
 
   /** Moves some output from disk toward the log; returns false if there is none, or no credit. */
