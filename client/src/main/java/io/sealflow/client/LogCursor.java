@@ -1,7 +1,10 @@
 package io.sealflow.client;
 
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogEntry;
-import io.sealflow.protocol.wire.Checksums;
+import io.sealflow.protocol.log.RecordEnd;
+import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.Truncation;
 
 /**
  * A cursor's position in one log, and the evidence of what was read last: the <em>suffix</em>,
@@ -19,9 +22,7 @@ record LogCursor(long offset, int rowCount, long suffixLength, long suffixChecks
 
   /** Returns a checksum of the rows of {@code entry}, which is 0 exactly if it has none. */
   static long computeChecksum(LogEntry entry) {
-    return entry instanceof LogEntry.Rows rows
-        ? Integer.toUnsignedLong(Checksums.computeCrc32c(rows.batch())) + 1
-        : 0;
+    return RecordEnd.computeChecksum(entry);
   }
 
   /** Returns the position after the next entry, whose checksum is {@code checksum}. */
@@ -34,6 +35,27 @@ record LogCursor(long offset, int rowCount, long suffixLength, long suffixChecks
   /** Returns the position after {@code count} further rows, but not all, of the next entry. */
   LogCursor skipRows(int count, long checksum) {
     return new LogCursor(offset, rowCount + count, 1, checksum);
+  }
+
+  /**
+   * Returns the number of deleted entries of {@code log} after this position, if all are markers.
+   * Returns 0 unless the suffix matches the last deleted rows, because the cursor may be from
+   * another history.
+   */
+  long countDeletedMarkers(ClusterMetadata metadata, LogId log) {
+    Truncation truncation = metadata.getTruncation(log.group());
+    RecordEnd end = truncation.getRecordEnd(log.index());
+    boolean isAfterRecords =
+        suffixChecksum == 0
+            ? getSuffixStart() >= end.offset()
+            : end.equals(new RecordEnd(getSuffixStart() + 1, suffixChecksum));
+    return rowCount == 0 && isAfterRecords
+        ? Math.max(0, truncation.getOffset(log.index()) - offset)
+        : 0;
+  }
+
+  LogCursor skipMarkers(long count) {
+    return new LogCursor(offset + count, rowCount, suffixLength + count, suffixChecksum);
   }
 
   boolean isBefore(LogCursor other) {

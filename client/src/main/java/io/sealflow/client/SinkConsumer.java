@@ -126,6 +126,10 @@ public final class SinkConsumer implements AutoCloseable {
       cursor = sinkLogs.createCursor(next.history(), log -> 0);
     } else if (item instanceof SinkFetcher.Failure cause) {
       failure = cause;
+    } else if (item instanceof SinkFetcher.DeletedMarkers markers) {
+      cursor =
+          cursor.withLog(
+              markers.slot(), cursor.getLog(markers.slot()).skipMarkers(markers.count()));
     } else if (item instanceof SinkFetcher.MovedStart moved) {
       cursor = cursor.withLog(moved.slot(), LogCursor.atOffset(moved.offset()));
     }

@@ -122,7 +122,20 @@ public final class SinkConsumers {
     Cursor cursor = options.cursor();
     return cursor == null
         ? CompletableFuture.completedFuture(options)
-        : validateCursor(options, cursor).thenApply(options::withCursor);
+        : validateCursor(options, cursor)
+            .thenApply(valid -> options.withCursor(skipDeletedMarkers(options, valid)));
+  }
+
+  private Cursor skipDeletedMarkers(ConsumerOptions options, Cursor cursor) {
+    List<LogId> logs = resolveSink(options).getLogsOf(cursor).logs();
+    Cursor result = cursor;
+    for (int slot = 0; slot < logs.size(); slot++) {
+      LogCursor position = cursor.getLog(slot);
+      result =
+          result.withLog(
+              slot, position.skipMarkers(position.countDeletedMarkers(metadata, logs.get(slot))));
+    }
+    return result;
   }
 
   private @Nullable ConsumerException findExpiry(ConsumerOptions options) {

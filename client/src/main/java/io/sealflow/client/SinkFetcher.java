@@ -47,6 +47,9 @@ final class SinkFetcher {
   /** The log in {@code slot}, of which nothing has been read, now starts at {@code offset}. */
   record MovedStart(int slot, long offset) implements Item {}
 
+  /** The next {@code count} entries of the log in {@code slot} are deleted, and had no rows. */
+  record DeletedMarkers(int slot, long count) implements Item {}
+
   /** The last item. */
   enum Failure implements Item {
     EXPIRED,
@@ -62,6 +65,7 @@ final class SinkFetcher {
   private final List<Feeds.Subscription> subscriptions = new ArrayList<>();
   private final EventLoop.Timer checkTimer;
   private final SinkEndQuery endQuery;
+  private final Cursor start;
   private SinkLogs sinkLogs;
 
   /** By slot, the offset after the last queued entry. */
@@ -88,6 +92,7 @@ final class SinkFetcher {
     this.metadata = metadata;
     this.isHistoryLost = isHistoryLost;
     this.sinkLogs = sinkLogs;
+    this.start = start;
     this.startsAtOldest = startsAtOldest;
     endQuery = new SinkEndQuery(feeds, metadata, sinkLogs);
     checkTimer = loop.scheduleRepeating(CHECK_PERIOD, this::checkPosition);
@@ -185,6 +190,7 @@ final class SinkFetcher {
    */
   private boolean advanceToRetainedEntries() {
     boolean hasMoved = moveDeletedStarts();
+    hasMoved |= skipDeletedMarkers();
     while (isVersionFinished()) {
       sinkLogs = sinkLogs.inVersion(metadata.getVersions(), sinkLogs.version().number() + 1);
       offsets = new long[sinkLogs.logs().size()];
@@ -192,6 +198,7 @@ final class SinkFetcher {
       startedSlots.clear();
       queue.add(new NextVersion(sinkLogs, HistoryPosition.getLatest(metadata)));
       moveDeletedStarts();
+      skipDeletedMarkers();
       hasMoved = true;
     }
     return hasMoved;
@@ -207,6 +214,24 @@ final class SinkFetcher {
           && !isAfterOpeningEnd(slot, startOffset)) {
         offsets[slot] = startOffset;
         queue.add(new MovedStart(slot, startOffset));
+        hasMoved = true;
+      }
+    }
+    return hasMoved;
+  }
+
+  private boolean skipDeletedMarkers() {
+    boolean hasMoved = false;
+    boolean isStartVersion = sinkLogs.version().number() == start.getPipelineVersion();
+    for (int slot = 0; slot < offsets.length; slot++) {
+      LogCursor position =
+          isStartVersion && start.getLog(slot).offset() == offsets[slot]
+              ? start.getLog(slot)
+              : LogCursor.atOffset(offsets[slot]);
+      long count = position.countDeletedMarkers(metadata, sinkLogs.logs().get(slot));
+      if (count > 0) {
+        offsets[slot] += count;
+        queue.add(new DeletedMarkers(slot, count));
         hasMoved = true;
       }
     }

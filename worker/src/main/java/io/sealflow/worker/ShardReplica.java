@@ -129,7 +129,7 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
                   .openLog(
                       context,
                       log,
-                      position.offset(),
+                      position,
                       driver,
                       this::getStartedFrontier,
                       new SpilledOutput(directory, log, resources.hasSpillSpace()))

@@ -11,6 +11,7 @@ import io.sealflow.worker.checkpoint.LogDependencies;
 import io.sealflow.worker.checkpoint.Manifest;
 import io.sealflow.worker.checkpoint.ResumeOffsets;
 import io.sealflow.worker.shard.Frontier;
+import io.sealflow.worker.shard.OutputPosition;
 import io.sealflow.worker.shard.ShardContext;
 import io.sealflow.worker.shard.ShardScheduler;
 import java.util.ArrayList;
@@ -155,7 +156,12 @@ final class ShardReport {
         task.getBusyNanos(),
         state instanceof Stopped stopped ? stopped.stop() : null,
         getAlarm(state),
-        dependencies.findCuts(context));
+        dependencies.findCuts(context),
+        state instanceof Running running
+            ? running.replica().getOutputPositions().stream()
+                .map(OutputPosition::getRecordEndOrDefault)
+                .toList()
+            : List.of());
   }
 
   void collectMetrics(Metrics.Samples samples) {

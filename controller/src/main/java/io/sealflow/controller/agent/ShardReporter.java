@@ -69,6 +69,7 @@ final class ShardReporter {
         hasProgress ? status.busyNanos() : 0,
         status.poisonStop(),
         status.alarm(),
-        hasProgress ? status.cuts() : null);
+        hasProgress ? status.cuts() : null,
+        hasProgress ? status.recordEnds() : List.of());
   }
 }

@@ -4,6 +4,7 @@ import io.sealflow.controller.store.Transaction;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogPosition;
+import io.sealflow.protocol.log.RecordEnd;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.RetentionClock;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides how far the subscriptions and the retention time of sinks allow truncation. */
@@ -58,8 +60,10 @@ final class SinkRetention {
    * {@code transaction}.
    *
    * @param ends the committed end of each log of the sink
+   * @param recordEnds supplies those of a new sample, and receives those of the expired one
    */
-  long[] computeLimits(int sink, List<LogPosition> ends, Transaction transaction) {
+  long[] computeLimits(
+      int sink, List<LogPosition> ends, RecordEnds recordEnds, Transaction transaction) {
     long retentionMillis =
         Objects.requireNonNull(metadata.getTopology()).sinks().get(sink).retentionMillis();
     List<SinkSubscription> subscriptions =
@@ -70,16 +74,19 @@ final class SinkRetention {
       List<RetentionSample> samples =
           metadata.getRecords(RecordKey.Kind.RETENTION_SAMPLE, sink, RetentionSample.class);
       RetentionSample last =
-          samples.isEmpty() ? new RetentionSample(sink, 0, 0, limits) : samples.getLast();
+          samples.isEmpty()
+              ? new RetentionSample(sink, 0, 0, limits, List.of())
+              : samples.getLast();
       long clockMillis = getClockMillis();
       if (samples.isEmpty()
           || clockMillis - last.clockMillis() >= retentionMillis / SAMPLES_PER_RETENTION) {
-        isAging |= addSample(last, endOffsets, clockMillis, transaction);
+        isAging |= addSample(last, ends, recordEnds, clockMillis, transaction);
       }
       RetentionSample expired =
           findNewestExpired(samples, clockMillis - retentionMillis, transaction);
       isAging |= !samples.isEmpty() && (expired == null || expired.number() < last.number());
       limits = expired == null ? limits : Arrays.copyOf(expired.offsets(), limits.length);
+      addPrefixes(expired, ends, recordEnds);
     } else if (!subscriptions.isEmpty()) {
       limits = endOffsets;
     }
@@ -94,16 +101,35 @@ final class SinkRetention {
     return limits;
   }
 
+  private static void addPrefixes(
+      @Nullable RetentionSample sample, List<LogPosition> ends, RecordEnds recordEnds) {
+    for (int index = 0;
+        sample != null && index < Math.min(ends.size(), sample.recordEnds().size());
+        index++) {
+      recordEnds.addPrefix(
+          ends.get(index).log(), sample.offsets()[index], sample.recordEnds().get(index));
+    }
+  }
+
   /** Returns false, and adds nothing, if no log has grown since {@code last}. */
   private static boolean addSample(
-      RetentionSample last, long[] endOffsets, long clockMillis, Transaction transaction) {
-    long[] offsets = new long[endOffsets.length];
+      RetentionSample last,
+      List<LogPosition> ends,
+      RecordEnds recordEnds,
+      long clockMillis,
+      Transaction transaction) {
+    long[] offsets = new long[ends.size()];
     long[] lastOffsets = Arrays.copyOf(last.offsets(), offsets.length);
-    Arrays.setAll(offsets, index -> Math.max(endOffsets[index], lastOffsets[index]));
+    Arrays.setAll(offsets, index -> Math.max(ends.get(index).offset(), lastOffsets[index]));
     if (Arrays.equals(offsets, lastOffsets)) {
       return false;
     }
-    transaction.put(new RetentionSample(last.sink(), last.number() + 1, clockMillis, offsets));
+    List<RecordEnd> sampledEnds =
+        IntStream.range(0, offsets.length)
+            .mapToObj(index -> recordEnds.getRecordEnd(ends.get(index).log(), offsets[index]))
+            .toList();
+    transaction.put(
+        new RetentionSample(last.sink(), last.number() + 1, clockMillis, offsets, sampledEnds));
     return true;
   }
 

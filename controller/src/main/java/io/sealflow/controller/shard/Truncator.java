@@ -10,6 +10,7 @@ import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.log.LogDependency;
+import io.sealflow.protocol.log.RecordEnd;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.PipelineVersion;
@@ -92,6 +93,7 @@ public final class Truncator {
     TruncationLimits limits = new TruncationLimits(metadata.getLastStep());
     Map<LogId, Long> committedEnds = getEndsOfEarlierVersions();
     Map<LogGroup, Long> appliedOffsets = new HashMap<>();
+    RecordEnds recordEnds = new RecordEnds();
     for (ShardPlacement placement : placements) {
       transaction.require(placement.getKey());
       addShardLimits(topology, placement, limits);
@@ -100,18 +102,20 @@ public final class Truncator {
             .status()
             .outputs()
             .forEach(end -> committedEnds.merge(end.log(), end.offset(), Math::max));
+        recordEnds.addStatus(report.status());
         LogDependency cuts = report.status().cuts();
         if (cuts != null) {
           appliedOffsets.merge(cuts.log().group(), cuts.endOffset(), Math::max);
         }
       }
     }
-    addSinkLimits(topology, committedEnds, limits, transaction);
+    addSinkLimits(topology, committedEnds, recordEnds, limits, transaction);
     // Cut logs come last, and record their applied offset whenever an output is truncated.
     boolean hasTruncatedOutput = false;
     for (LogGroup group : getGroups(topology)) {
       long appliedOffset = hasTruncatedOutput ? appliedOffsets.getOrDefault(group, 0L) : 0;
-      boolean hasAdvanced = addTruncation(group, limits, committedEnds, appliedOffset, transaction);
+      boolean hasAdvanced =
+          addTruncation(group, limits, committedEnds, recordEnds, appliedOffset, transaction);
       hasTruncatedOutput |= hasAdvanced && group.kind() == LogGroup.Kind.OUTPUT;
     }
     if (limits.getStep() > metadata.getTrimmedStep()) {
@@ -152,6 +156,7 @@ public final class Truncator {
   private void addSinkLimits(
       Topology topology,
       Map<LogId, Long> committedEnds,
+      RecordEnds recordEnds,
       TruncationLimits limits,
       Transaction transaction) {
 
@@ -160,7 +165,7 @@ public final class Truncator {
           SubscriptionService.getSinkLogs(metadata, sink).stream()
               .map(log -> new LogPosition(log, committedEnds.getOrDefault(log, 0L)))
               .toList();
-      long[] sinkLimits = retention.computeLimits(sink, ends, transaction);
+      long[] sinkLimits = retention.computeLimits(sink, ends, recordEnds, transaction);
       for (int index = 0; index < sinkLimits.length; index++) {
         LogId log = ends.get(index).log();
         limits.lowerOffsets(log.group(), log.index(), sinkLimits[index]);
@@ -190,10 +195,12 @@ public final class Truncator {
       LogGroup group,
       TruncationLimits limits,
       Map<LogId, Long> committedEnds,
+      RecordEnds recordEnds,
       long appliedOffset,
       Transaction transaction) {
     Truncation previous = metadata.getTruncation(group);
     long[] offsets = new long[locator.getLogCount(group)];
+    List<RecordEnd> deletedRecordEnds = new ArrayList<>();
     boolean hasAdvanced = false;
     for (int index = 0; index < offsets.length; index++) {
       LogId log = group.getLog(index);
@@ -207,10 +214,18 @@ public final class Truncator {
               previous.getOffset(index),
               Math.min(limits.getOffset(log, committedEnd), getBarrierLimit(log)));
       hasAdvanced |= offsets[index] > previous.getOffset(index);
+      if (group.kind() == LogGroup.Kind.OUTPUT) {
+        recordEnds.addPrefix(log, previous.getOffset(index), previous.getRecordEnd(index));
+        deletedRecordEnds.add(recordEnds.getRecordEnd(log, offsets[index]));
+      }
     }
     if (hasAdvanced || appliedOffset > previous.appliedOffset()) {
       transaction.put(
-          new Truncation(group, offsets, Math.max(appliedOffset, previous.appliedOffset())));
+          new Truncation(
+              group,
+              offsets,
+              Math.max(appliedOffset, previous.appliedOffset()),
+              deletedRecordEnds));
     }
     return hasAdvanced;
   }

@@ -5,6 +5,7 @@ import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.id.PoisonRecord;
 import io.sealflow.protocol.log.LogDependency;
+import io.sealflow.protocol.log.RecordEnd;
 import io.sealflow.protocol.metadata.PoisonDecisions.InputPoint;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * @param poisonStop null unless it has stopped, and an operator's decision can resume it
  * @param alarm why the replica has stopped; names the component if one is at fault
  * @param cuts in an ordered mode, cuts that include those from which {@code outputs} derive
+ * @param recordEnds for each of {@code outputs}, that of a prefix which includes the committed
+ *     entries; empty if unknown
  */
 public record ShardStatus(
     int stage,
@@ -41,7 +44,8 @@ public record ShardStatus(
     long busyNanos,
     @Nullable PoisonStop poisonStop,
     @Nullable String alarm,
-    @Nullable LogDependency cuts) {
+    @Nullable LogDependency cuts,
+    List<RecordEnd> recordEnds) {
   /** Creates a status whose outputs depend on no cuts. */
   public ShardStatus(
       int stage,
@@ -69,7 +73,8 @@ public record ShardStatus(
         busyNanos,
         poisonStop,
         alarm,
-        null);
+        null,
+        List.of());
   }
 
   /**

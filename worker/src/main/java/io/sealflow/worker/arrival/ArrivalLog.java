@@ -108,7 +108,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
       ArrivalLogs owner,
       ShardContext context,
       LogId log,
-      long offset,
+      OutputPosition start,
       InputDriver driver,
       Supplier<Frontier> startedFrontier,
       SpilledOutput spilled) {
@@ -121,9 +121,9 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
     backlogOrder = new BacklogOrder(context, log, driver, this::hasCredit);
     slowWriter = new SlowWriterDetector(context.node().loop(), owner::getBusyNanos);
     maxPendingRows = owner.getMaxPendingRows();
-    difference = new OutputDifference(offset);
+    difference = new OutputDifference(start);
+    confirmedRows = new ConfirmedRows(maxPendingRows, start.offset());
     hashScan = new LogHashScan(context, log);
-    confirmedRows = new ConfirmedRows(maxPendingRows, offset);
     confirmations = new ConfirmationSender(context, log, difference);
     audit = new RowAudit(context, log, difference, startedFrontier);
     election = owner.getElections().joinElection(log, this::getCandidates, this);
@@ -305,7 +305,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
 
   @Override
   public OutputPosition getPosition() {
-    return new OutputPosition(difference.getOffset(), 0);
+    return difference.getPosition();
   }
 
   @Override

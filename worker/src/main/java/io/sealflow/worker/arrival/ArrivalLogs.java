@@ -19,6 +19,7 @@ import io.sealflow.worker.election.WriterElections;
 import io.sealflow.worker.input.InputDriver;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.OutputLog;
+import io.sealflow.worker.shard.OutputPosition;
 import io.sealflow.worker.shard.ShardContext;
 import io.sealflow.worker.shard.ShardId;
 import java.util.HashMap;
@@ -96,12 +97,11 @@ public final class ArrivalLogs {
   public OutputLog openLog(
       ShardContext context,
       LogId log,
-      long offset,
+      OutputPosition start,
       InputDriver driver,
       Supplier<Frontier> startedFrontier,
       SpilledOutput spilled) {
-    ArrivalLog opened =
-        new ArrivalLog(this, context, log, offset, driver, startedFrontier, spilled);
+    ArrivalLog opened = new ArrivalLog(this, context, log, start, driver, startedFrontier, spilled);
     logs.put(log, opened);
     return opened;
   }

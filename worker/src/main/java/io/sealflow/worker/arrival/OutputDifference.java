@@ -1,7 +1,9 @@
 package io.sealflow.worker.arrival;
 
 import io.sealflow.protocol.log.LogEntry;
+import io.sealflow.protocol.log.RecordEnd;
 import io.sealflow.protocol.wire.RecordCodec;
+import io.sealflow.worker.shard.OutputPosition;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -30,6 +32,10 @@ public final class OutputDifference {
   /** The rows of the log that have not been matched with own output. */
   private final Long2LongCounterMap loggedCounts = new Long2LongCounterMap(0);
 
+  /** For each element of {@link #uncommitted}, the value of {@link #recordEnd} after it. */
+  private final Deque<RecordEnd> uncommittedRecordEnds = new ArrayDeque<>();
+
+  private RecordEnd recordEnd;
   private long offset;
   private long loggedStep;
   private long producedCount;
@@ -37,8 +43,13 @@ public final class OutputDifference {
   private long pendingBytes;
   private long headVersion;
 
-  OutputDifference(long offset) {
-    this.offset = offset;
+  OutputDifference(OutputPosition start) {
+    offset = start.offset();
+    recordEnd = start.getRecordEndOrDefault();
+  }
+
+  OutputPosition getPosition() {
+    return new OutputPosition(offset, 0, recordEnd);
   }
 
   long getOffset() {
@@ -101,6 +112,7 @@ public final class OutputDifference {
 
   /** Subtracts the entry at {@link #getOffset}, which another writer has appended. */
   void addLogEntry(LogEntry entry, ConfirmedRows confirmedRows) {
+    recordEnd = recordEnd.addEntry(offset, entry);
     if (entry instanceof LogEntry.Mark) {
       // It stands for an entry whose loss an operator has accepted.
       offset++;
@@ -149,13 +161,18 @@ public final class OutputDifference {
     uncommitted.add(removeHeadRows(head, end));
     confirmedRows.addAppendedEntry(offset + uncommitted.size() - 1, uncommitted.getLast());
     removeLoggedHead();
-    return uncommitted.getLast().toEntry();
+    LogEntry entry = uncommitted.getLast().toEntry();
+    RecordEnd previous =
+        uncommittedRecordEnds.isEmpty() ? recordEnd : uncommittedRecordEnds.getLast();
+    uncommittedRecordEnds.add(previous.addEntry(offset + uncommitted.size() - 1, entry));
+    return entry;
   }
 
   /** Records that the taken entries below {@code endOffset} are committed. */
   void commitEntries(long endOffset) {
     for (; offset < endOffset; offset++) {
       PendingOutput output = uncommitted.remove();
+      recordEnd = uncommittedRecordEnds.remove();
       loggedStep = Math.max(loggedStep, output.step());
       settleOutput(output);
     }
@@ -163,6 +180,7 @@ public final class OutputDifference {
 
   /** Takes back the entries whose outcome is unknown; the log will show which were committed. */
   void restoreUncommitted() {
+    uncommittedRecordEnds.clear();
     while (!uncommitted.isEmpty()) {
       unwritten.addFirst(uncommitted.removeLast());
     }
@@ -195,7 +213,7 @@ public final class OutputDifference {
 
   /** Reads past the checkpointed form of a difference. */
   public static void skipState(DataInput input) throws IOException {
-    new OutputDifference(0).readState(input);
+    new OutputDifference(OutputPosition.START).readState(input);
   }
 
   void readState(DataInput input) throws IOException {

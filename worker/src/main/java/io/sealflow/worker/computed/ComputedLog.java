@@ -310,7 +310,7 @@ final class ComputedLog implements OutputLog {
       return;
     }
     journal.append(log, offset, hash, entry);
-    end = new OutputPosition(offset + 1, hash);
+    end = new OutputPosition(offset + 1, hash, end.getRecordEndOrDefault().addEntry(offset, entry));
     unsyncedBytes += EntrySizes.estimateBytes(entry);
     owner.requestSync(this);
     votesByPeer.forEach(
