@@ -267,6 +267,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [The timer queue grew with the input](bug-timer-queue-memory.md)
 - [One step or chunk of an ARRIVAL stage had unbounded output](bug-unbounded-arrival-output.md)
 - [All windows before a step had to fit the heap at once](bug-unbounded-input-before-step.md)
+- [Sorting a backfill by window does not bound its memory](bug-backfill-in-unordered-stages.md)
 - [Seal keys and batch rows of the wrong type were accepted](bug-unchecked-value-types.md)
 - [Retries were judged by the source's present definition](bug-retry-after-changed-source.md)
 - [One call of an engine in a step or a cut kept all its output in the heap](bug-unbounded-computed-output.md)
