@@ -247,6 +247,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [Producers expired while most members were silent](bug-silent-majority.md)
 - [A delivered record could be skipped](bug-skip-of-delivered-record.md)
 - [A key-range seal released no sliding window or interval join](bug-sliding-key-seal.md)
+- [Each key-range seal scanned all panes of a sliding aggregate](bug-key-range-rescan.md)
 - [A sliding aggregate lost its open windows when its aggregates changed](bug-sliding-state-layout.md)
 - [Slow or stalled disks left the controllers without a leader](bug-slow-controller-disks.md)
 - [Slow commits starved membership changes](bug-slow-membership-changes.md)
