@@ -108,6 +108,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [`hasCaughtUp` was true too early, or never](bug-caught-up.md)
 - [A threshold placed `none` depended on order after a new `when`](bug-changed-count-threshold.md)
 - [A failed callback kept its change of a stored object](bug-changed-object.md)
+- [Failing callbacks blocked all workers](bug-failing-callbacks-block-workers.md)
 - [Clients got too much metadata, and no addresses](bug-client-metadata.md)
 - [An exception of a custom codec ended the workers](bug-codec-exception.md)
 - [`consume --with-cursors --subscription` deleted unread records](bug-consume-commits-unread-records.md)
