@@ -8,6 +8,8 @@
 
 **Fix.** The request names every source that was future-dated or sealed ahead at the check. If another one has become future-dated or has ended by the activation, and a component starts with complete windows, the switch is cancelled.
 
+**Failed attempt.** The first fix sent both kinds of sources in one list. One key that was sealed to its end then exempted a source's future events too, as a further independent, model-run test showed (`future-event-after-key-seal-silences-component`).
+
 **Cost.** The controllers do not know which sources that component reads, so an unrelated source can cancel one switch. Repeating the command then succeeds.
 
-**Tests.** `FirstWindowTest.futureEventAfterTheCheckCancelsTheSwitch`, `.sourceThatEndsAfterTheCheckCancelsTheSwitch`.
+**Tests.** `FirstWindowTest.futureEventAfterTheCheckCancelsTheSwitch`, `.futureEventBesideAnEndedKeyCancelsTheSwitch`, `.sourceThatEndsAfterTheCheckCancelsTheSwitch`.

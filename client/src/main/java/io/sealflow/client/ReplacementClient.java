@@ -46,6 +46,7 @@ public final class ReplacementClient {
       Topology topology,
       Map<String, ComponentStart> components,
       List<String> futureDatedSources,
+      List<String> sourcesSealedAhead,
       @Nullable Map<String, String> jarIncompatibilities) {}
 
   private final EventLoop loop;
@@ -96,6 +97,7 @@ public final class ReplacementClient {
                     planned,
                     change.components,
                     change.futureDatedSources,
+                    change.sourcesSealedAhead,
                     timeout.toMillis())));
   }
 

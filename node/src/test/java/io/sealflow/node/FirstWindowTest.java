@@ -16,6 +16,9 @@ import io.sealflow.client.SealflowClient;
 import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.node.pipeline.CheckedChange;
 import io.sealflow.planner.Bundles;
+import io.sealflow.protocol.seal.KeyRange;
+import io.sealflow.protocol.seal.SealKey;
+import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.simulator.Simulation;
 import java.time.Duration;
@@ -35,7 +38,7 @@ class FirstWindowTest {
       sinks: [releases]
       sources:
         holds: {fields: {card: int64, time: timestamp}, seal: [time], session_timeout: never}
-        reversals: {fields: {card: int64, time: timestamp}, seal: [time], session_timeout: never}
+        reversals: {fields: {card: int64, time: timestamp}, seal: [card, time], session_timeout: never}
       components:
         expiry:
           type: custom
@@ -114,7 +117,7 @@ class FirstWindowTest {
 
     waitUntilProcessed(producer.sealAll());
 
-    assertCancelled(checked);
+    assertCancelled(checked, "holds");
     waitFor(replacements.replace(checkTotals("holds").change(), TIMEOUT));
   }
 
@@ -124,13 +127,25 @@ class FirstWindowTest {
 
     waitUntilProcessed(producer.send(List.of(1L, 4_000_000_000_000L)));
 
-    assertCancelled(checked);
+    assertCancelled(checked, "holds");
     waitFor(replacements.replace(checkTotals("reversals").change(), TIMEOUT));
   }
 
-  private void assertCancelled(CheckedChange checked) {
+  @Test
+  void futureEventBesideAnEndedKeyCancelsTheSwitch() {
+    Producer reversals = waitFor(client.openProducer(ProducerOptions.of("reversals", "0")));
+    waitUntilProcessed(
+        reversals.seal(List.of(KeyRange.of(SealKey.ofValues(List.of(9L)))), SealMap.CLOSED));
+    CheckedChange checked = checkTotals("reversals");
+
+    waitUntilProcessed(reversals.send(List.of(1L, 4_000_000_000_000L)));
+
+    assertCancelled(checked, "reversals");
+  }
+
+  private void assertCancelled(CheckedChange checked, String source) {
     assertThatThrownBy(() -> waitFor(replacements.replace(checked.change(), TIMEOUT)))
-        .hasMessageContainingAll("'holds'", "since the change was checked");
+        .hasMessageContainingAll(source, "since the change was checked");
   }
 
   private CheckedChange checkTotals(String input, String... accepted) {

@@ -152,6 +152,7 @@ public final class ReplacementService {
             next.version(),
             request.components(),
             request.futureDatedSources(),
+            request.sourcesSealedAhead(),
             Barrier.ORIGIN,
             List.of(),
             ""));

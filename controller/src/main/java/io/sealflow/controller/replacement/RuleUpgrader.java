@@ -147,6 +147,7 @@ public final class RuleUpgrader {
             new Deployment(planned.topology(), chunks.getFirst().fingerprint(), chunks.size()),
             planned.components(),
             List.of(),
+            List.of(),
             PAUSE_TIMEOUT.toMillis());
     changes.add(transaction -> service.startReplacement(request, transaction));
     return changes;

@@ -23,6 +23,7 @@ import io.sealflow.protocol.topology.Topology;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
@@ -144,10 +145,13 @@ public final class VersionActivator {
     if (!replacement.components().containsValue(ComponentStart.COMPLETE_WINDOWS)) {
       return null;
     }
+    List<String> sealedAhead =
+        Objects.requireNonNullElse(replacement.sourcesSealedAhead(), List.of());
     return Stream.concat(
-            getPresentTimes().keySet().stream(),
-            findSourcesBySeal((_, time) -> time == SealMap.CLOSED).stream())
-        .filter(source -> !replacement.futureDatedSources().contains(source))
+            getPresentTimes().keySet().stream()
+                .filter(source -> !replacement.futureDatedSources().contains(source)),
+            findSourcesBySeal((name, time) -> time == SealMap.CLOSED && !sealedAhead.contains(name))
+                .stream())
         .map(
             "the source '%s' has ended or got a future-dated event since the change was checked; repeat the command"
                 ::formatted)

@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * The comparison of a bundle with a cluster's active pipeline version.
@@ -90,10 +89,8 @@ public record CheckedChange(
             report.bundle(),
             topology,
             findStarts(report, pipeline, status),
-            Stream.concat(
-                    status.presentTimes().keySet().stream(), status.sourcesSealedAhead().stream())
-                .distinct()
-                .toList(),
+            List.copyOf(status.presentTimes().keySet()),
+            status.sourcesSealedAhead(),
             JarCompatibility.findIncompatibilities(
                 ReleasedBundles.addMissingPlan(activeBundle), report, status.hasCorrectedShards())),
         refusals,

@@ -47,6 +47,7 @@ public final class ReplacementWarmUp {
                 next.version(),
                 components,
                 List.of(),
+                List.of(),
                 new Barrier(0, List.of(new long[1])),
                 List.of(new LogEnd(new LogGroup(LogGroup.Kind.OUTPUT, 0).getLog(0), 0, 0)),
                 ""));

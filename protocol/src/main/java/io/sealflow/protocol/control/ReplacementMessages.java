@@ -44,6 +44,7 @@ public final class ReplacementMessages implements MessageCatalog {
       Deployment planned,
       Map<String, ComponentStart> components,
       List<String> futureDatedSources,
+      List<String> sourcesSealedAhead,
       long timeoutMillis)
       implements ControlRequest<Done> {
     @Override

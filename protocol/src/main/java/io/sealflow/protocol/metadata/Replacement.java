@@ -1,7 +1,9 @@
 package io.sealflow.protocol.metadata;
 
+import io.sealflow.protocol.wire.SinceRevision;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The latest attempt to replace the active pipeline version.
@@ -10,8 +12,10 @@ import java.util.Map;
  * @param deployment the cluster's deployment after the activation
  * @param version the version to activate
  * @param components by name, how the components of {@code version} start
- * @param futureDatedSources the sources whose events or seals of the far future the check of the
- *     change has seen. These do not delay the first complete windows
+ * @param futureDatedSources the sources whose events of the far future the check of the change has
+ *     seen. These do not delay the first complete windows
+ * @param sourcesSealedAhead those that the check has seen with a seal beyond their last event; null
+ *     if an earlier release checked
  * @param barrier {@link Barrier#ORIGIN} before the phase DRAINING
  * @param outputEnds the end of each output log of the active version; empty before the phase
  *     CHECKPOINTING
@@ -25,6 +29,7 @@ public record Replacement(
     PipelineVersion version,
     Map<String, ComponentStart> components,
     List<String> futureDatedSources,
+    @SinceRevision(3) @Nullable List<String> sourcesSealedAhead,
     Barrier barrier,
     List<LogEnd> outputEnds,
     String cancelReason)
@@ -76,6 +81,7 @@ public record Replacement(
         version,
         components,
         futureDatedSources,
+        sourcesSealedAhead,
         barrier,
         outputEnds,
         cancelReason);
@@ -90,6 +96,7 @@ public record Replacement(
         version,
         components,
         futureDatedSources,
+        sourcesSealedAhead,
         barrier,
         outputEnds,
         cancelReason);
@@ -104,6 +111,7 @@ public record Replacement(
         version,
         components,
         futureDatedSources,
+        sourcesSealedAhead,
         newBarrier,
         outputEnds,
         cancelReason);
@@ -118,6 +126,7 @@ public record Replacement(
         version,
         components,
         futureDatedSources,
+        sourcesSealedAhead,
         barrier,
         ends,
         cancelReason);
@@ -132,6 +141,7 @@ public record Replacement(
         version,
         components,
         futureDatedSources,
+        sourcesSealedAhead,
         barrier,
         outputEnds,
         reason);
