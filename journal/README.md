@@ -101,6 +101,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [No alarm for an open window without producers](bug-alarm-without-members.md)
 - [With `order_by`, an `anti` or `left` join missed later matches](bug-anti-join-by-prefix.md)
 - [An automatic seal beyond `max_seal_lead` ended the session](bug-automatic-seal-ends-session.md)
+- [Sorting a backfill by window does not bound its memory](bug-backfill-in-unordered-stages.md)
 - [`--baseline` accepted an order key that had lost its fields](bug-baseline-lost-key.md)
 - [Thousands of opening producers unseated the leader](bug-call-bursts.md)
 - [Calls of a closed or revoked client did not end](bug-calls-of-ended-client.md)
@@ -108,9 +109,9 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [`hasCaughtUp` was true too early, or never](bug-caught-up.md)
 - [A threshold placed `none` depended on order after a new `when`](bug-changed-count-threshold.md)
 - [A failed callback kept its change of a stored object](bug-changed-object.md)
-- [Failing callbacks blocked all workers](bug-failing-callbacks-block-workers.md)
 - [Clients got too much metadata, and no addresses](bug-client-metadata.md)
 - [An exception of a custom codec ended the workers](bug-codec-exception.md)
+- [Concurrent `credentials` commands failed](bug-concurrent-credentials.md)
 - [`consume --with-cursors --subscription` deleted unread records](bug-consume-commits-unread-records.md)
 - [A consumer on a slow link left each server before its data arrived](bug-consumer-failover-livelock.md)
 - [Controllers ran out of memory at every start](bug-controller-restart-memory.md)
@@ -134,12 +135,13 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [Partial results were not passed downstream](bug-distant-partial-results.md)
 - [A drained node kept the cluster unhealthy](bug-drained-journal-alarm.md)
 - [A new `when` was applied to records from before the switch](bug-earlier-condition.md)
-- [Record versions affected later records, or were lost](bug-record-versions.md)
 - [Going back to the earlier jar stopped the other shards](bug-earlier-jar.md)
+- [A restarted replica waited for entries that would never be committed](bug-endless-log-recovery.md)
 - [Rows with one timestamp were released as one slice](bug-equal-timestamps.md)
 - [A reader without a cursor got `CURSOR_EXPIRED`](bug-expired-without-cursor.md)
 - [The analysis took exponential time on windows that do not nest](bug-exponential-analysis.md)
 - [A failed `select` suppressed the hold of its group](bug-failed-select.md)
+- [Failing callbacks blocked all workers](bug-failing-callbacks-block-workers.md)
 - [A producer's false offset stopped all ingest nodes](bug-false-offsets.md)
 - [The status blamed producers that were sealing](bug-false-stall-alarms.md)
 - [A gateway ran a fenced request again](bug-fenced-request-runs-again.md)
@@ -148,28 +150,13 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [A new component's first window ignored the timers of an ended source](bug-first-window-after-timers.md)
 - [One flapping node blocked all moves in its zone](bug-flapping-node.md)
 - [The size limit of the object rollback made a fold's replicas diverge](bug-fold-object-rollback.md)
-- [A journal took the disk space of the checkpoint that would truncate it](bug-journal-takes-checkpoint-space.md)
-- [Losing an ingest replica while another lags](bug-lagging-ingest-replica.md)
-- [A revocation by name depended on two clocks](bug-revocation-clocks.md)
-- [Concurrent `credentials` commands failed](bug-concurrent-credentials.md)
-- [No leader after a restart beside a silent controller](bug-silent-controller.md)
-- [A skip also applied to equal records that the component could process](bug-skip-of-equal-records.md)
-- [A record could be skipped in only one component of a stage](bug-skip-in-second-component.md)
-- [Records that waited for a seal got a replacement's new code](bug-new-code-for-waiting-records.md)
-- [A shard with 44 partitions waited for more heap](bug-small-window-at-full-journal.md)
-- [A poison record stops the components fused into its stage](bug-fused-component-stops.md)
-- [Output placed `none` waits for seals once open windows fill their memory](bug-full-windows-delay-output.md)
-- [A slow writer was not replaced while its standbys followed it](bug-slow-leading-writer.md)
-- [A restarted replica waited for entries that would never be committed](bug-endless-log-recovery.md)
 - [Disks of another cluster or of an abandoned history were used](bug-forked-histories.md)
-- [Copies of different times made workers skip new events](bug-skewed-backups.md)
-- [A refused cursor created a subscription](bug-refused-cursor-subscription.md)
-- [A refused Kafka import left members without a timeout](bug-refused-import-members.md)
-- [Step markers expire the cursor of a quiet sink](bug-quiet-cursor-expires.md)
 - [A founder that restarted blocked its only partner](bug-founder-restarts.md)
 - [Free journal files kept a full disk full](bug-free-journal-files.md)
 - [Many or frequent replacements](bug-frequent-replacements.md)
+- [Output placed `none` waits for seals once open windows fill their memory](bug-full-windows-delay-output.md)
 - [A function of a large sum stopped all replicas of a shard](bug-function-of-large-sum.md)
+- [A poison record stops the components fused into its stage](bug-fused-component-stops.md)
 - [A future-dated event during a switch silenced a new component](bug-future-event-during-switch.md)
 - [A source whose clock was ahead never sealed](bug-future-event-times.md)
 - [Valid requests exhausted the gateway's heap](bug-gateway-heap.md)
@@ -182,6 +169,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [A complete sweep of a table could end before its last slot](bug-incomplete-sweep.md)
 - [More shards multiplied the waiting rows in the heap](bug-inherited-rows-in-heap.md)
 - [A join dropped the rest of a sliced chunk](bug-join-drops-open-chunk.md)
+- [A journal took the disk space of the checkpoint that would truncate it](bug-journal-takes-checkpoint-space.md)
 - [A declared partition expired before its import started](bug-kafka-declared-partition.md)
 - [An export without its cursor repeated records](bug-kafka-export-lost-cursor.md)
 - [A restarted export moved shards to other partitions](bug-kafka-export-partitions.md)
@@ -190,13 +178,14 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [An import deadlocked on a skewed backlog](bug-kafka-import-deadlock.md)
 - [A restarted import skipped records](bug-kafka-import-start.md)
 - [One `produce` command stopped an import for good](bug-kafka-producer-names.md)
+- [Each key-range seal scanned all panes of a sliding aggregate](bug-key-range-rescan.md)
+- [Losing an ingest replica while another lags](bug-lagging-ingest-replica.md)
 - [The stall alarm missed a lagging member](bug-lagging-member-alarm.md)
 - [A checkpoint copied a large partition four times](bug-large-partition-checkpoint.md)
 - [One large record failed its whole batch](bug-large-record-fails-batch.md)
 - [The last automatic seal was lost](bug-last-automatic-seal.md)
 - [A late append could make a follower forget the third voter](bug-late-raft-append.md)
 - [A latest join matched the greatest value of a day](bug-latest-join-within-window.md)
-- [The report understated the waits of sliding windows and shifted local days](bug-understated-waits.md)
 - [A latest join with reference data matched the greatest value](bug-latest-join-without-order.md)
 - [A seal in the middle of a local day refused events of that day](bug-local-window-seal.md)
 - [A longer wait repeated output, or was refused](bug-longer-wait.md)
@@ -205,6 +194,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [A seal term mixed the windows of two streams](bug-mixed-windows.md)
 - [Monotone thresholds got a sequencer](bug-monotone-forms.md)
 - [An upgrade from 0.1.0 split the key -0.0](bug-negative-zero-key.md)
+- [Records that waited for a seal got a replacement's new code](bug-new-code-for-waiting-records.md)
 - [A new leader reported punctual producers as stalled](bug-new-leader-stall-alarms.md)
 - [An idle shard handed over a checkpoint of release 0.1.0](bug-old-checkpoint-at-barrier.md)
 - [Unchanged retries of old requests, and long replays, got `OUTCOME_UNKNOWN`](bug-old-requests-uncomparable.md)
@@ -212,7 +202,6 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [A standby that took a join's burst in the opposite order exhausted its heap](bug-opposite-join-order.md)
 - [An upgraded deployment kept the wrong results of its release](bug-outdated-rules.md)
 - [An oversized activation paused all outputs for good](bug-oversized-activation.md)
-- [Replacements were refused for good after 7 MiB of topologies](bug-topologies-fill-up.md)
 - [Long names and keys stopped controllers and seal steps](bug-oversized-input.md)
 - [Revoking `node.pem` left its distributed copies valid](bug-overwritten-node-credential.md)
 - [Outputs placed `none` stayed paused without a controller leader](bug-pause-without-leader.md)
@@ -222,8 +211,12 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [`produce` saved the unchanged files of a directory again](bug-produce-overlapping-files.md)
 - [`produce` read its own rejections without end](bug-produce-reads-rejections.md)
 - [`produce` lost and spliced rejections](bug-produce-rejections.md)
+- [Step markers expire the cursor of a quiet sink](bug-quiet-cursor-expires.md)
 - [The report omitted the wait for the seal of a reader](bug-reader-wait.md)
+- [Record versions affected later records, or were lost](bug-record-versions.md)
 - [Changes that promise to keep the state were refused](bug-refused-compatible-changes.md)
+- [A refused cursor created a subscription](bug-refused-cursor-subscription.md)
+- [A refused Kafka import left members without a timeout](bug-refused-import-members.md)
 - [A refused row advanced the automatic seal](bug-refused-row-advances-seal.md)
 - [Regressions of the stricter comparison and of the gateway's limits](bug-regressions-of-retries-and-gateway.md)
 - [A cursor of 0.1.0 can skip records after a restore](bug-released-cursor-after-restore.md)
@@ -237,7 +230,9 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [Restored state was several times larger than the original](bug-restored-strings.md)
 - [The status demanded a sequencer for a replaced order](bug-retired-stage-sequencer.md)
 - [An added field turned unchanged retries into conflicts](bug-retry-after-added-field.md)
+- [Retries were judged by the source's present definition](bug-retry-after-changed-source.md)
 - [`drain` selected a departed node of the same name](bug-reused-node-name.md)
+- [A revocation by name depended on two clocks](bug-revocation-clocks.md)
 - [Clients accepted a revoked `node.pem`](bug-revoked-node-credential.md)
 - [An upload took effect after its credential was revoked](bug-revoked-upload.md)
 - [A roll under a producer's credential kept unreachable replicas](bug-roll-ignores-suspected-nodes.md)
@@ -245,14 +240,19 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [`consume` asked the wrong replicas for the end of its input](bug-saved-input-quorum.md)
 - [A worker read the checkpoint of a shard that it had deleted](bug-served-deleted-checkpoint.md)
 - [Moving a shard deleted its last copies](bug-shard-moves.md)
+- [No leader after a restart beside a silent controller](bug-silent-controller.md)
 - [Producers expired while most members were silent](bug-silent-majority.md)
+- [Copies of different times made workers skip new events](bug-skewed-backups.md)
+- [A record could be skipped in only one component of a stage](bug-skip-in-second-component.md)
 - [A delivered record could be skipped](bug-skip-of-delivered-record.md)
+- [A skip also applied to equal records that the component could process](bug-skip-of-equal-records.md)
 - [A key-range seal released no sliding window or interval join](bug-sliding-key-seal.md)
-- [Each key-range seal scanned all panes of a sliding aggregate](bug-key-range-rescan.md)
 - [A sliding aggregate lost its open windows when its aggregates changed](bug-sliding-state-layout.md)
 - [Slow or stalled disks left the controllers without a leader](bug-slow-controller-disks.md)
+- [A slow writer was not replaced while its standbys followed it](bug-slow-leading-writer.md)
 - [Slow commits starved membership changes](bug-slow-membership-changes.md)
 - [A producer on a slow link counted as silent, and timed out while it progressed](bug-slow-producer-link.md)
+- [A shard with 44 partitions waited for more heap](bug-small-window-at-full-journal.md)
 - [A checkpoint omitted the newest spilled output](bug-spilled-output-tail.md)
 - [An SQL comment was evaluated as two minus signs](bug-sql-comment.md)
 - [A stack overflow in a callback made replicas diverge](bug-stack-overflow.md)
@@ -267,14 +267,14 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [Records within one millisecond are ordered by value](bug-sub-millisecond-order.md)
 - [A commit did not name the state that it replaced](bug-subscription-commits.md)
 - [The timer queue grew with the input](bug-timer-queue-memory.md)
+- [Replacements were refused for good after 7 MiB of topologies](bug-topologies-fill-up.md)
 - [One step or chunk of an ARRIVAL stage had unbounded output](bug-unbounded-arrival-output.md)
-- [All windows before a step had to fit the heap at once](bug-unbounded-input-before-step.md)
-- [Sorting a backfill by window does not bound its memory](bug-backfill-in-unordered-stages.md)
-- [Seal keys and batch rows of the wrong type were accepted](bug-unchecked-value-types.md)
-- [Retries were judged by the source's present definition](bug-retry-after-changed-source.md)
 - [One call of an engine in a step or a cut kept all its output in the heap](bug-unbounded-computed-output.md)
+- [All windows before a step had to fit the heap at once](bug-unbounded-input-before-step.md)
+- [Seal keys and batch rows of the wrong type were accepted](bug-unchecked-value-types.md)
 - [A retry that was not compared counted as saved](bug-uncompared-retries.md)
 - [Unordered outputs delivered rows that one replica had computed](bug-unconfirmed-arrival-rows.md)
+- [The report understated the waits of sliding windows and shifted local days](bug-understated-waits.md)
 - [A restore changed a string that was cut within an emoji](bug-unpaired-surrogate-in-state.md)
 - [One unreadable block ended its node at every start](bug-unreadable-block.md)
 - [A corrected jar that did not reproduce delivered output was not replaceable](bug-unreproduced-output.md)
