@@ -271,7 +271,8 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   }
 
   Digest getDigest() {
-    return hashScan.advanceDigest(new Digest(difference.getOffset(), difference.getHashSum() + spilled.getHashSum()));
+    return hashScan.advanceDigest(
+        new Digest(difference.getOffset(), difference.getHashSum() + spilled.getHashSum()));
   }
 
   /** Compares the digest of a peer whose frontier equals this replica's. */
@@ -556,9 +557,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
     if (subscription != null) {
       if (writer == null || difference.getOffset() < writer.getNextOffset()) {
         // A lagging replica reads no further ahead than it needs to match its own output.
-        subscription.setPaused(
-            isAtLogRowLimit()
-                || (difference.getHead() == null && isLagging()));
+        subscription.setPaused(isAtLogRowLimit() || (difference.getHead() == null && isLagging()));
         return;
       }
       unsubscribe();

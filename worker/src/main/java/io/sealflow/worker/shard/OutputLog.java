@@ -57,7 +57,8 @@ public interface OutputLog {
   default void setUnmatchedRowLimit(long rowCount) {}
 
   /**
-   * Returns whether the replica confirms no further output, because of {@link #setUnmatchedRowLimit}.
+   * Returns whether the replica confirms no further output, because of {@link
+   * #setUnmatchedRowLimit}.
    */
   default boolean isAtUnmatchedRowLimit() {
     return false;
