@@ -220,6 +220,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [A refused row advanced the automatic seal](bug-refused-row-advances-seal.md)
 - [Regressions of the stricter comparison and of the gateway's limits](bug-regressions-of-retries-and-gateway.md)
 - [A cursor of 0.1.0 can skip records after a restore](bug-released-cursor-after-restore.md)
+- [A removed `avg` placed false holds for waiting records](bug-removed-average.md)
 - [A removed source acknowledged events](bug-removed-source.md)
 - [Reordered fields changed the results of a kept component](bug-reordered-tie-fields.md)
 - [The report had an empty source name, a wrong warning and an incomplete search](bug-report-details.md)

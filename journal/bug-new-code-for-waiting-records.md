@@ -13,3 +13,6 @@ A model-run review of [a sibling](bug-earlier-condition.md) found it (`new-jar-a
 **Cost.** Under continuous input, new code behind a sort needs `--accept`. Without it, the outputs pause for a switch that is cancelled. After a correction, waiting records get the new code in every component.
 
 **Test.** `ChangedJarTest`, `PartialResultsTest.newCodeRequiresDrainedComponentsUpstream`.
+
+**Open.** A further independent, model-run test found that `ShardEngine.hasWaitingRows` ignores held output, which then gets the new code downstream
+(`new-jar-applies-to-held-output`). No fix was tried.

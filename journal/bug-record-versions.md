@@ -24,3 +24,6 @@ version remains; one `--accept` removes that definition. A change of the expiry 
 **Test.** `RecordVersionPlannerTest`; `RecordVersionsTest`: `removedAggregateOmitsLaterRecords`, `removedFieldBreaksTiesOnlyBetweenEarlierRecords`,
 `correctedClassKeepsOnlyTheEarlierParametersThatItAccepts`, `rowsStoredWithoutAVersionGetThatOfTheirPlan`, `timerResultGetsTheCurrentVersion` and
 `otherExpiryRequiresThatNoRecordWaits`.
+
+**Open.** A further independent, model-run test found that a renamed `map` is recognized only by the shapes of all its expressions, so an added field hides its new
+constant (`renamed-map-with-added-field-drops-constant`). No fix was tried.

@@ -220,6 +220,25 @@ class RecordVersionsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"sum(value) >= 5000", "count(value) >= 5000"})
+  void removedAverageHasTheSameRowsInItsSumAndCount(String kept) throws IOException {
+    String text =
+        """
+        components:
+          holds: {type: threshold, input: events, by: [key, hour], order_by: [time], when: %s, select: {crossing: time}}
+        sinks: [holds]
+        """;
+    PipelineFixture test =
+        new PipelineFixture(
+            text.formatted(kept + " OR avg(value) >= 100"), Map.of(), Long.MAX_VALUE);
+    test.append("events", 15, 1, 60, 15, 2, 120);
+    test.applyChange(text.formatted(kept));
+    test.append("events", 14, 1, 60, 14, 2, 120);
+
+    assertThat(finishAndRead(test, "holds")).containsExactly(createRow(2, 0, 15));
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"count(distinct time) >= 9", "count(time) >= 9"})
   void removedFieldBreaksTiesOnlyBetweenEarlierRecords(String removed) throws IOException {
     String text =

@@ -72,6 +72,13 @@ record AggregateList(List<Aggregate> declared, List<Aggregate> accumulated, List
     for (int index = 0; index < accumulated.size(); index++) {
       unused.set(index, !used.contains(accumulated.get(index)));
     }
+    // The sum and the count of an average must cover the same rows.
+    for (Aggregate aggregate : declared) {
+      List<Aggregate> parts = getParts(isolateIfAdded(aggregate, added));
+      if (parts.stream().anyMatch(used::contains)) {
+        parts.forEach(part -> unused.clear(accumulated.indexOf(part)));
+      }
+    }
     return unused;
   }
 
