@@ -125,6 +125,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [A checkpoint vouched for a corrupt spill file](bug-corrupt-spill-file-copied.md)
 - [A revocation by name missed its credential](bug-credential-names.md)
 - [A quoted line break in a CSV header gave null amounts or an extra record](bug-csv-header-line-break.md)
+- [A saved CSV body was refused after a similarly named field was added](bug-csv-retry-header.md)
 - [A CSV row with an unquoted comma was saved with a wrong amount](bug-csv-surplus-cell.md)
 - [A cycle deadlocked when its own log filled the journal](bug-cycle-at-full-journal.md)
 - [A damaged `identity` file stopped its node](bug-damaged-identity.md)
@@ -223,6 +224,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [A removed `avg` placed false holds for waiting records](bug-removed-average.md)
 - [A removed source acknowledged events](bug-removed-source.md)
 - [Reordered fields changed the results of a kept component](bug-reordered-tie-fields.md)
+- [A repeated `produce --max-lateness` advanced no seal](bug-repeated-file-seal.md)
 - [The report had an empty source name, a wrong warning and an incomplete search](bug-report-details.md)
 - [Each restart used up one file of the disk budget](bug-restarts-fill-journal.md)
 - [An upgrade corrupted the rows of a large interval join](bug-restore-into-spilled-window.md)
@@ -278,6 +280,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [The report understated the waits of sliding windows and shifted local days](bug-understated-waits.md)
 - [A restore changed a string that was cut within an emoji](bug-unpaired-surrogate-in-state.md)
 - [One unreadable block ended its node at every start](bug-unreadable-block.md)
+- [Rejected lines counted as saved after `b34eadf1` had widened a bound](bug-unrecorded-definitions.md)
 - [A corrected jar that did not reproduce delivered output was not replaceable](bug-unreproduced-output.md)
 - [The status was healthy while the only producer never sealed](bug-unsealed-source-status.md)
 - [Changed logic saw work that replicas had postponed differently](bug-unsettled-state.md)

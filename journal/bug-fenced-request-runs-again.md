@@ -36,3 +36,7 @@ can tell from a request that the network has delayed. A `GET`, or a `POST` at an
 **What the fix missed.** An independent, model-run test found that a refused request had already joined the producer set (`refused-delayed-request-rejoins-producer`), and that a delayed `PUT` fenced a successor (`delayed-put-fences-successor`). The gateway now also asks for the ages before it joins, which costs one round trip for each session. A `PUT` or `GET` is refused only if the gateway has delayed it; one that the network delays still fences, with an explicit error and no loss. The tests are `.refusesADelayedRequestWithoutAddingItsProducerAgain` and `.refusesAPutThatAPauseMayHaveDelayedBeyondAnOpening`.
 
 The 2 s at first included the upload, so a monitor that sent `GET`s starved a slow client (`periodic-get-starves-slow-upload`). They now start at the end of the body (`.savesASlowUploadThatAGetHasOvertaken`).
+
+**Still open:** `delayed-request-survives-get`. A second attempt again made a `GET` an opening. That case passed, and `seal-returns-stale-next-sequence` ended at a 503. Both send a `POST`, a `GET` on another connection, and a `POST` on the first, and
+they demand opposite answers. They differ only in when the client wrote the last request. HTTP/1.1 and TLS carry no such time, and a waiting client answers no challenge, so no gateway satisfies both for existing clients.
+The attempt also lets periodic `GET`s starve a slow upload. It was undone, because it harms clients that follow the manual, while the bug needs one that renumbers an unanswered request, which every release has told it to repeat unchanged.

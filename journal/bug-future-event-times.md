@@ -24,3 +24,6 @@ A feed that sends only future times while the clock passes them is by definition
 **Cost.** Such a source first seals after 16 events over at least 1.6 s, plus its skew. Its last times seal only with later events. `produce` on files ignores all times after its start.
 
 **Tests.** `EventTimeSealTest.futureTimesBeforeAPauseOfADelayedFeedNeverCount` and `.sourceWhoseClockIsAheadSealsBehindTheTimesThatTheClockHasPassed`. They replace a test that required the regression.
+
+**No bug: old timestamps restart the detection.** If each tenth saved event is old and the others are 1 s ahead, the seal follows the old ones. That input is also a delayed feed with future outliers, whose events promise 28 protects. `.delayedFeedBetweenFutureTimesIsNeverLate` shows it.
+Once the seal has passed the old times, their events are refused and restart nothing.

@@ -4,8 +4,10 @@ import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.protocol.log.ProducerState;
+import io.sealflow.protocol.topology.SealSpec;
 import io.sealflow.protocol.topology.Source;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,9 +16,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param schema accepts the present values of every saved event
  * @param hasOtherFormats whether an unchanged text may now be parsed to other values
+ * @param hasOtherTimeFormat whether that includes the time field of the source's seal
  * @param outcome what is known of the event without its values
  */
-public record EarlierDefinition(Schema schema, boolean hasOtherFormats, Outcome outcome) {
+public record EarlierDefinition(
+    Schema schema, boolean hasOtherFormats, boolean hasOtherTimeFormat, Outcome outcome) {
   /** Whether an event is in the log. */
   public enum Outcome {
     SAVED,
@@ -27,31 +31,48 @@ public record EarlierDefinition(Schema schema, boolean hasOtherFormats, Outcome 
   /** Returns null if {@code sequence} is unused, or was used under the present definition. */
   static @Nullable EarlierDefinition findDefinition(
       Source source, ProducerState state, long sequence, boolean isInputImmutable) {
-    if (source.earlierInputs().isEmpty() || sequence > state.lastSequence()) {
+    if (sequence > state.lastSequence()) {
       return null;
     }
     int revision = state.recentDigests().getInputRevision(sequence);
-    if (revision < 0 || revision >= source.earlierInputs().size()) {
+    Source.InputDefinition earlier =
+        revision < 0 || revision >= source.earlierInputs().size()
+            ? null
+            : source.earlierInputs().get(revision);
+    if (isInputImmutable && isOutcomeUnrecoverable(source, state, sequence)) {
+      Schema schema = earlier == null ? source.schema() : allowEmptyCells(earlier, source);
+      return new EarlierDefinition(schema, true, true, Outcome.UNKNOWN);
+    }
+    if (earlier == null) {
       return null;
     }
-    Source.InputDefinition earlier = source.earlierInputs().get(revision);
-    boolean hasOtherFormats =
-        !earlier.timestampFormats().equals(source.timestampFormats())
-            && earlier.schema().getNames().stream()
-                .anyMatch(
-                    name ->
-                        !Objects.equals(
-                            earlier.timestampFormats().get(name),
-                            source.timestampFormats().get(name)));
-    Schema schema =
-        new Schema(
-            earlier.schema().fields().stream()
-                .map(field -> allowEmptyCell(field, source.schema()))
-                .toList());
+    Predicate<String> hasOtherFormat =
+        name ->
+            !Objects.equals(
+                earlier.timestampFormats().get(name), source.timestampFormats().get(name));
+    Schema schema = allowEmptyCells(earlier, source);
+    SealSpec seal = source.seal();
     return new EarlierDefinition(
         schema,
-        hasOtherFormats || !schema.equals(earlier.schema()),
+        schema.getNames().stream().anyMatch(hasOtherFormat) || !schema.equals(earlier.schema()),
+        seal != null
+            && seal.isTimed()
+            && hasOtherFormat.test(schema.getField(seal.timeField()).name()),
         getOutcome(state, sequence, isInputImmutable));
+  }
+
+  /** A forgotten refusal or gap follows from its record only under the original definition. */
+  private static boolean isOutcomeUnrecoverable(Source source, ProducerState state, long sequence) {
+    return Boolean.TRUE.equals(source.hasUnrecordedInputs())
+        && sequence < state.getLegacySequenceCount()
+        && getOutcome(state, sequence, true) == Outcome.UNKNOWN;
+  }
+
+  private static Schema allowEmptyCells(Source.InputDefinition earlier, Source source) {
+    return new Schema(
+        earlier.schema().fields().stream()
+            .map(field -> allowEmptyCell(field, source.schema()))
+            .toList());
   }
 
   /** An empty CSV cell is an empty string in a required field, and null in an optional one. */

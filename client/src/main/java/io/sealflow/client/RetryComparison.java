@@ -56,6 +56,9 @@ final class RetryComparison {
   private boolean isAbandoned;
   private boolean hasOtherFormats;
 
+  /** Whether a retry so far counts as saved only after a comparison. */
+  private boolean needsComparison;
+
   /** The sums of the retries' digests, for each alternative of {@link #addRetry}. */
   private long[] sums = new long[1];
 
@@ -92,6 +95,7 @@ final class RetryComparison {
     }
     addDigests(digests);
     hasOtherFormats |= retry.knownOutcome != null;
+    needsComparison |= !isInputImmutable || retry.knownOutcome == EarlierDefinition.Outcome.UNKNOWN;
     timelySum += retry.lateMessage == null ? digests[0] : 0;
     addPending(retry);
     if (sequence == lastSequence) {
@@ -102,7 +106,7 @@ final class RetryComparison {
   /** Keeps outcomes pending only if later requests can still complete the range. */
   void finishRequest() {
     long maxCount = getEventCount(sums[0]) + (lastSequence - nextSequence + 1);
-    if (isAbandoned || isInputImmutable || !hasDigest() || maxCount < getEventCount(expectedSum)) {
+    if (isAbandoned || !needsComparison || !hasDigest() || maxCount < getEventCount(expectedSum)) {
       abandonPending();
     }
   }

@@ -110,6 +110,65 @@ class ChangedSourceRetryTest {
     }
   }
 
+  @Test
+  void repeatedFileAdvancesTheSealAfterAStringBecomesOptional() throws Exception {
+    String template =
+        """
+        pipeline: changes
+        sources:
+          cards:
+            fields: {time: timestamp, note: {type: string, optional: %s}}
+            seal: [time]
+        components:
+          noted: {type: filter, input: cards, where: "note = 'x'"}
+        sinks: [noted]
+        """;
+    String text = "time,note\n2026-01-01T10:00:00Z,x\n2026-01-01T11:00:01Z,\n";
+    LocalCluster cluster =
+        LocalCluster.start(directory, new ClusterLayout(1, 3, 3).withSharedNodes());
+    try (var pipeline = new DeployedPipeline(cluster, template.formatted(false), 1)) {
+      assertThat(produceText("cards", text, "--producer=0")).startsWith("2 saved");
+      replacePipeline(template.formatted(true));
+
+      assertThat(produceText("cards", text, "--max-lateness=1s"))
+          .startsWith("0 saved, 2 already saved");
+      assertThat(pipeline.openProducers("cards", 1).getFirst().getSealedRegion().getMinTime())
+          .isEqualTo(Instant.parse("2026-01-01T11:00:00Z").toEpochMilli());
+    }
+  }
+
+  @Test
+  void csvRetryIsReadAfterASimilarlyNamedFieldIsAdded() throws Exception {
+    LocalCluster cluster =
+        LocalCluster.start(directory, new ClusterLayout(1, 3, 3, 1, Map.of("memory", "512MiB")));
+    try (var _ = new DeployedPipeline(cluster, PIPELINE.formatted(10, "", "UTC"), 1)) {
+      GatewayClient gateway =
+          new GatewayClient(
+              cluster.getNodes(NodeRole.GATEWAY).getFirst(),
+              directory.resolve("credentials/admin.pem"));
+      assertThat(produceFile("extended")).startsWith("2 saved");
+      assertThat(postInput(gateway, "extended")).containsExactly("INVALID_EVENT");
+      replacePipeline(PIPELINE.formatted(10, ", scores: {type: int64, optional: true}", "UTC"));
+
+      assertThat(postInput(gateway, "extended"))
+          .containsExactly("INVALID_EVENT", "OUTCOME_UNKNOWN", "OUTCOME_UNKNOWN");
+      assertThat(produceFile("extended")).startsWith("0 saved, 2 already saved, 1 rejected");
+      String producers = "/v1/sources/extended/producers/";
+      for (String name : List.of("http", "unused")) {
+        String path = producers + name + "/events?first_sequence=4";
+        assertThat(gateway.post(path, INPUTS.get("extended")).status()).isEqualTo(400);
+      }
+      assertThat(gateway.get(producers + "unused").body()).contains("\"member\":false");
+    }
+  }
+
+  private void replacePipeline(String text) throws Exception {
+    Path file = Files.writeString(directory.resolve("changed.yaml"), text);
+    CommandResult result =
+        CommandResult.execute("deploy", file, "--replace", "--cluster", directory);
+    assertThat(result.status()).as(result.error()).isZero();
+  }
+
   private String produceFile(String source) throws Exception {
     return produceText(source, INPUTS.get(source), "--producer=0");
   }

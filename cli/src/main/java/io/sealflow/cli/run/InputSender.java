@@ -66,7 +66,7 @@ public final class InputSender {
     sendRecords(
         name,
         new IdlePollingStream(input, sender::collectOutcomes),
-        producer.getSource(),
+        getInputSchema(producer, firstSequence),
         CompletableFuture.completedFuture(sender),
         0);
     finishSender(sender);
@@ -96,7 +96,7 @@ public final class InputSender {
             new IdlePollingStream(
                 new FileInputStream(name),
                 () -> sender.collectOutcomes() || precedesRetry.getAsBoolean()),
-            producer.getSource(),
+            getInputSchema(producer, sequence),
             CompletableFuture.completedFuture(sender),
             0);
         sequence = sender.getNextSequence();
@@ -121,8 +121,20 @@ public final class InputSender {
     CompletableFuture<RecordSender> sender =
         producer.thenApply(
             opened -> createSender(name, opened, limitBytes(opened::sendParsedBatch), 0));
-    sendRecords(name, new FileInputStream(file.toFile()), source, sender, readAheadCount);
+    sendRecords(
+        name,
+        new FileInputStream(file.toFile()),
+        RecordInput.getInputSchema(source),
+        sender,
+        readAheadCount);
     finishSender(sender.join());
+  }
+
+  private InputSchema getInputSchema(Producer producer, long firstSequence) {
+    return RecordInput.getInputSchema(
+        producer.getSource(),
+        legacySequenceCount > 0,
+        producer.findEarlierDefinition(firstSequence) != null);
   }
 
   private static RecordSender.BatchSender limitBytes(RecordSender.BatchSender batchSender) {
@@ -145,7 +157,7 @@ public final class InputSender {
   private void sendRecords(
       String name,
       InputStream input,
-      Source source,
+      InputSchema schema,
       CompletableFuture<RecordSender> sender,
       int readAheadCount)
       throws IOException {
@@ -156,10 +168,7 @@ public final class InputSender {
             readAheadCount);
     InputFormatException failure = null;
     try {
-      RecordInput.readRecords(
-          input,
-          new InputSchema(source.schema(), source.timestampFormats(), legacySequenceCount > 0),
-          buffer);
+      RecordInput.readRecords(input, schema, buffer);
     } catch (InputFormatException exception) {
       failure = new InputFormatException(name + ": " + exception.getMessage(), exception);
     }

@@ -107,9 +107,7 @@ public final class RepeatableSender implements RecordSender.BatchSender {
               row -> {
                 Attempt attempt = findAttempt(sequences[row]);
                 EarlierDefinition earlier = producer.findEarlierDefinition(sequences[row]);
-                if (earlier != null
-                    && (earlier.hasOtherFormats()
-                        || earlier.outcome() == EarlierDefinition.Outcome.NOT_SAVED)) {
+                if (earlier != null && !canAdvanceSeal(earlier)) {
                   return false;
                 }
                 return EventRules.findViolation(
@@ -122,6 +120,14 @@ public final class RepeatableSender implements RecordSender.BatchSender {
                             > row);
               });
     }
+  }
+
+  private static boolean canAdvanceSeal(EarlierDefinition earlier) {
+    return switch (earlier.outcome()) {
+      case SAVED -> !earlier.hasOtherTimeFormat();
+      case UNKNOWN -> !earlier.hasOtherFormats();
+      case NOT_SAVED -> false;
+    };
   }
 
   /** Returns null if {@code sequence} was used before the first attempt of these files. */

@@ -270,7 +270,10 @@ public final class LogCoordinator implements LogCloser {
         log,
         metadata.getWrittenLog(log).writerId(),
         topology != null && log.group().kind() == LogGroup.Kind.SOURCE
-            ? topology.sources().get(log.group().index())
+            ? topology
+                .sources()
+                .get(log.group().index())
+                .resolveInputHistory(metadata.getVersions().getActive().number() - 1)
             : null,
         context.getLoop().getWallClockMillis(),
         context.getLoop().getMonotonicNanos() - lastOpeningNanos.getOrDefault(log, termStartNanos),

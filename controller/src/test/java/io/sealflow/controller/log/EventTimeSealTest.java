@@ -48,6 +48,16 @@ class EventTimeSealTest {
   }
 
   @Test
+  void delayedFeedBetweenFutureTimesIsNeverLate() {
+    for (int index = 0; index < 200; index++) {
+      long time = index % 10 == 0 ? 5000 : getClockMillis() + 1000;
+      cluster.await(producer.send(List.of(index, time, 1)));
+      cluster.runFor(100);
+    }
+    assertThat(producer.getSealedRegion()).isEqualTo(SealMap.ofAllKeys(4000));
+  }
+
+  @Test
   void futureTimeWithinABacklogNeverCounts() {
     producer.send(List.of(0, FUTURE_MILLIS, 1));
     producer.send(List.of(1, 5000, 1));

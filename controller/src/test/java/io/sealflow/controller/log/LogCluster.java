@@ -350,8 +350,8 @@ final class LogCluster {
     return entry != null;
   }
 
-  /** Commits {@code rows} as the first entries of the first producer, without credit. */
-  void appendEventsWithoutDigests(Batch rows) {
+  /** Opens the log of the producer "first". */
+  LogWriter openWriter() {
     CompletableFuture<Long> opened = new CompletableFuture<>();
     LogWriter writer =
         createWriters(simulation.addClient())
@@ -370,6 +370,12 @@ final class LogCluster {
                   public void onFenced(String reason) {}
                 });
     await(opened);
+    return writer;
+  }
+
+  /** Commits {@code rows} as the first entries of the first producer, without credit. */
+  void appendEventsWithoutDigests(Batch rows) {
+    LogWriter writer = openWriter();
     for (int start = 0; start < rows.rowCount(); start += 8192) {
       int end = Math.min(rows.rowCount(), start + 8192);
       byte[] batch = BatchCodec.encode(rows.slice(start, end));

@@ -18,13 +18,20 @@ import org.jspecify.annotations.Nullable;
  */
 final class CsvParser extends CsvCallbackHandler<@Nullable Void> {
   private final CsvHeader header;
+  private final @Nullable String headerViolation;
   private final long previousLineCount;
   private final RowAssembler assembler;
   private long line;
   private int cellCount;
   private int lastFilledCell;
 
-  CsvParser(CsvHeader header, long previousLineCount, RowAssembler assembler) {
+  /** With a {@code headerViolation}, each record is rejected for that reason. */
+  CsvParser(
+      CsvHeader header,
+      @Nullable String headerViolation,
+      long previousLineCount,
+      RowAssembler assembler) {
+    this.headerViolation = headerViolation;
     this.header = header;
     this.previousLineCount = previousLineCount;
     this.assembler = assembler;
@@ -92,9 +99,11 @@ final class CsvParser extends CsvCallbackHandler<@Nullable Void> {
       return null;
     }
     String violation =
-        header.findCellCountViolation(
-            cellCount,
-            assembler.allowsEmptySurplusCells && lastFilledCell < header.fields().length);
+        headerViolation != null
+            ? headerViolation
+            : header.findCellCountViolation(
+                cellCount,
+                assembler.allowsEmptySurplusCells && lastFilledCell < header.fields().length);
     if (violation != null) {
       assembler.failRecord(violation);
     }

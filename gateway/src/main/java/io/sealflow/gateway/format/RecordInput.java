@@ -14,6 +14,8 @@ import java.io.PushbackInputStream;
 import java.io.Reader;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,9 @@ public final class RecordInput {
     void parseLines(BufferedReader reader, RowAssembler assembler, long lineCount)
         throws IOException;
   }
+
+  /** {@code violation} tells why only an earlier schema accepts {@code header}, or is null. */
+  private record ParsedHeader(CsvHeader header, @Nullable String violation) {}
 
   private RecordInput() {}
 
@@ -57,6 +62,18 @@ public final class RecordInput {
   /** Returns the fields that producers of {@code source} send. */
   public static InputSchema getInputSchema(Source source) {
     return new InputSchema(source.schema(), source.timestampFormats());
+  }
+
+  /** As {@link #getInputSchema(Source)}, for a text that may have been sent before. */
+  public static InputSchema getInputSchema(
+      Source source, boolean allowsEmptySurplusCells, boolean allowsEarlierHeader) {
+    return new InputSchema(
+        source.schema(),
+        source.timestampFormats(),
+        allowsEmptySurplusCells,
+        allowsEarlierHeader
+            ? source.earlierInputs().stream().map(Source.InputDefinition::schema).toList()
+            : List.of());
   }
 
   /**
@@ -103,26 +120,42 @@ public final class RecordInput {
       throw new InputFormatException(
           "line " + line + ": the text is a JSON array; expected JSON Lines, one object a line");
     }
-    Syntax syntax;
-    if (text.stripLeading().startsWith("{")) {
-      new JsonRecordParser(assembler).parseRecord(text, line);
-      syntax = RecordInput::parseJsonLines;
-    } else {
-      CsvHeader header = parseHeader(text, line, reader, assembler.getSchema());
-      line = header.lastLine();
-      syntax = (lines, rows, lineCount) -> new CsvParser(header, lineCount, rows).parse(lines);
+    if (!text.stripLeading().startsWith("{")) {
+      return readCsv(text, line, reader, assembler);
     }
-    syntax.parseLines(reader, assembler, line);
+    new JsonRecordParser(assembler).parseRecord(text, line);
+    parseJsonLines(reader, assembler, line);
+    return RecordInput::parseJsonLines;
+  }
+
+  private static Syntax readCsv(
+      String text, long line, BufferedReader reader, RowAssembler assembler) throws IOException {
+    ParsedHeader parsed = parseHeader(text, line, reader, assembler);
+    Syntax syntax =
+        (lines, rows, lineCount) ->
+            new CsvParser(parsed.header, parsed.violation, lineCount, rows).parse(lines);
+    syntax.parseLines(reader, assembler, parsed.header.lastLine());
     return syntax;
   }
 
-  private static CsvHeader parseHeader(String text, long line, BufferedReader reader, Schema schema)
-      throws IOException {
-    try {
-      return CsvHeader.parse(text, line, reader, schema, true);
-    } catch (IllegalArgumentException exception) {
-      throw new InputFormatException(String.valueOf(exception.getMessage()), exception);
+  private static ParsedHeader parseHeader(
+      String text, long line, BufferedReader reader, RowAssembler assembler) throws IOException {
+    List<Schema> schemas = new ArrayList<>(assembler.earlierSchemas);
+    schemas.add(assembler.getSchema());
+    String violation = null;
+    reader.mark(2 * MAX_RECORD_LENGTH);
+    for (Schema schema : schemas.reversed()) {
+      try {
+        CsvHeader header = CsvHeader.parse(text, line, reader, schema, true);
+        // The earlier mark would enlarge the reader's buffer.
+        reader.mark(0);
+        return new ParsedHeader(header, violation);
+      } catch (IllegalArgumentException exception) {
+        violation = violation != null ? violation : exception.getMessage();
+        reader.reset();
+      }
     }
+    throw new InputFormatException(String.valueOf(violation));
   }
 
   private static void parseJsonLines(BufferedReader reader, RowAssembler assembler, long lineCount)

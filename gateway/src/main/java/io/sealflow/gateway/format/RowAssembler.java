@@ -49,9 +49,11 @@ final class RowAssembler {
   private @Nullable String failure;
 
   final boolean allowsEmptySurplusCells;
+  final List<Schema> earlierSchemas;
 
   RowAssembler(InputSchema input, Consumer<ParsedRows> consumer) {
     allowsEmptySurplusCells = input.allowsEmptySurplusCells();
+    earlierSchemas = input.earlierSchemas();
     schema = input.schema();
     this.consumer = consumer;
     fields = schema.fields().toArray(Field[]::new);

@@ -31,9 +31,9 @@ final class EventsBody {
   private long decodedBytes;
   private long unacknowledgedBytes;
 
-  EventsBody(Request request, Source source, boolean allowsEmptySurplusCells) throws IOException {
+  EventsBody(Request request, InputSchema schema) throws IOException {
     this.request = request;
-    schema = new InputSchema(source.schema(), source.timestampFormats(), allowsEmptySurplusCells);
+    this.schema = schema;
     RecordInput.readRecords(request.openBody(), schema, this::addRows);
   }
 
@@ -45,6 +45,11 @@ final class EventsBody {
         recordCount * source.schema().size() * BYTES_PER_VALUE
             + (long) request.getBodyLength() * DECODED_BYTES_PER_BODY_BYTE;
     return recordCount * BYTES_PER_REJECTION + Math.min(valueBytes, 3 * MAX_DECODED_BYTES);
+  }
+
+  /** Parses the body again if {@code newSchema} differs from its schema. */
+  EventsBody withSchema(InputSchema newSchema) throws IOException {
+    return newSchema.equals(schema) ? this : new EventsBody(request, newSchema);
   }
 
   /** Sends all records, and waits for their outcomes. */

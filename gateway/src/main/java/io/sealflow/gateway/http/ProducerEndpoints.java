@@ -7,7 +7,9 @@ import io.sealflow.client.ProducerException;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.gateway.RecordSender;
+import io.sealflow.gateway.format.InputFormatException;
 import io.sealflow.gateway.format.ParsedRows.Rejection;
+import io.sealflow.gateway.format.RecordInput;
 import io.sealflow.gateway.http.ProducerSessions.Mode;
 import io.sealflow.model.text.ValueText;
 import io.sealflow.protocol.control.RequestNames;
@@ -115,7 +117,7 @@ final class ProducerEndpoints {
               + " pass next_sequence of the previous response, or of a GET of the producer");
     }
     request.reserveMemory(memory, EventsBody.estimateBytes(request, source));
-    EventsBody body = new EventsBody(request, source, false);
+    EventsBody body = parseBody(request, source, name, firstSequence);
     sessions.endOutdatedSession(source, name);
     sessions.runTask(
         request,
@@ -135,12 +137,26 @@ final class ProducerEndpoints {
           Source current = producer.getSource();
           boolean isLegacyRetry = firstSequence < producer.getLegacySequenceCount();
           sender.allowEmptySurplusCells(producer.getLegacySequenceCount());
-          (ProducerSessions.hasSameInput(source, current) && !isLegacyRetry
-                  ? body
-                  : new EventsBody(request, current, isLegacyRetry))
+          boolean isEarlierRetry = producer.findEarlierDefinition(firstSequence) != null;
+          body.withSchema(RecordInput.getInputSchema(current, isLegacyRetry, isEarlierRetry))
               .sendRecords(sender);
           sendOutcome(request, producer, sender, List.copyOf(rejections.values()));
         });
+  }
+
+  /** An unreadable body opens no session, unless an earlier definition may have saved it. */
+  private EventsBody parseBody(Request request, Source source, String name, long firstSequence)
+      throws IOException {
+    try {
+      return new EventsBody(request, RecordInput.getInputSchema(source));
+    } catch (InputFormatException failure) {
+      EventsBody body = new EventsBody(request, RecordInput.getInputSchema(source, false, true));
+      var description = client.getAdminClient().describeProducer(source.name(), name).join();
+      if (!description.isMember() && description.lastSequence() < firstSequence) {
+        throw failure;
+      }
+      return body;
+    }
   }
 
   private Source authorizeProducer(Request request, String sourceName, String name) {

@@ -97,7 +97,7 @@ final class ProducerSessions {
   }
 
   /** Returns whether both sources parse each record to the same values. */
-  static boolean hasSameInput(Source first, Source second) {
+  private static boolean hasSameInput(Source first, Source second) {
     return first.schema().equals(second.schema())
         && first.timestampFormats().equals(second.timestampFormats());
   }

@@ -3,6 +3,7 @@ package io.sealflow.model.text;
 import io.sealflow.api.Field;
 import io.sealflow.api.Schema;
 import io.sealflow.protocol.batch.TimestampFormat;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -10,11 +11,16 @@ import java.util.Map;
  *
  * @param timestampFormats by field name, for the fields that declare a unit or a time zone
  * @param allowsEmptySurplusCells for files that an earlier release has read, which saved such rows
+ * @param earlierSchemas those under which the text may have been sent before. A CSV header that
+ *     only they accept makes each row malformed, instead of the text unreadable.
  */
 public record InputSchema(
-    Schema schema, Map<String, TimestampFormat> timestampFormats, boolean allowsEmptySurplusCells) {
+    Schema schema,
+    Map<String, TimestampFormat> timestampFormats,
+    boolean allowsEmptySurplusCells,
+    List<Schema> earlierSchemas) {
   public InputSchema(Schema schema, Map<String, TimestampFormat> timestampFormats) {
-    this(schema, timestampFormats, false);
+    this(schema, timestampFormats, false, List.of());
   }
 
   public static InputSchema of(Schema schema) {

@@ -35,12 +35,13 @@ public record NextVersion(Topology topology, PipelineVersion version) {
       PipelineVersions current, Topology planned, String fingerprint) {
     Topology deployed = current.topology();
     List<Source> sources = new ArrayList<>(deployed.sources());
+    sources.replaceAll(source -> source.resolveInputHistory(current.getActive().number() - 1));
     List<Integer> sourceIds = new ArrayList<>();
     for (Source source : planned.sources()) {
       int id = sources.stream().map(Source::name).toList().indexOf(source.name());
       if (id < 0) {
         id = sources.size();
-        sources.add(source);
+        sources.add(source.resolveInputHistory(0));
       } else {
         sources.set(id, SourceEvolution.evolveSource(sources.get(id), source));
       }

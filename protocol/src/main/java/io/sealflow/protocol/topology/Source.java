@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param maxSealLeadMillis how far a finite seal may be ahead of the cluster's clock; 0 selects the
  *     default
  * @param earlierInputs the definitions that replacements have changed, by input revision
+ * @param hasUnrecordedInputs whether release b34eadf1, which kept no {@code earlierInputs}, has
+ *     replaced the pipeline; null until {@link #resolveInputHistory} has decided it
  */
 public record Source(
     String name,
@@ -30,7 +32,8 @@ public record Source(
     long sessionTimeoutMillis,
     @SinceRevision(2) Map<String, TimestampFormat> timestampFormats,
     @SinceRevision(2) long maxSealLeadMillis,
-    @SinceRevision(3) List<InputDefinition> earlierInputs) {
+    @SinceRevision(3) List<InputDefinition> earlierInputs,
+    @SinceRevision(3) @Nullable Boolean hasUnrecordedInputs) {
   /** What determines the values of a producer's record, and whether it is valid. */
   public record InputDefinition(Schema schema, Map<String, TimestampFormat> timestampFormats) {}
 
@@ -59,7 +62,25 @@ public record Source(
         sessionTimeoutMillis,
         timestampFormats,
         maxSealLeadMillis,
-        List.of());
+        List.of(),
+        null);
+  }
+
+  /**
+   * Sets {@link #hasUnrecordedInputs} if it is null. Every later release sets it at a replacement,
+   * so any of the source's {@code replacementCount} replacements so far stems from b34eadf1.
+   */
+  public Source resolveInputHistory(int replacementCount) {
+    return new Source(
+        name,
+        schema,
+        seal,
+        initialProducers,
+        sessionTimeoutMillis,
+        timestampFormats,
+        maxSealLeadMillis,
+        earlierInputs,
+        Objects.requireNonNullElse(hasUnrecordedInputs, replacementCount > 0));
   }
 
   /** Returns why {@code region} is too far ahead of {@code wallClockMillis}, or null. */

@@ -51,7 +51,8 @@ public final class SourceEvolution {
         declared.sessionTimeoutMillis(),
         declared.timestampFormats(),
         declared.maxSealLeadMillis(),
-        earlierInputs);
+        earlierInputs,
+        stored.hasUnrecordedInputs());
   }
 
   private static void checkField(Source source, Field previous, Field field) {
