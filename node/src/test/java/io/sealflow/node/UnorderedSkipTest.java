@@ -9,6 +9,7 @@ import io.sealflow.client.SinkConsumer;
 import io.sealflow.simulator.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -16,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Skips in shards whose replicas take records in different orders. */
 class UnorderedSkipTest extends PoisonFixture {
@@ -66,6 +68,40 @@ class UnorderedSkipTest extends PoisonFixture {
 
   @Test
   void deliveredRecordThatFailsAfterARestartCannotBeSkipped() {
+    deliverRecordAndRestart(SimulatedNode::crash);
+
+    assertThat(getAlarms()).hasSize(3).allMatch(alarm -> alarm.contains("has processed it before"));
+  }
+
+  /** The third replica may not have voted for the record, and one stop permits no skip. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deliveredRecordThatFailsAfterAPowerLossCannotBeSkipped(boolean hasTornWrites) {
+    deliverRecordAndRestart(
+        hasTornWrites ? SimulatedNode::losePower : SimulatedNode::loseUnsyncedData);
+
+    assertThat(getAlarms())
+        .hasSize(3)
+        .filteredOn(alarm -> alarm.contains("has processed it before"))
+        .hasSizeGreaterThanOrEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void stalledDiskOfOneWorkerDoesNotHoldOutput(int workerIndex) {
+    startProducer(Placement.NONE, 1);
+    sendIds(10, 1);
+    getWorkers()
+        .get(workerIndex)
+        .getDisk()
+        .setSyncLatency(Duration.ofMinutes(10), Duration.ofMinutes(11));
+    sendIds(1, 2, 3, 4);
+
+    assertThat(readColumn("subject.out", "id")).containsExactlyInAnyOrder(1L, 2L, 3L, 4L);
+    assertThat(getAlarms()).isEmpty();
+  }
+
+  private void deliverRecordAndRestart(Consumer<SimulatedNode> fault) {
     startProducer(Placement.NONE, 1);
     sendHour(0);
     SinkConsumer consumer = await(client.openConsumer(ConsumerOptions.of("subject.out")));
@@ -81,10 +117,9 @@ class UnorderedSkipTest extends PoisonFixture {
                 && batch.getColumn("id").values()[0] == POISON_ID,
         Duration.ofSeconds(10));
     REMAINING_FAILURES.set(Integer.MAX_VALUE);
+    getWorkers().forEach(fault);
     getWorkers().forEach(SimulatedNode::restart);
     simulation.runFor(Duration.ofSeconds(30));
-
-    assertThat(getAlarms()).hasSize(3).allMatch(alarm -> alarm.contains("has processed it before"));
   }
 
   private void sendIds(int delaySeconds, long... ids) {

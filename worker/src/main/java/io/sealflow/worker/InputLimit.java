@@ -54,7 +54,9 @@ final class InputLimit {
             new CodecCheck(context, store, program.pipeline()),
             replica::isRecomputing);
     processedInput =
-        ProcessedInput.isNeeded(context, program) ? new ProcessedInput(context, store) : null;
+        ProcessedInput.isNeeded(context, program.pipeline())
+            ? new ProcessedInput(context, store)
+            : null;
     isSwitchPoint = program.switchPoint() != null;
     settledComponents =
         isSwitchPoint ? ShardProgram.findCustomComponents(context, program.pipeline()) : List.of();
@@ -71,7 +73,7 @@ final class InputLimit {
 
   void recordProcessedInput() {
     if (processedInput != null) {
-      processedInput.recordFrontier(replica.getCompletedFrontier());
+      processedInput.releaseOutput(replica);
     }
   }
 

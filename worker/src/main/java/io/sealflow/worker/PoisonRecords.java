@@ -94,7 +94,7 @@ final class PoisonRecords {
   /** Returns whether the record of {@code failure} was known. Otherwise another run must follow. */
   boolean recordFailure(PoisonRecordException failure, ShardProgram program, ShardReplica replica) {
     if (replayEnd == null && findMarker(failure) == null && !context.hasCorrection()) {
-      Frontier processed = new ProcessedInput(context, store).getFrontier();
+      Frontier processed = ProcessedInput.readFrontier(context, store);
       if (!context.hasReached(replica.getCompletedFrontier(), processed)) {
         replayEnd = processed;
         return false;

@@ -1,14 +1,18 @@
 package io.sealflow.worker;
 
+import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.metadata.PoisonDecisions.InputPoint;
 import io.sealflow.protocol.wire.RecordCodec;
 import io.sealflow.worker.checkpoint.CheckpointStore;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.ShardContext;
+import java.util.List;
 
 /**
- * The input that the runs of one replica have processed. A stage in mode ARRIVAL has no local
- * output log that could tell whether a failing record has succeeded before.
+ * The input behind the output that the runs of one replica have released. A stage in mode ARRIVAL
+ * has no local output log that could tell whether a failing record has succeeded before.
+ *
+ * <p>Writes alternate between two slots, so a torn write leaves the last durable frontier intact.
  */
 final class ProcessedInput {
   private static final RecordCodec<InputPoint> CODEC = RecordCodec.of(InputPoint.class);
@@ -16,30 +20,57 @@ final class ProcessedInput {
   private final ShardContext context;
   private final CheckpointStore store;
   private Frontier frontier;
+  private int nextSlot;
+  private boolean isSyncing = true;
 
-  /** Reads what {@code store} has recorded. */
+  /** Syncs both slots first, because an earlier run may have ended during a sync. */
   ProcessedInput(ShardContext context, CheckpointStore store) {
     this.context = context;
     this.store = store;
-    byte[] bytes = store.readProcessedInput();
-    frontier =
-        bytes == null ? context.getInitialFrontier() : context.toFrontier(CODEC.decode(bytes));
+    frontier = readFrontier(context, store);
+    nextSlot =
+        context.hasReached(context.toFrontier(readSlot(context, store, 0)), frontier) ? 1 : 0;
+    store.initializeProcessedInput(CODEC.encode(frontier.toInputPoint()), this::onSynced);
   }
 
-  static boolean isNeeded(ShardContext context, ShardProgram program) {
+  static boolean isNeeded(ShardContext context, CompiledPipeline pipeline) {
     return context.getStage().mode().hasWrittenOutputs()
-        && !ShardProgram.findCustomComponents(context, program.pipeline()).isEmpty();
+        && !ShardProgram.findCustomComponents(context, pipeline).isEmpty();
   }
 
-  Frontier getFrontier() {
-    return frontier;
+  static Frontier readFrontier(ShardContext context, CheckpointStore store) {
+    return context.toFrontier(readSlot(context, store, 0).merge(readSlot(context, store, 1)));
   }
 
-  void recordFrontier(Frontier completed) {
-    if (!context.hasReached(frontier, completed)) {
-      InputPoint point = frontier.toInputPoint().merge(completed.toInputPoint());
-      frontier = context.toFrontier(point);
-      store.writeProcessedInput(CODEC.encode(point));
+  private static InputPoint readSlot(ShardContext context, CheckpointStore store, int slot) {
+    byte[] bytes = store.readProcessedInput(slot);
+    return bytes == null ? context.getInitialFrontier().toInputPoint() : CODEC.decode(bytes);
+  }
+
+  /** Makes the completed frontier of {@code replica} durable, and then releases its held output. */
+  void releaseOutput(ShardReplica replica) {
+    List<Runnable> releases = isSyncing ? List.of() : replica.pollHeldOutput();
+    if (releases.isEmpty()) {
+      return;
     }
+    Runnable onDurable =
+        () -> {
+          releases.forEach(Runnable::run);
+          onSynced();
+        };
+    InputPoint point = frontier.toInputPoint().merge(replica.getCompletedFrontier().toInputPoint());
+    if (context.hasReached(frontier, context.toFrontier(point))) {
+      onDurable.run();
+      return;
+    }
+    frontier = context.toFrontier(point);
+    isSyncing = true;
+    store.writeProcessedInput(nextSlot, CODEC.encode(point), onDurable);
+    nextSlot = 1 - nextSlot;
+  }
+
+  private void onSynced() {
+    isSyncing = false;
+    context.listener().onReady();
   }
 }

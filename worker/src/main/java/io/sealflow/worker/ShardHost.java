@@ -242,9 +242,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     if (hasWorked && context.getStage().mode().isOrdered()) {
       storeAppliedCuts(replica);
     }
-    if (hasWorked) {
-      running.limit().recordProcessedInput();
-    }
+    running.limit().recordProcessedInput();
     task.setRunningStep(replica.getRunningStep());
     report.onQuantum(running, hasWorked);
     return hasWorked;

@@ -132,7 +132,8 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
                       position,
                       driver,
                       this::getStartedFrontier,
-                      new SpilledOutput(directory, log, resources.hasSpillSpace()))
+                      new SpilledOutput(directory, log, resources.hasSpillSpace()),
+                      ProcessedInput.isNeeded(context, pipeline))
               : resources
                   .computedLogs()
                   .openLog(
@@ -291,6 +292,16 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
 
   Frontier getCompletedFrontier() {
     return driver.getCompletedFrontier();
+  }
+
+  /**
+   * See {@link OutputLog#pollHeldOutput}. No frontier covers the output of an unfinished chunk or
+   * step, so that is released only if the rest lacks credit or disk space.
+   */
+  List<Runnable> pollHeldOutput() {
+    return isAtBoundary() || isOutOfSpillSpace || matchesAnyOutput(output -> !output.hasCredit())
+        ? outputs.stream().flatMap(output -> Stream.ofNullable(output.pollHeldOutput())).toList()
+        : List.of();
   }
 
   boolean hasPendingWork() {

@@ -71,6 +71,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   private final OutputDifference difference;
   private final ConfirmedRows confirmedRows;
   private final ConfirmationSender confirmations;
+  private final OutputGate gate;
   private final RowAudit audit;
   private final WriterElection election;
   private final SpilledOutput spilled;
@@ -111,7 +112,8 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
       OutputPosition start,
       InputDriver driver,
       Supplier<Frontier> startedFrontier,
-      SpilledOutput spilled) {
+      SpilledOutput spilled,
+      boolean holdsOutput) {
     this.spilled = spilled;
     isOnCycle = Cycles.containsOutput(context.topology(), log.group());
     this.owner = owner;
@@ -124,7 +126,8 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
     difference = new OutputDifference(start);
     confirmedRows = new ConfirmedRows(maxPendingRows, start.offset());
     hashScan = new LogHashScan(context, log);
-    confirmations = new ConfirmationSender(context, log, difference);
+    gate = new OutputGate(context, difference, holdsOutput);
+    confirmations = new ConfirmationSender(context, log, difference, gate);
     audit = new RowAudit(context, log, difference, startedFrontier);
     election = owner.getElections().joinElection(log, this::getCandidates, this);
     subscription = subscribe();
@@ -162,6 +165,11 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   public void appendMarker(long step) {
     producedStep = step;
     appendOutput(PendingOutput.ofMarker(step));
+  }
+
+  @Override
+  public @Nullable Runnable pollHeldOutput() {
+    return gate.pollRelease(this::advanceLog);
   }
 
   @Override
@@ -222,7 +230,8 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
 
   /** Only the cycle itself can free its log, and to do that it must write. */
   private boolean canAppend(LogWriter logWriter) {
-    return logWriter.hasCredit() || (isOnCycle && logWriter.hasWindowCapacity());
+    return !gate.isHeadHeld()
+        && (logWriter.hasCredit() || (isOnCycle && logWriter.hasWindowCapacity()));
   }
 
   /**
@@ -240,14 +249,9 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   @Override
   public BooleanSupplier createCommitBarrier() {
     if (!spilled.isEmpty()) {
-      return spilled.createLoadBarrier(this::createSettleBarrier);
+      return spilled.createLoadBarrier(difference::createSettleBarrier);
     }
-    return createSettleBarrier();
-  }
-
-  private BooleanSupplier createSettleBarrier() {
-    long producedCount = difference.getProducedCount();
-    return () -> difference.getSettledCount() >= producedCount;
+    return difference.createSettleBarrier();
   }
 
   /**
@@ -333,6 +337,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
       isStopped = true;
       writer = null;
       writerNode = NO_NODE;
+      gate.close();
       election.close();
       unsubscribe();
     }
@@ -450,7 +455,9 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
     if (query.isFromWriter() && !isStopped) {
       writerNode = nodeId;
     }
-    if (difference.getSurplus(query.hash()) > 0) {
+    if (!query.isFromWriter() && writer != null && writer.hasCredit() && gate.isHeadHeld()) {
+      context.sendMessage(nodeId, new WriterBehind(log, query.queryId()));
+    } else if (difference.getSurplus(query.hash()) > 0) {
       if (query.isFromWriter()) {
         onConfirmationRequest(nodeId);
       }
@@ -490,7 +497,9 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   }
 
   void onMarkerQuery(int nodeId, MarkerQuery query) {
-    if (writer != null && writer.hasCredit() && producedStep < query.step()) {
+    if (writer != null
+        && writer.hasCredit()
+        && (producedStep < query.step() || gate.isHeadHeld())) {
       context.sendMessage(nodeId, new WriterBehind(log, query.queryId()));
     }
   }
@@ -503,6 +512,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
     if (!isStopped
         && !isLagging()
         && !isSearchExhausted
+        && !gate.isHeadHeld()
         && (audit.isCurrentQuery(reply.queryId()) || audit.isLatestMarkerQuery(reply.queryId()))) {
       election.takeOver();
     }

@@ -100,8 +100,10 @@ public final class ArrivalLogs {
       OutputPosition start,
       InputDriver driver,
       Supplier<Frontier> startedFrontier,
-      SpilledOutput spilled) {
-    ArrivalLog opened = new ArrivalLog(this, context, log, start, driver, startedFrontier, spilled);
+      SpilledOutput spilled,
+      boolean holdsOutput) {
+    ArrivalLog opened =
+        new ArrivalLog(this, context, log, start, driver, startedFrontier, spilled, holdsOutput);
     logs.put(log, opened);
     return opened;
   }

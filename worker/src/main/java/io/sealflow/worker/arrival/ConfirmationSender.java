@@ -16,11 +16,14 @@ final class ConfirmationSender {
   private final ShardContext context;
   private final LogId log;
   private final OutputDifference difference;
+  private final OutputGate gate;
   private @Nullable Integer receiverId;
   private long streamId;
   private long nextSequence;
 
-  ConfirmationSender(ShardContext context, LogId log, OutputDifference difference) {
+  ConfirmationSender(
+      ShardContext context, LogId log, OutputDifference difference, OutputGate gate) {
+    this.gate = gate;
     this.context = context;
     this.log = log;
     this.difference = difference;
@@ -28,7 +31,8 @@ final class ConfirmationSender {
 
   /** Sends the whole difference, which replaces all earlier confirmations. */
   void startStream(int writerId) {
-    if (isWritable(writerId)) {
+    if (isWritable(writerId)
+        && !(Objects.equals(receiverId, writerId) && gate.hasHeldStreamStart())) {
       receiverId = writerId;
       streamId = context.node().loop().getRandom().nextLong();
       nextSequence = 0;
@@ -50,7 +54,7 @@ final class ConfirmationSender {
   }
 
   private boolean isWritable(int writerId) {
-    return context.node().network().getPeer(writerId).isWritable();
+    return gate.hasCapacity() && context.node().network().getPeer(writerId).isWritable();
   }
 
   private void sendHashes(int writerId, @Nullable StreamStart start, List<PendingOutput> outputs) {
@@ -66,7 +70,7 @@ final class ConfirmationSender {
 
   private void sendMessage(
       int writerId, @Nullable StreamStart start, ByteArrayOutputStream hashes) {
-    context.sendMessage(
+    gate.sendConfirmation(
         writerId,
         new Confirmation(
             log, streamId, nextSequence, nextSequence == 0 ? start : null, hashes.toByteArray()));

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2LongCounterMap;
 import org.agrona.collections.LongArrayList;
@@ -40,6 +41,7 @@ public final class OutputDifference {
   private long loggedStep;
   private long producedCount;
   private long settledCount;
+  private long uncommittedCount;
   private long pendingBytes;
   private long headVersion;
 
@@ -66,6 +68,12 @@ public final class OutputDifference {
     return settledCount;
   }
 
+  /** Returns a test of whether everything that has been added up to now is in the log. */
+  BooleanSupplier createSettleBarrier() {
+    long requiredCount = producedCount;
+    return () -> settledCount >= requiredCount;
+  }
+
   /** Returns the memory of the added rows that are not known to be in the log. */
   long getPendingBytes() {
     return pendingBytes;
@@ -83,6 +91,11 @@ public final class OutputDifference {
   /** Returns the oldest output that is neither in the log nor appended to it. */
   @Nullable PendingOutput getHead() {
     return unwritten.peek();
+  }
+
+  /** Returns the number of rows and markers that were added before {@link #getHead}. */
+  long getHeadIndex() {
+    return settledCount + uncommittedCount;
   }
 
   /** Returns the number of own copies of a row, less the number of copies in the log. */
@@ -159,6 +172,7 @@ public final class OutputDifference {
       return null;
     }
     uncommitted.add(removeHeadRows(head, end));
+    uncommittedCount += uncommitted.getLast().getCount();
     confirmedRows.addAppendedEntry(offset + uncommitted.size() - 1, uncommitted.getLast());
     removeLoggedHead();
     LogEntry entry = uncommitted.getLast().toEntry();
@@ -172,6 +186,7 @@ public final class OutputDifference {
   void commitEntries(long endOffset) {
     for (; offset < endOffset; offset++) {
       PendingOutput output = uncommitted.remove();
+      uncommittedCount -= output.getCount();
       recordEnd = uncommittedRecordEnds.remove();
       loggedStep = Math.max(loggedStep, output.step());
       settleOutput(output);
@@ -181,6 +196,7 @@ public final class OutputDifference {
   /** Takes back the entries whose outcome is unknown; the log will show which were committed. */
   void restoreUncommitted() {
     uncommittedRecordEnds.clear();
+    uncommittedCount = 0;
     while (!uncommitted.isEmpty()) {
       unwritten.addFirst(uncommitted.removeLast());
     }

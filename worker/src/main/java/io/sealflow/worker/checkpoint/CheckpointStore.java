@@ -48,7 +48,8 @@ public final class CheckpointStore {
   private static final String TEMPORARY_NAME = "manifest.tmp";
   private static final String STAGED_MANIFEST_NAME = "manifest.staged";
   private static final String MARKER_NAME = "poison-record";
-  private static final String PROCESSED_INPUT_NAME = "processed-input";
+  private static final List<String> PROCESSED_INPUT_NAMES =
+      List.of("processed-input-0", "processed-input-1");
   private static final String APPLIED_CUTS_NAME = "applied-cuts";
   private static final String STAGED_PREFIX = "staged-";
 
@@ -160,7 +161,7 @@ public final class CheckpointStore {
     directory.delete(MANIFEST_NAME);
     directory.listNames().stream()
         .filter(name -> !name.startsWith(STAGED_PREFIX) && !name.equals(MARKER_NAME))
-        .filter(name -> !name.equals(PROCESSED_INPUT_NAME))
+        .filter(name -> !PROCESSED_INPUT_NAMES.contains(name))
         .filter(name -> !name.equals(APPLIED_CUTS_NAME))
         .forEach(directory::delete);
   }
@@ -177,7 +178,7 @@ public final class CheckpointStore {
     names.remove(MANIFEST_NAME);
     names.remove(TEMPORARY_NAME);
     names.remove(MARKER_NAME);
-    names.remove(PROCESSED_INPUT_NAME);
+    PROCESSED_INPUT_NAMES.forEach(names::remove);
     names.remove(APPLIED_CUTS_NAME);
     usedNames.forEach(names::remove);
     names.removeIf(name -> name.startsWith(MemoryBudget.SCRATCH_PREFIX));
@@ -220,14 +221,34 @@ public final class CheckpointStore {
     writeRecord(MARKER_NAME, record).close();
   }
 
-  public byte @Nullable [] readProcessedInput() {
-    StoredRecord record = readRecord(PROCESSED_INPUT_NAME);
+  public byte @Nullable [] readProcessedInput(int slot) {
+    StoredRecord record = readRecord(PROCESSED_INPUT_NAMES.get(slot));
     return record == null ? null : record.bytes;
   }
 
-  /** Stores how far any run of the replica has read, without a sync. */
-  public void writeProcessedInput(byte[] record) {
-    writeRecord(PROCESSED_INPUT_NAME, record).close();
+  /** Stores how far any run of the replica has read in {@code slot}, which is 0 or 1. */
+  public void writeProcessedInput(int slot, byte[] record, Runnable onDurable) {
+    try (DiskFile file = writeRecord(PROCESSED_INPUT_NAMES.get(slot), record)) {
+      file.sync(onDurable);
+    }
+  }
+
+  /** Writes {@code record} to each missing or corrupt slot, and syncs all slots and their names. */
+  public void initializeProcessedInput(byte[] record, Runnable onDurable) {
+    int[] pendingSyncCount = {PROCESSED_INPUT_NAMES.size() + 1};
+    Runnable onSynced =
+        () -> {
+          if (--pendingSyncCount[0] == 0) {
+            onDurable.run();
+          }
+        };
+    for (String name : PROCESSED_INPUT_NAMES) {
+      try (DiskFile file =
+          readRecord(name) == null ? writeRecord(name, record) : directory.openFile(name)) {
+        file.sync(onSynced);
+      }
+    }
+    directory.syncDirectory(onSynced);
   }
 
   public void deleteMarker() {

@@ -30,6 +30,14 @@ public interface OutputLog {
     return false;
   }
 
+  /**
+   * Returns an action that lets the replica write and confirm the output that it holds now, or null
+   * if it holds none. The action runs before the next call.
+   */
+  default @Nullable Runnable pollHeldOutput() {
+    return null;
+  }
+
   /** Returns input that the replica must process even without credit, or null. */
   default @Nullable Frontier getRequiredFrontier() {
     return null;
