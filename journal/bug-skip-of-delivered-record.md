@@ -28,4 +28,14 @@ A model-run review noticed that only a computed log tells a restarted replica wh
 
 **Test.** `UnorderedSkipTest.deliveredRecordThatFailsAfterARestartCannotBeSkipped`.
 
-**Still open,** with an expected failure in `system-tests/known-bugs`: `skip-after-power-loss`.
+## After a power loss
+
+The case `skip-after-power-loss` showed that limit.
+
+**Fix.** A replica votes for a row, by appending or confirming it, only after it has synced a frontier that includes the row's input (`OutputGate`). Each committed row has two votes, so any two stopped replicas include one that remembers it. Writes alternate between two files, so a torn one loses no frontier behind a vote. Processing continues during a sync, and the next sync covers all output since. A writer whose disk stalls counts as behind, and a standby takes over.
+
+**Limit.** Output of an unfinished chunk or step is held too, unless it exhausts the credit of 262,144 rows or 16 MiB, or the disk has no space to spill. No frontier can describe a part of a chunk. Recording the whole chunk instead would refuse both the skip and a corrected jar for a poison record later in it. Holding everything would spill a join's whole burst.
+
+**Cost.** A sync in the latency of each output of an `ARRIVAL` stage with a custom component. It was not measured. A shard without output no longer writes its frontier.
+
+**Test.** `UnorderedSkipTest.deliveredRecordThatFailsAfterAPowerLossCannotBeSkipped` and `stalledDiskOfOneWorkerDoesNotHoldOutput`. The case deleted the file, which a power loss does not do to a synced one. It passed on real processes once it reset the files to their contents at the last completed `fdatasync` instead.

@@ -25,3 +25,17 @@ The case `skip-in-fold-drops-equal-records` remained: replicas meet such a recor
 **Cost.** Each failing copy of a record needs its own `skip-record`. A field in engine snapshot 4.
 
 **Test.** `UnorderedSkipTest`.
+
+## An earlier equal record
+
+A model-run review suspected it for one batch. A simulated cluster showed it for all input since the last checkpoint.
+
+**Symptom.** A confluent component got the ids 2, 3, 2, and failed on a 2 only after a 3. The skip applied to the first 2, whose output was delivered, and the shard stopped again at the second.
+
+**Cause.** The result depends only on the number of equal records, but a failure may depend on their order. The run after a failure stopped at the first equal record, and never took its checkpoint before the failing one.
+
+**Fix.** If that run stops within input whose output the replica has released, another one executes that input, and takes the checkpoint. A skip then starts behind it.
+
+**Still open:** `skip-takes-earlier-equal-record`. No checkpoint lies within a batch, or within the rows that a fold has collected, and only mode `ARRIVAL` records its released input. A checkpoint also needs committed output, which replicas that stop at different frontiers may not get. The earlier equal records then go to `errors` too, each by its own `skip-record`. The total is that of the input without the records in `errors`.
+
+**Rejected, without an implementation.** Each replica could skip the copy on which it failed, by its ordinal. Replicas with the same frontier would then differ in their output, which `RowAudit` takes as proof of a mismatch. The ordinal also changes when a replay takes the producers in another order.

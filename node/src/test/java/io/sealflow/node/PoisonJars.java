@@ -50,6 +50,9 @@ final class PoisonJars {
   /** Fails on the third record of a partition, unless its id is odd. */
   static final int STATE_DEPENDENT_RELEASE = 20;
 
+  /** Fails on an even id that follows an odd one in its partition. */
+  static final int ORDER_DEPENDENT_RELEASE = 21;
+
   static final long FIRST_BULK_ID = -100_000;
 
   private PoisonJars() {}
@@ -93,6 +96,17 @@ final class PoisonJars {
           && REMAINING_FAILURES.getAndDecrement() > 0) {
         throw new OutOfMemoryError("Requested array size exceeds VM limit");
       }
+      if (release == ORDER_DEPENDENT_RELEASE && isEvenAfterOdd(row, state)) {
+        throw new OutOfMemoryError("Requested array size exceeds VM limit");
+      }
+      countRecord(row, state);
+    }
+
+    private boolean isEvenAfterOdd(Row row, State state) {
+      return row.getLong(id) % 2 == 0 && !state.isNew() && state.getObject(lastId) % 2 == 1;
+    }
+
+    private void countRecord(Row row, State state) {
       if (count != null) {
         state.setLong(count, state.getLong(count) + getIncrement());
         state.setObject(lastId, row.getLong(id));

@@ -1,5 +1,6 @@
 package io.sealflow.node;
 
+import static io.sealflow.node.PoisonJars.ORDER_DEPENDENT_RELEASE;
 import static io.sealflow.node.PoisonJars.STATE_DEPENDENT_RELEASE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -55,6 +56,21 @@ class UnorderedSkipTest extends PoisonFixture {
     await(producer.seal(HOUR));
 
     assertCounts(placement, 4, 1);
+  }
+
+  @Test
+  void skipDoesNotApplyToADeliveredEqualRecordAfterTheCheckpoint() {
+    startProducer(Placement.CONFLUENT, ORDER_DEPENDENT_RELEASE);
+    sendIds(10, 0);
+    // The first of these records may begin a checkpoint.
+    for (long id : List.of(4L, 6L, 8L, 2L, 3L, 2L)) {
+      await(producer.send(List.of(0L, id)));
+      simulation.runFor(Duration.ofMillis(100));
+    }
+    simulation.runFor(Duration.ofSeconds(20));
+    skipRecord();
+
+    assertCounts(Placement.CONFLUENT, 6, 1);
   }
 
   @Test

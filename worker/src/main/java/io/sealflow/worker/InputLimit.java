@@ -77,6 +77,10 @@ final class InputLimit {
     }
   }
 
+  boolean awaitsCheckpoint() {
+    return awaitsCheckpoint;
+  }
+
   boolean continueCodecCheck() {
     return barrier.continueCodecCheck();
   }

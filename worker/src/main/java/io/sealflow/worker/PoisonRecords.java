@@ -36,11 +36,23 @@ final class PoisonRecords {
       long timeoutMillis,
       long heapBytes) {}
 
+  /**
+   * A run without a known record, up to a checkpoint at the {@link ProcessedInput}. An unordered
+   * write is identified by its values alone, so a skip would otherwise apply to an equal record
+   * whose output has been released.
+   */
+  private enum EqualRecordReplay {
+    NOT_STARTED,
+    RUNNING,
+    FINISHED
+  }
+
   private final ShardContext context;
   private final CheckpointStore store;
   private final Duration timeout;
   private List<Decision> decisions = List.of();
   private @Nullable Marker marker;
+  private EqualRecordReplay equalRecordReplay = EqualRecordReplay.NOT_STARTED;
 
   /**
    * The {@link ProcessedInput} that a run repeats first, to learn whether it includes a failing
@@ -83,8 +95,14 @@ final class PoisonRecords {
             .map(Decision::record)
             .toList(),
         program.deferredRecords(),
-        marker == null ? null : marker.stop.record(),
+        marker == null || equalRecordReplay == EqualRecordReplay.RUNNING
+            ? null
+            : marker.stop.record(),
         failure -> {
+          if (equalRecordReplay == EqualRecordReplay.RUNNING) {
+            // A first attempt's marker would repeat the replay, and the exit, after each restart.
+            marker = null;
+          }
           storeFailure(failure, program, replica.get());
           throw new IllegalStateException(
               failure.getMessage() + ". After a restart, only its shard is stopped", failure);
@@ -93,14 +111,29 @@ final class PoisonRecords {
 
   /** Returns whether the record of {@code failure} was known. Otherwise another run must follow. */
   boolean recordFailure(PoisonRecordException failure, ShardProgram program, ShardReplica replica) {
-    if (replayEnd == null && findMarker(failure) == null && !context.hasCorrection()) {
+    Marker known = findMarker(failure);
+    boolean mayReplay =
+        known == null
+            || (known.isFirstAttempt && equalRecordReplay == EqualRecordReplay.NOT_STARTED);
+    if (replayEnd == null && mayReplay && !context.hasCorrection()) {
       Frontier processed = ProcessedInput.readFrontier(context, store);
       if (!context.hasReached(replica.getCompletedFrontier(), processed)) {
         replayEnd = processed;
+        equalRecordReplay = known == null ? equalRecordReplay : EqualRecordReplay.RUNNING;
         return false;
       }
     }
     return storeFailure(failure, program, replica);
+  }
+
+  /** Ends a running {@link EqualRecordReplay}; returns true if another run must follow. */
+  boolean finishEqualRecordReplay() {
+    if (equalRecordReplay != EqualRecordReplay.RUNNING) {
+      return false;
+    }
+    equalRecordReplay = EqualRecordReplay.FINISHED;
+    replayEnd = null;
+    return true;
   }
 
   private @Nullable Marker findMarker(PoisonRecordException failure) {
@@ -116,11 +149,12 @@ final class PoisonRecords {
    */
   private boolean storeFailure(
       PoisonRecordException failure, ShardProgram program, ShardReplica replica) {
-    Marker known = findMarker(failure);
     boolean isRecomputing =
         replica.isRecomputing()
             || (replayEnd != null
                 && !context.hasReached(replica.getCompletedFrontier(), replayEnd));
+    Marker known = findMarker(failure);
+    boolean hasRunCallback = finishEqualRecordReplay() || known == null;
     replayEnd = null;
 
     InputPoint point =
@@ -137,10 +171,12 @@ final class PoisonRecords {
             timeout.toMillis(),
             Runtime.getRuntime().maxMemory());
     store.writeMarker(CODEC.encode(marker));
-    return known != null;
+    return !hasRunCallback;
   }
 
   void deleteMarker() {
+    finishEqualRecordReplay();
+    equalRecordReplay = EqualRecordReplay.NOT_STARTED;
     marker = null;
     store.deleteMarker();
   }

@@ -165,7 +165,8 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     if (download != running.download()) {
       state = new Running(replica, running.checkpointer(), running.limit(), download);
     }
-    if (running.limit().onTick(transfer.isReplaySuspended())) {
+    if (running.limit().onTick(transfer.isReplaySuspended())
+        || (!running.limit().awaitsCheckpoint() && poisonRecords.finishEqualRecordReplay())) {
       start();
     }
     onReady();

@@ -455,7 +455,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
     if (query.isFromWriter() && !isStopped) {
       writerNode = nodeId;
     }
-    if (!query.isFromWriter() && writer != null && writer.hasCredit() && gate.isHeadHeld()) {
+    if (!query.isFromWriter() && isWriterWithCredit() && gate.isHeadHeld()) {
       context.sendMessage(nodeId, new WriterBehind(log, query.queryId()));
     } else if (difference.getSurplus(query.hash()) > 0) {
       if (query.isFromWriter()) {
@@ -468,9 +468,13 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
       requiredFrontier = query.frontier();
       extendSearch();
       context.listener().onReady();
-    } else if (writer != null && writer.hasCredit()) {
+    } else if (isWriterWithCredit()) {
       context.sendMessage(nodeId, new WriterBehind(log, query.queryId()));
     }
+  }
+
+  private boolean isWriterWithCredit() {
+    return writer != null && writer.hasCredit();
   }
 
   /** A peer's row may be among the spilled ones, if it has read its input in another order. */
@@ -497,9 +501,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   }
 
   void onMarkerQuery(int nodeId, MarkerQuery query) {
-    if (writer != null
-        && writer.hasCredit()
-        && (producedStep < query.step() || gate.isHeadHeld())) {
+    if (isWriterWithCredit() && (producedStep < query.step() || gate.isHeadHeld())) {
       context.sendMessage(nodeId, new WriterBehind(log, query.queryId()));
     }
   }
