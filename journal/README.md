@@ -213,6 +213,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [`produce` read its own rejections without end](bug-produce-reads-rejections.md)
 - [`produce` lost and spliced rejections](bug-produce-rejections.md)
 - [Step markers expire the cursor of a quiet sink](bug-quiet-cursor-expires.md)
+- [Issuing a credential needed a writable credentials directory](bug-read-only-credentials.md)
 - [The report omitted the wait for the seal of a reader](bug-reader-wait.md)
 - [Record versions affected later records, or were lost](bug-record-versions.md)
 - [Changes that promise to keep the state were refused](bug-refused-compatible-changes.md)

@@ -23,13 +23,11 @@ An HTTP client decides from its `ca.pem` and the server's chain alone. A revocat
 |---|---|
 | A node exits if its credential is revoked | Not built. It passes the reproduction, but the holder of a leaked key runs any server |
 | A revocation list | Not built. Clients ignore it unless they are configured for it, and it expires |
-| An intermediate authority for each node credential | Not built. Every added host would need a new `ca.pem` too |
-| A unique DNS name in each node certificate, which a name constraint in `ca.pem` excludes | Chosen. `curl` and Python refuse the revoked server with no setting, and earlier copies of `ca.pem` keep working |
+| A unique DNS name in each node certificate, which a name constraint in `ca.pem` excludes | The first fix. Java ignores the constraints of a trust anchor (`java-http-client-accepts-revoked-node`), and certificates of earlier releases have no such name |
+| An intermediate issuer for each node credential, whose key is discarded | Chosen. `ca.pem` has the authority until the first revocation, and then self-signed copies of the valid issuers. Earlier copies of the file keep working |
 
-Java's own HTTP client ignores the constraints of a trust anchor, and the certificates of earlier releases have no unique name. Both still need
-`credentials rotate`, as the command says. Such a client accepts whatever the authority in its `ca.pem` has signed, so only a file without that authority excludes the server:
-a rotation, or the intermediate authorities above. `java-http-client-accepts-revoked-node` is expected to fail.
+That also excludes a credential of an earlier release. While another such credential is in use, the file must keep the authority, and has the name constraints.
 
-**Cost.** Connecting takes up to 1 s longer while most controllers are silent. A hello grows by 33 bytes for each revoked certificate.
+**Cost.** Each handshake verifies one more signature. After a revocation, each new node credential needs a new `ca.pem`. Connecting takes up to 1 s longer while most controllers are silent. A hello grows by 33 bytes for each revoked certificate.
 
 **Test.** `TransportSecurityTest`, `IssuedCertificatesTest`.

@@ -8,12 +8,15 @@ import io.sealflow.transport.ClusterFile;
 import io.sealflow.transport.Credential;
 import io.sealflow.transport.CredentialPolicy;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.cert.CertificateParsingException;
+import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -50,7 +53,7 @@ final class CredentialsRevokeCommand implements Callable<Integer> {
   private @Nullable String name;
 
   @Override
-  public Integer call() throws IOException, InterruptedException, CertificateParsingException {
+  public Integer call() throws IOException, InterruptedException, GeneralSecurityException {
     if (file == null ? role == null || name == null : role != null || name != null) {
       throw new CommandException(ExitStatus.USAGE, "pass either FILE, or --role and --name");
     }
@@ -75,8 +78,9 @@ final class CredentialsRevokeCommand implements Callable<Integer> {
               Set.of(), Set.of(new Revocations.Holder(principal, issuedBeforeMillis)), Set.of());
     }
 
-    SafeRevocation.revoke(
-        cluster, clusterOptions.readCredential(cluster), revocations, principal.role());
+    List<X509Certificate> liveCertificates =
+        SafeRevocation.revoke(
+            cluster, clusterOptions.readCredential(cluster), revocations, principal.role());
     spec.commandLine().getOut().println("Revoked " + principal + ".");
     if (file == null && !hasAuthority(cluster)) {
       spec.commandLine()
@@ -85,7 +89,7 @@ final class CredentialsRevokeCommand implements Callable<Integer> {
               "If the clock of the machine that has authority.pem is ahead of this one, its latest credentials stay valid. Run this command there to cover them.");
     }
     if (principal.role() == Principal.Role.NODE) {
-      spec.commandLine().getOut().println(updateTrustFile(cluster));
+      spec.commandLine().getOut().println(updateTrustFile(cluster, liveCertificates));
     }
     return ExitStatus.SUCCESS;
   }
@@ -95,13 +99,19 @@ final class CredentialsRevokeCommand implements Callable<Integer> {
   }
 
   /** Returns what the operator must do for HTTP clients. */
-  private static String updateTrustFile(ClusterFile cluster) {
+  private static String updateTrustFile(ClusterFile cluster, List<X509Certificate> liveCertificates)
+      throws IOException, GeneralSecurityException {
     if (!hasAuthority(cluster)) {
       return "HTTP clients still trust it. Repeat this command on the machine that has authority.pem, to get a new ca.pem for them.";
     }
-    CertificateAuthority.updateTrustFile(cluster);
-    return "Give HTTP clients the new ca.pem. Also run 'sealflow credentials rotate' if they ignore its name"
-        + " constraints, as Java does, or if an earlier release issued the credential.";
+    try {
+      return CertificateAuthority.updateTrustFile(cluster, liveCertificates)
+          ? "Some HTTP clients trust it even with the new ca.pem, because another node credential stems from an earlier release or is not recorded here. Replace and revoke that one too, or run 'sealflow credentials rotate'."
+          : "Give HTTP clients the new ca.pem, now and whenever you issue a node credential.";
+    } catch (FileSystemException failure) {
+      return "HTTP clients still trust it. Repeat this command once ca.pem can be written: "
+          + failure;
+    }
   }
 
   /** Certificates hold whole seconds, and one that is issued after this command must be valid. */

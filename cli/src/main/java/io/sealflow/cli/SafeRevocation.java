@@ -10,6 +10,7 @@ import io.sealflow.transport.Credential;
 import io.sealflow.transport.CredentialPolicy;
 import io.sealflow.transport.NettyNetwork;
 import io.sealflow.transport.RevocationFiles;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -18,8 +19,11 @@ import java.util.concurrent.CompletableFuture;
 final class SafeRevocation {
   private SafeRevocation() {}
 
-  /** {@code role} is the highest one that {@code revocations} may concern. */
-  static void revoke(
+  /**
+   * {@code role} is the highest one that {@code revocations} may concern. Returns the certificates
+   * of the connected nodes, which for the role NODE are all live ones.
+   */
+  static List<X509Certificate> revoke(
       ClusterFile cluster, Credential credential, Revocations revocations, Principal.Role role) {
     if (CredentialPolicy.of(credential, revocations).findRefusal(credential.getChain()) != null) {
       throw new CommandException(
@@ -31,8 +35,9 @@ final class SafeRevocation {
         checkNodes(client, revocations);
       }
       client.getAdminClient().revokeCredentials(revocations).join();
+      RevocationFiles.addBesideCredentials(cluster, revocations);
+      return client.submit(((NettyNetwork) client.getNetwork())::getPeerCertificates).join();
     }
-    RevocationFiles.addBesideCredentials(cluster, revocations);
   }
 
   private static void checkNodes(SealflowClient client, Revocations revocations) {

@@ -6,6 +6,7 @@ import java.security.GeneralSecurityException;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.List;
@@ -82,13 +83,21 @@ public record CredentialPolicy(List<X509Certificate> authorities, Revocations re
    * TLS may have verified the chain against a retired authority, so signatures are checked again.
    */
   private static boolean isIssuedUnder(List<X509Certificate> chain, X509Certificate authority) {
-    return isSignedBy(chain.get(0), authority)
-        || chain.stream()
-            .anyMatch(
-                issuer ->
-                    issuer.getBasicConstraints() >= 0
-                        && isSignedBy(issuer, authority)
-                        && isSignedBy(chain.get(0), issuer));
+    List<X509Certificate> issuers = new ArrayList<>(List.of(authority));
+    for (int index = 0; index < issuers.size(); index++) {
+      X509Certificate issuer = issuers.get(index);
+      if (isSignedBy(chain.get(0), issuer)) {
+        return true;
+      }
+      for (X509Certificate next : chain) {
+        if (next.getBasicConstraints() >= 0
+            && !issuers.contains(next)
+            && isSignedBy(next, issuer)) {
+          issuers.add(next);
+        }
+      }
+    }
+    return false;
   }
 
   private static boolean isSignedBy(X509Certificate certificate, X509Certificate issuer) {

@@ -19,6 +19,7 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -94,9 +95,12 @@ public final class CertificateAuthority {
     }
     if (!Files.exists(cluster.getCredentialFile(AUTHORITY))) {
       runOperation(
-          () ->
-              writeAuthority(
-                  cluster, createAuthority(new X500Name(AUTHORITY_NAME), createSerialNumber())));
+          () -> {
+            NodeCertificates.deleteRecords(cluster);
+            writeAuthority(
+                cluster,
+                createAuthority(new X500Name(AUTHORITY_NAME), createSerialNumber(), VALIDITY));
+          });
     }
     issueClusterCredentials(cluster);
   }
@@ -156,18 +160,10 @@ public final class CertificateAuthority {
             Authority next =
                 createAuthority(
                     new X500Name(AUTHORITY_NAME + " " + UUID.randomUUID()),
-                    previous.certificate.getSerialNumber());
-            X509CertificateHolder link =
-                signCertificate(
-                    startCertificate(
-                        previous.certificate.getSubject(),
-                        createSerialNumber(),
-                        next.certificate.getSubject(),
-                        next.certificate.getSubjectPublicKeyInfo(),
-                        Instant.now(),
-                        VALIDITY,
-                        true),
-                    previous.key);
+                    previous.certificate.getSerialNumber(),
+                    VALIDITY);
+            X509CertificateHolder link = certifyAuthority(next, previous, VALIDITY);
+            NodeCertificates.deleteRecords(cluster);
             writeAuthority(
                 cluster,
                 new Authority(next.certificate, next.key, List.of(link, previous.certificate)));
@@ -211,37 +207,87 @@ public final class CertificateAuthority {
                   .addRDN(BCStyle.CN, new DERUTF8String(principal.name()))
                   .build();
           BigInteger serialNumber = createSerialNumber();
+          Instant issueTime = IssueTimes.allocateIssueTime(cluster, principal, Instant.now());
+          boolean isNode = principal.role() == Principal.Role.NODE;
+          Authority issuer = isNode ? createNodeIssuer(serialNumber, validity) : authority;
           X509v3CertificateBuilder builder =
               startCertificate(
-                  authority.certificate.getSubject(),
+                  issuer.certificate.getSubject(),
                   serialNumber,
                   subject,
                   getPublicKey(keys),
-                  IssueTimes.allocateIssueTime(cluster, principal, Instant.now()),
+                  issueTime,
                   validity,
                   false);
-          builder.addExtension(
-              Extension.authorityKeyIdentifier,
-              false,
-              new JcaX509ExtensionUtils()
-                  .createAuthorityKeyIdentifier(authority.certificate.getSubjectPublicKeyInfo()));
-          boolean isNode = principal.role() == Principal.Role.NODE;
           addPurposes(builder, isNode);
           addAlternativeNames(
               builder,
               isNode ? listNodeNames(cluster, serialNumber) : Stream.of(),
               readSerialNumbers(outputFile));
+          X509CertificateHolder certificate = issueCertificate(builder, issuer);
+          List<Object> objects = new ArrayList<>(List.of(certificate));
+          if (isNode) {
+            objects.add(certifyAuthority(issuer, authority, validity));
+            recordNodeCertificate(cluster, certificate, issuer.certificate);
+          }
+          objects.addAll(List.of(authority.certificate, encodeKey(keys.getPrivate())));
           writePem(
               outputFile,
-              List.of(
-                  signCertificate(builder, authority.key),
-                  authority.certificate,
-                  encodeKey(keys.getPrivate())),
+              objects,
               authority.transition.stream().limit(trustsPrevious ? 2 : 1).toList());
-          if (isNode) {
-            NodeCertificates.recordCertificate(cluster, outputFile);
-          }
         });
+  }
+
+  /** Its key signs one certificate and is never stored, so trusting it trusts only that one. */
+  private static Authority createNodeIssuer(BigInteger nodeSerialNumber, Duration validity)
+      throws IOException, GeneralSecurityException, OperatorCreationException {
+    return createAuthority(
+        new X500Name("CN=Sealflow node issuer " + nodeSerialNumber.toString(16)),
+        createSerialNumber(),
+        validity);
+  }
+
+  /** Returns the key of {@code subject} as signed by {@code issuer}. */
+  private static X509CertificateHolder certifyAuthority(
+      Authority subject, Authority issuer, Duration validity)
+      throws IOException, GeneralSecurityException, OperatorCreationException {
+    return issueCertificate(
+        startCertificate(
+            issuer.certificate.getSubject(),
+            createSerialNumber(),
+            subject.certificate.getSubject(),
+            subject.certificate.getSubjectPublicKeyInfo(),
+            Instant.now(),
+            validity,
+            true),
+        issuer);
+  }
+
+  private static X509CertificateHolder issueCertificate(
+      X509v3CertificateBuilder builder, Authority issuer)
+      throws IOException, GeneralSecurityException, OperatorCreationException {
+    builder.addExtension(
+        Extension.authorityKeyIdentifier,
+        false,
+        new JcaX509ExtensionUtils()
+            .createAuthorityKeyIdentifier(issuer.certificate.getSubjectPublicKeyInfo()));
+    return signCertificate(builder, issuer.key);
+  }
+
+  private static void recordNodeCertificate(
+      ClusterFile cluster, X509CertificateHolder certificate, X509CertificateHolder issuer)
+      throws IOException {
+    Operation operation =
+        () -> {
+          NodeCertificates.recordCertificate(cluster, certificate, issuer);
+          if (NodeCertificates.hasIssuersInTrustFile(cluster)) {
+            writeIssuersToTrustFile(cluster);
+          }
+        };
+    CredentialsLock.runOptionalUpdate(
+        cluster,
+        "A ca.pem that 'credentials revoke' writes may not cover this credential",
+        () -> runOperation(operation));
   }
 
   private static void runOperation(Operation operation) {
@@ -254,13 +300,14 @@ public final class CertificateAuthority {
     }
   }
 
-  private static Authority createAuthority(X500Name name, BigInteger serialNumber)
+  private static Authority createAuthority(
+      X500Name name, BigInteger serialNumber, Duration validity)
       throws IOException, GeneralSecurityException, OperatorCreationException {
     KeyPair keys = generateKeys();
     return new Authority(
         signCertificate(
             startCertificate(
-                name, serialNumber, name, getPublicKey(keys), Instant.now(), VALIDITY, true),
+                name, serialNumber, name, getPublicKey(keys), Instant.now(), validity, true),
             keys.getPrivate()),
         keys.getPrivate(),
         List.of());
@@ -281,18 +328,42 @@ public final class CertificateAuthority {
 
   private static void writeAuthority(ClusterFile cluster, Authority authority)
       throws IOException, GeneralSecurityException, OperatorCreationException {
-    writeTrustFile(cluster, authority);
+    if (!NodeCertificates.hasIssuersInTrustFile(cluster)) {
+      writeTrustFile(cluster, authority);
+    }
     writePem(
         cluster.getCredentialFile(AUTHORITY),
         List.of(authority.certificate, encodeKey(authority.key)),
         authority.transition);
   }
 
-  /** Writes {@code ca.pem} again, so that it excludes the revoked node credentials. */
-  public static void updateTrustFile(ClusterFile cluster) {
-    CredentialsLock.Update update =
-        () -> runOperation(() -> writeTrustFile(cluster, readAuthority(cluster)));
-    runOperation(() -> CredentialsLock.runUpdate(cluster, update));
+  /**
+   * Writes {@code ca.pem} again, so that it excludes the revoked node credentials.
+   *
+   * @param liveCertificates those that the nodes present
+   * @return whether a node credential without a recorded issuer keeps the authority in the file, so
+   *     that only name constraints exclude the revoked ones
+   */
+  public static boolean updateTrustFile(ClusterFile cluster, List<X509Certificate> liveCertificates)
+      throws IOException, GeneralSecurityException {
+    Operation operation =
+        () -> {
+          if (NodeCertificates.hasAllIssuers(cluster, liveCertificates)) {
+            writeIssuersToTrustFile(cluster);
+          } else {
+            writeTrustFile(cluster, readAuthority(cluster));
+          }
+        };
+    CredentialsLock.runUpdate(cluster, () -> runOperation(operation));
+    return !NodeCertificates.hasIssuersInTrustFile(cluster);
+  }
+
+  private static void writeIssuersToTrustFile(ClusterFile cluster)
+      throws IOException, GeneralSecurityException {
+    writePem(
+        cluster.getCredentialFile("ca"),
+        List.copyOf(NodeCertificates.findValidIssuers(cluster)),
+        List.of());
   }
 
   private static void writeTrustFile(ClusterFile cluster, Authority authority)

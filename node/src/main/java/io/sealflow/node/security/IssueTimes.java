@@ -42,7 +42,10 @@ public final class IssueTimes {
                 .filter(holder -> holder.principal().equals(principal))
                 .mapToLong(holder -> holder.issuedBeforeMillis())
                 .reduce(now.toEpochMilli(), Math::max));
-    CredentialsLock.runUpdate(cluster, () -> recordIssueTime(cluster, issueTime));
+    CredentialsLock.runOptionalUpdate(
+        cluster,
+        "A revocation by name may miss this credential if the clock is set back",
+        () -> recordIssueTime(cluster, issueTime));
     return issueTime;
   }
 

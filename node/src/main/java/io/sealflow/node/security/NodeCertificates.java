@@ -14,15 +14,22 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralSubtree;
+import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.util.Arrays;
 
 /**
- * Records the node certificates that the authority has issued. Each has a DNS name of its own, by
- * which a name constraint in {@code ca.pem} excludes it after its revocation. Unlike a revocation
- * list, that needs no setting in an HTTP client.
+ * Records the node certificates of the present authority, each with the self-signed certificate of
+ * its own issuer. After a revocation, {@code ca.pem} lists the issuers of the valid ones. While a
+ * node has no such issuer, name constraints exclude the revoked ones by their unique DNS names.
  */
 final class NodeCertificates {
   private NodeCertificates() {}
@@ -31,33 +38,86 @@ final class NodeCertificates {
     return new GeneralName(GeneralName.dNSName, "node-" + serialNumber.toString(16) + ".invalid");
   }
 
-  static void recordCertificate(ClusterFile cluster, Path credentialFile)
-      throws IOException, GeneralSecurityException {
-    byte[] certificate = Credential.read(credentialFile).getChain().getFirst().getEncoded();
-    CredentialsLock.runUpdate(
-        cluster,
-        () ->
-            DurableFiles.replaceFile(
-                getFile(cluster), Arrays.concatenate(readFile(cluster), certificate)));
+  /** The caller holds the {@link CredentialsLock}. */
+  static void recordCertificate(
+      ClusterFile cluster, X509CertificateHolder certificate, X509CertificateHolder issuer)
+      throws IOException {
+    Path file = getFile(cluster);
+    DurableFiles.replaceFile(
+        file, Arrays.concatenate(readFile(file), certificate.getEncoded(), issuer.getEncoded()));
+  }
+
+  static void deleteRecords(ClusterFile cluster) throws IOException {
+    Files.deleteIfExists(getFile(cluster));
   }
 
   /** Returns the unique names of the certificates that have been revoked from this machine. */
   static GeneralSubtree[] findRevokedNames(ClusterFile cluster)
       throws IOException, GeneralSecurityException {
-    CredentialPolicy policy =
-        new CredentialPolicy(
-            List.of(), RevocationFiles.readFile(RevocationFiles.getFileBesideCredentials(cluster)));
-    return CertificateFactory.getInstance("X.509")
-        .generateCertificates(new ByteArrayInputStream(readFile(cluster)))
-        .stream()
-        .map(X509Certificate.class::cast)
-        .filter(certificate -> policy.findRefusal(List.of(certificate)) != null)
+    return readCertificates(getFile(cluster)).stream()
+        .filter(NodeCertificates::isLeaf)
+        .filter(createValidityCheck(cluster).negate())
         .map(certificate -> new GeneralSubtree(createUniqueName(certificate.getSerialNumber())))
         .toArray(GeneralSubtree[]::new);
   }
 
-  private static byte[] readFile(ClusterFile cluster) throws IOException {
-    Path file = getFile(cluster);
+  /** Returns the issuers of the certificates that are neither revoked nor expired, newest first. */
+  static List<X509Certificate> findValidIssuers(ClusterFile cluster)
+      throws IOException, GeneralSecurityException {
+    List<X509Certificate> recorded = readCertificates(getFile(cluster));
+    Set<X500Principal> names =
+        recorded.stream()
+            .filter(NodeCertificates::isLeaf)
+            .filter(createValidityCheck(cluster))
+            .map(X509Certificate::getIssuerX500Principal)
+            .collect(Collectors.toSet());
+    return recorded.reversed().stream()
+        .filter(issuer -> names.contains(issuer.getSubjectX500Principal()))
+        .toList();
+  }
+
+  /** Returns whether the valid issuers cover {@code liveCertificates}, and a valid node.pem. */
+  static boolean hasAllIssuers(ClusterFile cluster, List<X509Certificate> liveCertificates)
+      throws IOException, GeneralSecurityException {
+    List<X500Principal> names =
+        findValidIssuers(cluster).stream().map(X509Certificate::getSubjectX500Principal).toList();
+    List<X509Certificate> required = new ArrayList<>(liveCertificates);
+    if (Files.exists(cluster.getCredentialFile("node"))) {
+      required.add(Credential.read(cluster.getCredentialFile("node")).getChain().getFirst());
+    }
+    return required.stream()
+        .filter(createValidityCheck(cluster))
+        .allMatch(certificate -> names.contains(certificate.getIssuerX500Principal()));
+  }
+
+  static boolean hasIssuersInTrustFile(ClusterFile cluster)
+      throws IOException, GeneralSecurityException {
+    return !Collections.disjoint(
+        readCertificates(getFile(cluster)), readCertificates(cluster.getCredentialFile("ca")));
+  }
+
+  private static Predicate<X509Certificate> createValidityCheck(ClusterFile cluster)
+      throws IOException {
+    CredentialPolicy policy =
+        new CredentialPolicy(
+            List.of(), RevocationFiles.readFile(RevocationFiles.getFileBesideCredentials(cluster)));
+    return certificate -> policy.findRefusal(List.of(certificate)) == null;
+  }
+
+  private static boolean isLeaf(X509Certificate certificate) {
+    return certificate.getBasicConstraints() < 0;
+  }
+
+  private static List<X509Certificate> readCertificates(Path file)
+      throws IOException, GeneralSecurityException {
+    return CertificateFactory.getInstance("X.509")
+        .generateCertificates(new ByteArrayInputStream(readFile(file)))
+        .stream()
+        .map(X509Certificate.class::cast)
+        .toList();
+  }
+
+  private static byte[] readFile(Path file) throws IOException {
     return Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
   }
 

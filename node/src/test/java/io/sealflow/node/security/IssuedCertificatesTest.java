@@ -12,6 +12,8 @@ import io.sealflow.transport.CredentialPolicy;
 import io.sealflow.transport.RevocationFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyStore;
+import java.security.cert.CertificateException;
 import java.security.cert.X509CertSelector;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
@@ -24,6 +26,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 import org.bouncycastle.asn1.ASN1OctetString;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.cert.X509CertificateHolder;
@@ -32,6 +36,7 @@ import org.bouncycastle.openssl.PEMParser;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class IssuedCertificatesTest {
@@ -164,7 +169,10 @@ class IssuedCertificatesTest {
         cluster, revoked.getPrincipal(), cluster.getCredentialFile("replacement"));
     RevocationFiles.addBesideCredentials(cluster, createPolicyThatRevokes(revoked).revocations());
 
-    CertificateAuthority.updateTrustFile(cluster);
+    // The authority signs admin.pem directly, as it did the node credentials of earlier releases.
+    assertThat(
+            CertificateAuthority.updateTrustFile(cluster, readCertificates("admin").subList(0, 1)))
+        .isTrue();
 
     X509Certificate authority = readCertificates("ca").getFirst();
     X509Certificate replacement = readCertificates("replacement").getFirst();
@@ -172,9 +180,77 @@ class IssuedCertificatesTest {
     selector.setNameConstraints(
         ASN1OctetString.getInstance(authority.getExtensionValue(Extension.nameConstraints.getId()))
             .getOctets());
-    replacement.verify(authority.getPublicKey());
+    assertThat(isTrustedByJdk(Credential.read(cluster.getCredentialFile("replacement")))).isTrue();
     assertThat(selector.match(replacement)).isTrue();
     assertThat(selector.match(revoked.getChain().getFirst())).isFalse();
+  }
+
+  @Test
+  void jdkRefusesRevokedNodeCredentialsAcrossLaterIssuesAndARotation() throws Exception {
+    ClusterFile cluster = createCluster("127.0.0.1");
+    CertificateAuthority.createClusterCredentials(cluster);
+    Credential original = Credential.read(cluster.getCredentialFile("node"));
+    Credential revoked = issueAndRevokeNodeCredential(cluster, "revoked");
+    CertificateAuthority.createClusterCredentials(createCluster("127.0.0.2"));
+
+    assertThat(isTrustedByJdk(revoked)).isFalse();
+    assertThat(isTrustedByJdk(original)).isTrue();
+    assertThat(isTrustedByJdk(Credential.read(cluster.getCredentialFile("node")))).isTrue();
+
+    CertificateAuthority.beginRotation(cluster);
+    Credential rotated = Credential.read(cluster.getCredentialFile("node"));
+    Credential revokedInRotation = issueAndRevokeNodeCredential(cluster, "revoked-in-rotation");
+    CertificateAuthority.finishRotation(cluster);
+
+    assertThat(isTrustedByJdk(original)).isFalse();
+    assertThat(isTrustedByJdk(revokedInRotation)).isFalse();
+    assertThat(isTrustedByJdk(rotated)).isTrue();
+    assertThat(isTrustedByJdk(Credential.read(cluster.getCredentialFile("node")))).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CONSUMER", "NODE"})
+  void issuesACredentialIfTheDirectoryCannotBeUpdated(Principal.Role role) throws Exception {
+    ClusterFile cluster = createCluster("127.0.0.1");
+    CertificateAuthority.createClusterCredentials(cluster);
+    // Permissions do not bind root, but no user can open a directory for writing.
+    Path lockFile = directory.resolve("credentials/lock");
+    Files.delete(lockFile);
+    Files.createDirectory(lockFile);
+    Principal principal = new Principal(role, "holder");
+
+    CertificateAuthority.issueCredential(cluster, principal, directory.resolve("holder.pem"));
+
+    assertThat(Credential.read(directory.resolve("holder.pem")).getPrincipal())
+        .isEqualTo(principal);
+  }
+
+  private static Credential issueAndRevokeNodeCredential(ClusterFile cluster, String name)
+      throws Exception {
+    Path file = cluster.getCredentialFile(name);
+    CertificateAuthority.issueCredential(cluster, new Principal(Principal.Role.NODE, "node"), file);
+    Credential credential = Credential.read(file);
+    RevocationFiles.addBesideCredentials(
+        cluster, createPolicyThatRevokes(credential).revocations());
+    CertificateAuthority.updateTrustFile(cluster, List.of());
+    return credential;
+  }
+
+  private boolean isTrustedByJdk(Credential server) throws Exception {
+    KeyStore store = KeyStore.getInstance("JKS");
+    store.load(null, null);
+    for (X509Certificate certificate : readCertificates("ca")) {
+      store.setCertificateEntry("authority-" + store.size(), certificate);
+    }
+    TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
+    factory.init(store);
+    try {
+      ((X509TrustManager) factory.getTrustManagers()[0])
+          .checkServerTrusted(server.getChain().toArray(X509Certificate[]::new), "UNKNOWN");
+      return true;
+    } catch (CertificateException _) {
+      return false;
+    }
   }
 
   private static CredentialPolicy createPolicyThatRevokes(Credential credential) throws Exception {
