@@ -25,5 +25,4 @@ version remains; one `--accept` removes that definition. A change of the expiry 
 `correctedClassKeepsOnlyTheEarlierParametersThatItAccepts`, `rowsStoredWithoutAVersionGetThatOfTheirPlan`, `timerResultGetsTheCurrentVersion` and
 `otherExpiryRequiresThatNoRecordWaits`.
 
-**Open.** A further independent, model-run test found that a renamed `map` is recognized only by the shapes of all its expressions, so an added field hides its new
-constant (`renamed-map-with-added-field-drops-constant`). No fix was tried.
+The refusal of a renamed `map` had gaps, and [was replaced](bug-renamed-map.md).

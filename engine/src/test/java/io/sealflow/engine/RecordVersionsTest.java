@@ -220,6 +220,32 @@ class RecordVersionsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "last: {type: map, input: unique, add: {fee: value * 4, tax: value * 400, is_large: value > 9}}",
+        "first: {type: map, input: unique, add: {fee: value * 4}}, last: {type: map, input: first, add: {tax: value * 400}}",
+        "fees: {type: map, input: unique, add: {fee: value * 4}}, last: {type: map, input: fees, add: {tax: value * 400}}"
+      })
+  void renamedOrSplitMapKeepsItsConstants(String maps) throws IOException {
+    String text =
+        "components: {%s, %%s, totals: {type: aggregate, input: %%s, by: [key, hour], compute: {fee_total: sum(fee), tax_total: sum(tax)}}}\nsinks: [totals]"
+            .formatted(DEDUPLICATE);
+    String first =
+        text.formatted(
+            "fees: {type: map, input: unique, add: {fee: value * 2, tax: value * 200}}", "fees");
+    PipelineFixture test = new PipelineFixture(first);
+    test.append("events", 0, 1, 1);
+    test.applyChange(first.replace("* 2", "* 3"));
+    test.append("events", 0, 2, 1);
+    test.applyChange(text.formatted(maps, "last"));
+    test.append("events", 0, 3, 1);
+
+    assertThat(finishAndRead(test, "totals"))
+        .containsExactlyInAnyOrder(
+            createRow(1, 0, 2, 200), createRow(2, 0, 3, 300), createRow(3, 0, 4, 400));
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"sum(value) >= 5000", "count(value) >= 5000"})
   void removedAverageHasTheSameRowsInItsSumAndCount(String kept) throws IOException {
     String text =

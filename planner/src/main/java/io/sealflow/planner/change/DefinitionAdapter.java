@@ -37,10 +37,10 @@ final class DefinitionAdapter {
   private final Component next;
   private final EarlierDefinition current;
 
-  DefinitionAdapter(PlannedVersion before, PlannedVersion after, String name) {
+  DefinitionAdapter(PlannedVersion before, PlannedVersion after, String previousName, String name) {
     this.before = before;
     this.after = after;
-    previous = before.getComponent(name);
+    previous = before.getComponent(previousName);
     next = after.getComponent(name);
     current = EarlierDefinition.of(Long.MAX_VALUE, next);
   }

@@ -309,7 +309,7 @@ final class Definitions {
         : null;
   }
 
-  private static @Nullable Expression findExpression(List<NamedExpression> fields, String name) {
+  static @Nullable Expression findExpression(List<NamedExpression> fields, String name) {
     return fields.stream()
         .filter(field -> field.name().equals(name))
         .map(NamedExpression::expression)
@@ -323,7 +323,7 @@ final class Definitions {
         .orElse(null);
   }
 
-  private static Object describeValue(
+  static Object describeValue(
       @Nullable Object value, Constants constants, Function<String, Object> describeField) {
     Function<@Nullable Object, Object> describePart =
         part -> describeValue(part, constants, describeField);

@@ -40,16 +40,24 @@ record PlannedVersion(Bundle bundle, Analysis analysis, Plan plan, Definitions d
   }
 
   boolean hasOtherCode(PlannedVersion next, String name) {
+    return hasOtherCode(name, next, name);
+  }
+
+  boolean hasOtherCode(String name, PlannedVersion next, String nextName) {
     return getComponent(name) instanceof Component.Custom first
-        && next.getComponent(name) instanceof Component.Custom second
+        && next.getComponent(nextName) instanceof Component.Custom second
         && !(Objects.equals(first.className(), second.className())
             && (hasEqualJars(next)
                 || ComponentJars.retainsCode(bundle.jars(), next.bundle.jars())));
   }
 
   boolean hasOtherTable(PlannedVersion other, String name) {
+    return hasOtherTable(name, other, name);
+  }
+
+  boolean hasOtherTable(String name, PlannedVersion other, String otherName) {
     return getComponent(name) instanceof Component.Lookup first
-        && other.getComponent(name) instanceof Component.Lookup second
+        && other.getComponent(otherName) instanceof Component.Lookup second
         && !Arrays.equals(
             bundle.tables().get(first.table().file()),
             other.bundle.tables().get(second.table().file()));
@@ -93,7 +101,7 @@ record PlannedVersion(Bundle bundle, Analysis analysis, Plan plan, Definitions d
                                 nextInput.stream(), field, Constants.IGNORED)));
   }
 
-  private List<String> getReadFields(String name, Signature.Input input) {
+  List<String> getReadFields(String name, Signature.Input input) {
     Component component = getComponent(name);
     return plan.catalog().getShippedFields(component, component.getInputs().indexOf(input));
   }

@@ -8,6 +8,7 @@ import io.sealflow.model.expression.NamedExpression;
 import io.sealflow.operators.EarlierDefinition;
 import io.sealflow.operators.RecordVersions;
 import io.sealflow.operators.custom.CustomFactory;
+import io.sealflow.operators.factory.Operators;
 import io.sealflow.plan.Task;
 import io.sealflow.planner.change.ComponentChange.Risk;
 import io.sealflow.protocol.metadata.ComponentStart;
@@ -40,6 +41,13 @@ final class RecordVersionPlanner {
   private final Map<String, Set<Integer>> versionedInputs = new TreeMap<>();
   private final Set<String> versionedStreams = new TreeSet<>();
   private final Map<String, Risk> risks = new TreeMap<>();
+
+  /** By component of the new pipeline, the running one whose definitions it continues. */
+  private final Map<String, String> predecessors = new TreeMap<>();
+
+  /** The new components that stand in for a removed one whose definitions are lost. */
+  private final Set<String> substitutes = new HashSet<>();
+
   private long currentVersion;
 
   RecordVersionPlanner(
@@ -59,13 +67,62 @@ final class RecordVersionPlanner {
                           findDelayedInputs(name).flatMap(input -> findCausedStreams(name, input)))
                   .toList());
     }
-    names.stream().filter(this::appliesToEarlierRecords).forEach(this::addDefinitions);
+    names.forEach(this::addPredecessor);
+    predecessors.forEach(this::addDefinitions);
     before.analysis().components().keySet().stream()
         .filter(this::dropsNeededDefinition)
-        .forEach(name -> addRisk(name, "it is removed or renamed"));
+        .forEach(
+            name -> {
+              addRisk(name, "it is removed or renamed");
+              substitutes.addAll(findSuccessors(name));
+            });
     definitions
         .keySet()
         .forEach(name -> visitDelayedInputs(name, versionedStreams, this::addVersionedInput));
+    // With an equal file, only corrected rules can change a constant, and those apply to all
+    // records.
+    if (!before.bundle().pipelineText().equals(after.bundle().pipelineText())) {
+      verifyDelayedValues();
+    }
+  }
+
+  private void addPredecessor(String name) {
+    if (appliesToEarlierRecords(name)) {
+      predecessors.put(name, name);
+    } else if (findDelayedInputs(name).findAny().isPresent()) {
+      new MapPredecessors(before, after)
+          .findPredecessor(name)
+          .ifPresent(previous -> predecessors.put(name, previous));
+    }
+  }
+
+  /** Refuses each loss of a constant or a table that the matching of components has overlooked. */
+  private void verifyDelayedValues() {
+    Set<String> exemptNames = new HashSet<>(substitutes);
+    risks
+        .keySet()
+        .forEach(name -> exemptNames.addAll(List.of(name, predecessors.getOrDefault(name, name))));
+    var comparison =
+        new DelayedValueComparison(before, after, createVersions(), exemptNames::contains);
+    Map<String, String> differences = new TreeMap<>();
+    delayedStreams.stream()
+        .filter(
+            stream ->
+                !Operators.isStateless(
+                    Objects.requireNonNull(after.plan().graph().findProducer(stream))))
+        .sorted()
+        .forEach(origin -> differences.putAll(comparison.findDifferences(origin)));
+    differences.forEach(
+        (name, value) ->
+            risks.merge(
+                name,
+                new Risk(
+                    "records that wait for a seal would get another constant or table in "
+                        + value
+                        + ", which moves between stateless components",
+                    "--accept " + name + " applies the new definition to them"),
+                (first, second) ->
+                    new Risk(first.reason() + "; and " + second.reason(), first.remedy())));
   }
 
   RecordVersions createVersions() {
@@ -213,14 +270,14 @@ final class RecordVersionPlanner {
     }
   }
 
-  private void addDefinitions(String name) {
-    if (before.hasOtherTable(after, name)) {
+  private void addDefinitions(String name, String previousName) {
+    if (before.hasOtherTable(previousName, after, name)) {
       addRisk(name, "the previous table is not kept");
     }
-    var adapter = new DefinitionAdapter(before, after, name);
+    var adapter = new DefinitionAdapter(before, after, previousName, name);
     List<EarlierDefinition> earlier = new ArrayList<>();
     boolean isExact = true;
-    for (EarlierDefinition definition : running.getEarlierDefinitions(name)) {
+    for (EarlierDefinition definition : running.getEarlierDefinitions(previousName)) {
       DefinitionAdapter.Result adapted = adapter.adaptDefinition(definition);
       earlier.add(adapted.definition());
       isExact &= adapted.isExact();
@@ -243,9 +300,9 @@ final class RecordVersionPlanner {
     }
   }
 
-  /** Earlier definitions are kept by name, so they do not pass to a renamed stateless component. */
+  /** Returns whether no new component continues the definitions of a renamed stateless one. */
   private boolean dropsNeededDefinition(String name) {
-    if (before.hasState(name) || isInBothVersions(name)) {
+    if (before.hasState(name) || isInBothVersions(name) || predecessors.containsValue(name)) {
       return false;
     }
     boolean getsWaitingRecords =
@@ -256,20 +313,28 @@ final class RecordVersionPlanner {
     if (!getsWaitingRecords) {
       return false;
     }
-    Component dropped = before.getComponent(name);
-    List<Component> successors =
-        after.analysis().components().keySet().stream()
-            .filter(each -> !isInBothVersions(each))
-            .map(after::getComponent)
-            .filter(added -> describeShape(added).equals(describeShape(dropped)))
-            .toList();
+    List<String> successors = findSuccessors(name);
     boolean hasEarlierDefinitions = !running.getEarlierDefinitions(name).isEmpty();
     return successors.isEmpty()
         ? hasEarlierDefinitions && hasRemainingReader(name)
         : hasEarlierDefinitions
-            || successors.stream()
-                .map(RecordVersionPlanner::describeSyntax)
-                .noneMatch(describeSyntax(dropped)::equals);
+            || successors.stream().noneMatch(successor -> isUnchanged(name, successor));
+  }
+
+  private List<String> findSuccessors(String droppedName) {
+    Object shape = describeShape(before.getComponent(droppedName));
+    return after.analysis().components().keySet().stream()
+        .filter(
+            name ->
+                !isInBothVersions(name) && describeShape(after.getComponent(name)).equals(shape))
+        .toList();
+  }
+
+  private boolean isUnchanged(String name, String successor) {
+    return describeSyntax(before.getComponent(name))
+            .equals(describeSyntax(after.getComponent(successor)))
+        && !before.hasOtherCode(name, after, successor)
+        && !before.hasOtherTable(name, after, successor);
   }
 
   private boolean isInBothVersions(String name) {

@@ -2,8 +2,11 @@ package io.sealflow.planner.change;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealflow.model.load.PipelineFiles;
 import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.topology.Bundle;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -61,15 +64,79 @@ class RecordVersionPlannerTest {
   }
 
   @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {fee: value * 2, tax: value * 5} | 0
+          {fee: value * 3, tax: value * 5} | 0
+          {fee: value * 2, tax: value * 6} | 1
+          """)
+  void constantThatMovesIntoAnExistingMapIsVerified(String fields, int refusalCount) {
+    String text = PIPELINE.replace("sum(fee)", "sum(fee + tax)");
+    String first =
+        text.replace(
+            "fees: {type: map, input: unique",
+            "taxes: {type: map, input: unique, add: {tax: value * 5}}\n  fees: {type: map, input: taxes");
+
+    assertThat(
+            analyzeVersions(first, first, text.replace("{fee: value * 2}", fields)).getRefusals())
+        .hasSize(refusalCount)
+        .allMatch(refusal -> refusal.startsWith("totals: ") && refusal.contains("'tax'"));
+  }
+
+  @ParameterizedTest
   @CsvSource({"2, 2, 0", "2, 3, 1", "3, 3, 1"})
-  void renamedMapIsRefusedIfWaitingRecordsHaveAnotherConstant(
-      int secondRate, int thirdRate, int refusalCount) {
+  void expressionThatIsSplitBetweenMapsIsVerified(int secondRate, int thirdRate, int refusalCount) {
+    String third =
+        PIPELINE.replace(
+            "fees: {type: map, input: unique, add: {fee: value * 2",
+            "bases: {type: map, input: unique, add: {base: value}}\n  fees: {type: map, input: bases, add: {fee: base * "
+                + thirdRate);
+
+    assertThat(
+            analyzeVersions(PIPELINE, PIPELINE.replace("* 2", "* " + secondRate), third)
+                .getRefusals())
+        .hasSize(refusalCount)
+        .allMatch(refusal -> refusal.startsWith("totals: ") && refusal.contains("'fee'"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "2, 1"})
+  void renamedLookupIsRefusedWithAnotherTable(int rate, int refusalCount) {
+    var running = new ChangeAnalyzer.Running(createLookupBundle("fees", 1), Map.of(), Map.of());
+
+    assertThat(
+            ChangeAnalyzer.analyze(running, createLookupBundle("charges", rate), Set.of(), Set.of())
+                .getRefusals())
+        .hasSize(refusalCount)
+        .allMatch(refusal -> refusal.startsWith("fees: records that wait"));
+  }
+
+  private static Bundle createLookupBundle(String name, int rate) {
+    String text =
+        PIPELINE
+            .replace(
+                "map, input: unique, add: {fee: value * 2}",
+                "lookup, input: unique, on: [key], table: rates.csv, fields: {key: int64, fee: int64}")
+            .replace("fees", name);
+    byte[] table = ("key,fee\n1," + rate + "\n").getBytes(StandardCharsets.UTF_8);
+    return Bundles.create(
+        new PipelineFiles("pipeline.yaml", text, Map.of("rates.csv", table)), List.of(), Map.of());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 2, 0", "2, 3, 1", "3, 3, 1"})
+  void renamedMapContinuesTheEarlierDefinitions(
+      int secondRate, int thirdRate, int definitionCount) {
     String second = PIPELINE.replace("* 2", "* " + secondRate);
     String third = PIPELINE.replace("* 2", "* " + thirdRate).replace("fees", "charges");
 
-    assertThat(analyzeVersions(PIPELINE, second, third).getRefusals())
-        .hasSize(refusalCount)
-        .allMatch(refusal -> refusal.startsWith("fees: records that wait"));
+    ChangeReport report = analyzeVersions(PIPELINE, second, third);
+
+    assertThat(report.getRefusals()).isEmpty();
+    assertThat(report.graph().getRecordVersions().getEarlierDefinitions("charges"))
+        .hasSize(definitionCount);
   }
 
   private static ChangeReport analyzeVersions(String first, String second, String third) {
