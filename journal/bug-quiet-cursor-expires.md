@@ -1,6 +1,6 @@
 # Step markers expire the cursor of a quiet sink
 
-Partly open. Case: `markers-expire-quiet-cursor`, from a lead of a model-run review.
+Case: `markers-expire-quiet-cursor`, from a lead of a model-run review.
 
 **Symptom.** A cursor without a subscription gets `CURSOR_EXPIRED` after the sink's retention, although no record follows it. Nothing is skipped silently.
 
@@ -13,9 +13,10 @@ truncation record. A consumer skips deleted entries if its cursor's last rows ma
 
 **Cost.** A CRC of each output entry, and about ten bytes for each log in those records and in votes. Throughput was not measured.
 
-**Still open.** The end of a replaced version's log has no `RecordEnd`, so markers after its last retention sample still expire a cursor. Replicas vote on
-that end, and theirs can differ after an upgrade, where one knows the last rows and another does not. No fix was tried. A cursor also expires as before if an earlier release
-wrote the rows before it. A subscription avoids the error.
+**Second fix.** The end of a replaced version's log had no `RecordEnd`, so markers after its last retention sample still expired a cursor. Each `LogEnd`
+now has one. Replicas vote only on the offset and the hash, because after an upgrade one may know the last rows and another not; the most precise value is kept.
+
+**Limit.** No `RecordEnd` exists for rows that an earlier release wrote, so a cursor after them expires as it did in that release. A subscription avoids the error.
 
 **Test.** `QuietCursorTest`.
 

@@ -8,10 +8,12 @@ import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.Cursor;
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
+import io.sealflow.client.ReplacementClient;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.client.SinkBatch;
 import io.sealflow.client.SinkConsumer;
 import io.sealflow.engine.PipelineCompiler;
+import io.sealflow.node.pipeline.CheckedChange;
 import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
@@ -104,6 +106,45 @@ class QuietCursorTest {
     simulation.runFor(EXPIRY_DELAY);
 
     assertThatThrownBy(() -> readAmounts(cursor)).hasMessageContaining("no longer holds");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void cursorOutlivesTheLastMarkersOfAReplacedVersion(Output output) {
+    deployPipeline(output);
+    sealSecond(0, 1L);
+    Cursor earlierCursor = readAmounts(null, 1L);
+    sealSecond(1, 2L);
+    Cursor cursor = readAmounts(earlierCursor, 2L);
+    long nextSecond = replaceWhileSealing(output, 2);
+    simulation.runFor(EXPIRY_DELAY);
+    sealSecond(nextSecond, 3L);
+
+    readAmounts(cursor, 3L);
+    assertThatThrownBy(() -> readAmounts(earlierCursor)).hasMessageContaining("no longer holds");
+  }
+
+  /** Returns the first second that is still open. */
+  private long replaceWhileSealing(Output output, long firstSecond) {
+    SealflowClient client = connect();
+    ReplacementClient replacements = new ReplacementClient(client);
+    var status = waitFor(replacements.getStatus());
+    CheckedChange checked =
+        CheckedChange.check(
+            status,
+            waitFor(client.getAdminClient().downloadBundle(status.deployment())),
+            Bundles.create(
+                PIPELINE.formatted(output.component).replace("sizes]", "sizes, events]"), Map.of()),
+            CheckedChange.Overrides.NONE);
+    Producer producer = waitFor(client.openProducer(ProducerOptions.of("events", "0")));
+    var replacement = replacements.replace(checked.change(), ReplacementClient.DEFAULT_TIMEOUT);
+    long second = firstSecond;
+    while (!replacement.isDone()) {
+      waitFor(producer.seal(1000 * ++second));
+      simulation.runFor(Duration.ofMillis(20));
+    }
+    waitFor(replacement);
+    return second;
   }
 
   private void deployPipeline(Output output) {

@@ -6,6 +6,7 @@ import io.sealflow.protocol.control.BarrierStatus;
 import io.sealflow.protocol.control.ShardStatus.GroupOffsets;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.log.RecordEnd;
 import io.sealflow.protocol.metadata.Barrier;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.LogEnd;
@@ -50,10 +51,10 @@ final class BarrierDrain {
                 .flatMap(placement -> reports.getStatuses(placement).stream())
                 .filter(status -> status.state() != BarrierStatus.State.PAUSED)
                 .flatMap(status -> status.outputs().stream());
-    known.forEach(
-        end ->
-            ends.merge(
-                end.log(), end, BinaryOperator.maxBy(Comparator.comparingLong(LogEnd::offset))));
+    Comparator<LogEnd> order =
+        Comparator.comparingLong(LogEnd::offset)
+            .thenComparing(LogEnd::getRecordEndOrDefault, RecordEnd.BY_PRECISION.reversed());
+    known.forEach(end -> ends.merge(end.log(), end, BinaryOperator.maxBy(order)));
   }
 
   static String describeShard(Topology topology, ShardPlacement placement) {
@@ -92,7 +93,7 @@ final class BarrierDrain {
   private boolean isAtEnds(BarrierStatus status) {
     Stage stage = topology.stages().get(status.stage());
     return (stage.stepSources().isEmpty() || status.step() == barrier.step())
-        && status.outputs().stream().allMatch(end -> end.equals(ends.get(end.log())))
+        && status.outputs().stream().allMatch(this::matchesEnd)
         && status.inputs().stream().allMatch(input -> isAtEnds(stage, status.shard(), input));
   }
 
@@ -111,6 +112,11 @@ final class BarrierDrain {
       // The base offset is the end of the log once the controllers have closed it.
       case CUTS -> input.getOffset(0) >= metadata.getWrittenLog(group.getLog(0)).baseOffset();
     };
+  }
+
+  private boolean matchesEnd(LogEnd reported) {
+    LogEnd end = ends.get(reported.log());
+    return end != null && end.offset() == reported.offset() && end.hash() == reported.hash();
   }
 
   private boolean hasEnd(LogId log, long offset) {

@@ -5,7 +5,6 @@ import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.log.RecordEnd;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +33,7 @@ final class RecordEnds {
     return prefixesByLog.getOrDefault(log, List.of()).stream()
         .filter(prefix -> prefix.recordEnd.offset() <= endOffset && endOffset <= prefix.endOffset)
         .map(Prefix::recordEnd)
-        .min(Comparator.comparingLong(RecordEnd::offset).thenComparing(end -> end.checksum() == 0))
+        .min(RecordEnd.BY_PRECISION)
         .orElse(RecordEnd.ofUnknownPrefix(endOffset));
   }
 }

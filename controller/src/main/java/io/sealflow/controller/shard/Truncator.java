@@ -94,6 +94,9 @@ public final class Truncator {
     Map<LogId, Long> committedEnds = getEndsOfEarlierVersions();
     Map<LogGroup, Long> appliedOffsets = new HashMap<>();
     RecordEnds recordEnds = new RecordEnds();
+    metadata.getVersions().versions().stream()
+        .flatMap(version -> version.outputEnds().stream())
+        .forEach(end -> recordEnds.addPrefix(end.log(), end.offset(), end.getRecordEndOrDefault()));
     for (ShardPlacement placement : placements) {
       transaction.require(placement.getKey());
       addShardLimits(topology, placement, limits);

@@ -1,6 +1,7 @@
 package io.sealflow.protocol.log;
 
 import io.sealflow.protocol.wire.Checksums;
+import java.util.Comparator;
 
 /**
  * Where the records of a prefix of an output log end. Only step markers follow in that prefix.
@@ -9,6 +10,10 @@ import io.sealflow.protocol.wire.Checksums;
  * @param checksum the {@link #computeChecksum checksum} of that entry, or 0 if it is unknown
  */
 public record RecordEnd(long offset, long checksum) {
+  /** Orders the values that are known for one prefix, the most precise first. */
+  public static final Comparator<RecordEnd> BY_PRECISION =
+      Comparator.comparingLong(RecordEnd::offset).thenComparing(end -> end.checksum() == 0);
+
   /** Returns the value for a prefix of unknown contents that ends at {@code endOffset}. */
   public static RecordEnd ofUnknownPrefix(long endOffset) {
     return new RecordEnd(endOffset, 0);

@@ -31,7 +31,9 @@ public final class BarrierParticipant {
     /** Returns whether the committed output logs hold exactly the output of the frontier. */
     boolean isOutputSettled();
 
-    /** Returns whether input of {@code component} waits for a seal. */
+    /**
+     * Returns whether input of {@code component}, or its output for custom code, waits for a seal.
+     */
     boolean hasWaitingRows(String component);
   }
 
@@ -189,7 +191,7 @@ public final class BarrierParticipant {
     List<OutputPosition> positions = target.getOutputPositions();
     for (LogId log : context.getOutputLogs()) {
       OutputPosition position = positions.get(ends.size());
-      ends.add(new LogEnd(log, position.offset(), position.hash()));
+      ends.add(new LogEnd(log, position.offset(), position.hash(), position.recordEnd()));
     }
     return new BarrierStatus(
         context.id().stage(),
