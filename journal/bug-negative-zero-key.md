@@ -19,5 +19,11 @@ help computed keys.
 
 **Test.** `NegativeZeroKeyTest`; `RuleUpgradeTest.producerOfFloatKeysJoinsAfterTheSwitch`.
 
-**Still open,** with an expected failure in `system-tests/known-bugs`: `upgrade-leaves-both-zeros-split`. A group that 0.1.0 had already
-split stays split in a custom component, whose states have no general merge, and in a `latest` or interval join. Merging those two by time was not attempted.
+**Second fix.** An interval join now appends the rows of -0.0 to those of 0.0, bucket by bucket. A `latest` join keeps the later of its two rows, by
+`order_by` and then by the other fields (`NegativeZeroKeyTest`: `intervalJoinMatchesTheRowsOfBothZeros`, `latestJoinKeepsTheNewestRowOfBothZeros`).
+
+**No fix exists** for a custom component, or a `latest` join in arrival order, that has state under both zeros (`upgrade-leaves-both-zeros-split`).
+Take a component that stores its last value. The inputs `(0.0, a), (-0.0, b)` and `(-0.0, b), (0.0, a)` leave the same checkpoint, but the merged state must
+be `b` after one and `a` after the other. Order is not the only obstacle: two slots of 1 merge to 2 in a counter and to 1 in a flag, and the API has no merge callback.
+Only a replay could decide, and the input below a checkpoint is truncated. Refusing the upgrade would not help either, because clients now send 0.0 for both.
+So later records continue the state of 0.0. That of -0.0 is kept, and still gets its timers and its close.

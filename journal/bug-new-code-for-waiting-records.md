@@ -14,5 +14,4 @@ A model-run review of [a sibling](bug-earlier-condition.md) found it (`new-jar-a
 
 **Test.** `ChangedJarTest`, `PartialResultsTest.newCodeRequiresDrainedComponentsUpstream`.
 
-**Open.** A further independent, model-run test found that `ShardEngine.hasWaitingRows` ignores held output, which then gets the new code downstream
-(`new-jar-applies-to-held-output`). No fix was tried.
+That check first missed [held output](bug-new-code-for-held-output.md).

@@ -8,6 +8,7 @@ import io.sealflow.protocol.seal.SealMap;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** State that the rules of release c5113af kept under -0.0 continues under 0.0. */
@@ -55,6 +56,43 @@ class NegativeZeroKeyTest {
         "type: join, kind: " + kind + ", inputs: {left: later, right: rows}, on: [zero, hour]",
         "subject",
         1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "inner, interval: {from: -1h, to: 0s, time: time}",
+        "left, interval: {from: -1h, to: 0s, time: time}",
+        "inner, interval: {from: -3s, to: -2s, time: time}"
+      })
+  void intervalJoinMatchesTheRowsOfBothZeros(String kind) throws IOException {
+    checkResults(
+        "type: join, kind: " + kind + ", inputs: {left: later, right: rows}, on: [zero]",
+        "subject",
+        1);
+  }
+
+  /** The sign of a value selects its zero. */
+  @ParameterizedTest
+  @CsvSource({"1, 2, -2, -2", "-1, 2, 2, 2", "1, 1, -2, 1"})
+  void latestJoinKeepsTheNewestRowOfBothZeros(
+      long firstValue, long secondTime, long secondValue, long expectedValue) throws IOException {
+    String text =
+        """
+        components:
+          rows: {type: map, input: events, select: {zero: value * 0.0, time: time, value: value}}
+          later: {type: filter, input: rows, where: time > 1000}
+          earlier: {type: filter, input: rows, where: time < 1000}
+          subject: {type: join, kind: latest, inputs: {left: later, right: earlier}, on: [zero]}
+        sinks: [subject]
+        """;
+    PipelineFixture test = PipelineFixture.load(PipelineFixture.getText(text), RuleVersion.V1);
+    test.append("events", 1, 1, firstValue, secondTime, 1, secondValue);
+    test.pipeline.seal("events", SealMap.ofAllKeys(1000));
+    test.applyChange(text);
+    test.append("events", 3000, 1, -32);
+
+    assertThat(finishAndRead(test, "subject")).map(List::getLast).containsExactly(expectedValue);
   }
 
   /** With a negative {@code sign}, no record before the switch has the key 0.0. */

@@ -28,6 +28,29 @@ class ChangedJarTest extends PoisonFixture {
   }
 
   @Test
+  void heldOutputCancelsTheSwitchUntilItsWindowCloses() {
+    pipelineTemplate =
+        PIPELINE
+            .replace("seal: [hour]", "seal: [time]")
+            .replace("{events: events}", "{events: firsts}")
+            .replace(
+                "components:",
+                "components:\n  firsts: {type: deduplicate, input: events, by: [id, hour], order_by: [time]}");
+    startProducer(Placement.NONE, 1);
+    await(producer.send(List.of(0L, 1L)));
+    await(producer.seal(HOUR / 2));
+    await(admin.waitUntilDrained(Duration.ofMinutes(1)));
+    assertThatThrownBy(() -> replacePipeline(Placement.NONE, 2))
+        .hasMessageContainingAll("cancelled", "wait for a seal in [firsts]");
+
+    await(producer.seal(HOUR));
+    replacePipeline(Placement.NONE, 2);
+    await(producer.send(List.of(HOUR, 2L)));
+
+    assertThat(sealAndReadReleases()).containsExactly(1L, 2L);
+  }
+
+  @Test
   void acceptedComponentGivesWaitingRecordsTheNewCode() {
     startProducer(Placement.SEAL, 1);
     await(producer.send(List.of(0L, 1L)));

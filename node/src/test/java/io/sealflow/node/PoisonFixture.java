@@ -87,6 +87,7 @@ abstract class PoisonFixture {
   final List<NodeSpec> nodes = ClusterLayout.DEFAULT.createNodes();
   SealflowClient client;
   AdminClient admin;
+  String pipelineTemplate = PIPELINE;
   int producerCount = 1;
   Map<String, String> options = Map.of();
   RuleVersion rules = RuleVersion.CURRENT;
@@ -111,7 +112,7 @@ abstract class PoisonFixture {
   }
 
   Bundle createBundle(Placement placement, int release) {
-    String text = PIPELINE.formatted(producerCount, placement, placement.yaml);
+    String text = pipelineTemplate.formatted(producerCount, placement, placement.yaml);
     return Bundles.create(
         new PipelineFiles("pipeline.yaml", text, Map.of(), rules),
         List.of(createJar(release)),

@@ -1,5 +1,6 @@
 package io.sealflow.operators;
 
+import io.sealflow.model.SortKey;
 import io.sealflow.model.TimerRules;
 import java.util.List;
 import java.util.Set;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param isSpeculative whether all rows pass through {@link Speculation} first
  * @param sharedTable null unless the operator shares this table with others
  * @param isWriteOrderFixed whether all replicas apply the writes of a partition in the same order
+ * @param orderBy the leading keys of the canonical order; empty if the placement has none
  */
 public record OperatorOptions(
     List<String> windowFields,
@@ -27,7 +29,8 @@ public record OperatorOptions(
     TimerRules timerRules,
     boolean isSpeculative,
     @Nullable SharedTable sharedTable,
-    boolean isWriteOrderFixed) {
+    boolean isWriteOrderFixed,
+    List<SortKey> orderBy) {
   /** No windows, no held output and no computed time fields. */
   public static final OperatorOptions DEFAULT =
       new OperatorOptions(List.of(), Set.of(), null, TimerRules.DEFAULT, false, null);
@@ -40,7 +43,15 @@ public record OperatorOptions(
       TimerRules timerRules,
       boolean isSpeculative,
       @Nullable SharedTable sharedTable) {
-    this(windowFields, heldInputs, timeField, timerRules, isSpeculative, sharedTable, false);
+    this(
+        windowFields,
+        heldInputs,
+        timeField,
+        timerRules,
+        isSpeculative,
+        sharedTable,
+        false,
+        List.of());
   }
 
   public OperatorOptions withTimerRules(TimerRules newTimerRules) {
@@ -51,7 +62,8 @@ public record OperatorOptions(
         newTimerRules,
         isSpeculative,
         sharedTable,
-        isWriteOrderFixed);
+        isWriteOrderFixed,
+        orderBy);
   }
 
   public OperatorOptions withWindowFields(List<String> newWindowFields) {
@@ -62,6 +74,7 @@ public record OperatorOptions(
         timerRules,
         isSpeculative,
         sharedTable,
-        isWriteOrderFixed);
+        isWriteOrderFixed,
+        orderBy);
   }
 }

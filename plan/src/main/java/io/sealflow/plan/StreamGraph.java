@@ -264,6 +264,20 @@ public final class StreamGraph {
             .anyMatch(each -> each.sliding() != null || each.interval() != null);
   }
 
+  /** Returns whether a custom component is anywhere downstream of {@code stream}. */
+  public boolean reachesCustomComponent(String stream) {
+    return pipeline.components().stream()
+        .filter(Component.Custom.class::isInstance)
+        .flatMap(component -> component.getInputs().stream())
+        .flatMap(
+            input ->
+                Stream.concat(
+                    Stream.of(input),
+                    findUpstreamComponents(input.stream()).stream()
+                        .flatMap(name -> pipeline.getComponent(name).getInputs().stream())))
+        .anyMatch(input -> input.stream().equals(stream));
+  }
+
   /** Returns the names of all components of the pipeline upstream of {@code stream}. */
   public Set<String> findUpstreamComponents(String stream) {
     Set<String> components = new LinkedHashSet<>();

@@ -247,11 +247,16 @@ final class BufferedInput {
   }
 
   boolean hasWaitingRows(String component) {
-    if (members.stream()
-        .noneMatch(member -> member.runner().getTask().getName().equals(component))) {
+    List<TaskRunner> runners =
+        members.stream()
+            .map(Member::runner)
+            .filter(runner -> runner.getTask().getName().equals(component))
+            .toList();
+    if (runners.isEmpty()) {
       return false;
     }
     return !buffer.isEmpty()
+        || runners.stream().anyMatch(TaskRunner::holdsOutputForCustomCode)
         || (preSortBuffer != null
             && Stream.concat(
                     preSortBuffer.getWaitingBatches().stream(),

@@ -25,6 +25,7 @@ final class StageOutputs {
   private record StreamWriter(int[] columns, Rebatcher rebatcher) {}
 
   private final StageEngine.Emitter emitter;
+  private final StreamGraph graph;
   private final RecordVersions recordVersions;
   private final Map<String, Integer> errorOutputs;
   private final Map<String, StreamWriter> streams = new LinkedHashMap<>();
@@ -35,6 +36,7 @@ final class StageOutputs {
 
   StageOutputs(StreamGraph graph, StagePlan plan, StageEngine.Emitter emitter) {
     this.emitter = emitter;
+    this.graph = graph;
     recordVersions = graph.getRecordVersions();
     errorOutputs = plan.errorOutputs();
     plan.streams()
@@ -141,6 +143,10 @@ final class StageOutputs {
       throw new IllegalStateException("a component that cannot fail failed: " + errors.getRow(0));
     }
     writeOutput(errorOutput, errors);
+  }
+
+  StreamGraph getGraph() {
+    return graph;
   }
 
   RecordVersions getRecordVersions() {

@@ -132,7 +132,8 @@ final class TaskRunner {
                 task.timerRules(),
                 sharing.isSpeculative,
                 sharing.table,
-                task.isWriteOrderFixed(mode)),
+                task.isWriteOrderFixed(mode),
+                task.orderBy()),
             new Router());
     windowTables =
         sharing.isSpeculative && sharing.table != null
@@ -398,6 +399,12 @@ final class TaskRunner {
 
   Collection<HeldOutputBuffer> getHeldOutputs() {
     return heldOutputs.values();
+  }
+
+  boolean holdsOutputForCustomCode() {
+    return heldOutputs.values().stream()
+        .filter(held -> !held.getBuffer().isEmpty())
+        .anyMatch(held -> outputs.getGraph().reachesCustomComponent(held.getOutput().stream()));
   }
 
   /** Returns false if the current step closes none of the task's partitions. */

@@ -90,6 +90,7 @@ final class IntervalSide {
                 .toList());
     StateLayout layout = new StateLayout();
     rows = new JoinSide(layout, name, fields, key, layout.addRowList(name + " rows", fields));
+    layout.setMerger(rows::mergeRows);
     table =
         context.createTable(
             name + " rows",

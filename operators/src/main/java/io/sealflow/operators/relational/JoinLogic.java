@@ -9,6 +9,7 @@ import io.sealflow.model.Component;
 import io.sealflow.model.Component.JoinKind;
 import io.sealflow.model.JoinInterval;
 import io.sealflow.model.Signature;
+import io.sealflow.model.SortKey;
 import io.sealflow.operators.InputTimes;
 import io.sealflow.operators.OperatorFactory;
 import io.sealflow.operators.keyed.BuiltInFactory;
@@ -63,12 +64,16 @@ public final class JoinLogic implements OperatorLogic {
       sides[RIGHT] = new JoinSide(layout, "right", getOutputFields(RIGHT), key, rightList);
       outputs[LEFT] = new JoinOutput(context, outputColumns, LEFT, sides[RIGHT]);
     }
+    List<SortKey> orderBy = context.getOptions().orderBy();
     if (kind != JoinKind.LATEST) {
       layout.setMerger(
           (target, source, key) ->
               Arrays.stream(sides)
                   .filter(Objects::nonNull)
                   .forEach(side -> side.mergeRows(target, source, key)));
+    } else if (!orderBy.isEmpty()) {
+      layout.setMerger(
+          (target, source, key) -> sides[RIGHT].mergeLatestRow(target, source, key, orderBy));
     }
     table = context.createTable(layout, null);
   }

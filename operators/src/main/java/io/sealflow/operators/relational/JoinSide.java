@@ -2,6 +2,8 @@ package io.sealflow.operators.relational;
 
 import io.sealflow.api.Field;
 import io.sealflow.api.Schema;
+import io.sealflow.model.SortKey;
+import io.sealflow.operators.expression.RowOrder;
 import io.sealflow.operators.row.Rows;
 import io.sealflow.operators.state.InlineRow;
 import io.sealflow.operators.state.RowList;
@@ -74,6 +76,27 @@ final class JoinSide {
     for (int position = hasInlineRow(source, 0) ? INLINE : 0; position < end; position++) {
       appendRows(target, new Batch(1, readRows(source, Rows.of(targetKey), new int[] {position})));
     }
+  }
+
+  /** Keeps in {@code target} the later of both rows, by {@code orderBy} and then by all fields. */
+  void mergeLatestRow(Slots target, Slots source, Batch targetKey, List<SortKey> orderBy) {
+    Schema schema = new Schema(fields);
+    List<RowOrder.Key> keys = new ArrayList<>();
+    for (SortKey key : orderBy) {
+      if (schema.indexOf(key.field()) >= 0) {
+        keys.add(new RowOrder.Key(schema.indexOf(key.field()), key.descending()));
+      }
+    }
+    IntStream.range(0, fields.size()).forEach(column -> keys.add(new RowOrder.Key(column, false)));
+    Batch row = readFirstRow(source, targetKey);
+    if (new RowOrder(keys).compare(row, 0, readFirstRow(target, targetKey), 0) > 0) {
+      replaceRows(target, row);
+    }
+  }
+
+  private Batch readFirstRow(Slots slot, Batch key) {
+    int position = hasInlineRow(slot, 0) ? INLINE : 0;
+    return new Batch(1, readRows(slot, Rows.of(key), new int[] {position}));
   }
 
   /** Keeps only the last row of each key. */

@@ -149,7 +149,9 @@ public interface StageEngine extends AutoCloseable {
     return true;
   }
 
-  /** Returns whether input of {@code component} waits for a seal. */
+  /**
+   * Returns whether input of {@code component}, or its output for custom code, waits for a seal.
+   */
   default boolean hasWaitingRows(String component) {
     return false;
   }
