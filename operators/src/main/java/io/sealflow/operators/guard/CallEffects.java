@@ -9,7 +9,12 @@ import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.invoke.LambdaMetafactory;
+import java.lang.reflect.AccessFlag;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -27,10 +32,12 @@ final class CallEffects {
     QUERY,
     /** See {@link MutationTracker#recordLookup}. */
     LOOKUP,
-    /** A query that returns a new iterator. */
+    /** A query that returns a new iterator or sequential stream. */
     NEW_ITERATOR,
     /** On such an iterator, the method changes only the receiver. */
     ITERATION,
+    /** An {@link #ITERATION} that returns a new stream. */
+    NEW_STREAM,
     /** See {@link MutationTracker#beginUpdate}. */
     UPDATE,
     UNKNOWN
@@ -41,7 +48,7 @@ final class CallEffects {
   private static final Pattern IMMUTABLE_TYPE =
       Pattern.compile(
           "Ljava/lang/(String|Long|Integer|Short|Byte|Double|Float|Boolean|Character|Math|StrictMath);"
-              + "|Ljava/util/(Objects|UUID|Locale);|Ljava/time/(Instant|Duration);");
+              + "|Ljava/util/(Objects|UUID|Locale|Optional(Int|Long|Double)?);|Ljava/time/(Instant|Duration);");
   private static final Pattern READ_ONLY_PARAMETER =
       Pattern.compile(".|\\[?Ljava/lang/(Object|CharSequence);|" + IMMUTABLE_TYPE.pattern());
   private static final Pattern READ_ONLY_CONSTRUCTOR =
@@ -54,6 +61,12 @@ final class CallEffects {
           "size|length|isEmpty|contains(Key|Value)?|indexOf|lastIndexOf|charAt|cardinality"
               + "|get(First|Last|Key|Value)|peek(First|Last)?|keySet|values|entrySet|toString"
               + "|(first|last|floor|ceiling|lower|higher)(Key|Entry)?");
+  private static final Pattern STREAM_TYPE =
+      Pattern.compile("Ljava/util/stream/(Int|Long|Double)?Stream;");
+  private static final Pattern STREAM_OPERATION_NAME =
+      Pattern.compile(
+          "filter|map(To(Int|Long|Double|Obj))?|boxed|distinct|sorted|limit|skip|(any|all|none)Match"
+              + "|count|sum|average|min|max|find(First|Any)|forEach|toList");
 
   private final ClassLoader source;
   private final Map<String, Optional<ClassModel>> classesByName = new HashMap<>();
@@ -67,15 +80,60 @@ final class CallEffects {
     return matchesType(READ_ONLY_BOOTSTRAP, call.bootstrapMethod().owner());
   }
 
-  Effect findEffect(InvokeInstruction call) {
+  /** Returns whether {@code call} creates a function that is instrumented or read-only. */
+  static boolean createsTrackedFunction(InvokeDynamicInstruction call, ClassModel caller) {
+    if (!call.bootstrapMethod().owner().equals(ClassDesc.of(LambdaMetafactory.class.getName()))
+        || !(call.bootstrapArgs().get(1) instanceof DirectMethodHandleDesc target)) {
+      return false;
+    }
+    if (matchesType(IMMUTABLE_TYPE, target.owner())) {
+      return hasReadOnlyParameters(target.invocationType());
+    }
+    return target.owner().equals(caller.thisClass().asSymbol())
+        && caller.methods().stream()
+            .anyMatch(
+                method ->
+                    method.methodName().equalsString(target.methodName())
+                        && method.methodType().equalsString(target.lookupDescriptor())
+                        && method.flags().has(AccessFlag.PRIVATE)
+                        && method.code().isPresent());
+  }
+
+  /** With {@code hasTrackedFunction}, the last operand is from {@link #createsTrackedFunction}. */
+  Effect findEffect(InvokeInstruction call, boolean hasTrackedFunction) {
     if (isReadOnlyForAnyReceiver(call) || isInstrumented(call.owner().asInternalName(), call)) {
       return Effect.NONE;
     }
     if (call.opcode() == Opcode.INVOKESTATIC || call.opcode() == Opcode.INVOKESPECIAL) {
       return Effect.UNKNOWN;
     }
+    return matchesType(STREAM_TYPE, call.owner().asSymbol())
+        ? findStreamEffect(call, hasTrackedFunction)
+        : findCollectionEffect(call);
+  }
+
+  /** Any other function, such as {@code set::remove}, would run without instrumentation. */
+  private static Effect findStreamEffect(InvokeInstruction call, boolean hasTrackedFunction) {
+    List<ClassDesc> parameters = call.typeSymbol().parameterList();
+    boolean hasTrackedArguments =
+        (parameters.size() == 1 && hasTrackedFunction)
+            || parameters.stream().allMatch(ClassDesc::isPrimitive);
+    if (!hasTrackedArguments
+        || !STREAM_OPERATION_NAME.matcher(call.name().stringValue()).matches()) {
+      return Effect.UNKNOWN;
+    }
+    return matchesType(STREAM_TYPE, call.typeSymbol().returnType())
+        ? Effect.NEW_STREAM
+        : Effect.ITERATION;
+  }
+
+  private static Effect findCollectionEffect(InvokeInstruction call) {
     String name = call.name().stringValue();
     return switch (name) {
+      case "stream" ->
+          matchesType(STREAM_TYPE, call.typeSymbol().returnType())
+              ? Effect.NEW_ITERATOR
+              : Effect.UNKNOWN;
       case "get", "getOrDefault" -> Effect.LOOKUP;
       case "hasNext", "next" -> Effect.ITERATION;
       case "add", "remove" ->
@@ -89,8 +147,7 @@ final class CallEffects {
   private static boolean isReadOnlyForAnyReceiver(InvokeInstruction call) {
     ClassDesc owner = call.owner().asSymbol();
     if (matchesType(IMMUTABLE_TYPE, owner)) {
-      return call.typeSymbol().parameterList().stream()
-          .allMatch(type -> matchesType(READ_ONLY_PARAMETER, type));
+      return hasReadOnlyParameters(call.typeSymbol());
     }
     return matchesType(API_TYPE, owner)
         || (call.name().equalsString("<init>") && matchesType(READ_ONLY_CONSTRUCTOR, owner));
@@ -133,6 +190,10 @@ final class CallEffects {
     } catch (IOException _) {
       return Optional.empty();
     }
+  }
+
+  private static boolean hasReadOnlyParameters(MethodTypeDesc method) {
+    return method.parameterList().stream().allMatch(type -> matchesType(READ_ONLY_PARAMETER, type));
   }
 
   private static boolean matchesType(Pattern pattern, ClassDesc type) {

@@ -10,6 +10,7 @@ import java.lang.classfile.instruction.ArrayStoreInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LineNumber;
 import java.lang.classfile.instruction.NewReferenceArrayInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
@@ -25,6 +26,9 @@ final class MutationInstrumentation implements CodeTransform {
   private final ClassModel model;
   private final CallEffects effects;
 
+  /** Whether the top of the stack is a function whose mutations are tracked. A label resets it. */
+  private boolean hasTrackedFunction;
+
   MutationInstrumentation(ClassModel model, ClassLoader source) {
     this.model = model;
     effects = new CallEffects(source);
@@ -32,6 +36,15 @@ final class MutationInstrumentation implements CodeTransform {
 
   @Override
   public void accept(CodeBuilder code, CodeElement element) {
+    instrumentElement(code, element);
+    if (!(element instanceof LineNumber)) {
+      hasTrackedFunction =
+          element instanceof InvokeDynamicInstruction call
+              && CallEffects.createsTrackedFunction(call, model);
+    }
+  }
+
+  private void instrumentElement(CodeBuilder code, CodeElement element) {
     if (element instanceof InvokeInstruction call) {
       instrumentCall(code, call);
       return;
@@ -74,17 +87,17 @@ final class MutationInstrumentation implements CodeTransform {
         call.typeSymbol().parameterList().stream()
             .mapToInt(type -> TypeKind.from(type).slotSize())
             .sum();
-    CallEffects.Effect effect = effects.findEffect(call);
+    CallEffects.Effect effect = effects.findEffect(call, hasTrackedFunction);
     switch (effect) {
       case NONE -> {}
       case QUERY, NEW_ITERATOR -> passOperand(code, depth, "recordQuery");
       case LOOKUP -> passOperand(code, depth, "recordLookup");
-      case ITERATION -> passOperand(code, depth, "recordWrite");
+      case ITERATION, NEW_STREAM -> passOperand(code, depth, "recordWrite");
       case UPDATE -> passOperand(code, depth, "beginUpdate");
       case UNKNOWN -> addMutation(code);
     }
     code.with(call);
-    if (effect == CallEffects.Effect.NEW_ITERATOR) {
+    if (effect == CallEffects.Effect.NEW_ITERATOR || effect == CallEffects.Effect.NEW_STREAM) {
       passOperand(code, 0, "recordAllocation");
     } else if (effect == CallEffects.Effect.UPDATE) {
       code.dup().invokestatic(TRACKER, "endUpdate", MethodTypeDesc.ofDescriptor("(Z)V"));

@@ -77,6 +77,9 @@ class MutationTrackingTest {
       strings = {
         "data.set.contains(data.numbers[0])",
         "data.hasKey(1)",
+        "data.set.stream().anyMatch(id -> (Long) id == data.total)",
+        "data.map.values().stream().mapToLong(Long::longValue).filter(id -> id > 0).limit(2).sum()",
+        "data.set.stream().findFirst().isPresent()",
         "data.set.add(1L)",
         "data.map.getOrDefault(1L, 2L)",
         "for (var entry : data.map.entrySet()) entry.getValue()",
@@ -91,6 +94,11 @@ class MutationTrackingTest {
       strings = {
         "data.total++",
         "data.addOne()",
+        "data.set.stream().forEach(id -> data.total++)",
+        "data.map.values().stream().anyMatch(data.set::remove)",
+        "data.map.values().stream().anyMatch(data.total == 0 ? data.set::remove : id -> true)",
+        "data.map.entrySet().stream().forEach(entry -> entry.setValue(2L))",
+        "data.set.stream().parallel().anyMatch(id -> true)",
         "data.numbers[0]++",
         "data.objects[0] = new Object[1]",
         "data.set.add(2L); data.set.add(1L)",
