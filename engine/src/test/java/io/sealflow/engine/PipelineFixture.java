@@ -87,13 +87,23 @@ final class PipelineFixture {
   /** Continues with another pipeline, in which {@code restoredComponents} keep their state. */
   void replace(String componentsAndSinks, int shardCount, String... restoredComponents)
       throws IOException {
-    CompiledPipeline next =
-        new PipelineCompiler()
-            .compile(
-                Bundles.create(
-                    getText(componentsAndSinks), Map.of("shards", String.valueOf(shardCount))));
+    replace(componentsAndSinks, RuleVersion.CURRENT, shardCount, restoredComponents);
+  }
+
+  void replace(
+      String componentsAndSinks, RuleVersion rules, int shardCount, String... restoredComponents)
+      throws IOException {
+    CompiledPipeline next = compilePipeline(componentsAndSinks, rules, shardCount);
     topology = next.getTopology();
     pipeline = pipeline.replace(next, Set.of(restoredComponents));
+  }
+
+  static CompiledPipeline compilePipeline(
+      String componentsAndSinks, RuleVersion rules, int shardCount) {
+    PipelineFiles files =
+        new PipelineFiles("pipeline.yaml", getText(componentsAndSinks), Map.of(), rules);
+    return new PipelineCompiler()
+        .compile(Bundles.create(files, List.of(), Map.of("shards", String.valueOf(shardCount))));
   }
 
   /** Continues with another pipeline as the change analysis decides, which must refuse nothing. */

@@ -73,18 +73,23 @@ class PlannerTest {
     Topology topology = planPivara("planned");
 
     assertThat(findStage(topology, "hourly_totals").components())
-        .containsExactly("hourly_totals", "merchant_minutes", "amount_profile");
+        .containsExactly("hourly_totals", "merchant_minutes");
     assertThat(findStage(topology, "burst_holds").components())
         .as("prefix releases, and what shares their sort, do not wait for the close of the folds")
         .containsExactly("fraud_holds", "burst_holds", "refund_holds");
-    assertThat(findStage(topology, "hourly_totals").feeds()).hasSize(1);
-    assertThat(findStage(topology, "card_velocity").components())
-        .containsExactly("card_velocity", "impossible_travel", "tested_cards");
+    assertThat(findStage(topology, "hourly_totals").feeds()).as("combining feeds").hasSize(2);
+    assertThat(findStage(topology, "burst_holds").feeds()).hasSize(1);
     assertThat(findStage(topology, "card_velocity").feeds()).hasSize(1);
     assertThat(findStage(topology, "hold_versions").mode()).isEqualTo(Stage.Mode.INHERITED_ORDER);
     assertThat(findStage(topology, "hold_ledger").stepSources()).isEmpty();
     assertThat(findStage(topology, "case_numbers").shardCount()).isEqualTo(1);
     assertThat(topology).isEqualTo(planPivara("planned"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"amount_profile", "card_velocity", "impossible_travel"})
+  void customComponentSharesNoStage(String component) {
+    assertThat(findStage(planPivara("planned"), component).components()).containsExactly(component);
   }
 
   @Test

@@ -11,13 +11,18 @@ import io.sealflow.api.ObjectSlot;
 import io.sealflow.api.Output;
 import io.sealflow.api.Row;
 import io.sealflow.api.State;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.protocol.seal.SealMap;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Random;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** Two custom components with one sort and one key share their slots, but not their state. */
+/**
+ * Under the rules V2, two custom components with one sort and one key share their slots, but not
+ * their state.
+ */
 class SharedSlotsTest {
   private static final String COMPONENT =
       """
@@ -66,10 +71,12 @@ class SharedSlotsTest {
     }
   }
 
-  private static PipelineFixture runPipeline(String components, String sinks, String... names)
-      throws IOException {
+  private static PipelineFixture runPipeline(
+      RuleVersion finalRules, String components, String sinks, String... names) throws IOException {
     String text = "components:\n" + components + "sinks: [" + sinks + "]\n";
-    PipelineFixture fixture = new PipelineFixture(text);
+    PipelineFixture fixture =
+        new PipelineFixture(
+            PipelineFixture.compilePipeline(text, RuleVersion.V2, 2), Long.MAX_VALUE);
     Random random = new Random(1);
     for (long second = 0; second < 20; second++) {
       for (int event = 0; event < 300; event++) {
@@ -81,7 +88,10 @@ class SharedSlotsTest {
       }
       fixture.pipeline.seal("events", SealMap.ofAllKeys(1000 * second + 1000));
       if (second % 7 == 6) {
-        fixture.replace(text, 1 + (int) second % 4, names);
+        fixture.replace(text, RuleVersion.V2, 1 + (int) second % 4, names);
+        assertThat(fixture.getStage(names[0]).components()).containsExactlyInAnyOrder(names);
+      } else if (second == 16 && finalRules != RuleVersion.V2) {
+        fixture.replace(text, finalRules, 2, names);
       }
     }
     fixture.pipeline.finish();
@@ -90,15 +100,20 @@ class SharedSlotsTest {
     return fixture;
   }
 
-  @Test
-  void eachComponentEmitsWhatItEmitsAlone() throws IOException {
-    PipelineFixture both = runPipeline(SHORT + LONG, "short.counts, long.counts", "short", "long");
+  /** A replacement under the rules V3 moves the components to separate stages. */
+  @ParameterizedTest
+  @EnumSource(names = {"V2", "V3"})
+  void eachComponentEmitsWhatItEmitsAlone(RuleVersion finalRules) throws IOException {
+    PipelineFixture both =
+        runPipeline(finalRules, SHORT + LONG, "short.counts, long.counts", "short", "long");
 
-    assertThat(both.getStage("short").components()).containsExactlyInAnyOrder("short", "long");
+    assertThat(both.getStage("short").components()).hasSize(finalRules == RuleVersion.V2 ? 2 : 1);
     assertThat(both.drainAndRead("short.counts"))
         .hasSize(6000)
-        .isEqualTo(runPipeline(SHORT, "short.counts", "short").drainAndRead("short.counts"));
+        .isEqualTo(
+            runPipeline(finalRules, SHORT, "short.counts", "short").drainAndRead("short.counts"));
     assertThat(both.drainAndRead("long.counts"))
-        .isEqualTo(runPipeline(LONG, "long.counts", "long").drainAndRead("long.counts"));
+        .isEqualTo(
+            runPipeline(finalRules, LONG, "long.counts", "long").drainAndRead("long.counts"));
   }
 }

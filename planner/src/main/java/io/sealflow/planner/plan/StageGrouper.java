@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * inputs that are filters of the same stream. They then have the same origins and seal terms, so
  * none waits for anything that it would not wait for alone. A stage applies one step at a time, so
  * tasks that are released by prefix stay apart from those that close whole windows, unless they
- * share a sort.
+ * share a sort. From the rules V3 on, a custom component does not fuse, because its poison record
+ * stops the whole shard.
  */
 final class StageGrouper {
   /**
@@ -184,6 +185,8 @@ final class StageGrouper {
     }
     Mode mode = getMode(task);
     if (task.inputs().size() > 1
+        || (task.component() instanceof Component.Custom
+            && graph.getPipeline().rules().isAtLeast(RuleVersion.V3))
         || graph.getAnalysis(task).isStateless()
         || (mode != Mode.SEAL && mode != Mode.ARRIVAL)) {
       return task;
