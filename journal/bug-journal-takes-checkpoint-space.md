@@ -13,6 +13,9 @@ Suspected in [cluster-simulation.md](cluster-simulation.md) (`KB10`), and reprod
 **Limit.** State that outgrows the free space between two checkpoints, or other programs' files, still stop the pipeline until space is added. The input is then the only durable
 form of that state, so it cannot be deleted. Overwriting the previous checkpoint would gain its size, but leave a crashed replica without any; that was not built. `state-outgrows-free-disk` is expected to fail.
 
+No change removes this limit. Acknowledged events must survive a power loss of all nodes, so the disks must hold the input or the state. The case's state is random keys, which no encoding shrinks,
+so some number of them fills any disks, and further input must wait. Storing checkpoints on other nodes, or a smaller reserve, would only move that point.
+
 **Cost.** Backpressure starts earlier on such a disk.
 
 **Test.** `SharedDiskTest`, `UnreadSinkTest.fullDisksDrainOnceTheSinkIsRead`.

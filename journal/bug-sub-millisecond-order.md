@@ -23,6 +23,17 @@ An earlier version of this argument had a gap. It called a hidden column with th
 | Breaking ties by sequence number | Orders only one producer's records, and makes results depend on how input is divided among producers |
 | Ordering by the remainder only after `order_by` and the input | The join still matches the newer quote, and step 4 applies |
 
+**The attempt.** A prototype gave each source an optional last column with the nanoseconds within the millisecond, filled it in the file reader, and appended it to each `order_by` whose inputs all had it. It did not hide the column from sinks. `sealflow run` gave these results, with times in microseconds after 10:00:
+
+| Input | Without the remainder | Prototype |
+|---|---|---|
+| The case | The later trade is first; both trades match one quote | As the case expects |
+| A trade from a source with whole milliseconds, at 0; the only quote at 300 | They match, as the manual defines | The trade has null right fields, although both times are written as equal |
+| The case's quotes through an aggregate by symbol and time, then the join | The trade at 100 matches the bid of 500 | The same: the group has no remainder |
+
+It was discarded. The second row breaks a pipeline that follows the manual, and so would every trade that was saved before the upgrade or sent by `sendBatch`. The third leaves the bug behind every component that emits a time, so two joins of one pipeline disagree. Making the remainder part of the group would split the groups that the manual defines.
+Retries were not run. A digest with the remainder would turn a retry whose times differ only within a millisecond into `SEQUENCE_CONFLICT`; one without it would acknowledge an order that was not saved.
+
 A pipeline that needs the finer order can send it as an `int64` field, and name that second in `order_by`.
 
 **Test.** `system-tests/known-bugs/sub-millisecond-order`, which is expected to fail.

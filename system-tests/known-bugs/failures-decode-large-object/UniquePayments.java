@@ -3,7 +3,7 @@ import java.io.*;
 import java.nio.file.*;
 import java.util.*;
 
-/** Sends a payment to errors if its id occurred before. A failing callback changes nothing. */
+/** Sends a payment to errors if its id occurred before. */
 public final class UniquePayments implements Component {
   private final Codec<HashSet<Long>> codec =
       new Codec<>() {
@@ -29,7 +29,7 @@ public final class UniquePayments implements Component {
       };
 
   private Path decodeLog;
-  private boolean usesKnownQuery;
+  private boolean isReadOnly;
   private InputField paymentId;
   private ObjectSlot<HashSet<Long>> seenIds;
   private Output counts;
@@ -38,7 +38,7 @@ public final class UniquePayments implements Component {
   @Override
   public void configure(Configuration configuration) {
     decodeLog = Path.of((String) configuration.getParameters().get("decode_log"));
-    usesKnownQuery = configuration.getLongParameter("uses_known_query", 0) == 1;
+    isReadOnly = configuration.getLongParameter("is_read_only", 0) == 1;
     paymentId = configuration.getInput("events").getField("payment_id");
     seenIds = configuration.declareObject(codec);
     counts = configuration.getOutput("counts");
@@ -53,7 +53,7 @@ public final class UniquePayments implements Component {
       state.setObject(seenIds, ids);
     }
     long id = row.getLong(paymentId);
-    if (usesKnownQuery ? ids.contains(id) : ids.stream().anyMatch(seenId -> seenId == id)) {
+    if (isReadOnly ? ids.contains(id) : ids.remove(id)) {
       throw new IllegalArgumentException("payment_id is a duplicate");
     }
     ids.add(id);
