@@ -157,11 +157,12 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [Many or frequent replacements](bug-frequent-replacements.md)
 - [Output placed `none` waits for seals once open windows fill their memory](bug-full-windows-delay-output.md)
 - [A function of a large sum stopped all replicas of a shard](bug-function-of-large-sum.md)
-- [A poison record stops the components fused into its stage](bug-fused-component-stops.md)
+- [A poison record stopped the components fused into its stage](bug-fused-component-stops.md)
 - [A future-dated event during a switch silenced a new component](bug-future-event-during-switch.md)
 - [A source whose clock was ahead never sealed](bug-future-event-times.md)
 - [Valid requests exhausted the gateway's heap](bug-gateway-heap.md)
 - [The gateway let live producers expire](bug-gateway-session-timeout.md)
+- [A stored HashMap iterates in another order after an undo](bug-hash-map-order-after-undo.md)
 - [A replacement dropped the errors of open windows](bug-held-errors-at-replacement.md)
 - [The errors of an open window could not spill](bug-held-errors.md)
 - [Two losses of redundancy stayed hidden](bug-hidden-missing-copies.md)
