@@ -1,6 +1,6 @@
 # A renamed or split `map` dropped the constants of waiting records
 
-An independent, model-run test of replacements found it (`renamed-map-with-added-field-drops-constant`).
+An independent, model-run test of replacements found it (`renamed-map-with-added-field-drops-constant`, `renamed-lookup-gets-new-table`).
 
 **Symptom.** One replacement renamed a `map`, changed its fee and added a field. A payment that waited for its seal got the new fee, without a refusal.
 So did one behind a `map` that was split in two, or behind a renamed `lookup` with a new table.
@@ -15,6 +15,6 @@ So did one behind a `map` that was split in two, or behind a renamed `lookup` wi
 
 A renamed stateless custom component is now also refused if its code changes.
 
-**Cost.** Behind waiting records, a constant that changes while its expression moves into an existing `map`, or is divided between two, needs `--accept`.
+**Cost.** Behind waiting records, a constant that changes while its expression moves into an existing `map`, or loses its input field, needs `--accept`.
 
 **Test.** `RecordVersionsTest.renamedOrSplitMapKeepsItsConstants`; `RecordVersionPlannerTest`. Its test of the former refusal now asserts the continued definitions.

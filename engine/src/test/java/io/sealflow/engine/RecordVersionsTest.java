@@ -24,6 +24,7 @@ import io.sealflow.planner.Bundles;
 import io.sealflow.planner.change.ChangeAnalyzer;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.seal.KeyRange;
 import io.sealflow.protocol.seal.SealMap;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -246,6 +247,81 @@ class RecordVersionsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "rows: {type: filter, input: unique, where: %s}, alerts: {type: map, input: rows, select: {value: value}}",
+        "rows: {type: filter, input: unique, where: %s, force_order: true}, alerts: {type: map, input: rows, select: {value: value}}",
+        "marked: {type: map, input: unique, add: {is_due: %s}}, rows: {type: filter, input: marked, where: is_due}, alerts: {type: map, input: rows, select: {value: value}}",
+        "rows: {type: filter, input: unique, where: %s}, alerts: {type: distinct, input: rows, by: [value]}"
+      })
+  void earlierConditionMayFailAndReadOtherFields(String components) throws IOException {
+    String text = "components: {%s, %s}\nsinks: [alerts]".formatted(DEDUPLICATE, components);
+    for (String condition : List.of("value / key > 5", "key = 1")) {
+      PipelineFixture test = new PipelineFixture(text.formatted(condition));
+      test.append("events", 0, 1, 10, 0, 100, 60, 0, 0, 70);
+      test.applyChange(text.formatted("value > 50"), "alerts");
+      test.append("events", 1, 1, 11, 1, 0, 80);
+      test.pipeline.finish();
+
+      assertThat(test.drainAndRead("alerts"))
+          .containsExactlyInAnyOrder(createRow(10), createRow(80));
+      assertThat(test.drainAndRead("errors")).hasSize(condition.contains("/") ? 1 : 0);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "first: {type: map, input: unique, select: {value: value}}, last: {type: map, input: first, select: {value: value * 2}}",
+        "base: {type: map, input: unique, add: {doubled: value * 2}}, first: {type: map, input: base, select: {value: doubled}}, last: {type: map, input: first, select: {value: value}}"
+      })
+  void movedExpressionIsAppliedOnce(String maps) throws IOException {
+    String text =
+        "components: {%s, %%s, results: {type: distinct, input: %%s, by: [value]}}\nsinks: [results]"
+            .formatted(DEDUPLICATE);
+    PipelineFixture test =
+        new PipelineFixture(
+            text.formatted(
+                "first: {type: map, input: unique, select: {value: value * 2}}", "first"));
+    test.append("events", 0, 1, 5);
+    test.applyChange(text.formatted(maps, "last"));
+
+    assertThat(finishAndRead(test, "results")).containsExactly(createRow(10));
+  }
+
+  @Test
+  void thresholdMayLoseItsLastUnfilteredAggregate() throws IOException {
+    String text =
+        "components: {holds: {type: threshold, input: events, by: [key, hour], when: %s max(value) >= 300, select: {at: time}}}\nsinks: [holds]";
+    PipelineFixture test = new PipelineFixture(text.formatted("sum(value) >= 400 OR"));
+    test.append("events", 1, 1, 200, 2, 1, 200);
+    test.applyChange(text.formatted(""));
+    test.append("events", 3, 2, 200, 4, 2, 200, 5, 2, 300);
+
+    assertThat(finishAndRead(test, "holds"))
+        .containsExactlyInAnyOrder(createRow(1, 0, 2), createRow(2, 0, 5));
+  }
+
+  @Test
+  void constantInTheDivisorOfAnAggregateFailsOnlyLaterRecords() throws IOException {
+    String text =
+        """
+        components:
+          rows: {type: map, input: events, add: {divisor: key - %d}}
+          totals: {type: aggregate, input: rows, by: [hour], compute: {total: sum(value / divisor)}}
+        sinks: [totals]
+        """;
+    PipelineFixture test = new PipelineFixture(text.formatted(1));
+    test.append("events", 0, 2, 10);
+    test.applyChange(text.formatted(2));
+    test.append("events", 1, 2, 200, 2, 3, 3000);
+    test.pipeline.finish();
+
+    assertThat(test.drainAndRead("totals")).containsExactly(createRow(0, 3010));
+    assertThat(test.drainAndRead("errors")).hasSize(1);
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"sum(value) >= 5000", "count(value) >= 5000"})
   void removedAverageHasTheSameRowsInItsSumAndCount(String kept) throws IOException {
     String text =
@@ -350,6 +426,24 @@ class RecordVersionsTest {
     public void onTimer(long timeMillis, State state) {
       output.emit();
     }
+  }
+
+  /** The first complete window behind timers relies on this. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyASealOfAllKeysFiresTimers(boolean isSealOfAllKeys) {
+    PipelineFixture test =
+        new PipelineFixture(
+            "components: {timers: {type: custom, class: '%s', inputs: {in: events}, outputs: {out: {time: timestamp}}, order_by: [time], release: prefix, paths: [{from: in, to: out, label: OW, gate: [key], preserves: [time]}]}}\nsinks: [timers.out]"
+                .formatted(TimerEmitter.class.getName()));
+    test.append("events", 10, 1, 0);
+    test.pipeline.seal(
+        "events",
+        isSealOfAllKeys
+            ? SealMap.ofAllKeys(5000)
+            : SealMap.ofRanges(List.of(KeyRange.of(1, 1)), 5000));
+
+    assertThat(test.drainAndRead("timers.out")).hasSize(isSealOfAllKeys ? 2 : 1);
   }
 
   @Test

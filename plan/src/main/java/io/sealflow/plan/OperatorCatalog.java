@@ -106,6 +106,11 @@ public final class OperatorCatalog {
   }
 
   public static boolean canInlineFail(StreamGraph graph, String stream) {
+    Component component = graph.findInline(stream);
+    if (component != null) {
+      return new StatelessOperatorFactory(graph.getRecordVersions().getDefinitions(component))
+          .canFail();
+    }
     StatelessOperator operator = createInline(graph, stream);
     return operator != null && operator.canFail();
   }

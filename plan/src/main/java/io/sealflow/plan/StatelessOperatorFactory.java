@@ -30,7 +30,9 @@ record StatelessOperatorFactory(Versioned<Component> definitions) implements Ope
 
   @Override
   public boolean canFail() {
-    return Operators.createStateless(definitions.getCurrent()).canFail();
+    return definitions.values().stream()
+        .map(Operators::createStateless)
+        .anyMatch(StatelessOperator::canFail);
   }
 
   @Override

@@ -60,7 +60,7 @@ public final class InlineProgram {
                 ? Versioned.of(operator)
                 : versions.getDefinitions(component).mapValues(Operators::createStateless);
         nodes.put(stream, new Node(operators, findInputs(component, origin)));
-        if (operator.canFail()) {
+        if (operators.values().stream().anyMatch(StatelessOperator::canFail)) {
           failingStreams.add(stream);
         }
       }
@@ -110,12 +110,14 @@ public final class InlineProgram {
       BitSet columns = required.get(stream);
       Node node = getNode(stream);
       if (columns != null) {
-        node.inputs()
-            .forEach(
-                (input, upstream) ->
-                    required
-                        .computeIfAbsent(upstream, _ -> new BitSet())
-                        .or(node.operators().getCurrent().getRequiredColumns(input, columns)));
+        for (StatelessOperator operator : node.operators().values()) {
+          node.inputs()
+              .forEach(
+                  (input, upstream) ->
+                      required
+                          .computeIfAbsent(upstream, _ -> new BitSet())
+                          .or(operator.getRequiredColumns(input, columns)));
+        }
       }
     }
   }

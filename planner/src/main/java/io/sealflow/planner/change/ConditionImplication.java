@@ -15,7 +15,7 @@ final class ConditionImplication {
 
   /** Returns true only if {@code wide} holds for every row for which {@code narrow} does. */
   static boolean implies(Expression narrow, Expression wide) {
-    if (hasEqualSyntax(narrow, wide)) {
+    if (hasEqualSyntax(narrow, wide) || wide.equals(new Expression.Literal(FieldType.BOOL, true))) {
       return true;
     } else if (narrow instanceof Or(var operands)) {
       return operands.stream().allMatch(operand -> implies(operand, wide));

@@ -10,7 +10,6 @@ import io.sealflow.operators.EarlierDefinition;
 import io.sealflow.operators.aggregate.AggregateFactories;
 import io.sealflow.operators.custom.ComponentJars;
 import io.sealflow.operators.custom.CustomFactory;
-import io.sealflow.operators.expression.ExpressionProperties;
 import io.sealflow.operators.factory.Operators;
 import io.sealflow.plan.StoredExpressions;
 import io.sealflow.planner.change.Definitions.Constants;
@@ -102,7 +101,7 @@ final class DefinitionAdapter {
   /** An added or retyped field has no earlier value. */
   private @Nullable Expression adaptResult(@Nullable Expression earlier, NamedExpression result) {
     Expression expression = result.expression();
-    if (earlier == null || earlier.type() != expression.type()) {
+    if (earlier == null || earlier.type() != expression.type() || isMoved(earlier, result)) {
       return expression;
     }
     Expression adapted = adaptExpression(earlier, expression);
@@ -113,6 +112,22 @@ final class DefinitionAdapter {
             || isSealUsed(result)
         ? null
         : adapted;
+  }
+
+  /** Returns whether other maps now do a part of {@code earlier}, which must not be done twice. */
+  private boolean isMoved(Expression earlier, NamedExpression result) {
+    if (!(previous instanceof Component.Mapping mapping)) {
+      return false;
+    }
+    String field = result.name();
+    return new MapPredecessors(before, after)
+            .isComputationMoved(previous.getName(), next.getName(), field)
+        || (hasEqualSyntax(earlier, Definitions.findExpression(mapping.fields(), field))
+            && before
+                .definitions()
+                .describeField(previous.getName(), field, Constants.COMPARED)
+                .equals(
+                    after.definitions().describeField(next.getName(), field, Constants.COMPARED)));
   }
 
   /** The seals and the sharding that readers infer for a field hold only for its new expression. */
@@ -149,7 +164,7 @@ final class DefinitionAdapter {
 
   private @Nullable Expression adaptExpression(Expression earlier, Expression expression) {
     if (hasEqualSyntax(earlier, expression)
-        || (Operators.isStateless(next) && !canSubstitute(earlier, expression))) {
+        || (Operators.isStateless(next) && !canSubstitute(earlier))) {
       return expression;
     }
     return resolveExpression(earlier);
@@ -157,14 +172,22 @@ final class DefinitionAdapter {
 
   /**
    * Stateless components can be split, merged and renamed, so an earlier expression means the same
-   * only on the same input. The plan ships the columns, and reports the failures, of the new one.
+   * only on the same input.
    */
-  private boolean canSubstitute(Expression earlier, Expression expression) {
+  private boolean canSubstitute(Expression earlier) {
     String oldInput = previous.getInputs().getFirst().stream();
     String newInput = next.getInputs().getFirst().stream();
-    return Expressions.getFieldNames(expression).containsAll(Expressions.getFieldNames(earlier))
-        && (ExpressionProperties.canFail(expression) || !ExpressionProperties.canFail(earlier))
-        && (next instanceof Component.Mapping
+    if (!next.getInputs()
+        .getFirst()
+        .schema()
+        .getNames()
+        .containsAll(Expressions.getFieldNames(earlier))) {
+      return false;
+    }
+    if (oldInput.equals(newInput) && after.hasState(newInput)) {
+      return true;
+    }
+    return (next instanceof Component.Mapping
             || oldInput.equals(newInput)
             || before
                 .definitions()

@@ -67,7 +67,8 @@ final class Definitions {
   }
 
   /**
-   * Returns definitions in which a field of a union does not depend on the rows of its branches.
+   * Returns definitions in which a field depends neither on the rows of a union's branches nor on
+   * its side of a join.
    */
   Definitions ignoreBranchRows() {
     return new Definitions(analysis, ids, false);
@@ -255,6 +256,10 @@ final class Definitions {
           describeResult(stream, field, aggregate.compute(), constants, describeInput);
       case Component.Threshold threshold ->
           describeResult(stream, field, threshold.select(), constants, describeInput);
+      case Component.Join join
+          when identifiesBranches && join.getRightCopies().containsKey(field) ->
+          // Both inputs may copy the same source field, from different records.
+          List.of(stream, describeCopy(stream, field, constants));
       default -> describeCopy(stream, field, constants);
     };
   }

@@ -95,6 +95,7 @@ final class DelayedValueComparison {
   /** Returns, by reading component, a value that differs for the records of {@code origin}. */
   Map<String, String> findDifferences(String origin) {
     Map<String, String> differences = new TreeMap<>();
+    Pair currentShapes = createPair(origin, Long.MAX_VALUE, _ -> Constants.IGNORED);
     for (long version : findVersions()) {
       Pair shapes = createPair(origin, version, _ -> Constants.IGNORED);
       Pair values =
@@ -114,7 +115,9 @@ final class DelayedValueComparison {
             .filter(field -> !values.hasEqualField(reader, field))
             .filter(
                 field ->
-                    shapes.hasEqualField(reader, field) || hasOnlyOtherConstants(reader, field))
+                    shapes.hasEqualField(reader, field)
+                        || currentShapes.hasEqualField(reader, field)
+                        || hasOnlyOtherConstants(reader, field))
             .forEach(field -> differences.put(reader.component, "the field '" + field + "'"));
       }
     }

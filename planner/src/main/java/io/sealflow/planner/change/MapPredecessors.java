@@ -19,6 +19,23 @@ record MapPredecessors(PlannedVersion before, PlannedVersion after) {
         .findFirst();
   }
 
+  /**
+   * Returns whether {@code name} only copies {@code field}, and its predecessor or a further map
+   * computes it.
+   */
+  boolean isComputationMoved(String previousName, String name, String field) {
+    return findComputation(after, name, field) == null
+        && (findComputation(after, previousName, field) != null
+            || findNewComputations(field).findAny().isPresent());
+  }
+
+  private Stream<String> findNewComputations(String field) {
+    return getMappings(after)
+        .map(Component::getName)
+        .filter(name -> findComputation(after, name, field) != null)
+        .filter(name -> findComputation(before, name, field) == null);
+  }
+
   /** Of several maps that compute the field anew, one with an unchanged expression continues it. */
   private boolean isMovedTo(String name, Component.Mapping previous, NamedExpression field) {
     Expression expression = findComputation(before, previous.getName(), field.name());
@@ -27,10 +44,7 @@ record MapPredecessors(PlannedVersion before, PlannedVersion after) {
     }
     Object rows = before.definitions().describeRows(previous.getName());
     var successors =
-        getMappings(after)
-            .map(Component::getName)
-            .filter(each -> findComputation(after, each, field.name()) != null)
-            .filter(each -> findComputation(before, each, field.name()) == null)
+        findNewComputations(field.name())
             .filter(each -> after.definitions().describeRows(each).equals(rows))
             .toList();
     var unchanged =

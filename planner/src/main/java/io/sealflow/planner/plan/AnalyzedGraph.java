@@ -49,7 +49,10 @@ final class AnalyzedGraph {
     Set<String> visited = new HashSet<>();
     analysis.streams().keySet().forEach(stream -> breakCycles(stream, visited, new HashSet<>()));
     windowStarts.forEach(start -> addWindowFilters(start.component()));
-    analysis.components().values().forEach(this::addRelevanceFilter);
+    analysis
+        .components()
+        .values()
+        .forEach(component -> addRelevanceFilter(component, recordVersions));
     streams =
         new StreamGraph(
             analysis.pipeline(),
@@ -69,10 +72,15 @@ final class AnalyzedGraph {
   }
 
   /** A component placed {@code order} receives all rows, because their order can be recorded. */
-  private void addRelevanceFilter(ComponentAnalysis component) {
+  private void addRelevanceFilter(ComponentAnalysis component, RecordVersions versions) {
     if (component.component() instanceof Component.Threshold threshold
         && component.coordination() != Coordination.ORDER
-        && RelevantRows.findCondition(threshold) != null) {
+        && RelevantRows.findCondition(
+                versions
+                    .getDefinitions(threshold)
+                    .mapValues(Component.Threshold.class::cast)
+                    .values())
+            != null) {
       String name = threshold.getName();
       Signature.Input input = threshold.getInputs().getFirst();
       addFilter(

@@ -77,9 +77,11 @@ final class FieldDemand {
       for (int input = 0; input < inputs.size(); input++) {
         if (inputs.get(input).stream().equals(stream)
             && graph.findInline(reader.getName()) != null) {
-          columns.or(
-              Operators.createStateless(reader)
-                  .getRequiredColumns(input, findColumns(reader.getName())));
+          for (Component definition : graph.getRecordVersions().getDefinitions(reader).values()) {
+            columns.or(
+                Operators.createStateless(definition)
+                    .getRequiredColumns(input, findColumns(reader.getName())));
+          }
         }
       }
     }

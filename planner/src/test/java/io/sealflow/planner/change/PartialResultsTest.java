@@ -119,6 +119,37 @@ class PartialResultsTest {
   }
 
   @Test
+  void keyFromTheOtherSideOfASelfJoinIsRefused() {
+    String text =
+        PIPELINE.replace(
+            "# more",
+            """
+      pairs: {type: join, inputs: {left: events, right: positive}, on: [key, hour]}
+        picked: {type: map, input: pairs, select: {hour: hour, code: %s}}
+        counts: {type: aggregate, input: picked, by: [code, hour], compute: {row_count: count(*)}}
+      """);
+
+    assertThat(
+            analyzeVersions(text.formatted("value"), text.formatted("right_value")).getRefusals())
+        .singleElement()
+        .asString()
+        .contains("counts: ", "'code' is computed differently");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"AND value = 0", "AND 9 / key > 1"})
+  void unchangedThresholdThatSeesAllRowsIsKept(String condition) {
+    String text =
+        PIPELINE.replace(
+            "# more",
+            "alerts: {type: threshold, input: events, by: [key, hour], when: count(*) FILTER (WHERE value > 0) >= 3 "
+                + condition
+                + "}");
+
+    assertThat(analyzeVersions(text, text).getRefusals()).isEmpty();
+  }
+
+  @Test
   void readerOfAShiftedJoinIgnoresTheWindowsThatTheJoinIgnores() {
     String components =
         """

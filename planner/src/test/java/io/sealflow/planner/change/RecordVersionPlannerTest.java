@@ -91,7 +91,7 @@ class RecordVersionPlannerTest {
     String third =
         PIPELINE.replace(
             "fees: {type: map, input: unique, add: {fee: value * 2",
-            "bases: {type: map, input: unique, add: {base: value}}\n  fees: {type: map, input: bases, add: {fee: base * "
+            "bases: {type: map, input: unique, select: {hour: hour, base: value}}\n  fees: {type: map, input: bases, add: {fee: base * "
                 + thirdRate);
 
     assertThat(
