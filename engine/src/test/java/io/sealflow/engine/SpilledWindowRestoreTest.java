@@ -2,6 +2,7 @@ package io.sealflow.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealflow.api.Codec;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.operators.state.BlockRestorer;
@@ -19,6 +20,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 
 class SpilledWindowRestoreTest {
@@ -48,7 +50,7 @@ class SpilledWindowRestoreTest {
       while (!snapshot.writeNextBlock()) {
         // Probes of an absent window make all others idle.
         restored.table().find(absentKeys);
-        spiller.spillExcess();
+        spiller.spillExcess(false);
         assertThat(restored.table().getSpilledBytes()).isPositive();
       }
 
@@ -73,7 +75,7 @@ class SpilledWindowRestoreTest {
     try (WindowSpiller spiller =
         new WindowSpiller(List.of(named), TestDisks.createDisk(), budget)) {
       named.table().find(createKey(-1).gather(new int[KEY_COUNT], 0, KEY_COUNT));
-      spiller.spillExcess();
+      spiller.spillExcess(false);
       assertThat(named.table().getSpilledBytes()).isPositive();
 
       AtomicInteger visitedCount = new AtomicInteger();
@@ -84,6 +86,44 @@ class SpilledWindowRestoreTest {
         isComplete = sweep.getAsBoolean();
       }
       assertThat(visitedCount).hasValue(keyCount);
+    }
+  }
+
+  /** Some values have fragments. Lookups precede the snapshot, and overlap it. */
+  @Test
+  void snapshotHasEachObjectOfAPartlyLoadedWindowOnce() throws IOException {
+    int keyCount = 300;
+    int textObject = layout.addObject("text", Codec.STRING);
+    NamedTable named = createTable(1);
+    LongFunction<String> createText = key -> key + "x".repeat(key % 52 == 5 ? 3 << 20 : 1);
+    for (long key = 0; key < keyCount; key++) {
+      named.table().findOrInsert(createKey(key)).setObject(0, textObject, createText.apply(key));
+    }
+    MemoryBudget budget = new MemoryBudget(1);
+    budget.addWindowState(MemoryBudget.MAX_SPILL_BYTES);
+    NamedTable restored = createTable(1);
+
+    try (WindowSpiller spiller =
+        new WindowSpiller(List.of(named), TestDisks.createDisk(), budget)) {
+      named.table().find(createKey(-1).gather(new int[keyCount], 0, keyCount));
+      spiller.spillExcess(false);
+      for (long key = 2; key < keyCount; key += 3) {
+        Slots slots = named.table().find(createKey(key));
+        slots.setObject(0, textObject, slots.getObject(0, textObject) + "!");
+      }
+      assertThat(named.table().getSpilledBytes()).isPositive();
+      try (TableSnapshot snapshot =
+          named.startSnapshot(restored.createRestorer(named.describe())::restoreBlock)) {
+        for (long key = 0; !snapshot.writeNextBlock(); key++) {
+          named.table().find(createKey(7 * key % keyCount)).setObject(0, textObject, "later");
+        }
+      }
+    }
+
+    assertThat(restored.table().getPartitionCount()).isEqualTo(keyCount);
+    for (long key = 0; key < keyCount; key++) {
+      assertThat(restored.table().find(createKey(key)).getObject(0, textObject))
+          .isEqualTo(createText.apply(key) + (key % 3 == 2 ? "!" : ""));
     }
   }
 

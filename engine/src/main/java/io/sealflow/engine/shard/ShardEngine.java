@@ -29,6 +29,7 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +56,9 @@ public final class ShardEngine implements StageEngine {
   private final ShardSnapshots snapshots;
   private final OlderSnapshots olderSnapshots;
   private final List<Supplier<SlicedTask>> phases = new ArrayList<>();
+
+  /** The indexes of the phases that only apply rows, and so hold no slot numbers between calls. */
+  private final BitSet rowPhases = new BitSet();
 
   /** In the ordered modes, joins the rows of small entries into batches. */
   private final @Nullable Rebatcher orderedRows;
@@ -194,8 +198,8 @@ public final class ShardEngine implements StageEngine {
       }
     }
     for (List<BufferedInput> merged : writes.values()) {
-      phases.add(() -> merged.getFirst().prepareRelease(sources));
-      phases.add(
+      addRowPhase(() -> merged.getFirst().prepareRelease(sources));
+      addRowPhase(
           merged.size() == 1
               ? () -> merged.getFirst().deliverClosedRows(sources)
               : () -> new InputMerge(merged, sources));
@@ -203,12 +207,12 @@ public final class ShardEngine implements StageEngine {
     }
     // Output that is released by prefix does not wait for the close of a large window.
     addAction(outputs::flush);
-    inputs.getFoldedLanes().forEach(lanes -> phases.add(() -> lanes.applyRows(sources)));
-    getPostponedFolds().forEach(fold -> phases.add(() -> fold.release(sources)));
+    inputs.getFoldedLanes().forEach(lanes -> addRowPhase(() -> lanes.applyRows(sources)));
+    getPostponedFolds().forEach(fold -> addRowPhase(() -> fold.release(sources)));
     addAction(() -> runners.forEach(TaskRunner::releaseDeferredRecords));
     getHeldOutputs().forEach(held -> phases.add(() -> held.release(sources)));
     runners.forEach(runner -> phases.add(runner::finishPartitions));
-    reads.forEach(input -> phases.add(() -> input.deliverClosedRows(sources)));
+    reads.forEach(input -> addRowPhase(() -> input.deliverClosedRows(sources)));
     runners.forEach(runner -> phases.addAll(runner.getInputAdvances()));
     runners.forEach(runner -> phases.add(runner::deletePartitions));
     addAction(outputs::flush);
@@ -222,6 +226,11 @@ public final class ShardEngine implements StageEngine {
     if (sources.values().stream().allMatch(closed -> closed.getMinTime() == SealMap.CLOSED)) {
       inputs.closeUnspillableRows();
     }
+  }
+
+  private void addRowPhase(Supplier<SlicedTask> phase) {
+    rowPhases.set(phases.size());
+    phases.add(phase);
   }
 
   private void addAction(Runnable action) {
@@ -238,7 +247,7 @@ public final class ShardEngine implements StageEngine {
       return;
     }
     callbackQueue.enableQueueing();
-    reportWindowState();
+    spillWindows(true);
     int shuffle = plan.feeds().get(feed).shuffle();
     if (orderedRows == null) {
       inputs.accept(shuffle, rows);
@@ -291,7 +300,7 @@ public final class ShardEngine implements StageEngine {
 
   @Override
   public boolean continueStep() {
-    reportWindowState();
+    spillWindows(nextPhase > 0 && rowPhases.get(nextPhase - 1));
     while (work.proceed()) {
       if (nextPhase == phases.size()) {
         work = SlicedTask.DONE;
@@ -405,9 +414,13 @@ public final class ShardEngine implements StageEngine {
   }
 
   private void reportWindowState() {
+    spillWindows(false);
+  }
+
+  private void spillWindows(boolean includesActiveWindows) {
     measureWindowState();
     if (budget.getExcessWindowBytes() > 0) {
-      spiller.spillExcess();
+      spiller.spillExcess(includesActiveWindows);
       measureWindowState();
     }
   }

@@ -15,6 +15,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,10 @@ public final class PartitionTable {
   /** A probe for one key costs about as much as a visit of this many partitions. */
   private static final int VISITS_PER_PROBE = 2;
 
+  /** Input in time order has a current and a previous window. */
+  private static final int PINNED_WINDOW_COUNT = 2;
+
+  private final PartitionLoader loader = new PartitionLoader(this);
   private final TreeMap<Batch, WindowTable> windows =
       new TreeMap<>(CanonicalOrder::compareFirstRows);
   private final List<Field> fields;
@@ -54,7 +59,10 @@ public final class PartitionTable {
 
   private long nextScanAccessCount;
 
-  /** The bytes that probes have loaded from disk and that later rows have not yet paid for. */
+  /**
+   * The bytes of whole windows that probes have loaded and that later rows have not yet paid for.
+   * Until they have, a probe loads only its own partitions.
+   */
   private long loadDebtBytes;
 
   // The heap that spilled open windows took, and that retained windows take.
@@ -141,14 +149,13 @@ public final class PartitionTable {
 
   private void visitSpilledWindow(WindowTable window, BiConsumer<Slots, Supplier<Batch>> visitor) {
     SpilledPartitions previous = window.spills.getFirst();
-    previous.file().addReference();
+    previous.getFile().addReference();
     accessWindow(window, 0);
     visitWindow(window, 0, 1, visitor);
     if (window.getLiveCount() > 0) {
-      spillWindow(
-          window, SpilledPartitions.writeWindow(previous.sharers(), window, previous.file()));
+      spillWindow(window, previous.getSharers(), previous.getFile());
     }
-    previous.file().removeReference();
+    previous.getFile().removeReference();
   }
 
   /**
@@ -191,8 +198,8 @@ public final class PartitionTable {
     }
     return List.of(
         () -> {
-          int[] found = findLiveSlots(loadWindow(windowValues, 0, false), keys, 0);
           accessWindow(window, window.getPartitionCount());
+          int[] found = findLiveSlots(window, keys, 0);
           for (int from = 0; from < found.length; from += Slots.CHUNK_ROW_COUNT) {
             int[] chunk =
                 Arrays.copyOfRange(
@@ -272,33 +279,44 @@ public final class PartitionTable {
   }
 
   /**
-   * Returns, least recently used first, the windows in memory that no access has reached while
-   * others got half as many rows as they have partitions. No sliced task holds their slot numbers.
+   * Returns the windows that have partitions in memory and can spill, least recently used first.
+   * The most recent ones are included only if they are {@link #isIdle idle}.
    */
-  List<WindowTable> findIdleWindows(long minBytes) {
+  List<WindowTable> findSpillableWindows(long minBytes) {
     if (accessCount < nextScanAccessCount) {
       return List.of();
     }
     nextScanAccessCount = accessCount + windows.size() / SCANNED_WINDOWS_PER_ROW;
-    return windows.values().stream()
-        .filter(window -> !window.isRetained && window.getLiveCount() > 0)
-        .filter(window -> accessCount - window.lastAccessCount > window.getLiveCount() / 2)
+    List<WindowTable> resident =
+        windows.values().stream()
+            .filter(window -> !window.isRetained && window.getLiveCount() > 0)
+            .sorted(Comparator.comparingLong(window -> window.lastAccessCount))
+            .toList();
+    int unpinnedCount = Math.max(0, resident.size() - PINNED_WINDOW_COUNT);
+    return Stream.concat(
+            resident.stream().limit(unpinnedCount),
+            resident.stream().skip(unpinnedCount).filter(this::isIdle))
         .filter(window -> window.estimateBytes() >= minBytes)
-        .sorted(Comparator.comparingLong(window -> window.lastAccessCount))
         .toList();
   }
 
-  boolean isThrashing() {
-    return loadDebtBytes > 0;
+  /**
+   * Returns whether no access has reached {@code window} while others got half as many rows as it
+   * has partitions. No sliced task holds its slot numbers then.
+   */
+  boolean isIdle(WindowTable window) {
+    return accessCount - window.lastAccessCount > window.getLiveCount() / 2;
   }
 
-  /** Replaces the partitions of {@code window} that are in memory by {@code spilled}. */
-  void spillWindow(WindowTable window, SpilledPartitions spilled) {
+  /** Moves the partitions of {@code window} that are in memory to {@code file}. */
+  void spillWindow(WindowTable window, List<NamedTable> sharers, ScratchFile file) {
+    loader.loadSmallSpills(window);
+    SpilledPartitions spilled = new SpillWriter(file).writeWindow(sharers, window);
     window.spills.add(spilled);
     if (window.isRetained) {
-      retainedBytes -= spilled.heapBytes();
+      retainedBytes -= spilled.estimateHeapBytes();
     } else {
-      spilledBytes += spilled.heapBytes();
+      spilledBytes += spilled.estimateHeapBytes();
     }
     store.dropSparePages();
     window.freePages();
@@ -309,23 +327,39 @@ public final class PartitionTable {
    */
   void accessWindow(WindowTable window, int rowCount) {
     if (!window.spills.isEmpty()) {
-      boolean isFinished = window.isFinished;
-      long previousAccessCount = accessCount;
-      long previousBytes = store.estimateBytes();
-      countSpills(window, -1);
-      window.spills.forEach(SpilledPartitions::loadPartitions);
-      window.spills.clear();
-      window.isFinished = isFinished;
-      accessCount = previousAccessCount;
-      retainedBytes += window.isRetained ? store.estimateBytes() - previousBytes : 0;
+      loader.loadWindow(window);
     }
     accessCount += rowCount;
     window.lastAccessCount = accessCount;
   }
 
+  /**
+   * Runs {@code load}, which moves partitions of {@code window} into memory and counts as no
+   * access.
+   */
+  void recordLoad(WindowTable window, Runnable load) {
+    boolean isFinished = window.isFinished;
+    long previousAccessCount = accessCount;
+    long previousBytes = store.estimateBytes();
+    countSpills(window, -1);
+    load.run();
+    countSpills(window, 1);
+    window.isFinished = isFinished;
+    accessCount = previousAccessCount;
+    window.lastAccessCount = accessCount;
+    retainedBytes += window.isRetained ? store.estimateBytes() - previousBytes : 0;
+  }
+
+  /**
+   * Encodes the key fields of {@code keys}, whose first columns are those of {@link #getFields}.
+   */
+  EncodedKeys encodeKeys(Batch keys) {
+    return EncodedKeys.encode(store.format.keyFields(), keys.project(keyColumns), hashes);
+  }
+
   private void countSpills(WindowTable window, int sign) {
     if (!window.isRetained) {
-      window.spills.forEach(spilled -> spilledBytes += sign * spilled.heapBytes());
+      spilledBytes += sign * window.estimateSpilledBytes();
     }
   }
 
@@ -392,7 +426,7 @@ public final class PartitionTable {
   void removeWindow(WindowTable window) {
     windows.remove(window.windowValues);
     countSpills(window, -1);
-    window.spills.forEach(spilled -> spilled.file().removeReference());
+    window.spills.forEach(spilled -> spilled.getFile().removeReference());
     store.dropSparePages();
     window.freePages();
   }
@@ -430,6 +464,7 @@ public final class PartitionTable {
       store.sampleObjects(rowCount);
     }
     WindowTable[] rowWindows = resolveWindows(keys.project(windowColumns), isInserting);
+    loader.loadKeys(rowWindows, keys);
     Batch keyValues = keys.project(keyColumns);
     if (rowWindows.length == 1 && hasSmallDictionary(keyValues)) {
       probeDictionary(rowWindows, keyValues, isInserting);
@@ -514,9 +549,12 @@ public final class PartitionTable {
 
   private WindowTable loadWindow(Batch values, int row, boolean isInserting) {
     WindowTable window = getWindow(values, row, isInserting);
-    long previousSpilledBytes = spilledBytes;
-    accessWindow(window, 0);
-    loadDebtBytes += previousSpilledBytes - spilledBytes;
+    if (loadDebtBytes == 0) {
+      long previousSpilledBytes = spilledBytes;
+      accessWindow(window, 0);
+      loadDebtBytes = previousSpilledBytes - spilledBytes;
+    }
+    window.lastAccessCount = accessCount;
     return window;
   }
 

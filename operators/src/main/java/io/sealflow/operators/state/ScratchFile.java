@@ -21,22 +21,43 @@ final class ScratchFile {
     this.name = name;
   }
 
+  String getName() {
+    return name;
+  }
+
+  long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  DiskFile openFile() {
+    return directory.openFile(name);
+  }
+
   Block appendBlock(byte[] bytes) {
     Block block = new Block(sizeBytes, bytes.length, Checksums.computeCrc32c(bytes));
-    try (DiskFile file = directory.openFile(name)) {
-      file.write(sizeBytes, ByteBuffer.wrap(bytes));
-    }
-    sizeBytes += bytes.length;
+    appendBytes(bytes);
     return block;
   }
 
+  void appendBytes(byte[] bytes) {
+    try (DiskFile file = openFile()) {
+      file.write(sizeBytes, ByteBuffer.wrap(bytes));
+    }
+    sizeBytes += bytes.length;
+  }
+
   byte[] readBlock(Block block) {
+    try (DiskFile file = openFile()) {
+      return readBlock(file, block);
+    }
+  }
+
+  /** {@code file} is a result of {@link #openFile}. */
+  byte[] readBlock(DiskFile file, Block block) {
     byte[] bytes = new byte[block.byteCount];
-    try (DiskFile file = directory.openFile(name)) {
-      int readCount = file.read(block.position, ByteBuffer.wrap(bytes));
-      if (readCount != bytes.length || Checksums.computeCrc32c(bytes) != block.checksum) {
-        throw new CorruptFileException(name, block.position);
-      }
+    int readCount = file.read(block.position, ByteBuffer.wrap(bytes));
+    if (readCount != bytes.length || Checksums.computeCrc32c(bytes) != block.checksum) {
+      throw new CorruptFileException(name, block.position);
     }
     return bytes;
   }

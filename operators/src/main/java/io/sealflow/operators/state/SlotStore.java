@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,9 @@ final class SlotStore {
    * garbage in the old generation.
    */
   private final Deque<Extent> sparePages = new ArrayDeque<>();
+
+  /** The pages that have become spare since the last search for unused arrays. */
+  private int newSpareCount;
 
   private int pageCount = 1;
   private long slotCount;
@@ -162,6 +166,7 @@ final class SlotStore {
     int pageWordCount = stride << pageShift;
     for (int start = 0; start + pageWordCount <= array.length; start += pageWordCount) {
       sparePages.addLast(new Extent(array, start));
+      newSpareCount++;
     }
   }
 
@@ -225,6 +230,7 @@ final class SlotStore {
     pageOpaqueCounts[page] = 0;
     if (pageSlotCounts[page] > slotMask) {
       sparePages.push(new Extent(pages[page], pageStarts[page]));
+      newSpareCount++;
     }
     setPage(page, NO_PAGE, 0, 0);
     objectPages[page] = null;
@@ -273,8 +279,20 @@ final class SlotStore {
     }
   }
 
+  /**
+   * Drops the arrays without a used page. The others stay in the heap, so their pages stay spare.
+   */
   void dropSparePages() {
-    sparePages.clear();
+    if (newSpareCount <= sparePages.size() / 8) {
+      return;
+    }
+    newSpareCount = 0;
+    IdentityHashMap<long[], Integer> spareCounts = new IdentityHashMap<>();
+    sparePages.forEach(extent -> spareCounts.merge(extent.array, 1, Integer::sum));
+    sparePages.removeIf(
+        extent ->
+            spareCounts.getOrDefault(extent.array, 0)
+                == extent.array.length / (stride << pageShift));
   }
 
   /** Returns false if all objects in the page of {@code slot} are null. */

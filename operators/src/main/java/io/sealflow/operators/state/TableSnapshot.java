@@ -33,7 +33,7 @@ public final class TableSnapshot implements AutoCloseable {
     }
   }
 
-  private record SpilledBlock(ScratchFile file, ScratchFile.Block block) {}
+  private static final int COPIED_BYTES_PER_CALL = 64 << 10;
 
   private final SlotStore store;
   private final BlockEncoder encoder;
@@ -41,8 +41,8 @@ public final class TableSnapshot implements AutoCloseable {
   private final int blockSlotCount;
   private final Map<WindowTable, WindowScan> scans = new LinkedHashMap<>();
 
-  /** The blocks that were on disk at the start. Each holds a reference to its file. */
-  private final Queue<SpilledBlock> spilledBlocks = new ArrayDeque<>();
+  /** What was on disk at the start. Each holds a reference to its file. */
+  private final Queue<SpilledPartitions> spills = new ArrayDeque<>();
 
   /** One bit for each slot number of the start; it is clear once the slot needs no writing. */
   private final long[] pendingBits;
@@ -62,21 +62,16 @@ public final class TableSnapshot implements AutoCloseable {
     excludeSlot(SlotStore.NO_SLOT);
     for (WindowTable window : table.getWindows()) {
       scans.put(window, new WindowScan(window.getPagesByLane()));
-      for (SpilledPartitions spilled : window.spills) {
-        for (ScratchFile.Block block : spilled.blocks()) {
-          spilled.file().addReference();
-          spilledBlocks.add(new SpilledBlock(spilled.file(), block));
-        }
-      }
+      window.spills.forEach(spilled -> spills.add(spilled.createCopy()));
     }
     store.snapshot = this;
   }
 
-  /** Writes at most one block; returns true when all partitions have been written. */
+  /** Writes one block, or some small ones; returns true when all partitions have been written. */
   public boolean writeNextBlock() throws IOException {
     throwFailure(failure);
-    if (!spilledBlocks.isEmpty()) {
-      copySpilledBlock();
+    if (!spills.isEmpty()) {
+      copySpilledBlocks();
       return false;
     }
     Iterator<Map.Entry<WindowTable, WindowScan>> remaining = scans.entrySet().iterator();
@@ -100,22 +95,24 @@ public final class TableSnapshot implements AutoCloseable {
     }
   }
 
-  /** No other block may come between fragments and their block. */
-  private void copySpilledBlock() throws IOException {
-    byte[] bytes;
-    do {
-      SpilledBlock spilled = spilledBlocks.remove();
-      bytes = spilled.file.readBlock(spilled.block);
-      spilled.file.removeReference();
-      sink.writeBlock(bytes);
-    } while (ObjectFragments.isFragment(bytes));
+  private void copySpilledBlocks() throws IOException {
+    SpilledPartitions spilled = spills.element();
+    try (SpillReader reader = new SpillReader()) {
+      for (long byteCount = 0;
+          byteCount < COPIED_BYTES_PER_CALL && spilled.getPartitionCount() > 0; ) {
+        byteCount += spilled.drainNextBucket(reader, sink);
+      }
+    }
+    if (spilled.getPartitionCount() == 0) {
+      spills.remove().getFile().removeReference();
+    }
   }
 
   /** Stops observing the table. */
   @Override
   public void close() {
-    spilledBlocks.forEach(spilled -> spilled.file.removeReference());
-    spilledBlocks.clear();
+    spills.forEach(spilled -> spilled.getFile().removeReference());
+    spills.clear();
     if (this.equals(store.snapshot)) {
       store.snapshot = null;
     }

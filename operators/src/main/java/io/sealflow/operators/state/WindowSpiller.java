@@ -9,11 +9,16 @@ import java.util.stream.Collectors;
 
 /**
  * Moves the least recently used windows of one engine to disk while the node's window state exceeds
- * its limit. A table loads a window when it is next used, so spilling changes no result.
+ * its limit. A table loads a partition when it is next used, so spilling changes no result.
  */
 public final class WindowSpiller implements AutoCloseable {
   /** The bytes that each probed row allows to be loaded, which bounds the cost of thrashing. */
   static final int LOADED_BYTES_PER_ROW = 64;
+
+  /** A file takes no further window from this size on, because one window can retain all of it. */
+  private static final long FILE_BYTES = 4 << 20;
+
+  private record Candidate(List<NamedTable> sharers, WindowTable window) {}
 
   private final List<List<NamedTable>> sharersByTable;
   private final Disk directory;
@@ -40,29 +45,53 @@ public final class WindowSpiller implements AutoCloseable {
                 .values());
   }
 
-  /** Spills what the budget asks for. No {@link Slots} of the tables may be in use. */
-  public void spillExcess() {
+  /**
+   * Spills what the budget asks for. No {@link Slots} of the tables may be in use.
+   *
+   * @param includesActiveWindows must be false if a sliced task may hold slot numbers
+   */
+  public void spillExcess(boolean includesActiveWindows) {
     long remainingBytes = budget.getExcessWindowBytes();
     if (remainingBytes <= 0) {
       return;
     }
     files.removeIf(file -> !file.isReferenced());
-    ScratchFile file = new ScratchFile(directory, MemoryBudget.SCRATCH_PREFIX + nextFileNumber++);
-    files.add(file);
+    ScratchFile file = null;
+    for (Candidate candidate : findCandidates(includesActiveWindows)) {
+      WindowTable window = candidate.window;
+      if (remainingBytes <= 0 || !budget.requestSpillSpace(directory, estimateTotalBytes(window))) {
+        return;
+      }
+      if (file == null || file.getSizeBytes() >= FILE_BYTES) {
+        file = new ScratchFile(directory, MemoryBudget.SCRATCH_PREFIX + nextFileNumber++);
+        files.add(file);
+      }
+      remainingBytes -= window.estimateBytes();
+      candidate.sharers.getFirst().table().spillWindow(window, candidate.sharers, file);
+    }
+  }
+
+  /** Returns the idle windows of all tables before the active ones. */
+  private List<Candidate> findCandidates(boolean includesActiveWindows) {
+    List<Candidate> candidates = new ArrayList<>();
+    List<Candidate> active = new ArrayList<>();
     for (List<NamedTable> sharers : sharersByTable) {
       PartitionTable table = sharers.getFirst().table();
-      if (table.isThrashing() && !budget.isWindowHeapFull()) {
-        continue;
-      }
-      for (WindowTable window : table.findIdleWindows(budget.getMinSpilledWindowBytes())) {
-        long windowBytes = window.estimateBytes();
-        if (remainingBytes <= 0 || !budget.requestSpillSpace(directory, windowBytes)) {
-          return;
+      for (WindowTable window : table.findSpillableWindows(budget.getMinSpilledWindowBytes())) {
+        if (table.isIdle(window)) {
+          candidates.add(new Candidate(sharers, window));
+        } else if (includesActiveWindows
+            && budget.allowsActiveWindowSpill(table.estimateBytes(), estimateTotalBytes(window))) {
+          active.add(new Candidate(sharers, window));
         }
-        table.spillWindow(window, SpilledPartitions.writeWindow(sharers, window, file));
-        remainingBytes -= windowBytes;
       }
     }
+    candidates.addAll(active);
+    return candidates;
+  }
+
+  private static long estimateTotalBytes(WindowTable window) {
+    return window.estimateBytes() + window.estimateSpilledBytes();
   }
 
   @Override

@@ -29,7 +29,7 @@ final class WindowTable {
   /** Whether the window is closed, and no step will free it. */
   boolean isRetained;
 
-  /** The partitions that are on disk. Only during a restore can others be in memory. */
+  /** The partitions that are on disk, oldest first. Others can be in memory. */
   final List<SpilledPartitions> spills = new ArrayList<>();
 
   /** The table's count of accessed rows after the last access to this window. */
@@ -56,7 +56,7 @@ final class WindowTable {
   int getPartitionCount() {
     int count = liveCount;
     for (SpilledPartitions spilled : spills) {
-      count += spilled.partitionCount();
+      count += spilled.getPartitionCount();
     }
     return count;
   }
@@ -65,6 +65,11 @@ final class WindowTable {
   long estimateBytes() {
     return Arrays.stream(pages, 0, pageCount).mapToLong(store::estimatePageBytes).sum()
         + denseKeys.getByteCount();
+  }
+
+  /** Returns what {@link #estimateBytes} would add if all partitions were loaded. */
+  long estimateSpilledBytes() {
+    return spills.stream().mapToLong(SpilledPartitions::estimateHeapBytes).sum();
   }
 
   /** Returns the number of positions in the window's pages. */

@@ -176,6 +176,17 @@ public final class MemoryBudget {
     return Math.min(MIN_SPILLED_WINDOW_BYTES, limitBytes / 1024);
   }
 
+  /**
+   * Returns whether a window that still gets rows should spill. A small table would slow down and
+   * free little. A window must not outgrow the heap on disk, because its close loads all of it.
+   *
+   * @param tableBytes the state that the window's table has in memory
+   * @param windowBytes the state of the window, in memory and on disk
+   */
+  public boolean allowsActiveWindowSpill(long tableBytes, long windowBytes) {
+    return windowBytes <= limitBytes && (tableBytes > limitBytes / 64 || isWindowHeapFull());
+  }
+
   /** Returns whether the window state in memory has reached the last limit that the heap allows. */
   public boolean isWindowHeapFull() {
     return (windowStateBytes - spilledWindowBytes) / 2 > limitBytes;
@@ -227,7 +238,7 @@ public final class MemoryBudget {
    */
   public boolean isWindowStateExhausted(long shardStateBytes) {
     return windowStateBytes > limitBytes + limitBytes / 4
-        && shardStateBytes > windowStateBytes / 32;
+        && shardStateBytes > Math.min(windowStateBytes / 32, limitBytes / 16);
   }
 
   public boolean isExceeded() {
