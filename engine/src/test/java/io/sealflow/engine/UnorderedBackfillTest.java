@@ -40,9 +40,11 @@ class UnorderedBackfillTest {
         new PipelineFixture(text, Map.of("combine", "false", "shards", "1"), limitBytes);
     for (int pass = 0; pass < 2; pass++) {
       for (int key = 0; key < KEY_COUNT; key++) {
-LongStream.Builder values = LongStream.builder();
-for (int window = 0; window < WINDOW_COUNT; window++) { values.add(6000L * window + pass).add(key).add(key); }
-fixture.append("events", values.build().toArray());
+        LongStream.Builder values = LongStream.builder();
+        for (int window = 0; window < WINDOW_COUNT; window++) {
+          values.add(6000L * window + pass).add(key).add(key);
+        }
+        fixture.append("events", values.build().toArray());
         fixture.pipeline.drain();
         assertThat(fixture.pipeline.getMemoryBudget().isWindowHeapFull()).isFalse();
       }

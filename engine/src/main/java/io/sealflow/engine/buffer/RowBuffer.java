@@ -2,14 +2,20 @@ package io.sealflow.engine.buffer;
 
 import io.sealflow.engine.batch.Batches;
 import io.sealflow.engine.progress.ClosedRegion;
+import io.sealflow.engine.progress.RegionAdvance;
 import io.sealflow.operators.expression.RadixSorter;
 import io.sealflow.operators.expression.RowOrder;
 import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.BatchBuilder;
+import io.sealflow.protocol.batch.BatchSizes;
+import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.env.Disk;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -18,7 +24,8 @@ import java.util.stream.Stream;
 /**
  * Holds rows until a seal closes them, and then releases them sorted. Each batch becomes a sorted
  * run on arrival, while it is in the CPU cache, and a release merges the closed parts of the runs.
- * Beyond the memory budget, the oldest runs are merged into a run on disk.
+ * Beyond the memory budget, the oldest runs are merged into a run on disk. Runs that seals of key
+ * ranges keep scanning are partitioned by seal key, so that later seals skip most of them.
  */
 public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
 
@@ -28,8 +35,18 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
   /** The bytes of free arrays that are kept for each byte of open rows. */
   private static final int MAX_POOL_FACTOR = 8;
 
+  // The size of the chunks that are sorted by seal key together, and that of a resulting chunk.
+  private static final long PARTITIONED_BYTES = 8 << 20;
+  private static final int PARTITIONED_CHUNK_ROW_COUNT = 512;
+
+  /**
+   * A release partitions about one in this many of the runs that are due, which bounds its
+   * duration.
+   */
+  private static final int PARTITIONING_DIVISOR = 4;
+
   /** A sorted batch whose rows in {@code open} are not released yet. */
-  private record Chunk(Run.Range open, long[] minimums, long byteCount) {}
+  private record Chunk(Run.Range open, long[] minimums, long byteCount, KeyStatistics keys) {}
 
   private final RowOrder order;
   private final RadixSorter sorter = new RadixSorter();
@@ -41,6 +58,7 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
   private final Disk directory;
   private final MemoryBudget budget;
   private final List<SpilledRun> spilledRuns = new ArrayList<>();
+  private final Map<String, KeyStatistics> keysByFileName = new HashMap<>();
   private List<Chunk> chunks = new ArrayList<>();
   private ClosedRegion region;
   private int groupColumn = -1;
@@ -80,7 +98,7 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
   public void add(Batch batch, int[] rows) {
     if (rows.length > 0) {
       sorter.sort(batch, rows, order);
-      Chunk chunk = createChunk(batch, rows);
+      Chunk chunk = createChunk(batch, rows, new KeyStatistics());
       region.requireOpen(chunk.open().batch(), chunk.minimums());
       chunks.add(chunk);
       budget.spillExcess();
@@ -102,24 +120,113 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
     List<Run> runs = new ArrayList<>();
     if (!newRegion.equals(region)) {
       ClosedRegion previous = region;
+      RegionAdvance advance = new RegionAdvance(previous, newRegion);
+      removeEmptyRuns();
+      if (!advance.findRangeColumns().isEmpty()) {
+        partitionChunks(advance);
+        partitionSpilledRuns(advance);
+      }
       region = newRegion;
-      Predicate<long[]> mayClose = region.createAdvanceFilter(previous);
       List<Chunk> candidates = chunks;
       chunks = new ArrayList<>();
       for (Chunk chunk : candidates) {
-        if (mayClose.test(chunk.minimums())) {
+        if (chunk.keys().mayClose(advance, chunk.minimums())) {
           runs.add(new Run(splitChunk(chunk)));
         } else {
           chunks.add(chunk);
         }
       }
-      removeEmptyRuns();
       long partBytes = spilledRuns.isEmpty() ? 0 : budget.getMergeBytesPerRun();
       for (SpilledRun run : spilledRuns) {
+        KeyStatistics keys = getKeys(run);
+        Predicate<long[]> mayClose = minimums -> keys.mayClose(advance, minimums);
         runs.add(new Run(run.release(directory, previous, newRegion, mayClose, partBytes)));
       }
     }
     return new SortedRows(order, runs, this::recycleBatches);
+  }
+
+  private void partitionChunks(RegionAdvance advance) {
+    List<Chunk> due = new ArrayList<>();
+    List<Chunk> candidates = chunks;
+    chunks = new ArrayList<>();
+    for (Chunk chunk : candidates) {
+      boolean isDue = chunk.keys().mayClose(advance, chunk.minimums()) && chunk.keys().recordScan();
+      (isDue ? due : chunks).add(chunk);
+    }
+    int end = 0;
+    while (end < Math.ceilDiv(due.size(), PARTITIONING_DIVISOR)) {
+      int start = end;
+      for (long byteCount = 0; end < due.size() && byteCount < PARTITIONED_BYTES; end++) {
+        byteCount += due.get(end).byteCount();
+      }
+      partitionByKey(due.subList(start, end), advance.findRangeColumns());
+    }
+    chunks.addAll(due.subList(end, due.size()));
+  }
+
+  /** Adds the rows of the {@code removed} chunks again, as chunks with narrow ranges of keys. */
+  private void partitionByKey(List<Chunk> removed, List<Integer> keyColumns) {
+    BatchBuilder builder =
+        new BatchBuilder(
+            removed.getFirst().open().batch().columns().stream().map(Column::type).toList());
+    for (Chunk chunk : removed) {
+      builder.addRange(chunk.open().batch(), chunk.open().from(), chunk.open().to());
+      addMemory(-chunk.byteCount());
+    }
+    Batch batch = builder.build();
+    int[] rowsByKey = Batches.getRange(0, batch.rowCount());
+    sorter.sort(
+        batch,
+        rowsByKey,
+        new RowOrder(keyColumns.stream().map(column -> new RowOrder.Key(column, false)).toList()));
+    for (int from = 0; from < rowsByKey.length; from += PARTITIONED_CHUNK_ROW_COUNT) {
+      int to = Math.min(rowsByKey.length, from + PARTITIONED_CHUNK_ROW_COUNT);
+      Batch part = BatchSizes.trimDictionaries(batch.gather(rowsByKey, from, to));
+      KeyStatistics keys = new KeyStatistics(keyColumns);
+      keys.includeRows(part);
+      int[] rows = Batches.getRange(0, part.rowCount());
+      sorter.sort(part, rows, order);
+      chunks.add(createChunk(part, rows, keys));
+    }
+  }
+
+  private void partitionSpilledRuns(RegionAdvance advance) {
+    List<SpilledRun> due = new ArrayList<>();
+    for (SpilledRun run : spilledRuns) {
+      KeyStatistics keys = getKeys(run);
+      if (run.blocks().stream().anyMatch(block -> keys.mayClose(advance, block.minimums()))
+          && keys.recordScan()) {
+        due.add(run);
+      }
+    }
+    for (SpilledRun run : due.subList(0, Math.ceilDiv(due.size(), PARTITIONING_DIVISOR))) {
+      getKeys(run).resetScanCount();
+      // A merge of all runs must still fit the budget.
+      if (budget.getMergeBytesPerRun() > SpilledRun.MIN_PART_BYTES
+          && budget.hasSpillSpace(run.getByteCount())) {
+        splitSpilledRun(run, advance.findRangeColumns());
+      }
+    }
+    removeEmptyRuns();
+  }
+
+  private void splitSpilledRun(SpilledRun run, List<Integer> keyColumns) {
+    RunSplitter splitter = new RunSplitter(directory, run, keyColumns);
+    if (splitter.getPartCount() == 1) {
+      return;
+    }
+    for (int part = 0; part < splitter.getPartCount(); part++) {
+      KeyStatistics keys = new KeyStatistics(keyColumns);
+      writeRun(new ArrayList<>(List.of(splitter.readPart(part, region, keys))));
+      keysByFileName.put(spilledRuns.getLast().fileName(), keys);
+    }
+    spilledRuns.removeIf(each -> each.fileName().equals(run.fileName()));
+    keysByFileName.remove(run.fileName());
+  }
+
+  private KeyStatistics getKeys(SpilledRun run) {
+    return keysByFileName.computeIfAbsent(run.fileName(), _ -> new KeyStatistics());
   }
 
   public boolean isEmpty() {
@@ -172,7 +279,7 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
     }
     retireChunk(chunk);
     int[] openRows = Batches.compose(rows, Batches.findRows(closed, false));
-    chunks.add(createChunk(batch, openRows));
+    chunks.add(createChunk(batch, openRows, chunk.keys()));
     return new Run.Range(Batches.select(batch, closedRows), 0, closedRows.length);
   }
 
@@ -218,22 +325,22 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
     int rowCount = batch.rowCount() - firstRow;
     if (rowCount > batch.rowCount() / 8) {
       Run.Range open = new Run.Range(batch, firstRow, batch.rowCount());
-      chunks.add(new Chunk(open, chunk.minimums(), chunk.byteCount()));
+      chunks.add(new Chunk(open, chunk.minimums(), chunk.byteCount(), chunk.keys()));
       return;
     }
     // A few rows of a later window must not keep the whole batch in memory.
     retireChunk(chunk);
     if (rowCount > 0) {
-      chunks.add(createChunk(batch, Batches.getRange(firstRow, batch.rowCount())));
+      chunks.add(createChunk(batch, Batches.getRange(firstRow, batch.rowCount()), chunk.keys()));
     }
   }
 
-  private Chunk createChunk(Batch source, int[] rows) {
+  private Chunk createChunk(Batch source, int[] rows, KeyStatistics keys) {
     Batch batch = pool.gather(source, rows);
     long byteCount = Batches.getMemoryBytes(batch);
     addMemory(byteCount);
     return new Chunk(
-        new Run.Range(batch, 0, batch.rowCount()), region.getMinimums(batch), byteCount);
+        new Run.Range(batch, 0, batch.rowCount()), region.getMinimums(batch), byteCount, keys);
   }
 
   /** Adds to the bytes of the chunks, and reports those and the pool's bytes to the budget. */
@@ -279,7 +386,11 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
       addMemory(-chunk.byteCount());
     }
     chunks.subList(0, oldest.size()).clear();
-    SortedRows sorted = new SortedRows(order, oldest, () -> {});
+    writeRun(oldest);
+  }
+
+  private void writeRun(List<Run> sources) {
+    SortedRows sorted = new SortedRows(order, sources, () -> {});
     spilledRuns.add(SpilledRun.write(directory, chooseFileName(), sorted, region, groupColumn));
   }
 
@@ -294,6 +405,9 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
   }
 
   private void removeEmptyRuns() {
+    spilledRuns.stream()
+        .filter(run -> run.blocks().isEmpty())
+        .forEach(run -> keysByFileName.remove(run.fileName()));
     spilledRuns.removeIf(run -> run.blocks().isEmpty());
   }
 

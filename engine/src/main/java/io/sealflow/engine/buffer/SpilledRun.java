@@ -31,7 +31,7 @@ public record SpilledRun(String fileName, List<Block> blocks) {
   private static final long BLOCK_BYTES = 256 << 10;
 
   /** About the heap that the list of a run's blocks takes in any case. */
-  private static final long MIN_PART_BYTES = 16 << 10;
+  static final long MIN_PART_BYTES = 16 << 10;
 
   /** A step may release only a few rows of each group, and decodes a whole block for them. */
   private static final int GROUPED_BLOCK_ROW_COUNT = 512;
@@ -93,7 +93,7 @@ public record SpilledRun(String fileName, List<Block> blocks) {
    * Returns a supplier of the rows that are closed in {@code region} and not in {@code previous}.
    * It removes each block that has no open row left.
    *
-   * @param mayClose as by {@link ClosedRegion#createAdvanceFilter}
+   * @param mayClose false for a block's minimums only if it has no such row
    * @param partBytes the size of a result. A larger block is read again for each of its parts
    */
   Supplier<@Nullable Batch> release(
@@ -136,6 +136,10 @@ public record SpilledRun(String fileName, List<Block> blocks) {
         return BatchSizes.trimDictionaries(Batches.select(rows, Batches.getRange(from, position)));
       }
     };
+  }
+
+  long getByteCount() {
+    return blocks.stream().mapToLong(Block::byteCount).sum();
   }
 
   /** Returns a run whose list of blocks can be modified. */

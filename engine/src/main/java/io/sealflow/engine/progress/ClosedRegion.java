@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
-import java.util.function.Predicate;
 
 /** The rows that meet a {@link ClosingCondition}: those that are closed in every part. */
 public record ClosedRegion(List<Part> parts) {
@@ -185,33 +184,11 @@ public record ClosedRegion(List<Part> parts) {
     return true;
   }
 
-  /**
-   * As {@link #mayContain}, for the rows that are open in {@code previous}. A key that was sealed
-   * far ahead therefore does not select every batch again.
-   */
-  public Predicate<long[]> createAdvanceFilter(ClosedRegion previous) {
-    if (!limitTimes(SealMap.OPEN).equals(previous.limitTimes(SealMap.OPEN))) {
-      // A region from a snapshot may have another condition.
-      return this::mayContain;
-    }
-    List<Bound> bounds = getBounds();
-    List<Bound> previousBounds = previous.getBounds();
-    long[] advancedTimes = new long[bounds.size()];
-    for (int index = 0; index < advancedTimes.length; index++) {
-      SealMap previousTimes = previousBounds.get(index).times();
-      advancedTimes[index] = bounds.get(index).times().getAdvanceOver(previousTimes).getMaxTime();
-    }
-    return minimums -> {
-      boolean hasAdvanced = false;
-      for (int index = 0; index < advancedTimes.length; index++) {
-        hasAdvanced |= SealMap.isSealed(minimums[index], advancedTimes[index]);
-      }
-      return hasAdvanced && mayContain(minimums);
-    };
-  }
-
-  private List<Bound> getBounds() {
-    return parts.stream().flatMap(part -> part.bounds().stream()).toList();
+  /** Returns whether the times of some keys differ. */
+  public boolean hasKeyRanges() {
+    return parts.stream()
+        .flatMap(part -> part.bounds().stream())
+        .anyMatch(bound -> !bound.times().isUniform());
   }
 
   /** Throws if a row is closed. That would be a fault of the plan or of the seal protocol. */

@@ -2,11 +2,13 @@ package io.sealflow.engine.shard;
 
 import io.sealflow.engine.progress.ClosedRegion;
 import io.sealflow.engine.progress.ClosingCondition;
+import io.sealflow.engine.progress.RegionAdvance;
 import io.sealflow.operators.row.PartitionSelector;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.seal.SealMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Tracks which of an operator's partitions a condition on the gate has closed. */
 final class ClosedPartitionSelector implements PartitionSelector {
@@ -16,6 +18,9 @@ final class ClosedPartitionSelector implements PartitionSelector {
   private ClosedRegion region;
   private ClosedRegion closedForAllKeys;
   private ClosedRegion closedForAnyKey;
+
+  /** Null unless the region has key ranges. */
+  private @Nullable RegionAdvance lastAdvance;
 
   /** Creates a closer; the layout of {@code wait} is the gate. */
   ClosedPartitionSelector(
@@ -39,6 +44,7 @@ final class ClosedPartitionSelector implements PartitionSelector {
     region = condition.resolve(sources);
     closedForAllKeys = ignoreKeys(false);
     closedForAnyKey = ignoreKeys(true);
+    lastAdvance = region.hasKeyRanges() ? new RegionAdvance(previous, region) : null;
     return !region.equals(previous);
   }
 
@@ -61,6 +67,13 @@ final class ClosedPartitionSelector implements PartitionSelector {
     return region.hasOptionalKeys() || closedForAnyKey.findClosed(window)[0]
         ? Match.SOME
         : Match.NONE;
+  }
+
+  @Override
+  public Map<List<Integer>, SealMap> findAdvancedKeys(Batch window) {
+    return lastAdvance == null
+        ? Map.of()
+        : lastAdvance.findKeys(closedForAllKeys.getMinimums(window));
   }
 
   @Override

@@ -157,6 +157,10 @@ final class FoldedLanes implements AutoCloseable {
     }
     List<ClosedRegion> regions =
         conditions.stream().map(condition -> condition.resolve(sources)).toList();
+    if (regions.stream().anyMatch(ClosedRegion::hasKeyRanges)) {
+      // Each of many steps would inspect the rows that stay.
+      return applyAllRows();
+    }
     return SlicedTask.forEachLane(lanes, lane -> applyClosedRows(lane, regions), this::finishLanes);
   }
 

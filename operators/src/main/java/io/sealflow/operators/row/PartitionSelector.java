@@ -1,7 +1,10 @@
 package io.sealflow.operators.row;
 
 import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.seal.SealMap;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A predicate on gate values. State is grouped by window, so that most steps inspect no key. */
@@ -47,6 +50,15 @@ public interface PartitionSelector {
    */
   default @Nullable Batch getCandidateKeys() {
     return null;
+  }
+
+  /**
+   * Returns sets of seal keys, by their columns in the gate. Each partition of {@code window} that
+   * matches now, and did not at the previous close with this selector, is in one of them. An empty
+   * result means that they are unknown.
+   */
+  default Map<List<Integer>, SealMap> findAdvancedKeys(Batch window) {
+    return Map.of();
   }
 
   /**

@@ -4,15 +4,20 @@ import io.sealflow.operators.expression.Bitmaps;
 import io.sealflow.operators.expression.CanonicalOrder;
 import io.sealflow.operators.row.PartitionSelector;
 import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.seal.SealMap;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Closes the matching partitions of one table, in canonical order and in bounded slices. */
 public final class PartitionCloser {
+  private static final int MIN_INDEXED_PARTITION_COUNT = 256;
+
   private final PartitionTable table;
   private final int[] gateColumns;
   private final @Nullable Finisher finisher;
@@ -20,6 +25,9 @@ public final class PartitionCloser {
   private final boolean isStateRetained;
   private final Queue<Runnable> slices = new ArrayDeque<>();
   private final Iterator<WindowTable> windows;
+
+  /** The last window whose indexes have begun this step. */
+  private @Nullable WindowTable indexedWindow;
 
   /** Emits the final output of partitions. */
   public interface Finisher {
@@ -127,12 +135,43 @@ public final class PartitionCloser {
     }
   }
 
+  private int[] findCandidates(WindowTable window, long excludedFlags) {
+    Batch keys = isKeyedByGate() ? selector.getCandidateKeys() : null;
+    if (keys != null && PartitionTable.isProbeCheaper(window, keys)) {
+      return table.findLiveSlots(window, keys, excludedFlags);
+    }
+    Map<List<Integer>, SealMap> advances =
+        window.getLiveCount() < MIN_INDEXED_PARTITION_COUNT
+            ? Map.of()
+            : selector.findAdvancedKeys(window.windowValues);
+    if (advances.isEmpty() || advances.containsValue(SealMap.FULL)) {
+      return window.getLiveSlots(excludedFlags);
+    }
+    IntStream candidates = IntStream.empty();
+    for (Map.Entry<List<Integer>, SealMap> advance : advances.entrySet()) {
+      int[] columns = advance.getKey().stream().mapToInt(Integer::intValue).toArray();
+      if (columns.length > 0) {
+        SealKeyIndex index =
+            window.getSealKeyIndex(
+                new SealKeyIndex.Owner(selector, advance.getKey()),
+                () -> createIndex(table, window, columns));
+        if (!window.equals(indexedWindow)) {
+          index.beginStep(advance.getValue());
+        }
+        candidates = IntStream.concat(candidates, index.streamCandidates());
+      }
+    }
+    indexedWindow = window;
+    return window.selectLiveSlots(candidates, excludedFlags);
+  }
+
+  private static SealKeyIndex createIndex(PartitionTable table, WindowTable window, int[] columns) {
+    return new SealKeyIndex(window, slots -> table.readKeys(window, slots).project(columns));
+  }
+
   private int[] selectSlots(WindowTable window, long excludedFlags, boolean isWhole) {
-    Batch candidates = isWhole || !isKeyedByGate() ? null : selector.getCandidateKeys();
     int[] slots =
-        candidates != null && PartitionTable.isProbeCheaper(window, candidates)
-            ? table.findLiveSlots(window, candidates, excludedFlags)
-            : window.getLiveSlots(excludedFlags);
+        isWhole ? window.getLiveSlots(excludedFlags) : findCandidates(window, excludedFlags);
     if (isWhole || slots.length == 0) {
       return slots;
     }

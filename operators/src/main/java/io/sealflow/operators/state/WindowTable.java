@@ -3,8 +3,13 @@ package io.sealflow.operators.state;
 import io.sealflow.protocol.batch.Batch;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The partitions of one window. A small window has one {@link KeyIndex}. A large one has an index
@@ -42,6 +47,7 @@ final class WindowTable {
   private int[] pages = new int[1];
   private int pageCount;
   private int liveCount;
+  private @Nullable Map<SealKeyIndex.Owner, SealKeyIndex> sealKeyIndexes;
 
   WindowTable(Batch windowValues, SlotStore store) {
     this.windowValues = windowValues;
@@ -153,6 +159,7 @@ final class WindowTable {
     store.denseKeyBytes -= denseKeys.getByteCount();
     indexes = new KeyIndex[] {new KeyIndex()};
     denseKeys = new DenseKeyCache();
+    sealKeyIndexes = null;
     pageCount = 0;
     liveCount = 0;
   }
@@ -190,6 +197,32 @@ final class WindowTable {
   }
 
   /**
+   * Returns the distinct live ones of {@code slots} whose header has none of {@code excludedFlags}.
+   */
+  int[] selectLiveSlots(IntStream slots, long excludedFlags) {
+    int[] sorted = slots.toArray();
+    Arrays.sort(sorted);
+    int count = 0;
+    for (int slot : sorted) {
+      long header = store.getPage(slot)[store.getOffset(slot) + store.format.keyWordCount()];
+      if ((header & (StateLayout.LIVE | excludedFlags)) == StateLayout.LIVE
+          && (count == 0 || sorted[count - 1] != slot)) {
+        sorted[count++] = slot;
+      }
+    }
+    return Arrays.copyOf(sorted, count);
+  }
+
+  /** Returns the index of {@code owner}. It is a new one after the slots have been renumbered. */
+  SealKeyIndex getSealKeyIndex(SealKeyIndex.Owner owner, Supplier<SealKeyIndex> factory) {
+    if (sealKeyIndexes == null) {
+      sealKeyIndexes = new HashMap<>();
+    }
+    sealKeyIndexes.values().removeIf(SealKeyIndex::isStale);
+    return sealKeyIndexes.computeIfAbsent(owner, _ -> factory.get());
+  }
+
+  /**
    * Returns a zeroed slot, which the caller must give a key with {@code hash} before the next call.
    */
   private int addSlot(long hash) {
@@ -213,6 +246,11 @@ final class WindowTable {
     index.addSlot(store, hash, slot);
     if (store.snapshot != null) {
       store.snapshot.excludeSlot(slot);
+    }
+    if (sealKeyIndexes != null) {
+      for (SealKeyIndex sealKeyIndex : sealKeyIndexes.values()) {
+        sealKeyIndex.addSlot(slot);
+      }
     }
     liveCount++;
     return slot;

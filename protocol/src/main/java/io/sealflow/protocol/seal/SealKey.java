@@ -63,6 +63,18 @@ public record SealKey(long head, byte[] tail, List<FieldType> types)
     return ofValues(keyColumns.stream().map(column -> column.getObject(row)).toList());
   }
 
+  /** As {@link #ofRow}, but returns null if a value of {@code row} is null. */
+  public static @Nullable SealKey ofNullableRow(List<Column> keyColumns, int row) {
+    for (Column column : keyColumns) {
+      if (column.isNull(row)) {
+        return null;
+      }
+    }
+    return isSingleNumber(keyColumns)
+        ? of(keyColumns.get(0).values()[row])
+        : ofRow(keyColumns, row);
+  }
+
   /** Returns whether each row's key is the value of the only column in {@code keyColumns}. */
   static boolean isSingleNumber(List<Column> keyColumns) {
     return keyColumns.size() == 1
