@@ -2,7 +2,14 @@ package io.sealflow.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealflow.api.FieldType;
+import io.sealflow.engine.buffer.RowBuffer;
+import io.sealflow.engine.buffer.SortedRows;
+import io.sealflow.engine.progress.ClosedRegion;
+import io.sealflow.operators.expression.RowOrder;
 import io.sealflow.planner.Bundles;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.env.Disk;
@@ -169,6 +176,23 @@ sinks: [results]
   private static Map<String, Long> countRows(PipelineFixture fixture) {
     return fixture.drainAndRead("results").stream()
         .collect(Collectors.groupingBy(Object::toString, Collectors.counting()));
+  }
+
+  @Test
+  void releasedRowsCountUntilTheyHaveBeenRead() {
+    MemoryBudget budget = new MemoryBudget(LIMIT_BYTES);
+    RowOrder order = new RowOrder(List.of(new RowOrder.Key(0, false)));
+    RowBuffer buffer =
+        new RowBuffer(order, ClosedRegion.ofAllRows(false), TestDisks.createDisk(), budget);
+    buffer.add(Batch.of(90_000, Column.of(FieldType.INT64, LongStream.range(0, 90_000).toArray())));
+
+    SortedRows released = buffer.release(ClosedRegion.ofAllRows(true));
+    budget.addUsage(LIMIT_BYTES / 2);
+
+    do {
+      assertThat(budget.isExceeded()).isTrue();
+    } while (released.nextSlice() != null);
+    assertThat(budget.isExceeded()).isFalse();
   }
 
   @Test

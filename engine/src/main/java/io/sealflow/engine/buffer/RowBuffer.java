@@ -64,6 +64,7 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
   private int groupColumn = -1;
   private long chunkBytes;
   private long reportedBytes;
+  private long retiredBytes;
   private long nextFileNumber;
 
   /**
@@ -251,12 +252,20 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
     long unusedBytes = pool.getFreeBytes();
     pool.trim(unusedBytes - unusedBytes / 8);
     retiredBatches.forEach(pool::recycle);
-    retiredBatches.clear();
+    clearRetiredBatches();
     pool.trim(MAX_POOL_FACTOR * chunkBytes);
     addMemory(0);
   }
 
+  private void clearRetiredBatches() {
+    retiredBatches.clear();
+    budget.addReleasedBytes(-retiredBytes);
+    retiredBytes = 0;
+  }
+
   private void retireChunk(Chunk chunk) {
+    retiredBytes += chunk.byteCount();
+    budget.addReleasedBytes(chunk.byteCount());
     retiredBatches.add(chunk.open().batch());
     addMemory(-chunk.byteCount());
   }
@@ -445,6 +454,7 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
   @Override
   public void close() {
     chunks.clear();
+    clearRetiredBatches();
     pool.trim(0);
     addMemory(-chunkBytes);
     budget.unregister(this);

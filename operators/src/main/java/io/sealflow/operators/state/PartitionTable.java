@@ -310,6 +310,7 @@ public final class PartitionTable {
 
   /** Moves the partitions of {@code window} that are in memory to {@code file}. */
   void spillWindow(WindowTable window, List<NamedTable> sharers, ScratchFile file) {
+    store.sharesArrays = false;
     loader.loadSmallSpills(window);
     SpilledPartitions spilled = new SpillWriter(file).writeWindow(sharers, window);
     window.spills.add(spilled);

@@ -50,6 +50,12 @@ final class SlotStore {
   /** The heap of the {@link DenseKeyCache}s of all windows. */
   long denseKeyBytes;
 
+  /**
+   * Whether new pages share arrays. A shared array stays in the heap while any of its pages is
+   * used.
+   */
+  boolean sharesArrays = true;
+
   private int[] pageSlotCounts = {1};
 
   /** A page of objects is allocated when its first object is stored. */
@@ -150,14 +156,14 @@ final class SlotStore {
     int count =
         Math.clamp(
             (slotCount >> pageShift) / 4, 1, Math.max(1, MAX_ARRAY_WORD_COUNT / pageWordCount));
-    addSparePages(new long[count * pageWordCount]);
+    addSparePages(new long[(sharesArrays ? count : 1) * pageWordCount]);
   }
 
   /**
    * Uses an outgrown {@code array} for later pages, unless a quarter of the table's size is spare.
    */
   void recycleArray(long[] array) {
-    if (sparePages.size() < (slotCount >> pageShift) / 4) {
+    if (sharesArrays && sparePages.size() < (slotCount >> pageShift) / 4) {
       addSparePages(array);
     }
   }

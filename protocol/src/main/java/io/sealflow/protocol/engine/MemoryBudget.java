@@ -75,6 +75,7 @@ public final class MemoryBudget {
   private final List<Spillable> buffers = new ArrayList<>();
   private long usedBytes;
   private long unspillableBytes;
+  private long releasedBytes;
 
   /** By spill directory, the disk space for which a window waits. */
   private final Map<Disk, Long> spillRequests = new HashMap<>();
@@ -241,8 +242,18 @@ public final class MemoryBudget {
         && shardStateBytes > Math.min(windowStateBytes / 32, limitBytes / 16);
   }
 
+  /**
+   * Adds to the rows that have left their buffer, but stay in the heap until their release ends.
+   */
+  public void addReleasedBytes(long deltaBytes) {
+    releasedBytes += deltaBytes;
+  }
+
+  /** Released rows leave the buffers an eighth of the limit, so that spills stay large. */
   public boolean isExceeded() {
-    return usedBytes > limitBytes;
+    return usedBytes > limitBytes
+        || (usedBytes + releasedBytes > limitBytes
+            && usedBytes - unspillableBytes > limitBytes / 8);
   }
 
   public long getUsedBytes() {
