@@ -198,22 +198,46 @@ class WorkerBackpressureTest {
   }
 
   @Test
-  void lateSealDoesNotTakeWhatWasReadAhead() {
+  void unsealedOutputContinuesBehindAStalledProducer() {
     startAlerts(1L << 30);
+    openProducer("events", "stalled");
+
+    sendSealedSeconds(1);
+
+    assertDeliveredSum(100_000);
+  }
+
+  @Test
+  void lateSealDoesNotTakeWhatWasReadAhead() {
+    isCombining = true;
+    startCluster(
+        1L << 30,
+        """
+        counts: {type: aggregate, input: events, by: [key, second], compute: {total: count(*)}}
+        results: {type: map, input: counts, select: {total: total}}
+        """);
     Producer stalled = openProducer("events", "stalled");
+    sendSealedSeconds(10);
+    double previousCount = getWorkers().getFirst().getMetric("sealflow_shard_partitions");
+    assertThat(previousCount).isBetween(10_000.0, 60_000.0);
+
+    await(stalled.seal(1000));
+    IntStream.range(0, 25).forEach(_ -> consumeResults());
+
+    assertThat(getWorkers().getFirst().getMetric("sealflow_shard_partitions"))
+        .isLessThan(previousCount + 19_000);
+    await(stalled.seal(100_000));
+    assertDeliveredSum(1_000_000);
+  }
+
+  /** Sends and seals 100 seconds with 1,000 keys each. */
+  private void sendSealedSeconds(int rowsPerKey) {
     for (int second = 0; second < 100; second++) {
       long time = 1000L * second;
-      sendRows(events, 1000, row -> time + row, _ -> time);
+      sendRows(events, 1000 * rowsPerKey, row -> time + row / rowsPerKey, _ -> time);
       await(events.seal(time + 1000));
       consumeResults();
     }
-    long previousSum = deliveredSum;
-    assertThat(previousSum).isLessThan(60_000);
-    await(stalled.seal(1000));
-    IntStream.range(0, 25).forEach(_ -> consumeResults());
-    assertThat(deliveredSum).isLessThan(previousSum + 20_000);
-    await(stalled.seal(100_000));
-    assertDeliveredSum(100_000);
   }
 
   @Test

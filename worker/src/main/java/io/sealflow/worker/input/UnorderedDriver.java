@@ -244,9 +244,10 @@ public final class UnorderedDriver implements InputDriver {
   }
 
   /**
-   * A seal may be behind events for which a full journal has no space, so the shard then reads on
-   * for as long as its heap allows. Otherwise it discards what it has read ahead: a server sends
-   * its logs in one stream, so a late mark would arrive behind all of that.
+   * A shard reads on for as long as its heap allows if its output needs no seal and its windows can
+   * spill, or if a seal may be behind events for which a full journal has no space. Otherwise it
+   * discards what it has read ahead: a server sends its logs in one stream, so a late mark would
+   * arrive behind all of that.
    */
   private void updateMemoryState(boolean hasLimit) {
     boolean hasStep = steps.getNextStep() != null;
@@ -258,7 +259,8 @@ public final class UnorderedDriver implements InputDriver {
         isExhausted
             && inputs.stream()
                 .anyMatch(input -> input.isAwaited && input.chunks.probeFullJournal());
-    isOutOfStateMemory = isExhausted && (hasStep || !isJournalFull || isHeapFull());
+    boolean isSpilling = isExhausted && !isSealed && !isHeapFull() && hasSpillSpace.getAsBoolean();
+    isOutOfStateMemory = isExhausted && !isSpilling && (hasStep || !isJournalFull || isHeapFull());
     boolean wasPaused = isReadAheadPaused;
     isReadAheadPaused = !hasLimit && !isFollowing && (isOutOfStateMemory || (wasPaused && hasStep));
     for (Input input : inputs) {
