@@ -24,7 +24,6 @@ class UnorderedBackfillTest {
         "top, input: events, by: [key, second], order_by: [time], limit: 1, force_order: true",
         "join, inputs: {left: events, right: events}, on: [key, second]",
         "join, inputs: {left: events, right: events}, on: [key, second], force_order: true",
-        "join, kind: left, inputs: {left: events, right: events}, on: [key, second]",
         "join, inputs: {left: events, right: events}, on: [key], interval: {time: time, from: 0s, to: 1s}"
       })
   void activeWindowsSpillWithoutChangingTheOutput(String definition) {

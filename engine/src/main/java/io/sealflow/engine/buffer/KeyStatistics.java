@@ -54,10 +54,7 @@ final class KeyStatistics {
 
   /** Counts a scan, and returns whether the run should be partitioned by key. */
   boolean recordScan() {
-    return ++scanCount >= MAX_SCAN_COUNT;
-  }
-
-  void resetScanCount() {
-    scanCount = 0;
+    scanCount = Math.min(MAX_SCAN_COUNT, scanCount + 1);
+    return scanCount == MAX_SCAN_COUNT;
   }
 }

@@ -17,8 +17,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -35,7 +37,7 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
   /** The bytes of free arrays that are kept for each byte of open rows. */
   private static final int MAX_POOL_FACTOR = 8;
 
-  // The size of the chunks that are sorted by seal key together, and that of a resulting chunk.
+  // The size of the runs that are partitioned together, and that of a resulting chunk.
   private static final long PARTITIONED_BYTES = 8 << 20;
   private static final int PARTITIONED_CHUNK_ROW_COUNT = 512;
 
@@ -155,15 +157,23 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
       boolean isDue = chunk.keys().mayClose(advance, chunk.minimums()) && chunk.keys().recordScan();
       (isDue ? due : chunks).add(chunk);
     }
+    List<Integer> keyColumns = advance.findRangeColumns();
+    chunks.addAll(
+        visitFirstGroups(due, Chunk::byteCount, group -> partitionByKey(group, keyColumns)));
+  }
+
+  /** Passes a share of {@code due} to {@code visitor} in groups, and returns the rest. */
+  private static <T> List<T> visitFirstGroups(
+      List<T> due, ToLongFunction<T> byteCounter, Consumer<List<T>> visitor) {
     int end = 0;
     while (end < Math.ceilDiv(due.size(), PARTITIONING_DIVISOR)) {
       int start = end;
       for (long byteCount = 0; end < due.size() && byteCount < PARTITIONED_BYTES; end++) {
-        byteCount += due.get(end).byteCount();
+        byteCount += byteCounter.applyAsLong(due.get(end));
       }
-      partitionByKey(due.subList(start, end), advance.findRangeColumns());
+      visitor.accept(due.subList(start, end));
     }
-    chunks.addAll(due.subList(end, due.size()));
+    return due.subList(end, due.size());
   }
 
   /** Adds the rows of the {@code removed} chunks again, as chunks with narrow ranges of keys. */
@@ -201,29 +211,36 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
         due.add(run);
       }
     }
-    for (SpilledRun run : due.subList(0, Math.ceilDiv(due.size(), PARTITIONING_DIVISOR))) {
-      getKeys(run).resetScanCount();
-      // A merge of all runs must still fit the budget.
-      if (budget.getMergeBytesPerRun() > SpilledRun.MIN_PART_BYTES
-          && budget.hasSpillSpace(run.getByteCount())) {
-        splitSpilledRun(run, advance.findRangeColumns());
-      }
-    }
+    visitFirstGroups(
+        due,
+        SpilledRun::getByteCount,
+        group -> splitSpilledRuns(group, advance.findRangeColumns()));
     removeEmptyRuns();
   }
 
-  private void splitSpilledRun(SpilledRun run, List<Integer> keyColumns) {
-    RunSplitter splitter = new RunSplitter(directory, run, keyColumns);
+  private void splitSpilledRuns(List<SpilledRun> runs, List<Integer> keyColumns) {
+    // A merge of all runs must still fit the budget.
+    if (budget.getMergeBytesPerRun() <= SpilledRun.MIN_PART_BYTES
+        || !budget.hasSpillSpace(runs.stream().mapToLong(SpilledRun::getByteCount).sum())) {
+      return;
+    }
+    RunSplitter splitter = new RunSplitter(directory, runs, keyColumns);
+    spilledRuns.removeAll(runs);
     if (splitter.getPartCount() == 1) {
+      // The next release tries the other runs first.
+      spilledRuns.addAll(runs);
       return;
     }
     for (int part = 0; part < splitter.getPartCount(); part++) {
       KeyStatistics keys = new KeyStatistics(keyColumns);
-      writeRun(new ArrayList<>(List.of(splitter.readPart(part, region, keys))));
+      List<Run> sources = new ArrayList<>();
+      for (SpilledRun run : runs) {
+        sources.add(splitter.readPart(run, part, region, keys));
+      }
+      writeRun(sources);
       keysByFileName.put(spilledRuns.getLast().fileName(), keys);
     }
-    spilledRuns.removeIf(each -> each.fileName().equals(run.fileName()));
-    keysByFileName.remove(run.fileName());
+    runs.forEach(run -> keysByFileName.remove(run.fileName()));
   }
 
   private KeyStatistics getKeys(SpilledRun run) {

@@ -10,48 +10,49 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Divides the open rows of a spilled run into ranges of a seal key. Each part stays sorted. */
+/** Divides the open rows of some spilled runs into ranges of a seal key. Each part stays sorted. */
 final class RunSplitter {
   private static final int PART_COUNT = 4;
   private static final int SAMPLED_BLOCK_COUNT = 16;
   private static final int SAMPLE_STRIDE = 16;
 
-  // These bound the number of files, and the heap of their lists of blocks.
-  private static final int MIN_ROW_COUNT = 9000;
-  private static final int MIN_ROWS_PER_BLOCK = 128;
+  /** Bounds the number of files, and the heap of their lists of blocks. */
+  private static final int MIN_ROW_COUNT = 16_384;
 
   private final Disk directory;
-  private final SpilledRun run;
+  private final List<SpilledRun> runs;
   private final List<Integer> keyColumns;
   private final List<SealKey> pivots;
 
-  RunSplitter(Disk directory, SpilledRun run, List<Integer> keyColumns) {
+  RunSplitter(Disk directory, List<SpilledRun> runs, List<Integer> keyColumns) {
     this.directory = directory;
-    this.run = run;
+    this.runs = runs;
     this.keyColumns = keyColumns;
     pivots = choosePivots();
   }
 
   private List<SealKey> choosePivots() {
-    int blockCount = run.blocks().size();
+    List<Supplier<Batch>> blocks = new ArrayList<>();
+    for (SpilledRun run : runs) {
+      run.blocks().forEach(block -> blocks.add(() -> run.readBlock(directory, block)));
+    }
+    int blockCount = blocks.size();
     int sampledCount = Math.min(SAMPLED_BLOCK_COUNT, blockCount);
     List<SealKey> sample = new ArrayList<>();
     long rowCount = 0;
     for (int index = 0; index < sampledCount; index++) {
-      Batch block = run.readBlock(directory, run.blocks().get(index * blockCount / sampledCount));
+      Batch block = blocks.get(index * blockCount / sampledCount).get();
       List<Column> keys = keyColumns.stream().map(block::getColumn).toList();
       for (int row = 0; row < block.rowCount(); row += SAMPLE_STRIDE) {
         Stream.ofNullable(SealKey.ofNullableRow(keys, row)).forEach(sample::add);
       }
       rowCount += block.rowCount();
     }
-    long rowsPerBlock = rowCount / sampledCount;
-    if (sample.isEmpty()
-        || rowsPerBlock < MIN_ROWS_PER_BLOCK
-        || rowsPerBlock * blockCount < MIN_ROW_COUNT) {
+    if (sample.isEmpty() || rowCount * blockCount / sampledCount < MIN_ROW_COUNT) {
       return List.of();
     }
     Collections.sort(sample);
@@ -62,7 +63,7 @@ final class RunSplitter {
         .toList();
   }
 
-  /** Returns 1 if the run is not worth a split. */
+  /** Returns 1 if the runs are not worth a split. */
   int getPartCount() {
     return pivots.size() + 1;
   }
@@ -71,7 +72,7 @@ final class RunSplitter {
    * Returns the rows of {@code part} that are open in {@code region}; reading them updates {@code
    * statistics}.
    */
-  Run readPart(int part, ClosedRegion region, KeyStatistics statistics) {
+  Run readPart(SpilledRun run, int part, ClosedRegion region, KeyStatistics statistics) {
     Iterator<SpilledRun.Block> remaining = run.blocks().iterator();
     return new Run(
         () -> {

@@ -261,6 +261,10 @@ public final class UnorderedDriver implements InputDriver {
                 .anyMatch(input -> input.isAwaited && input.chunks.probeFullJournal());
     boolean isSpilling = isExhausted && !isSealed && !isHeapFull() && hasSpillSpace.getAsBoolean();
     isOutOfStateMemory = isExhausted && !isSpilling && (hasStep || !isJournalFull || isHeapFull());
+    updateReadAhead(hasLimit, hasStep);
+  }
+
+  private void updateReadAhead(boolean hasLimit, boolean hasStep) {
     boolean wasPaused = isReadAheadPaused;
     isReadAheadPaused = !hasLimit && !isFollowing && (isOutOfStateMemory || (wasPaused && hasStep));
     for (Input input : inputs) {
