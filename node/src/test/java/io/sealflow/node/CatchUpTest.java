@@ -113,6 +113,7 @@ class CatchUpTest {
   private final Map<SinkConsumer, Long> deliveredCounts = new LinkedHashMap<>();
   private ClusterLayout layout = ClusterLayout.DEFAULT;
   private long memoryBudgetBytes = 64 << 20;
+  private long diskReserveBytes;
   private int stuckProducerCount;
   private int snapshotMillis;
   private AdminClient admin;
@@ -234,6 +235,8 @@ class CatchUpTest {
   @Test
   void openWindowsThatFillTheMemoryLeaveTheInputInItsLogsUntilTheyAreSealed() {
     memoryBudgetBytes = 1 << 20;
+    // With more of the disk's 1 TiB, the windows would spill and the shards read on.
+    diskReserveBytes = 900L << 30;
     stuckProducerCount = 1;
     startJob(Job.ALERTS);
 
@@ -291,7 +294,8 @@ class CatchUpTest {
         new AssembledCluster(
                 simulation,
                 layout.createNodes(),
-                new WorkerSettings(memoryBudgetBytes, Duration.ofSeconds(2), 1 << 20, 1 << 15, 0),
+                new WorkerSettings(
+                    memoryBudgetBytes, Duration.ofSeconds(2), 1 << 20, 1 << 15, diskReserveBytes),
                 new JournalSettings(1 << 20, 1 << 20, 1L << 30, 0, Duration.ofMillis(2)),
                 node ->
                     bundle ->
