@@ -18,6 +18,14 @@ The case now ends 0 steps behind, after 10 to 12 s of CPU time.
 
 **Cost.** The index takes heap for each group while key ranges are sealed, and like the totals it is not in the memory budget. A step probes each pane for each closing group, and loads the panes that have spilled.
 
-**Still open.** A step scans the tumbling windows that it partly closes, as in earlier releases, and the buffered rows before its time. The latter is new for interval joins and for sliding aggregates that buffer their input, such as `count(distinct)`. At the rate above, an anti-join with int64 keys kept up, with 6 s of CPU time. With string keys, on an overloaded machine, it fell 309 steps behind, and a tumbling count 430. `SealKey.ofRow` now encodes one string directly, which lowers only the constant: the tumbling count still fell 257 steps behind. An index of buffered rows was not attempted.
+**Tumbling windows and buffers.** A step also scanned the tumbling windows that it partly closes, as in earlier releases, and the buffered rows before its time. The latter is new for interval joins and for sliding aggregates that buffer their input, such as `count(distinct)`. At the rate above, an anti-join with int64 keys kept up, with 6 s of CPU time. With string keys, on an overloaded machine, it fell 309 steps behind, and a tumbling count 430. `SealKey.ofRow` now encodes one string directly, which lowers only the constant: the tumbling count still fell 257 steps behind.
+
+- `SealKeyIndex` keeps the slots of a window in buckets by seal key, and splits those that a step reaches. A step tests those buckets and all slots added since the last step, so it closes exactly what a scan would.
+- `RowBuffer` partitions the runs that such steps have scanned four times by seal key, in memory and on disk, and skips runs by their range of keys. Splitting each spill file alone left a third of the work, because the files were small; they are now split together.
+- Folded lanes are emptied at each such step.
+
+With 3 million rows of string keys and 200 seals in 23 s, a tumbling count had all its output at the last seal, and an anti-join 8 s later, on an overloaded machine.
+The first steps pay for the index, which is in no budget and takes about 6 bytes for each partition. A step still loads each spilled window that it partly closes.
 
 **Tests.** `KeyRangeCostTest` bounds the bytes that a step allocates, which were 32 MB for 200,000 groups, and checks each seal's windows while groups are added.
+`KeyRangeIndexTest` does the same for tumbling windows and buffers, where they were 23 to 68 MB.

@@ -36,4 +36,4 @@ A spill or a load of a window is one call on the event loop. An ordered stage ke
 
 `WindowStateLimitTest.windowsThatOneStepClosesSpillWithoutChangingTheOutput`; in `WorkerBackpressureTest`, `windowsThatExceedBothHeapAndJournalSpillAndSurviveARestart`, `backfillWhoseBatchesSpanAllWindowsSpills`, `partialResultsThatAreSortedByWindowCountOnce` and `lateSealDoesNotTakeWhatWasReadAhead`.
 
-**Still open,** with an expected failure in `system-tests/known-bugs`: `backfill-exhausts-ordered-stage`, and [`backfill-exhausts-unordered-stages`](bug-backfill-in-unordered-stages.md).
+Windows that are in use [spill since a later fix](bug-backfill-in-unordered-stages.md).
