@@ -5,8 +5,10 @@ import static io.sealflow.node.PoisonJars.STATE_DEPENDENT_RELEASE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.client.ConsumerOptions;
+import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.SinkBatch;
 import io.sealflow.client.SinkConsumer;
+import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.simulator.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
@@ -115,6 +117,40 @@ class UnorderedSkipTest extends PoisonFixture {
 
     assertThat(readColumn("subject.out", "id")).containsExactlyInAnyOrder(1L, 2L, 3L, 4L);
     assertThat(getAlarms()).isEmpty();
+  }
+
+  /** The output during one sync exceeds the credit of the log. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void backlogIsDeliveredOnceWithSlowSyncsAndPowerLosses(long seed) {
+    producerCount = 3;
+    deployPipeline(Placement.NONE, 0, seed, 1);
+    getWorkers().forEach(SimulatedNode::crash);
+    long idCount = 0;
+    for (int index = 0; index < producerCount; index++) {
+      producer = await(client.openProducer(ProducerOptions.of("events", String.valueOf(index))));
+      for (int batch = 0; batch < 20; batch++, idCount += 10_000) {
+        BatchBuilder events = new BatchBuilder(producer.getSchema());
+        LongStream.range(idCount, idCount + 10_000).forEach(id -> events.addRow(List.of(0L, id)));
+        await(producer.sendBatch(events.build()));
+      }
+    }
+    for (SimulatedNode worker : getWorkers()) {
+      worker.getDisk().setSyncLatency(Duration.ofMillis(100), Duration.ofMillis(400 * seed));
+      worker.restart();
+    }
+    for (SimulatedNode worker : getWorkers()) {
+      simulation.runFor(Duration.ofMillis(300 * seed));
+      worker.losePower();
+      worker.restart();
+    }
+    getWorkers().get((int) (seed % 3)).crash();
+    simulation.runFor(Duration.ofSeconds(60));
+
+    assertThat(getAlarms()).noneMatch(alarm -> alarm.contains("stopped"));
+    assertThat(
+            readColumn("subject.out", "id").stream().mapToLong(id -> (Long) id).sorted().toArray())
+        .isEqualTo(LongStream.range(0, idCount).toArray());
   }
 
   private void deliverRecordAndRestart(Consumer<SimulatedNode> fault) {
