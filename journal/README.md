@@ -96,6 +96,7 @@ the code of their time; the [manual](../README.md) describes the present.
 
 The [known issues](../README.md#known-issues) are those that are open.
 
+- [Abandoned requests took all permits of a gateway](bug-abandoned-requests.md)
 - [An added `avg` used a kept sum](bug-added-average.md)
 - [A node on an added host served a certificate for other hosts](bug-added-host-certificate.md)
 - [No alarm for an open window without producers](bug-alarm-without-members.md)
@@ -114,6 +115,8 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [Concurrent `credentials` commands failed](bug-concurrent-credentials.md)
 - [`consume --with-cursors --subscription` deleted unread records](bug-consume-commits-unread-records.md)
 - [A consumer on a slow link left each server before its data arrived](bug-consumer-failover-livelock.md)
+- [A continued file did not seal behind its first lines](bug-continuation-omits-seal.md)
+- [The advised `--first-sequence` sent skipped files again](bug-continuation-resends-files.md)
 - [Controllers ran out of memory at every start](bug-controller-restart-memory.md)
 - [Copies of the sealed keys exhausted heaps](bug-copies-of-sealed-keys.md)
 - [A corrected jar could not take over a fold](bug-corrected-jar-fold.md)
@@ -210,6 +213,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [`produce` buffered a million records of any size](bug-produce-buffers-large-records.md)
 - [A refused `produce --first-sequence` erased another input](bug-produce-erased-history.md)
 - [One path that was no regular file made `produce` save all files again](bug-produce-irregular-path.md)
+- [`produce` saved a linked file twice](bug-produce-linked-file.md)
 - [`produce` saved the unchanged files of a directory again](bug-produce-overlapping-files.md)
 - [`produce` read its own rejections without end](bug-produce-reads-rejections.md)
 - [`produce` lost and spliced rejections](bug-produce-rejections.md)

@@ -166,12 +166,15 @@ final class ProduceCommand implements Callable<Integer> {
   private InputSelection selectFiles(InputSelection all, InputNumbering numbering) {
     InputSelection selection =
         isNewInput ? all : all.skipSentFiles(numbering.getInputs(), firstSequence);
-    if (!selection.skipped().isEmpty()) {
+    int skippedCount = all.paths().size() - selection.getSentPaths().size();
+    if (skippedCount > 0) {
       spec.commandLine()
           .getErr()
           .printf(
-              "Skipping %,d of %,d files, which were sent before. --new-input saves them again.%n",
-              selection.skipped().size(), all.paths().size());
+              "Skipping %,d of %,d files, which %s. --new-input saves them again.%n",
+              skippedCount,
+              all.paths().size(),
+              selection.skipped().isEmpty() ? "are named twice" : "were sent before");
     }
     return selection;
   }
@@ -258,7 +261,7 @@ final class ProduceCommand implements Callable<Integer> {
       sender.sendInput("standard input", System.in, producer, target, sequence);
     }
     sender.sendFiles(selection.getSentPaths(), producer, target, sequence);
-    (input.fingerprint() == null ? producer.flushAutoSeal() : repeatable.sealSentLines()).join();
+    (input.fingerprint() == null ? producer.flushAutoSeal() : repeatable.sealInput()).join();
     return sender;
   }
 }

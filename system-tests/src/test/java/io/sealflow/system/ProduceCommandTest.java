@@ -35,11 +35,12 @@ class ProduceCommandTest {
         upgraded: {fields: {id: int64}}
         globbed: {fields: {id: int64}}
         mixed: {fields: {id: int64}}
+        continued: {fields: {time: timestamp}, seal: [time]}
         timed:
           fields: {time: timestamp}
           seal: [time]
           session_timeout: never
-      sinks: [growing, rejecting, conflicting, upgraded, globbed, mixed, timed]
+      sinks: [growing, rejecting, conflicting, upgraded, globbed, mixed, continued, timed]
       """;
   private static final long START_MILLIS = 1_600_000_000_000L;
 
@@ -199,6 +200,21 @@ class ProduceCommandTest {
       try (Producer producer = openProducer("0")) {
         assertThat(producer.getSealedRegion().getMinTime()).isEqualTo(time - 1000);
       }
+    }
+  }
+
+  @Test
+  void continuationSealsBehindTheEqualLinesOfTheEarlierInput() throws Exception {
+    String equalLine = "time\n" + (START_MILLIS + 9000) + "\n";
+    Path file = writeFile("input.csv", equalLine + START_MILLIS + "\n");
+    assertThat(runProduce("continued", file).output()).startsWith("2 saved");
+    writeFile("input.csv", equalLine + (START_MILLIS + 60_000) + "\n" + START_MILLIS + "\n");
+
+    assertThat(runProduce("continued", file, "--first-sequence=0", "--max-lateness=1s").output())
+        .startsWith("1 saved, 1 already saved, 1 rejected");
+
+    try (Producer producer = pipeline.openProducers("continued", 1).getFirst()) {
+      assertThat(producer.getSealedRegion().getMinTime()).isEqualTo(START_MILLIS + 8000);
     }
   }
 

@@ -4,12 +4,12 @@ import io.sealflow.protocol.metadata.ProducerInputs.FileSet;
 import io.sealflow.protocol.metadata.ProducerInputs.Input;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,10 +17,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param fingerprints null for a stream
  * @param skipped the fingerprints of the files that other inputs have sent
+ * @param skipsDuplicates whether a file that several of {@code paths} name is sent only once
  */
 public record InputSelection(
-    List<Path> paths, InputFiles.@Nullable Fingerprints fingerprints, Set<Long> skipped) {
+    List<Path> paths,
+    InputFiles.@Nullable Fingerprints fingerprints,
+    Set<Long> skipped,
+    boolean skipsDuplicates) {
   static final int MAX_FILE_COUNT = 1 << 15;
+
+  InputSelection(
+      List<Path> paths, InputFiles.@Nullable Fingerprints fingerprints, Set<Long> skipped) {
+    this(paths, fingerprints, skipped, false);
+  }
 
   public static InputSelection selectAll(List<Path> paths) throws IOException {
     return new InputSelection(paths, InputFiles.computeFingerprints(paths), Set.of());
@@ -32,18 +41,29 @@ public record InputSelection(
   }
 
   public List<Path> getSentPaths() {
-    return IntStream.range(0, paths.size())
-        .filter(index -> fingerprints == null || !skipped.contains(fingerprints.files().get(index)))
-        .mapToObj(paths::get)
-        .toList();
+    if (fingerprints == null) {
+      return paths;
+    }
+    Set<Long> seen = new HashSet<>();
+    List<Path> sentPaths = new ArrayList<>();
+    for (int index = 0; index < paths.size(); index++) {
+      Long file = fingerprints.files().get(index);
+      if (!skipped.contains(file) && (seen.add(file) || !skipsDuplicates)) {
+        sentPaths.add(paths.get(index));
+      }
+    }
+    return sentPaths;
   }
 
   /** Returns null for a stream, and for more files than a history holds. */
   public @Nullable FileSet getFileSet() {
+    List<Long> sent = filterFiles(file -> !skipped.contains(file));
     return fingerprints == null || paths.size() > MAX_FILE_COUNT
         ? null
         : new FileSet(
-            filterFiles(file -> !skipped.contains(file)), filterFiles(skipped::contains), false);
+            skipsDuplicates ? sent.stream().distinct().toList() : sent,
+            filterFiles(skipped::contains),
+            false);
   }
 
   /**
@@ -64,15 +84,27 @@ public record InputSelection(
       if (Objects.equals(input.fingerprint(), getFingerprint())) {
         return input.files() == null
             ? this
-            : skipFiles(Predicate.not(Set.copyOf(input.files().sent())::contains));
+            : skipFiles(
+                Predicate.not(Set.copyOf(input.files().sent())::contains),
+                !mayHaveDuplicates(input));
       }
     }
     if (firstSequence == null) {
       return skipCompleteFiles(inputs);
     }
-    return candidates.isEmpty()
-        ? this
-        : skipFiles(Set.copyOf(getFiles(candidates.getFirst()).skipped())::contains);
+    if (candidates.isEmpty()) {
+      return this;
+    }
+    Set<Long> complete =
+        findCompleteFiles(
+            inputs.stream().filter(input -> input.firstSequence() <= firstSequence).toList());
+    candidates.forEach(input -> getFiles(input).sent().forEach(complete::remove));
+    return skipFiles(complete::contains, !mayHaveDuplicates(candidates.getFirst()));
+  }
+
+  private static boolean mayHaveDuplicates(Input input) {
+    return input.files() == null
+        || Set.copyOf(input.files().sent()).size() < input.files().sent().size();
   }
 
   private InputSelection skipCompleteFiles(List<Input> inputs) {
@@ -81,6 +113,10 @@ public record InputSelection(
           "the input has %,d files, and only %,d can be recognized in a later command. Send fewer, or pass --new-input"
               .formatted(paths.size(), MAX_FILE_COUNT));
     }
+    return skipFiles(findCompleteFiles(inputs)::contains, true);
+  }
+
+  private static Set<Long> findCompleteFiles(List<Input> inputs) {
     Set<Long> complete = new HashSet<>();
     for (Input input : inputs) {
       complete.addAll(getFiles(input).skipped());
@@ -88,7 +124,7 @@ public record InputSelection(
         complete.addAll(getFiles(input).sent());
       }
     }
-    return skipFiles(complete::contains);
+    return complete;
   }
 
   /** Throws if an interrupted one of {@code inputs} may have saved lines of a selected file. */
@@ -113,8 +149,9 @@ public record InputSelection(
             true);
   }
 
-  private InputSelection skipFiles(Predicate<Long> isSkipped) {
-    return new InputSelection(paths, fingerprints, Set.copyOf(filterFiles(isSkipped)));
+  private InputSelection skipFiles(Predicate<Long> isSkipped, boolean skipsRepeatedFiles) {
+    return new InputSelection(
+        paths, fingerprints, Set.copyOf(filterFiles(isSkipped)), skipsRepeatedFiles);
   }
 
   private List<Long> filterFiles(Predicate<Long> filter) {

@@ -15,8 +15,10 @@ import io.sealflow.protocol.topology.SealSpec;
 import io.sealflow.protocol.topology.Source;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,10 @@ public final class RepeatableSender implements RecordSender.BatchSender {
   private final Producer producer;
   private final Input input;
   private final @Nullable Long maxLatenessMillis;
+
+  /** The highest time of the saved lines that precede the first attempt of these files. */
+  private final AtomicLong maxComparedTime = new AtomicLong(SealMap.OPEN);
+
   private long block;
 
   /** Whether the lines may have had other times and outcomes than they are parsed to now. */
@@ -80,15 +86,35 @@ public final class RepeatableSender implements RecordSender.BatchSender {
     long baseTime = maxTimeBeforeBlock;
     return producer
         .sendParsedBatch(sequences, batch)
-        .thenApply(result -> resolveOutcomes(result, batch, baseTime));
+        .thenApply(
+            result -> {
+              observeComparedTimes(sequences, batch, result);
+              return resolveOutcomes(result, batch, baseTime);
+            });
   }
 
-  /** Seals the allowed lateness behind all lines so far; for the end of the input. */
-  public CompletableFuture<Void> sealSentLines() {
+  /** Seals the allowed lateness behind all lines, once they have their outcomes. */
+  public CompletableFuture<Void> sealInput() {
+    maxTime = Math.max(maxTime, maxComparedTime.get());
+    return sealSentLines();
+  }
+
+  private CompletableFuture<Void> sealSentLines() {
     maxTimeBeforeBlock = maxTime;
     return maxLatenessMillis == null
         ? CompletableFuture.allOf()
         : producer.seal(SealMap.subtractLateness(maxTime, maxLatenessMillis));
+  }
+
+  private void observeComparedTimes(long[] sequences, Batch batch, SendResult result) {
+    SealSpec seal = producer.getSource().seal();
+    if (seal != null && seal.isTimed() && findAttempt(sequences[0]) == null) {
+      BitSet refusedRows = new BitSet();
+      result.refusals().forEach(refusal -> refusedRows.set(refusal.row()));
+      long time =
+          seal.findMaxTime(batch, SealMap.OPEN, input.startMillis(), row -> !refusedRows.get(row));
+      maxComparedTime.accumulateAndGet(time, Math::max);
+    }
   }
 
   private long getBlock(long sequence) {

@@ -40,6 +40,48 @@ class InputSelectionTest {
   }
 
   @Test
+  void continuationSkipsOnlyTheFilesOfEarlierInputsThatItHasNotSent() {
+    var inputs =
+        List.of(
+            createInput(0, true, 1L, 2L),
+            createInput(10, false, 2L, 3L),
+            createInput(20, true, 4L));
+
+    assertThat(selectDirectory(4).skipSentFiles(inputs, 10L).getSentPaths())
+        .containsExactly(Path.of("2"), Path.of("3"), Path.of("4"));
+    assertThat(selectDirectory(4).skipSentFiles(inputs, 0L).getSentPaths()).hasSize(4);
+  }
+
+  @Test
+  void linkedFileIsSentOnceUnlessTheRepeatedInputHasSentItTwice() {
+    var all =
+        new InputSelection(
+            List.of(Path.of("day"), Path.of("latest")),
+            new InputFiles.Fingerprints(100, List.of(1L, 1L)),
+            Set.of());
+
+    InputSelection selection = all.skipSentFiles(List.of(), null);
+
+    assertThat(selection.getSentPaths()).containsExactly(Path.of("day"));
+    assertThat(selection.getFileSet().sent()).containsExactly(1L);
+    assertThat(all.skipSentFiles(List.of(createInput(0, false, 1L)), null).getSentPaths())
+        .hasSize(1);
+    assertThat(all.skipSentFiles(List.of(createInput(0, false, 1L, 1L)), null).getSentPaths())
+        .hasSize(2);
+  }
+
+  private static ProducerInputs.Input createInput(
+      long firstSequence, boolean isComplete, Long... sentFiles) {
+    return new ProducerInputs.Input(
+        100 + firstSequence,
+        firstSequence,
+        isComplete,
+        0,
+        List.of(),
+        new ProducerInputs.FileSet(List.of(sentFiles), List.of(), false));
+  }
+
+  @Test
   void refusesMoreFilesThanItCanRemember() {
     assertThatThrownBy(() -> sendDirectory(InputSelection.MAX_FILE_COUNT + 1, true))
         .hasMessageContaining("--new-input");

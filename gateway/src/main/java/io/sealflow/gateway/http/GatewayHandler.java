@@ -52,6 +52,13 @@ public final class GatewayHandler implements HttpHandler {
   // Separate, so that reads that wait for records cannot block the writes that cause them.
   private final Semaphore readPermits = new Semaphore(MAX_ACTIVE_REQUESTS, true);
   private final Semaphore writePermits = new Semaphore(MAX_ACTIVE_REQUESTS, true);
+
+  /** Leaves half of either kind of permits to the requests that need no controller. */
+  private final FailFastSemaphore controllerPermits =
+      new FailFastSemaphore(
+          MAX_ACTIVE_REQUESTS / 2,
+          "earlier requests are still waiting for the controllers or for a session; repeat the request");
+
   private final MemoryPool uploadMemory = new MemoryPool(HEAP_BYTES / 8, Request.CHUNK_BYTES);
   private @Nullable List<Route> routes;
 
@@ -135,11 +142,21 @@ public final class GatewayHandler implements HttpHandler {
         : URLDecoder.decode(path.group(group).replace("+", "%2B"), StandardCharsets.UTF_8);
   }
 
+  private Endpoint limitControllerCalls(Endpoint endpoint) {
+    return (request, first, second) -> {
+      try (var _ = controllerPermits.acquirePermit()) {
+        request.checkCredential();
+        endpoint.serve(request, first, second);
+      }
+    };
+  }
+
   private synchronized List<Route> getRoutes() {
     if (routes == null) {
       SealflowClient client = connector.get();
       ProducerEndpoints producers =
-          new ProducerEndpoints(client, new MemoryPool(HEAP_BYTES / 5, SMALL_REQUEST_BYTES));
+          new ProducerEndpoints(
+              client, new MemoryPool(HEAP_BYTES / 5, SMALL_REQUEST_BYTES), controllerPermits);
       SinkEndpoints sinks =
           new SinkEndpoints(client, new MemoryPool(HEAP_BYTES / 3, SMALL_REQUEST_BYTES));
       StatusEndpoints status = new StatusEndpoints(client, analyzer);
@@ -159,8 +176,16 @@ public final class GatewayHandler implements HttpHandler {
                   "/v1/sinks/([^/]+)",
                   List.of("cursor", "subscription", "limit", "wait_ms"),
                   (request, sink, _) -> sinks.readRecords(request, sink)),
-              new Route("PUT", SUBSCRIPTION, List.of("cursor"), sinks::commitSubscription),
-              new Route("DELETE", SUBSCRIPTION, List.of(), sinks::deleteSubscription));
+              new Route(
+                  "PUT",
+                  SUBSCRIPTION,
+                  List.of("cursor"),
+                  limitControllerCalls(sinks::commitSubscription)),
+              new Route(
+                  "DELETE",
+                  SUBSCRIPTION,
+                  List.of(),
+                  limitControllerCalls(sinks::deleteSubscription)));
     }
     return routes;
   }

@@ -12,6 +12,7 @@ import io.sealflow.gateway.format.ParsedRows.Rejection;
 import io.sealflow.gateway.format.RecordInput;
 import io.sealflow.gateway.http.ProducerSessions.Mode;
 import io.sealflow.model.text.ValueText;
+import io.sealflow.protocol.control.ProducerRequests.ProducerDescription;
 import io.sealflow.protocol.control.RequestNames;
 import io.sealflow.protocol.seal.KeyRange;
 import io.sealflow.protocol.seal.SealKey;
@@ -44,17 +45,19 @@ final class ProducerEndpoints {
   private final SealflowClient client;
   private final ProducerSessions sessions;
   private final MemoryPool memory;
+  private final FailFastSemaphore controllerPermits;
 
-  ProducerEndpoints(SealflowClient client, MemoryPool memory) {
+  ProducerEndpoints(SealflowClient client, MemoryPool memory, FailFastSemaphore controllerPermits) {
+    this.controllerPermits = controllerPermits;
     this.memory = memory;
     this.client = client;
-    sessions = new ProducerSessions(client);
+    sessions = new ProducerSessions(client, controllerPermits);
   }
 
   /** Adds no member. A member's exact progress is known only after its session has been fenced. */
   void describeProducer(Request request, String sourceName, String name) throws IOException {
     authorizeProducer(request, sourceName, name);
-    var description = client.getAdminClient().describeProducer(sourceName, name).join();
+    var description = fetchDescription(sourceName, name);
     if (description.isMember()) {
       ProducerOptions options = ProducerSessions.createOptions(sourceName, name);
       sendProgress(
@@ -66,6 +69,12 @@ final class ProducerEndpoints {
           describeProgress(description.lastSequence(), description.sealedBefore());
       body.put("member", false);
       request.sendJson(200, body);
+    }
+  }
+
+  private ProducerDescription fetchDescription(String sourceName, String name) {
+    try (var _ = controllerPermits.acquirePermit()) {
+      return client.getAdminClient().describeProducer(sourceName, name).join();
     }
   }
 
@@ -151,7 +160,7 @@ final class ProducerEndpoints {
       return new EventsBody(request, RecordInput.getInputSchema(source));
     } catch (InputFormatException failure) {
       EventsBody body = new EventsBody(request, RecordInput.getInputSchema(source, false, true));
-      var description = client.getAdminClient().describeProducer(source.name(), name).join();
+      var description = fetchDescription(source.name(), name);
       if (!description.isMember() && description.lastSequence() < firstSequence) {
         throw failure;
       }

@@ -14,7 +14,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +50,10 @@ final class ProducerSessions {
   private record OpeningTimes(long openingNanos, long sessionNanos) {}
 
   private static final class Session {
-    final ReentrantLock lock = new ReentrantLock(true);
+    final FailFastSemaphore lock =
+        new FailFastSemaphore(
+            1,
+            "an earlier request of this producer is still waiting for the cluster; repeat the request");
     @Nullable Producer producer;
     @Nullable ProducerOptions options;
     int requestCount;
@@ -68,10 +70,12 @@ final class ProducerSessions {
   }
 
   private final SealflowClient client;
+  private final FailFastSemaphore controllerPermits;
   private final PauseDetector pauses = new PauseDetector();
   private final Map<ProducerOptions, Session> sessions = new HashMap<>();
 
-  ProducerSessions(SealflowClient client) {
+  ProducerSessions(SealflowClient client, FailFastSemaphore controllerPermits) {
+    this.controllerPermits = controllerPermits;
     this.client = client;
     var scheduler =
         Executors.newSingleThreadScheduledExecutor(
@@ -85,13 +89,11 @@ final class ProducerSessions {
   /** Ends a held session that was opened before a replacement changed the source's fields. */
   void endOutdatedSession(Source source, String name) {
     Session session = acquireSession(createOptions(source.name(), name));
-    session.lock.lock();
-    try {
+    try (var _ = session.lock.acquirePermit()) {
       if (session.producer != null && !hasSameInput(session.producer.getSource(), source)) {
         session.end();
       }
     } finally {
-      session.lock.unlock();
       releaseSession(session);
     }
   }
@@ -109,8 +111,7 @@ final class ProducerSessions {
   void runTask(Request request, ProducerOptions options, Mode mode, Task task) throws IOException {
     long startNanos = System.nanoTime();
     Session session = acquireSession(createOptions(options.source(), options.name()));
-    session.lock.lock();
-    try {
+    try (var _ = session.lock.acquirePermit()) {
       request.checkCredential();
       if (mode != Mode.IDEMPOTENT || !options.equals(session.options)) {
         session.end();
@@ -131,7 +132,6 @@ final class ProducerSessions {
         runInSession(request, session, prepareProducer(request, session, options, mode), task);
       }
     } finally {
-      session.lock.unlock();
       releaseSession(session);
     }
   }
@@ -156,6 +156,13 @@ final class ProducerSessions {
     if (session.producer != null && session.times != null && mayRun(request, session.times)) {
       return session.producer;
     }
+    try (var _ = controllerPermits.acquirePermit()) {
+      return openProducer(request, session, options, mode);
+    }
+  }
+
+  private Producer openProducer(
+      Request request, Session session, ProducerOptions options, Mode mode) {
     refuseDelayedRequest(request, options, mode);
     long startNanos = System.nanoTime();
     var times = new AtomicReference<>(new OpeningTimes(startNanos, startNanos));

@@ -1,0 +1,13 @@
+# `produce` saved a linked file twice
+
+**Case.** `produce-saves-linked-file-twice`, from an independent, model-run test of the clients.
+
+**Symptom.** A directory with `day-1.csv` and the link `latest.csv` to it gave each record twice.
+
+**Cause.** Files were compared with earlier inputs, but not with each other.
+
+**Fix.** An input sends each real path once. `--new-input` sends all, and so does the repetition of an input that has done so, whose lines must keep their numbers.
+
+**Cost.** None.
+
+**Test.** `InputSelectionTest.linkedFileIsSentOnceUnlessTheRepeatedInputHasSentItTwice`.

@@ -1,0 +1,64 @@
+package io.sealflow.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealflow.node.ClusterLayout;
+import io.sealflow.node.LocalCluster;
+import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.system.GatewayClient.Reply;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Requests that wait for the controllers must leave permits to the open producers. */
+class GatewayOutageTest {
+  private static final String PIPELINE =
+      """
+      pipeline: outage
+      sources: {events: {fields: {id: int64}}}
+      sinks: [events]
+      """;
+  private static final String EVENT = "{\"id\":1}";
+  private static final int REQUEST_COUNT = 80;
+  private static final int MAX_WAITING_COUNT = 32;
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, REQUEST_COUNT})
+  void refusesTheRequestsBehindStalledOpenings(int nameCount) throws Exception {
+    LocalCluster cluster =
+        LocalCluster.start(directory, new ClusterLayout(1, 3, 3, 1, Map.of("memory", "512MiB")));
+    var executor = Executors.newVirtualThreadPerTaskExecutor();
+    try (var pipeline = new DeployedPipeline(cluster, PIPELINE, 1)) {
+      GatewayClient gateway =
+          new GatewayClient(
+              cluster.getNodes(NodeRole.GATEWAY).getFirst(),
+              directory.resolve("credentials/admin.pem"));
+      assertThat(gateway.post(getPath("open", 0), EVENT).status()).isEqualTo(200);
+      pipeline.getNodeIds(NodeRole.CONTROLLER).forEach(cluster::kill);
+
+      var replies = new ExecutorCompletionService<Reply>(executor);
+      for (int index = 0; index < REQUEST_COUNT; index++) {
+        String path = getPath("new-" + index % nameCount, 0);
+        replies.submit(() -> gateway.post(path, EVENT));
+      }
+
+      for (int count = MAX_WAITING_COUNT; count < REQUEST_COUNT; count++) {
+        assertThat(replies.take().get().body()).contains("UNAVAILABLE", "still waiting");
+      }
+      assertThat(gateway.post(getPath("open", 1), EVENT).status()).isEqualTo(200);
+    } finally {
+      executor.shutdownNow();
+    }
+  }
+
+  private static String getPath(String name, int firstSequence) {
+    return "/v1/sources/events/producers/%s/events?first_sequence=%d"
+        .formatted(name, firstSequence);
+  }
+}
