@@ -252,6 +252,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [No leader after a restart beside a silent controller](bug-silent-controller.md)
 - [Producers expired while most members were silent](bug-silent-majority.md)
 - [Copies of different times made workers skip new events](bug-skewed-backups.md)
+- [Restored cuts named entries that their source had lost](bug-skewed-cuts.md)
 - [A record could be skipped in only one component of a stage](bug-skip-in-second-component.md)
 - [A delivered record could be skipped](bug-skip-of-delivered-record.md)
 - [A skip also applied to equal records that the component could process](bug-skip-of-equal-records.md)

@@ -10,12 +10,12 @@ Found by an independent, model-run review of the manual. Case: `KB15`.
 byte is written again. If it names another, the directory is refused, now also when `identity` is missing. A checksum alone would detect the damage,
 but not tell whose directory it is. The check for an abandoned history uses other files, and follows as before.
 
-Two kinds of damage are still refused, because the same bytes can belong to a directory that must not be opened: a version that has become a later
-one, and, in a directory that this release has never opened, damage to the version, the node id or more than one byte. One wrong byte elsewhere is repaired there too,
-because random cluster ids differ in more.
+Damage that raised the version still looked like the directory of a later release (`damaged-identity-version-stops-node`). The file now ends with a checksum, which tells the two apart.
+A second copy of the version in a file name was rejected: a restore that copies a later release's files over this one's would leave that name.
 
-A second copy of the version in a file name was not built. A restore that copies a later release's files over this one's would leave that name, and the node would
-open a format that it must refuse. `damaged-identity-version-stops-node` is expected to fail.
+A directory that this release has never opened has neither the checksum nor the second copy. One wrong byte outside the node id is repaired there, because random cluster ids differ in more,
+later releases write a checksum, and the versions 1 and 2 were never released. Damage to its node id or to several bytes is refused: the file may then equal that of another node's
+directory, which must stay unchanged. `damaged-released-identity-stops-node` is expected to fail.
 
 **Cost.** None.
 

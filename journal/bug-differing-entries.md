@@ -24,10 +24,20 @@ equal copies, although a live peer had compared another. A replica without an in
 | A hash in the segment's record | It is known only after the entries have been served |
 | CRC-32C instead of SHA-256 | A client can construct a collision |
 
-**Limits.** They need a faulty client and a second fault. If two replicas differ and the third is down, the log waits for it, because it may have served either entry.
-If one of the two equal copies loses its disk while the other is down or has not compared it yet, the third can prevail. `differing-entries-beside-dead-replica` is expected to fail.
-A second round, in which a replica serves only what a peer has durably compared too, should remove the wait. It would cost each delivery another fsync and need ballots between recoveries, and was not built.
+## The second round
 
-**Cost.** Under a `producer` credential only: a hash of each entry on each replica, and 48 bytes to each peer. After a lost hash, delivery waits for up to 200 ms. Throughput was not measured.
+If two replicas differed and the third was down, the log waited for it, because it may have served either entry (`differing-entries-beside-dead-replica`).
+A replica now serves an entry of an open segment only once a peer has also compared it before any fence. Any two replicas thus include one that has compared each served entry.
+If two intact ones differ at their first uncompared entry, the recovery ends the log before it.
+
+This was first rejected, on the guess that it needs another fsync and ballots between recoveries. It needs neither. The rule counts only replicas that have not restarted, so their memory suffices.
+And it discards both entries instead of selecting one, so the controllers' commit is the only decision.
+
+**Limits.** They need a faulty client and faults of two replicas at once. If one of the differing two has restarted, the log waits for the third. If one of two equal copies loses its disk
+while the other is down, a roll with a false end can replace or discard a served entry (`false-roll-after-two-ingest-faults`). The two replicas that answer hold the same bytes as if the client
+were correct and the entry unserved. Only waiting for the third tells the two apart. That would stall every correct producer whose replica restarts while another is down, which
+`FalseOffsetTest.trueOffsetEndsASegmentWhoseRecoveryWouldNeedAllReplicas` forbids.
+
+**Cost.** Under a `producer` credential only: a hash of each entry on each replica, up to 64 bytes to each peer, and two messages between replicas before a delivery. After a lost one, delivery waits for up to 200 ms. Throughput was not measured.
 
 **Test.** `DifferingEntriesTest`, and `RandomLogFaultTest` under restricted credentials. The Spin model does not cover the comparison.

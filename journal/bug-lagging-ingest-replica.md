@@ -5,9 +5,13 @@ Suspected in [acknowledgement-stalls.md](acknowledgement-stalls.md). Case: `KB13
 **Refuted as a stall of unbounded length.** A replica acknowledges nothing until it has fetched its gap. But the writer rolls once the lost node counts as down, and the new segment starts
 behind the gap. In a simulation in which no fetch ever succeeds, acknowledgements resume within 5.5 s under an administrator's credential.
 
-Under a producer's credential they wait for the fetch, which is a cost of [distrusting its end offset](bug-false-offsets.md). The test at first required otherwise, and failed
-in the commit that added both. Let A hold an entry beyond the writer's end, B lag, and C be dead. A faulty writer may have told C alone that the entry is committed, and C may have
-served it; A and B cannot tell. So the roll must keep the entry, and cannot acknowledge it before B has a copy. The test now requires that, and an acknowledgement within 1 s once fetches succeed.
+Under a producer's credential they waited for the fetch, which was a cost of [distrusting its end offset](bug-false-offsets.md). Let A hold an entry beyond the writer's end, B lag, and C be dead.
+A faulty writer may have told C alone that the entry is committed, and C may have served it; A and B could not tell. So the roll had to keep the entry, and to copy it to B.
+
+**Fix.** With the [second round of the comparison](bug-differing-entries.md#the-second-round), C has served nothing beyond the compared offsets of A and B. The entries below the greater one are durable on two replicas.
+If it reaches the writer's end, and C has been silent for 200 ms, the recovery ends the segment there without a copy. A replica syncs that offset before it reports it.
+
+They still wait if A or B has restarted, or if C's acknowledgement of an entry has reached the writer but its hash has not reached A. Only the writer then vouches for a second copy.
 
 Without a controller leader, or if only the writer has lost the replica, they do wait for the fetch. The one stall of 30 s that was seen earlier remains unexplained.
 

@@ -38,9 +38,7 @@ Steps, the truncation of written logs and the cursors of subscriptions were alre
 About a byte for each range of a chunk, ten for each log in a manifest, and one unsynced write for each applied cut. Throughput was not measured.
 A worker that restarts after two disks have lost entries which it had read is now refused.
 
-A cut or a written output does not record its own dependencies. If the copies of a source's ingest nodes are all earlier than that of another
-ingest node, a stage can stall or stop. `skewed-ingest-copies-stall-stage` shows the stall: restored cuts name entries that the source lacks, and the stage waits until
-that producer has filled those offsets with new events. With one producer, the new events hide it. An ordered output that a later copy has truncated or read can then skip records. That follows from the code, and no fix was tried.
+Copies of ingest nodes that differ among themselves were [a further bug](bug-skewed-cuts.md).
 
 ## Test
 

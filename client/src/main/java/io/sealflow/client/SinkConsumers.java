@@ -9,6 +9,7 @@ import io.sealflow.protocol.control.SubscriptionRequests;
 import io.sealflow.protocol.control.SubscriptionRequests.GetSubscription;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.Deployment;
 import io.sealflow.protocol.metadata.HistoryPosition;
@@ -238,13 +239,7 @@ public final class SinkConsumers {
     if (cursor.getSinkId() != logs.id()) {
       return CompletableFuture.failedFuture(logs.createForeignCursorError(cursor));
     }
-    HistoryPosition history = cursor.getHistory();
-    // The local copy may lag, so only the leader can tell that a position is lost.
-    CompletableFuture<Boolean> isContained =
-        history.isContainedIn(metadata)
-            ? CompletableFuture.completedFuture(true)
-            : checkHistory(history, options.timeout());
-    return isContained
+    return checkCursorHistory(logs, cursor, options.timeout())
         .thenCompose(
             contained ->
                 contained
@@ -252,6 +247,24 @@ public final class SinkConsumers {
                         options, version -> version.number() >= cursor.getPipelineVersion())
                     : CompletableFuture.failedFuture(logs.createLostHistoryError(cursor)))
         .thenCompose(done -> checkSuffixes(options, cursor));
+  }
+
+  private CompletableFuture<Boolean> checkCursorHistory(
+      SinkLogs logs, Cursor cursor, Duration timeout) {
+    HistoryPosition history = cursor.getHistory();
+    if (history.equals(HistoryPosition.UNKNOWN)) {
+      List<LogId> cursorLogs = logs.getLogsOf(cursor).logs();
+      List<LogPosition> readEnds =
+          IntStream.range(0, cursorLogs.size())
+              .mapToObj(
+                  slot -> new LogPosition(cursorLogs.get(slot), cursor.getLog(slot).getSuffixEnd()))
+              .toList();
+      return checkHistory(history, readEnds, timeout);
+    }
+    // The local copy may lag, so only the leader can tell that a position is lost.
+    return history.isContainedIn(metadata)
+        ? CompletableFuture.completedFuture(true)
+        : checkHistory(history, List.of(), timeout);
   }
 
   /** A restore starts a timeline, so a cursor of the latest one needs no comparison. */
@@ -289,20 +302,37 @@ public final class SinkConsumers {
                 : "the cursor's pipeline version did not become known");
   }
 
-  private CompletableFuture<Boolean> checkHistory(HistoryPosition position, Duration timeout) {
+  private CompletableFuture<Boolean> checkHistory(
+      HistoryPosition position, List<LogPosition> readEnds, Duration timeout) {
     CompletableFuture<Boolean> result = new CompletableFuture<>();
+    sendHistoryCheck(new SubscriptionRequests.CheckHistory(position, readEnds), timeout, result);
+    return result;
+  }
+
+  private void sendHistoryCheck(
+      SubscriptionRequests.CheckHistory request,
+      Duration timeout,
+      CompletableFuture<Boolean> result) {
+    long startNanos = loop.getMonotonicNanos();
     controllers.call(
-        new SubscriptionRequests.CheckHistory(position),
+        request,
         timeout,
         reply -> result.complete(reply.isContained()),
-        result::completeExceptionally);
-    return result;
+        failure -> {
+          Duration remaining =
+              timeout.minusNanos(loop.getMonotonicNanos() - startNanos).minus(HISTORY_CHECK_PERIOD);
+          if (failure.getCode() == ControlException.Code.UNAVAILABLE && remaining.toMillis() > 0) {
+            loop.schedule(HISTORY_CHECK_PERIOD, () -> sendHistoryCheck(request, remaining, result));
+          } else {
+            result.completeExceptionally(failure);
+          }
+        });
   }
 
   /** Detects a restore of the cluster while this client stays connected. */
   private void monitorHistory() {
     var unused =
-        checkHistory(HistoryPosition.getLatest(metadata), HISTORY_CHECK_PERIOD)
+        checkHistory(HistoryPosition.getLatest(metadata), List.of(), HISTORY_CHECK_PERIOD)
             .whenComplete(
                 (isContained, failure) -> {
                   isHistoryLost = failure == null && !isContained;

@@ -26,6 +26,7 @@ final class PublishedRecords {
   }
 
   private static boolean isPublished(RecordKey key) {
-    return key.kind() != RecordKey.Kind.DIGEST_ARCHIVE;
+    return key.kind() != RecordKey.Kind.DIGEST_ARCHIVE
+        && key.kind() != RecordKey.Kind.RELEASED_LOG_ENDS;
   }
 }

@@ -354,6 +354,6 @@ class TruncationTest {
         new CommitSubscription(
             new SinkSubscription(0, name, revision, positions, new byte[0], 1),
             openedCommits.getOrDefault(name, new SinkSubscription.CommitId(0, 0)),
-            HistoryPosition.UNKNOWN));
+            HistoryPosition.getLatest(cluster.getMetadata())));
   }
 }

@@ -1,6 +1,7 @@
 package io.sealflow.node;
 
 import io.sealflow.protocol.env.DurableFiles;
+import io.sealflow.protocol.wire.Checksums;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -30,7 +32,8 @@ final class DataDirectory {
 
   private static final String IDENTITY_FILE = "identity";
   private static final Pattern IDENTITY_SYNTAX =
-      Pattern.compile("format=\\d+\ncluster=\\w+\nnode=\\d+\n");
+      Pattern.compile("format=\\d+\ncluster=\\w+\nnode=\\d+\n(checksum=\\w+\n)?");
+  private static final Pattern CHECKSUM_LINE = Pattern.compile("checksum=\\w+\n\\z");
   private static final Pattern VERSION_LINE = Pattern.compile("format=(\\d{1,9})\n");
 
   /** Starts the name of an empty file, which repeats the cluster and the node of the identity. */
@@ -61,19 +64,20 @@ final class DataDirectory {
    * gets this release's version.
    */
   void claim(String clusterId, int nodeId) throws IOException {
-    String identity =
+    String fields =
         formatVersionLine(FORMAT_VERSION) + "cluster=" + clusterId + "\nnode=" + nodeId + "\n";
+    String identity = appendChecksum(fields);
     Path identityFile = path.resolve(IDENTITY_FILE);
     String ownerName = OWNER_PREFIX + clusterId + "-" + nodeId;
     List<String> ownerNames = listOwnerNames();
     String stored = readOptionalFile(IDENTITY_FILE);
     if (ownerNames.isEmpty()
-        ? isDamagedWithIntactIds(stored, identity)
-        : ownerNames.equals(List.of(ownerName)) && isDamaged(stored, identity)) {
+        ? isDamagedWithIntactIds(stored, fields)
+        : ownerNames.equals(List.of(ownerName)) && isDamaged(stored, fields)) {
       LoggerFactory.getLogger(DataDirectory.class)
           .warn("{} is damaged, and is written again", identityFile);
     } else if (Files.exists(identityFile)) {
-      checkIdentity(stored, identity);
+      checkIdentity(removeChecksum(stored), fields);
     }
     if (!ownerNames.stream().allMatch(ownerName::equals)) {
       throw new IOException(
@@ -155,10 +159,13 @@ final class DataDirectory {
   }
 
   /**
-   * Returns whether {@code actual} is malformed or has one wrong byte. A later format version is
-   * never damage, because a later release may have written the directory.
+   * Returns whether {@code actual} fails its checksum, is malformed or has one wrong byte. A later
+   * format version is damage only in the first case, because a later release may have written it.
    */
   private static boolean isDamaged(String actual, String expected) {
+    if (actual.length() == appendChecksum(expected).length()) {
+      return !actual.equals(appendChecksum(removeChecksum(actual)));
+    }
     Matcher version = VERSION_LINE.matcher(actual);
     if (version.lookingAt() && Integer.parseInt(version.group(1)) > FORMAT_VERSION) {
       return false;
@@ -167,20 +174,29 @@ final class DataDirectory {
   }
 
   /**
-   * Returns whether {@code actual} has a known version, the expected node id and one wrong byte
-   * elsewhere. Cluster ids are random, so that of another cluster differs in more.
+   * Returns whether {@code actual} is an earlier release's identity with the expected node id and
+   * one wrong byte elsewhere. Cluster ids are random, so that of another cluster differs in more.
    */
   private static boolean isDamagedWithIntactIds(String actual, String expected) {
-    return IntStream.rangeClosed(RELEASED_FORMAT_VERSION, FORMAT_VERSION)
-        .mapToObj(
-            version ->
-                expected.replace(formatVersionLine(FORMAT_VERSION), formatVersionLine(version)))
-        .mapToInt(candidate -> findOnlyDifference(actual, candidate))
-        .anyMatch(
-            index ->
-                index >= 0
-                    && index != expected.indexOf('=') + 1
-                    && index <= expected.lastIndexOf('='));
+    List<String> candidates =
+        IntStream.range(RELEASED_FORMAT_VERSION, FORMAT_VERSION)
+            .mapToObj(
+                version ->
+                    expected.replace(formatVersionLine(FORMAT_VERSION), formatVersionLine(version)))
+            .toList();
+    return !candidates.contains(actual)
+        && candidates.stream()
+            .mapToInt(candidate -> findOnlyDifference(actual, candidate))
+            .anyMatch(index -> index >= 0 && index <= expected.lastIndexOf('='));
+  }
+
+  private static String appendChecksum(String fields) {
+    int checksum = Checksums.computeCrc32c(fields.getBytes(StandardCharsets.UTF_8));
+    return fields + "checksum=" + HexFormat.of().toHexDigits(checksum) + "\n";
+  }
+
+  private static String removeChecksum(String identity) {
+    return CHECKSUM_LINE.matcher(identity).replaceFirst("");
   }
 
   /** Returns the index of the only differing character, or -1 unless there is exactly one. */

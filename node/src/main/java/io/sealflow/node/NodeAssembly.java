@@ -18,6 +18,8 @@ import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.feed.LogLocator;
+import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.log.CommittedLogs;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.storage.feed.FeedServer;
@@ -94,11 +96,15 @@ public final class NodeAssembly {
             .filter(node -> node.roles().contains(NodeRole.CONTROLLER))
             .map(NodeSpec::id)
             .toList();
+    if (hasRole(NodeRole.INGEST) || hasRole(NodeRole.WORKER)) {
+      journal = FileJournal.open(context.loop(), context.disk(), configuration.journalSettings());
+    }
     agent =
         new NodeAgent(
             context,
             controllerIds,
-            hasRole(NodeRole.WORKER) ? WorkerRole.readDependencies(context) : List.of());
+            hasRole(NodeRole.WORKER) ? WorkerRole.readDependencies(context) : List.of(),
+            journal == null ? List.of() : getOutputEnds(journal));
     agent.setRepairCheck(this::isRepairing);
     startDataRoles();
     startBarrierReporter();
@@ -150,10 +156,16 @@ public final class NodeAssembly {
         || !ShardRepairCheck.isRepaired(getMetadata(), context.node().id(), getShardStatuses());
   }
 
+  private static List<LogPosition> getOutputEnds(FileJournal journal) {
+    return journal.getLogs().stream()
+        .filter(log -> log.group().kind() == LogGroup.Kind.OUTPUT)
+        .map(log -> new LogPosition(log, journal.getEndOffset(log)))
+        .toList();
+  }
+
   private void startDataRoles() {
 
-    if (hasRole(NodeRole.INGEST) || hasRole(NodeRole.WORKER)) {
-      journal = FileJournal.open(context.loop(), context.disk(), configuration.journalSettings());
+    if (journal != null) {
       context.metrics().addCollector(journal::collectMetrics);
       new FullJournalReporter(context, journal, agent.getControllerClient());
       pipeline =

@@ -265,7 +265,7 @@ class CursorHistoryTest {
   }
 
   @Test
-  void releasedCursorContinues() {
+  void releasedCursorBeyondTheOutputOfEarlierReleasesIsRefused() {
     long sinkId =
         UUID.nameUUIDFromBytes("/totals".getBytes(StandardCharsets.UTF_8))
             .getLeastSignificantBits();
@@ -278,7 +278,12 @@ class CursorHistoryTest {
                 codec.encode(new ReleasedCursor(1, sinkId, offsets, rowCounts, 0))));
     byte[] bytes = codec.encode(new ReleasedCursor(1, sinkId, offsets, rowCounts, checksum));
 
-    readToEnd("totals", Cursor.parse(Base64.getUrlEncoder().encodeToString(bytes)), 2);
+    Cursor released = Cursor.parse(Base64.getUrlEncoder().encodeToString(bytes));
+    SinkConsumer subscriber =
+        waitFor(connect().openConsumer(ConsumerOptions.of("totals").withSubscription("billing")));
+
+    assertRefused("totals", released);
+    assertThatThrownBy(() -> waitFor(subscriber.commit(released))).hasMessageContaining("restore");
   }
 
   /**

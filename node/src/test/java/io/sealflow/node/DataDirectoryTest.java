@@ -15,11 +15,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DataDirectoryTest {
+  private static final String CHECKSUM_LINE = "checksum=1f36da6a\n";
+  private static final String IDENTITY = "format=5\ncluster=abc\nnode=1\n" + CHECKSUM_LINE;
+
   @TempDir Path directory;
 
   @ParameterizedTest
   @CsvSource({
-    "1, abc, 1, has an unknown format",
+    "1, def, 1, has an unknown format",
     "3, def, 1, belongs to another cluster or node",
     "99, abc, 1, has an unknown format",
     DataDirectory.FORMAT_VERSION + ", def, 1, belongs to another cluster or node",
@@ -44,7 +47,7 @@ class DataDirectoryTest {
 
     new DataDirectory(directory).claim("abc", 1);
 
-    assertThat(directory.resolve("identity")).hasContent("format=5\ncluster=abc\nnode=1\n");
+    assertThat(directory.resolve("identity")).hasContent(IDENTITY);
   }
 
   @ParameterizedTest
@@ -57,6 +60,9 @@ class DataDirectoryTest {
         "format=5\ncluster=abb\nnode=1\n",
         "format=5\ncluster=abc\nnode=3\n",
         "format=5\ncluster=aéc\nnode=1\n",
+        "format=7\ncluster=abc\nnode=1\n" + CHECKSUM_LINE,
+        "format=6\ncluster=xyz\nnode=2\n" + CHECKSUM_LINE,
+        "format=5\ncluster=abc\nnode=1\nchecksum=00000000\n",
         "format=5\nclu"
       })
   void repairsADamagedIdentityOfItsOwn(String damaged) throws IOException {
@@ -65,12 +71,15 @@ class DataDirectoryTest {
 
     new DataDirectory(directory).claim("abc", 1);
 
-    assertThat(directory.resolve("identity")).hasContent("format=5\ncluster=abc\nnode=1\n");
+    assertThat(directory.resolve("identity")).hasContent(IDENTITY);
   }
 
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "format=1\ncluster=abc\nnode=1\n",
+        "format=7\ncluster=abc\nnode=1\n",
+        "format=x\ncluster=abc\nnode=1\n",
         "xormat=3\ncluster=abc\nnode=1\n",
         "format=4\ncluster=abb\nnode=1\n",
         "format=4\ncluster=abc\nnodé=1\n"
@@ -80,12 +89,14 @@ class DataDirectoryTest {
 
     new DataDirectory(directory).claim("abc", 1);
 
-    assertThat(directory.resolve("identity")).hasContent("format=5\ncluster=abc\nnode=1\n");
+    assertThat(directory.resolve("identity")).hasContent(IDENTITY);
   }
 
   @ParameterizedTest
   @CsvSource({
-    "journal, format=x;cluster=abc;node=1;",
+    "journal, format=6;cluster=abc;node=1;checksum=08285c5d;",
+    "owner-abc-1, format=6;cluster=abc;node=1;checksum=08285c5d;",
+    "owner-abc-1, format=5;cluster=abc;node=2;checksum=2bd172f3;",
     "journal, format=4;cluster=abc;node=x;",
     "journal, xormat=6;cluster=abc;node=1;",
     "owner-def-1, damaged",
@@ -124,7 +135,6 @@ class DataDirectoryTest {
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
         .isEqualTo("rwx------");
     assertThat(path.resolve("owner-abc-1")).isEmptyFile();
-    assertThat(path.resolve("identity"))
-        .hasContent("format=" + DataDirectory.FORMAT_VERSION + "\ncluster=abc\nnode=1\n");
+    assertThat(path.resolve("identity")).hasContent(IDENTITY);
   }
 }

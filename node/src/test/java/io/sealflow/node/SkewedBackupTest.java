@@ -28,9 +28,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -76,6 +78,7 @@ class SkewedBackupTest {
   private final Simulation simulation = new Simulation(1);
   private Duration checkpointInterval = WorkerSettings.DEFAULT.checkpointInterval();
   private int workerCount = 3;
+  private int spareIngestCount;
   private AssembledCluster cluster;
 
   /** Without a delay, the workers have stored only output, and no checkpoint. */
@@ -190,6 +193,66 @@ class SkewedBackupTest {
     assertThat(findBlockages()).singleElement().asString().contains("log CUTS", REFUSAL);
   }
 
+  /** With later controllers, the sink is truncated beyond the offsets of the next records. */
+  @ParameterizedTest
+  @CsvSource({"false, 0", "false, 20", "true, 20"})
+  void laterCutsStopTheStageWhoseSourceLacksTheirEntries(
+      boolean hasLaterControllers, int newEventCount) {
+    restoreWithLaterCuts(hasLaterControllers);
+    sendEvents(
+        openProducer(simulation.addClient()), LongStream.range(10, 10 + newEventCount).toArray());
+
+    assertStageStopped();
+  }
+
+  @Test
+  void laterCutsAreNotAppliedToEntriesOfAnEpochThatTheWorkersMetadataLacks() {
+    restoreWithLaterCuts(false);
+    List<SimulatedNode> sourceNodes = getNodes(NodeRole.INGEST).subList(3, 6);
+    sourceNodes.forEach(SimulatedNode::crash);
+    simulation.runFor(Duration.ofSeconds(10));
+    SinkConsumer consumer = waitFor(connect().openConsumer(ConsumerOptions.of("results")));
+    dropMetadataOfWorkers();
+    sourceNodes.forEach(SimulatedNode::restart);
+    sendEvents(openProducer(simulation.addClient()), LongStream.range(10, 30).toArray());
+    simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(
+            Stream.generate(() -> HourlyTotalsJob.pollBatch(consumer))
+                .takeWhile(Objects::nonNull)
+                .flatMapToLong(batch -> LongStream.of(batch.getColumn("amount").values())))
+        .doesNotContain(10L);
+    simulation.getNetwork().setFilter((_, _, _) -> true);
+    assertStageStopped();
+  }
+
+  private void assertStageStopped() {
+    simulation.runFor(Duration.ofSeconds(15));
+    assertThat(waitFor(connect().getAdminClient().getProblems(TIMEOUT)).toString())
+        .contains("its order includes the entries of log SOURCE-0-0", REFUSAL);
+  }
+
+  /** The cut log is on the first three ingest nodes, and the producer's log on the others. */
+  private void restoreWithLaterCuts(boolean hasLaterControllers) {
+    spareIngestCount = 3;
+    checkpointInterval = Duration.ofHours(1);
+    deployPipeline(Mode.ORDER);
+    simulation.runFor(Duration.ofSeconds(5));
+    getNodes(NodeRole.INGEST).subList(3, 6).forEach(SimulatedNode::restart);
+    simulation.runFor(Duration.ofSeconds(5));
+    SimulatedClient process = simulation.addClient();
+    Producer producer = openProducer(process);
+    sendEvents(producer, 1);
+    simulation.runFor(Duration.ofSeconds(10));
+    Runnable restoreEarlierNodes = copyDisks(simulation.getNodes().stream().skip(6).toList());
+    sendEvents(producer, 2, 3, 4);
+    if (hasLaterControllers) {
+      commitSubscription();
+    }
+    simulation.runFor(Duration.ofSeconds(10));
+    restoreNodes(process, cluster.takeBackup(), restoreEarlierNodes);
+  }
+
   private List<String> findBlockages() {
     simulation.runFor(Duration.ofSeconds(15));
     return waitFor(connect().getAdminClient().getBlockedLogs()).logs().stream()
@@ -233,12 +296,16 @@ class SkewedBackupTest {
     simulation.runFor(Duration.ofSeconds(10));
     Runnable restoreDataNodes = copyDisks(simulation.getNodes().stream().skip(3).toList());
     sendEvents(producer, 2, 3, 4);
+    commitSubscription();
+    simulation.runFor(Duration.ofSeconds(10));
+    restoreNodes(process, cluster.takeBackup(), restoreDataNodes);
+  }
+
+  private void commitSubscription() {
     try (SinkConsumer consumer = waitFor(connect().openConsumer(SUBSCRIPTION))) {
       assertThat(readAmounts(consumer)).hasSize(4);
       waitFor(consumer.commit(consumer.getCursor()));
     }
-    simulation.runFor(Duration.ofSeconds(10));
-    restoreNodes(process, cluster.takeBackup(), restoreDataNodes);
   }
 
   private static Runnable copyDisks(List<SimulatedNode> nodes) {
@@ -265,7 +332,9 @@ class SkewedBackupTest {
         .getNetwork()
         .setFilter(
             (_, receiver, message) ->
-                receiver < 6 || message.getClass().getEnclosingClass() != MetadataMessages.class);
+                receiver < 6
+                    || receiver >= 6 + workerCount
+                    || message.getClass().getEnclosingClass() != MetadataMessages.class);
   }
 
   private void deployPipeline(Mode mode) {
@@ -277,13 +346,20 @@ class SkewedBackupTest {
     cluster =
         new AssembledCluster(
             simulation,
-            IntStream.range(0, 6 + workerCount)
-                .mapToObj(id -> Simulation.createNodeSpec(id, ROLES[Math.min(2, id / 3)]))
+            IntStream.range(0, 6 + workerCount + spareIngestCount)
+                .mapToObj(
+                    id ->
+                        Simulation.createNodeSpec(
+                            id, ROLES[id < 6 + workerCount ? Math.min(2, id / 3) : 1]))
                 .toList(),
             new WorkerSettings(64 << 20, checkpointInterval, 1 << 20, 1024, 0));
     Bundle bundle = Bundles.create(text, Map.of("shards", "2"));
     Topology topology = new PipelineCompiler().compile(bundle).getTopology();
     waitFor(connect().getAdminClient().waitUntilReady(TIMEOUT));
+    if (spareIngestCount > 0) {
+      getNodes(NodeRole.INGEST).stream().skip(3).forEach(SimulatedNode::crash);
+      simulation.runFor(Duration.ofSeconds(10));
+    }
     waitFor(connect().getAdminClient().deploy(bundle, topology));
     return topology;
   }

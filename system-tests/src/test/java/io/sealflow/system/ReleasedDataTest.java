@@ -1,8 +1,15 @@
 package io.sealflow.system;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.sealflow.client.SealflowClient;
 import io.sealflow.node.LocalCluster;
+import io.sealflow.protocol.control.SubscriptionRequests.CheckHistory;
+import io.sealflow.protocol.control.SubscriptionRequests.HistoryCheck;
+import io.sealflow.protocol.metadata.HistoryPosition;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,7 +37,24 @@ final class ReleasedDataTest {
     try (LocalCluster cluster = LocalCluster.start(released.clusterFile());
         SealflowClient client = cluster.connect()) {
       ReleasedClients.finishAndCheck(client, released.fixture());
+      assertRefusesReleasedCursorAtEnds(client);
       cluster.checkRunning();
     }
+  }
+
+  private static void assertRefusesReleasedCursorAtEnds(SealflowClient client) {
+    Duration timeout = Duration.ofMinutes(1);
+    var request =
+        new CheckHistory(
+            HistoryPosition.UNKNOWN, client.getAdminClient().waitUntilDrained(timeout).join());
+    CompletableFuture<HistoryCheck> reply = new CompletableFuture<>();
+    client
+        .getLoop()
+        .execute(
+            () ->
+                client
+                    .getControllerClient()
+                    .call(request, timeout, reply::complete, reply::completeExceptionally));
+    assertThat(reply.join().isContained()).isFalse();
   }
 }

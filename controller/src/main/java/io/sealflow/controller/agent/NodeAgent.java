@@ -19,6 +19,7 @@ import io.sealflow.protocol.env.Network;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.log.LogDependency;
 import io.sealflow.protocol.log.ProducerProgress;
 import io.sealflow.protocol.metadata.ClusterMetadata;
@@ -69,12 +70,18 @@ public final class NodeAgent {
   private BooleanSupplier isRepairing = () -> !isReady();
 
   public NodeAgent(NodeContext context, List<Integer> controllerIds) {
-    this(context, controllerIds, List.of());
+    this(context, controllerIds, List.of(), List.of());
   }
 
-  /** Registers a disk whose shards have {@code dependencies}. */
+  /**
+   * Registers a disk whose shards have {@code dependencies}, and whose journal has {@code
+   * outputEnds}.
+   */
   public NodeAgent(
-      NodeContext context, List<Integer> controllerIds, List<LogDependency> dependencies) {
+      NodeContext context,
+      List<Integer> controllerIds,
+      List<LogDependency> dependencies,
+      List<LogPosition> outputEnds) {
     this.context = context;
     EventLoop loop = context.loop();
     Network network = context.network();
@@ -98,7 +105,8 @@ public final class NodeAgent {
     network.setHandler(GetNodeStatus.class, this::handleStatusQuery);
     context.metrics().addCollector(this::collectMetrics);
     registrar =
-        new NodeRegistrar(context, controllers, identityStore, dependencies, this::startReporting);
+        new NodeRegistrar(
+            context, controllers, identityStore, dependencies, outputEnds, this::startReporting);
     network.setHandler(MetadataMessages.HistoryMismatch.class, (_, _) -> registrar.verifyDisk());
     registrar.registerNode(0);
   }

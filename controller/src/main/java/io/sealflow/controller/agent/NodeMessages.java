@@ -5,6 +5,7 @@ import io.sealflow.protocol.control.NodeLoad;
 import io.sealflow.protocol.control.ShardStatus;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.log.EventTimeBound;
 import io.sealflow.protocol.log.LogDependency;
 import io.sealflow.protocol.log.MarkPosition;
@@ -21,12 +22,15 @@ public final class NodeMessages implements MessageCatalog {
   /**
    * Records {@code incarnation} if the node's recorded one is {@code previousIncarnation}, so that
    * a delayed call of an earlier start has no effect.
+   *
+   * @param outputEnds the ends of the output logs in the journal when the node started
    */
   @MessageType(id = 240)
   public record RegisterNode(
       NodeSpec spec,
       DiskIdentity disk,
       List<LogDependency> dependencies,
+      List<LogPosition> outputEnds,
       long incarnation,
       long previousIncarnation)
       implements ControlRequest<Registration> {

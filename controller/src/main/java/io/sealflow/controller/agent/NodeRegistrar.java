@@ -5,6 +5,7 @@ import io.sealflow.controller.agent.NodeMessages.Registration;
 import io.sealflow.logclient.control.ControllerClient;
 import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.env.NodeContext;
+import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.log.LogDependency;
 import java.util.List;
 import java.util.function.Consumer;
@@ -18,6 +19,7 @@ final class NodeRegistrar {
   private final Runnable onRegistered;
   private final DiskIdentityStore identityStore;
   private final List<LogDependency> dependencies;
+  private final List<LogPosition> outputEnds;
   private boolean isRegistered;
   private boolean isVerifying;
 
@@ -26,7 +28,9 @@ final class NodeRegistrar {
       ControllerClient controllers,
       DiskIdentityStore identityStore,
       List<LogDependency> dependencies,
+      List<LogPosition> outputEnds,
       Runnable onRegistered) {
+    this.outputEnds = outputEnds;
     this.dependencies = dependencies;
     this.context = context;
     this.controllers = controllers;
@@ -56,6 +60,7 @@ final class NodeRegistrar {
             context.node(),
             identityStore.getIdentity(),
             dependencies,
+            outputEnds,
             context.incarnation(),
             previousIncarnation),
         ControllerClient.NO_TIMEOUT,

@@ -7,6 +7,7 @@ import io.sealflow.controller.agent.RelayTree;
 import io.sealflow.controller.leader.CallTransactions;
 import io.sealflow.controller.leader.HistoryChecks;
 import io.sealflow.controller.leader.LeaderContext;
+import io.sealflow.controller.leader.ReleasedOutput;
 import io.sealflow.controller.store.Transaction;
 import io.sealflow.logclient.control.MetadataFollower;
 import io.sealflow.protocol.call.Done;
@@ -122,6 +123,7 @@ public final class NodeRegistry {
     }
     transaction.put(
         new NodeRecord(spec, request.incarnation(), true, node != null && node.draining()));
+    ReleasedOutput.recordEnds(metadata, spec.id(), request.outputEnds(), transaction);
     lastReportTicks.put(spec.id(), tick);
     context.getDependencies().setDependencies(spec, request.dependencies());
     return new Registration(clusterId, request.incarnation(), null);

@@ -44,9 +44,11 @@ public final class TimelineService {
   private void checkHistory(
       SubscriptionRequests.CheckHistory request,
       LeaderContext.IncomingCall<SubscriptionRequests.HistoryCheck> call) {
-    HistoryChecks.checkHistory(
+    HistoryChecks.checkCursor(
         context,
-        history -> history.containsPosition(request.position()),
+        request.position(),
+        request.readEnds(),
+        call,
         isContained -> call.reply(new SubscriptionRequests.HistoryCheck(isContained)));
   }
 }

@@ -334,19 +334,22 @@ final class LogController {
    */
   private LogRecovery.@Nullable Result findEndOfWriter(WrittenLog log, LogRecovery blocked) {
     LogRecovery.Blockage blockage = blocked.getBlockage();
-    if (blockage == null || blockage.absentNodes().isEmpty()) {
-      return null;
-    }
+    boolean lacksReplicas = blockage != null && !blockage.absentNodes().isEmpty();
+    long restrictedEndOffset = Long.MAX_VALUE;
     for (OpenCall waiting : waitingCalls) {
       if (waiting.hasFinalOffset(log, getAwaitedOffset())) {
         RollLog roll = requireNonNull(waiting.roll());
-        if (waiting.isTrusted()) {
+        if (!waiting.isTrusted()) {
+          restrictedEndOffset = roll.endOffset();
+        } else if (lacksReplicas) {
           return new LogRecovery.Result(roll.endOffset(), getEndState(log, roll));
         }
-        blocked.setClaimedEndOffset(roll.endOffset());
       }
     }
-    return null;
+    if (lacksReplicas && restrictedEndOffset != Long.MAX_VALUE) {
+      blocked.setClaimedEndOffset(restrictedEndOffset);
+    }
+    return blocked.findComparedEnd(restrictedEndOffset);
   }
 
   private void advanceRecovery(WrittenLog log) {

@@ -12,6 +12,7 @@ import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.log.WrittenLog.Replica;
 import io.sealflow.protocol.log.WrittenLog.Segment;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -34,6 +35,7 @@ final class LogRecovery {
 
   private static final long NO_TARGET = -1;
   private static final long ATTEMPT_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long REPORT_TIMEOUT_NANOS = Duration.ofMillis(200).toNanos();
   private static final int ATTEMPTS_PER_WARNING = 10;
 
   /** The recovered end of a log. */
@@ -66,6 +68,7 @@ final class LogRecovery {
   private long targetOffset = NO_TARGET;
   private @Nullable ProducerState targetState;
   private long lastProgressNanos;
+  private long attemptStartNanos;
   private int attemptCount;
   private long claimedEndOffset = Long.MAX_VALUE;
   private @Nullable Blockage blockage;
@@ -78,6 +81,7 @@ final class LogRecovery {
     this.log = log;
     segment = requireNonNull(log.getOpenSegment());
     lastProgressNanos = loop.getMonotonicNanos();
+    attemptStartNanos = lastProgressNanos;
     sendUpdates();
   }
 
@@ -112,6 +116,7 @@ final class LogRecovery {
       targetOffset = NO_TARGET;
       targetState = null;
       lastProgressNanos = loop.getMonotonicNanos();
+      attemptStartNanos = lastProgressNanos;
     }
     sendUpdates();
   }
@@ -155,6 +160,48 @@ final class LogRecovery {
         : null;
   }
 
+  /**
+   * Returns the end of a restricted writer's compared entries if one replica is absent and the log
+   * may end there, or null. Those entries are durable on two replicas, and include all served ones.
+   * Later ones are discarded if the writer has not committed them, or has sent differing ones.
+   *
+   * @param writerEndOffset the writer's final committed offset, or {@link Long#MAX_VALUE}
+   */
+  @Nullable Result findComparedEnd(long writerEndOffset) {
+    if (reports.size() != QUORUM
+        || segment.replicas().stream().filter(this::hasTrustedReport).count() != QUORUM
+        || loop.getMonotonicNanos() - attemptStartNanos < REPORT_TIMEOUT_NANOS) {
+      return null;
+    }
+    List<TailReport> sorted =
+        reports.values().stream()
+            .sorted(Comparator.comparingLong(TailReport::comparedOffset))
+            .toList();
+    TailReport leading = sorted.getLast();
+    long endOffset = leading.comparedOffset();
+    if (endOffset < minEndOffset
+        || sorted.stream().anyMatch(report -> report.committedOffset() > endOffset)
+        || (endOffset < writerEndOffset && !hasDifferingEntry(sorted.getFirst(), leading))) {
+      return null;
+    }
+    if (leading.firstUncompared() != null) {
+      return new Result(endOffset, leading.firstUncompared().precedingState());
+    }
+    return endOffset == leading.tailOffset() ? new Result(endOffset, leading.state()) : null;
+  }
+
+  private static boolean hasDifferingEntry(TailReport first, TailReport second) {
+    return first.comparedOffset() == second.comparedOffset()
+        && first.firstUncompared() != null
+        && second.firstUncompared() != null
+        && !Arrays.equals(first.firstUncompared().hash(), second.firstUncompared().hash());
+  }
+
+  private boolean hasTrustedReport(Replica replica) {
+    TailReport report = reports.get(replica.nodeId());
+    return report != null && report.incarnation() == replica.incarnation() && !report.isShortened();
+  }
+
   private boolean hasClaimedEntries() {
     return reports.size() >= QUORUM
         && reports.values().stream().anyMatch(report -> report.tailOffset() >= claimedEndOffset);
@@ -164,10 +211,7 @@ final class LogRecovery {
     List<Replica> voters = segment.replicas().stream().filter(Replica::isVoter).toList();
     int trustedCount = 0;
     for (Replica replica : voters) {
-      TailReport report = reports.get(replica.nodeId());
-      if (report != null
-          && report.incarnation() == replica.incarnation()
-          && !report.isShortened()) {
+      if (hasTrustedReport(replica)) {
         trustedCount++;
       }
     }

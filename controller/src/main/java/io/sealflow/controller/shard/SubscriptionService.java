@@ -108,9 +108,11 @@ public final class SubscriptionService {
       LeaderContext context,
       CommitSubscription request,
       LeaderContext.IncomingCall<SinkSubscription> call) {
-    HistoryChecks.checkHistory(
+    HistoryChecks.checkCursor(
         context,
-        history -> history.containsPosition(request.history()),
+        request.history(),
+        request.subscription().positions(),
+        call,
         isContained -> {
           if (isContained) {
             CallTransactions.commitAndReply(

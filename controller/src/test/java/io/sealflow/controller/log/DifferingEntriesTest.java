@@ -3,6 +3,7 @@ package io.sealflow.controller.log;
 import static io.sealflow.controller.log.LogCluster.FIRST_LOG;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealflow.client.Producer;
 import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.batch.BatchCodec;
 import io.sealflow.protocol.log.LogEntry;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A writer with a producer's credential sends different entries to each replica. {@link LogCluster}
@@ -80,9 +82,54 @@ class DifferingEntriesTest {
     assertThat(cluster.getServedEntries(FIRST_LOG)).isEmpty();
   }
 
+  /** Only the replica that dies has compared the entry with the id 7. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void recoveryBesideADeadReplicaEndsBeforeDifferingEntries(int deadId) {
+    openLog(1);
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      appendEntry(nodeId, 0, createEvent(0, 6, 100), 0);
+    }
+    cluster.runFor(20);
+    cluster.simulation.getNetwork().setFilter((sender, _, _) -> sender != deadId);
+    appendEntry(deadId, 1, createEvent(1, 7, 100), 2);
+    appendEntry((deadId + 1) % 3, 1, createEvent(1, 7, 100), 2);
+    appendEntry((deadId + 2) % 3, 1, createEvent(1, 8, 100), 2);
+    cluster.runFor(1000);
+    cluster.ingestNodes.get(deadId).crash();
+    cluster.simulation.getNetwork().setFilter((_, _, _) -> true);
+
+    Producer successor = cluster.openProducer();
+    assertThat(successor.getLastSavedSequence()).isZero();
+    cluster.await(successor.send(List.of(9, 100, 1)));
+    cluster.ingestNodes.get(deadId).restart();
+
+    cluster.runUntil(() -> cluster.isFullyReplicated(FIRST_LOG, 2));
+    assertThat(cluster.getServedIds(FIRST_LOG)).containsExactly(6L, 9L);
+  }
+
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("io.sealflow.controller.log.RandomLogFaultTest#getSeeds")
   void replicasServeOneValidLogAndAdmitASuccessor(long seed) {
+    appendRandomEntries(seed);
+    assertOneValidLog();
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("io.sealflow.controller.log.RandomLogFaultTest#getSeeds")
+  void replicaThatMissedTheRecoveryServesTheSameLog(long seed) {
+    appendRandomEntries(seed);
+    int isolatedId = cluster.simulation.getRandom().nextInt(3);
+    cluster
+        .simulation
+        .getNetwork()
+        .setFilter((sender, receiver, _) -> sender != isolatedId && receiver != isolatedId);
+    cluster.runFor(8000);
+    cluster.simulation.getNetwork().setFilter((_, _, _) -> true);
+    assertOneValidLog();
+  }
+
+  private void appendRandomEntries(long seed) {
     openLog(seed);
     RandomGenerator random = cluster.simulation.getRandom();
     cluster.simulation.getNetwork().setFaults(random.nextDouble(0.1), 0.05, 0.2);
@@ -104,6 +151,9 @@ class DifferingEntriesTest {
         default -> {}
       }
     }
+  }
+
+  private void assertOneValidLog() {
     cluster.simulation.getNetwork().setFaults(0, 0, 0);
     cluster.simulation.getNetwork().heal();
     cluster.ingestNodes.stream().filter(node -> !node.isRunning()).forEach(SimulatedNode::restart);

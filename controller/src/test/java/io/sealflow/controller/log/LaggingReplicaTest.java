@@ -1,5 +1,6 @@
 package io.sealflow.controller.log;
 
+import static io.sealflow.controller.log.LogCluster.FIRST_LOG;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.client.Producer;
@@ -9,29 +10,35 @@ import io.sealflow.simulator.SimulatedClient;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class LaggingReplicaTest {
   private final LogCluster cluster = new LogCluster(1, 3);
 
-  @Test
-  void rollOffADeadReplicaSkipsTheGapOfAnother() {
-    CompletableFuture<?> acknowledgement = sendBehindGap(Principal.Role.ADMIN);
+  @ParameterizedTest
+  @EnumSource(names = {"ADMIN", "PRODUCER"})
+  void rollOffADeadReplicaSkipsTheGapOfAnother(Principal.Role role) {
+    CompletableFuture<?> acknowledgement = sendBehindGap(role);
 
     cluster.runFor(5000);
     assertThat(acknowledgement).isCompleted();
   }
 
-  /** The dead replica may have served the last entry, so the roll must keep it and copy it. */
   @Test
-  void rollOfARestrictedWriterWaitsOnlyForASecondCopyOfTheTail() {
-    CompletableFuture<?> acknowledgement = sendBehindGap(Principal.Role.PRODUCER);
-    cluster.runFor(5000);
-    assertThat(acknowledgement).isNotDone();
-
+  void gapThatARestrictedRollHasSkippedIsFilledAfterItsHolderRestarts() {
+    cluster.await(sendBehindGap(Principal.Role.PRODUCER));
+    cluster.ingestNodes.getFirst().losePower();
+    cluster.ingestNodes.getFirst().restart();
+    cluster.ingestNodes.get(1).getDisk().wipe();
+    cluster.ingestNodes.get(1).restart();
     cluster.simulation.getNetwork().setFilter((_, _, _) -> true);
 
-    cluster.runFor(1000);
-    assertThat(acknowledgement).isCompleted();
+    cluster.runFor(10_000);
+
+    assertThat(cluster.isFullyReplicated(FIRST_LOG, cluster.getRecord(FIRST_LOG).baseOffset()))
+        .isTrue();
+    assertThat(cluster.getServedIds(FIRST_LOG)).containsExactly(0L, 1L);
   }
 
   /** Sends an event while one replica is dead and another cannot fetch the event before it. */

@@ -2,11 +2,13 @@ package io.sealflow.protocol.control;
 
 import io.sealflow.protocol.call.ControlRequest;
 import io.sealflow.protocol.call.Done;
+import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.metadata.HistoryPosition;
 import io.sealflow.protocol.metadata.SinkSubscription;
 import io.sealflow.protocol.wire.MessageCatalog;
 import io.sealflow.protocol.wire.MessageType;
 import io.sealflow.protocol.wire.Principal.Role;
+import java.util.List;
 
 /** The calls of consumers to the controller leader. */
 public final class SubscriptionRequests implements MessageCatalog {
@@ -52,9 +54,15 @@ public final class SubscriptionRequests implements MessageCatalog {
     }
   }
 
-  /** Asks whether the cluster's history contains {@code position}. */
+  /**
+   * Asks whether the cluster's history contains {@code position}.
+   *
+   * @param readEnds the ends of the entries that a cursor has read, which are checked instead if
+   *     {@code position} is {@link HistoryPosition#UNKNOWN}
+   */
   @MessageType(id = 214, senders = Role.CONSUMER)
-  public record CheckHistory(HistoryPosition position) implements ControlRequest<HistoryCheck> {
+  public record CheckHistory(HistoryPosition position, List<LogPosition> readEnds)
+      implements ControlRequest<HistoryCheck> {
     @Override
     public Class<HistoryCheck> getReplyType() {
       return HistoryCheck.class;

@@ -55,7 +55,9 @@ public record FeedChunk(
     } else if (entry instanceof LogEntry.Rows rows) {
       return 16 + rows.batch().length;
     } else if (entry instanceof LogEntry.Cut cut) {
-      return 16 + cut.inputs().stream().mapToInt(input -> 8 * input.offsets().length).sum();
+      return 16
+          + 16 * cut.dependencies().size()
+          + cut.inputs().stream().mapToInt(input -> 8 * input.offsets().length).sum();
     }
     return 16;
   }

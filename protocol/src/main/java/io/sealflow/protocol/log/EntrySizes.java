@@ -25,6 +25,7 @@ public final class EntrySizes {
     }
     if (entry instanceof LogEntry.Cut cut) {
       return FIXED_BYTES
+          + 8L * cut.dependencies().size()
           + 4L * cut.inputs().stream().mapToInt(input -> input.offsets().length).sum();
     }
     return FIXED_BYTES;

@@ -11,10 +11,11 @@ public sealed interface LogEntry
         LogEntry.Mark,
         LogEntry.Rows,
         LogEntry.StepComplete,
-        LogEntry.Cut,
+        LogEntry.CutWithoutDependencies,
         LogEntry.Digests,
         LogEntry.Events,
-        LogEntry.Acknowledged {
+        LogEntry.Acknowledged,
+        LogEntry.Cut {
   /**
    * A producer's events with sequence numbers up to {@code lastSequence}.
    *
@@ -67,8 +68,18 @@ public sealed interface LogEntry
   /**
    * Orders the input entries up to {@code inputs} by (input, log, offset), followed by the seal
    * steps up to {@code step}. Every input is listed, so the last cut is all that a sequencer needs.
+   *
+   * @param dependencies those of the input entries that the previous cut does not include
    */
-  record Cut(List<GroupPosition> inputs, long step) implements LogEntry {}
+  record Cut(List<GroupPosition> inputs, long step, List<LogDependency> dependencies)
+      implements LogEntry {}
+
+  /** The layout of {@link Cut} up to journal version 3. The journal converts it as it reads. */
+  record CutWithoutDependencies(List<GroupPosition> inputs, long step) implements LogEntry {
+    public Cut toCut() {
+      return new Cut(inputs, step, List.of());
+    }
+  }
 
   /** The digests of earlier {@link EventsWithoutDigests}, after those of the previous one. */
   record Digests(EventDigests points) implements LogEntry {}

@@ -105,6 +105,13 @@ public final class LogMessages implements MessageCatalog {
    */
   public record EntryHash(LogId log, long epoch, long offset, byte[] hash) {}
 
+  /** The progress of the comparisons of all logs, from one replica node to another. */
+  @MessageType(id = 110)
+  public record ComparedOffsets(List<ComparedOffset> offsets) implements Message {}
+
+  /** The sender has compared the entries below {@code offset} before any fence. */
+  public record ComparedOffset(LogId log, long epoch, long offset) {}
+
   /** The state after the entries below {@code offset}, which are committed. */
   public record Checkpoint(long epoch, long offset, ProducerState state) {}
 
@@ -129,6 +136,7 @@ public final class LogMessages implements MessageCatalog {
    *     acknowledged
    * @param comparedOffset the end of the tail's entries that no replica will replace
    * @param state the state at {@code tailOffset}
+   * @param firstUncompared the entry at {@code comparedOffset}, or null if the tail has none there
    */
   @MessageType(id = 105)
   public record TailReport(
@@ -139,8 +147,12 @@ public final class LogMessages implements MessageCatalog {
       long tailOffset,
       long comparedOffset,
       long committedOffset,
-      ProducerState state)
+      ProducerState state,
+      @Nullable UncomparedEntry firstUncompared)
       implements Message {}
+
+  /** The SHA-256 hash of an entry, and the state before it. */
+  public record UncomparedEntry(byte[] hash, ProducerState precedingState) {}
 
   /** Names a segment. */
   public record SegmentId(LogId log, long number) {}

@@ -27,6 +27,7 @@ public sealed interface MetadataRecord
         PoisonDecisions,
         Revocations,
         DigestArchive,
-        EndedTopology {
+        EndedTopology,
+        ReleasedLogEnds {
   RecordKey getKey();
 }

@@ -30,6 +30,7 @@ public enum MetadataScope {
           RETENTION_CLOCK,
           RETIRED_PRODUCER,
           DIGEST_ARCHIVE,
+          RELEASED_LOG_ENDS,
           POISON_DECISIONS,
           REPLACEMENT,
           HANDOVER ->

@@ -31,7 +31,8 @@ public record RecordKey(Kind kind, int first, int second, String name)
     POISON_DECISIONS,
     REVOCATIONS,
     DIGEST_ARCHIVE,
-    ENDED_TOPOLOGY
+    ENDED_TOPOLOGY,
+    RELEASED_LOG_ENDS
   }
 
   private static final Comparator<RecordKey> ORDER =

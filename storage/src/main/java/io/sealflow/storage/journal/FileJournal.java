@@ -118,7 +118,11 @@ public final class FileJournal implements Journal {
   @Override
   public @Nullable LogEntry read(LogId log, long offset) {
     LogEntry entry = readStoredEntry(log, offset);
-    return entry instanceof LogEntry.EventsWithoutDigests events ? events.toEvents() : entry;
+    return switch (entry) {
+      case LogEntry.EventsWithoutDigests events -> events.toEvents();
+      case LogEntry.CutWithoutDependencies cut -> cut.toCut();
+      case null, default -> entry;
+    };
   }
 
   private @Nullable LogEntry readStoredEntry(LogId log, long offset) {

@@ -8,11 +8,15 @@ import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogMap;
 import io.sealflow.protocol.log.LogEntry;
+import io.sealflow.protocol.log.LogMessages.ComparedOffset;
+import io.sealflow.protocol.log.LogMessages.ComparedOffsets;
 import io.sealflow.protocol.log.LogMessages.CopyStatus;
 import io.sealflow.protocol.log.LogMessages.EntryHash;
 import io.sealflow.protocol.log.LogMessages.EntryHashes;
 import io.sealflow.protocol.log.LogMessages.FetchEntries;
 import io.sealflow.protocol.log.LogMessages.FetchedEntries;
+import io.sealflow.protocol.log.LogMessages.UncomparedEntry;
+import io.sealflow.protocol.log.ProducerState;
 import io.sealflow.protocol.wire.RecordCodec;
 import io.sealflow.storage.journal.Journal;
 import java.nio.ByteBuffer;
@@ -26,6 +30,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the replicas agree on the entries of a writer with a restricted credential, which may have
@@ -35,6 +40,9 @@ import java.util.function.Consumer;
  *
  * <p>Replicas send each other hashes along with their acknowledgements. One that makes no progress
  * from those fetches the entries themselves.
+ *
+ * <p>An entry of an open segment is served only once two replicas have compared it. A recovery can
+ * therefore discard an entry that two intact replicas have not compared.
  */
 final class EntryComparator {
   private static final RecordCodec<LogEntry> ENTRY_CODEC = RecordCodec.of(LogEntry.class);
@@ -43,6 +51,7 @@ final class EntryComparator {
   private static final int MAX_HASHED_ENTRY_COUNT = 1024;
 
   private static final int ENCODED_HASH_BYTES = 48;
+  private static final int ENCODED_OFFSET_BYTES = 16;
 
   /** The hashes of the uncompared entries in the open segment of one log. */
   private static final class TailHashes {
@@ -77,11 +86,15 @@ final class EntryComparator {
   private final LogMap<LogReplica> replicas;
   private final Consumer<LogReplica> onCompared;
   private final PeerOutbox<EntryHash> outbox;
+  private final PeerOutbox<ComparedOffset> offsetOutbox;
   private final MessageDigest digest;
   private final Map<LogId, TailHashes> tailHashes = new HashMap<>();
 
   /** By log, the first uncompared offsets at the previous check. */
   private final Map<LogId, List<Long>> pendingOffsets = new HashMap<>();
+
+  /** By log, the latest entry that a check has found waiting for a peer's comparison. */
+  private final Map<LogId, FetchEntries> unconfirmedEntries = new HashMap<>();
 
   EntryComparator(
       NodeContext context,
@@ -94,6 +107,12 @@ final class EntryComparator {
     this.onCompared = onCompared;
     nodeId = context.node().id();
     outbox = new PeerOutbox<>(context.loop(), EntryHashes::new);
+    offsetOutbox = new PeerOutbox<>(context.loop(), ComparedOffsets::new);
+    context
+        .network()
+        .setHandler(
+            ComparedOffsets.class,
+            (_, message) -> message.offsets().forEach(this::handleComparedOffset));
     try {
       digest = MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException exception) {
@@ -134,12 +153,24 @@ final class EntryComparator {
         });
   }
 
+  /** Describes the first uncompared entry of {@code tail} to a recovery; null if there is none. */
+  @Nullable UncomparedEntry findFirstUncompared(LogReplica replica, SegmentTail tail) {
+    long offset = replica.getComparedOffset(tail.epoch);
+    LogEntry entry = replica.readUncompared(tail.epoch, offset);
+    if (entry == null) {
+      return null;
+    }
+    ProducerState state = replica.computeState(tail, offset);
+    return state == null ? null : new UncomparedEntry(computeHash(entry).array(), state);
+  }
+
   /** Fetches the entries whose comparison has not advanced since the previous call. */
   void checkReplica(LogReplica replica) {
     if (!replica.needsComparison()) {
       return;
     }
     replica.resumeTruncation();
+    requestComparedOffsets(replica);
     List<FetchEntries> runs = replica.findUncomparedEntries();
     List<Long> previousOffsets =
         pendingOffsets.put(replica.log, runs.stream().map(FetchEntries::fromOffset).toList());
@@ -158,6 +189,10 @@ final class EntryComparator {
       return;
     }
     long epoch = reply.request().epoch();
+    CopyStatus status = reply.status();
+    if (!status.isFenced()) {
+      replica.recordPeerComparison(epoch, Math.min(status.comparedOffset(), status.tailOffset()));
+    }
     journal.sync(
         () -> {
           long previousOffset = replica.getComparedOffset(epoch);
@@ -166,12 +201,41 @@ final class EntryComparator {
             boolean hasUsedHashes = compareHashes(replica, epoch);
             onCompared.accept(replica);
             if (!hasUsedHashes) {
+              sendComparedOffset(replica, epoch);
               replica.findUncomparedEntries().stream()
                   .filter(run -> run.epoch() == epoch)
                   .forEach(peer::send);
             }
           }
         });
+  }
+
+  /** Replaces a lost {@link ComparedOffset} by the status in the reply to a fetch. */
+  private void requestComparedOffsets(LogReplica replica) {
+    if (replica.needsPeerComparison()) {
+      long offset = replica.getCommittedOffset();
+      var request = new FetchEntries(replica.log, replica.getRecord().epoch(), offset, offset + 1);
+      if (request.equals(unconfirmedEntries.put(replica.log, request))) {
+        getPeers(replica.getRecord().getReplicaNodes(offset)).forEach(peer -> peer.send(request));
+      }
+    }
+  }
+
+  private void sendComparedOffset(LogReplica replica, long epoch) {
+    SegmentTail tail = replica.getTail();
+    if (tail != null && isOpen(replica, epoch)) {
+      long offset = Math.min(replica.getComparedOffset(epoch), tail.getOffset());
+      var compared = new ComparedOffset(replica.log, epoch, offset);
+      getPeers(tail.segment.getNodeIds())
+          .forEach(peer -> offsetOutbox.add(peer, compared, ENCODED_OFFSET_BYTES));
+    }
+  }
+
+  private void handleComparedOffset(ComparedOffset compared) {
+    LogReplica replica = replicas.get(compared.log());
+    if (replica != null) {
+      replica.recordPeerComparison(compared.epoch(), compared.offset());
+    }
   }
 
   private void handleHash(int senderId, EntryHash hash) {
@@ -196,6 +260,9 @@ final class EntryComparator {
       replica.setComparedOffset(epoch, ++offset);
     }
     known.hashes.headMap(offset).clear();
+    if (offset > startOffset) {
+      sendComparedOffset(replica, epoch);
+    }
     return offset > startOffset;
   }
 

@@ -243,7 +243,9 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
             tail.getOffset(),
             Math.min(replica.getComparedOffset(tail.epoch), tail.getOffset()),
             replica.getCommittedOffset(),
-            tail.getState());
+            tail.getState(),
+            comparator.findFirstUncompared(replica, tail));
+    replica.saveComparedOffsets();
     journal.sync(() -> peer.send(report));
   }
 

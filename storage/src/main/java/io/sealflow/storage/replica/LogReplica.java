@@ -10,6 +10,7 @@ import io.sealflow.protocol.log.LogMessages.Checkpoint;
 import io.sealflow.protocol.log.LogMessages.CopyStatus;
 import io.sealflow.protocol.log.LogMessages.FetchEntries;
 import io.sealflow.protocol.log.LogMessages.FetchedEntries;
+import io.sealflow.protocol.log.ProducerState;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.log.WrittenLog.Segment;
 import io.sealflow.protocol.metadata.ClusterMetadata;
@@ -60,6 +61,10 @@ final class LogReplica {
   /** The highest committed offset that a restricted writer has named in this epoch. */
   private long claimedOffset;
 
+  /** The highest offset that a peer has compared in this epoch before it was fenced. */
+  private long peerComparedOffset;
+
+  private boolean hasUnsavedComparison;
   private long truncationOffset;
   private WrittenLog record;
   private boolean isOpen;
@@ -115,6 +120,7 @@ final class LogReplica {
     if (newRecord.epoch() != record.epoch()) {
       recoveryTarget = 0;
       claimedOffset = 0;
+      peerComparedOffset = 0;
     }
     record = newRecord;
     isOpen = record.status() == WrittenLog.Status.OPEN;
@@ -146,7 +152,8 @@ final class LogReplica {
     committedOffset = Math.max(committedOffset, offset);
     if (tail != null) {
       long comparedOffset = Math.min(getComparedOffset(tail.epoch), tail.getOffset());
-      committedOffset = Math.max(committedOffset, Math.min(claimedOffset, comparedOffset));
+      long confirmedOffset = Math.min(comparedOffset, peerComparedOffset);
+      committedOffset = Math.max(committedOffset, Math.min(claimedOffset, confirmedOffset));
       tail.commitEntries(Math.min(committedOffset, comparedOffset));
       if (tail.getCheckpointOffset() >= savedCheckpointOffset + checkpointIntervalEntries) {
         saveAttachment();
@@ -154,10 +161,37 @@ final class LogReplica {
     }
   }
 
-  /** Commits the entries below {@code offset} as they are stored and compared. */
+  /** Commits the entries below {@code offset} once this replica and a peer have compared them. */
   void claimCommit(long offset) {
     claimedOffset = Math.max(claimedOffset, offset);
     commitEntries(committedOffset);
+  }
+
+  void recordPeerComparison(long epoch, long offset) {
+    if (epoch == record.epoch()) {
+      peerComparedOffset = Math.max(peerComparedOffset, offset);
+      commitEntries(committedOffset);
+    }
+  }
+
+  /** Returns whether the commit of the next entry waits only for a peer's comparison. */
+  boolean needsPeerComparison() {
+    return tail != null
+        && committedOffset < Math.min(claimedOffset, tail.getOffset())
+        && committedOffset < getComparedOffset(tail.epoch);
+  }
+
+  /** Returns the state at {@code offset}, or null unless the uncommitted entries lead to it. */
+  @Nullable ProducerState computeState(SegmentTail openTail, long offset) {
+    SegmentTail prefix = createTail(openTail.segment, openTail.getCheckpoint());
+    prefix.advanceOverStoredEntries(offset);
+    return prefix.getOffset() == offset ? prefix.getState() : null;
+  }
+
+  void saveComparedOffsets() {
+    if (hasUnsavedComparison) {
+      saveAttachment();
+    }
   }
 
   /** Returns {@link Long#MAX_VALUE} if the entries of {@code epoch} need no comparison. */
@@ -179,6 +213,7 @@ final class LogReplica {
 
   void setComparedOffset(long epoch, long offset) {
     comparedOffsets.put(epoch, offset);
+    hasUnsavedComparison = true;
     commitEntries(committedOffset);
   }
 
@@ -378,9 +413,14 @@ final class LogReplica {
 
   private void rebuildTail(SegmentTail previous, Checkpoint checkpoint) {
     longestTailOffset = Math.max(longestTailOffset, previous.getOffset());
-    tail = new SegmentTail(log, previous.segment, nodeId, record.baseState(), journal, metadata);
-    tail.restoreCheckpoint(checkpoint);
+    tail = createTail(previous.segment, checkpoint);
     tail.advanceOverStoredEntries();
+  }
+
+  private SegmentTail createTail(Segment segment, Checkpoint checkpoint) {
+    var created = new SegmentTail(log, segment, nodeId, record.baseState(), journal, metadata);
+    created.restoreCheckpoint(checkpoint);
+    return created;
   }
 
   private boolean isCompared(Segment segment) {
@@ -493,8 +533,7 @@ final class LogReplica {
 
   private SegmentTail loadTail(Segment segment) {
     SegmentTail loaded =
-        new SegmentTail(log, segment, nodeId, record.baseState(), journal, metadata);
-    loaded.restoreCheckpoint(ReplicaAttachment.decode(journal.getAttachment(log)).checkpoint());
+        createTail(segment, ReplicaAttachment.decode(journal.getAttachment(log)).checkpoint());
     savedCheckpointOffset = loaded.getCheckpointOffset();
     committedOffset = Math.max(committedOffset, savedCheckpointOffset);
     loaded.advanceOverStoredEntries();
@@ -506,6 +545,7 @@ final class LogReplica {
     savedCheckpointOffset = checkpoint.offset();
     byte[] attachment = new ReplicaAttachment(checkpoint, comparedOffsets).encode();
     journal.setAttachment(log, attachment);
+    hasUnsavedComparison = false;
     checkpointIntervalEntries =
         Math.clamp(
             attachment.length / CHECKPOINT_BYTES_PER_ENTRY,

@@ -117,7 +117,11 @@ final class SegmentTail {
   }
 
   void advanceOverStoredEntries() {
-    while (violation == null && isStored(getOffset())) {
+    advanceOverStoredEntries(Long.MAX_VALUE);
+  }
+
+  void advanceOverStoredEntries(long endOffset) {
+    while (violation == null && getOffset() < endOffset && isStored(getOffset())) {
       LogEntry entry = journal.read(log, getOffset());
       if (entry == null || !acceptEntry(entry)) {
         return;

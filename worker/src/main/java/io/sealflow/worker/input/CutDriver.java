@@ -41,6 +41,7 @@ public final class CutDriver implements InputDriver {
   private final List<Origin> originsByFeed = new ArrayList<>();
   private final List<OrderBuffer> buffers = new ArrayList<>();
   private final FeedReader cutReader;
+  private final CutDependencies dependencies;
 
   /** The next cuts, whose ranges have been requested. */
   private final Queue<LogEntry> cuts = new ArrayDeque<>();
@@ -63,6 +64,7 @@ public final class CutDriver implements InputDriver {
       long bufferBytes) {
     this.engine = engine;
     this.steps = steps;
+    dependencies = new CutDependencies(context.metadata(), context.feeds());
     cutOffset = start.cutOffset();
     for (GroupPosition position : start.feeds()) {
       int feed = context.getStage().feeds().get(originsByFeed.size());
@@ -93,7 +95,7 @@ public final class CutDriver implements InputDriver {
   @Override
   public boolean processInput(@Nullable Frontier limit) {
     requestCuts();
-    if (!(cuts.peek() instanceof LogEntry.Cut cut)) {
+    if (!(cuts.peek() instanceof LogEntry.Cut cut) || !dependencies.verifyCut(cut)) {
       return false;
     }
     if (!engine.applyQueuedRows()) {

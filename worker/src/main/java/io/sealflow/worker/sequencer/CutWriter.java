@@ -9,6 +9,7 @@ import io.sealflow.protocol.feed.FeedView;
 import io.sealflow.protocol.id.GroupPosition;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.log.LogDependency;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.metadata.Barrier;
 import io.sealflow.protocol.metadata.ClusterMetadata;
@@ -17,6 +18,7 @@ import io.sealflow.protocol.seal.SealStep;
 import io.sealflow.protocol.topology.Feed;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
+import io.sealflow.worker.input.CutDependencies;
 import io.sealflow.worker.input.FeedInput;
 import io.sealflow.worker.input.InputTracker;
 import io.sealflow.worker.shard.Cycles;
@@ -48,6 +50,7 @@ final class CutWriter {
   private final Stage stage;
   private final LogWriter writer;
   private final CycleWindow cycleWindow;
+  private final CutDependencies cutDependencies;
 
   /** The inputs through which records enter the stage's cycle; empty if it is on none. */
   private final Set<LogGroup> enteringGroups = new HashSet<>();
@@ -67,6 +70,7 @@ final class CutWriter {
     this.metadata = metadata;
     this.feeds = feeds;
     this.writer = writer;
+    cutDependencies = new CutDependencies(metadata, feeds);
     topology = Objects.requireNonNull(metadata.getTopology());
     stageId = stage;
     this.stage = topology.stages().get(stage);
@@ -166,7 +170,8 @@ final class CutWriter {
     Barrier start = metadata.getVersions().getVersionOfStage(stageId).start();
     return new LogEntry.Cut(
         getFeeds().map(Feed::origin).distinct().map(start::getPosition).toList(),
-        stage.stepSources().isEmpty() ? 0 : start.step());
+        stage.stepSources().isEmpty() ? 0 : start.step(),
+        List.of());
   }
 
   private Stream<Feed> getFeeds() {
@@ -225,11 +230,18 @@ final class CutWriter {
   private void appendCut() {
     long step = findCoveredStep();
     if (hasAdvanced || step > lastStep) {
+      List<GroupPosition> startPositions = lastPositions;
       lastPositions = inputs.stream().map(input -> input.getTracker().getPosition()).toList();
+      List<LogDependency> dependencies = new ArrayList<>();
+      for (int index = 0; index < lastPositions.size(); index++) {
+        dependencies.addAll(
+            cutDependencies.createDependencies(
+                startPositions.get(index), lastPositions.get(index)));
+      }
       lastStep = step;
       lastCutNanos = loop.getMonotonicNanos();
       hasAdvanced = false;
-      writer.append(new LogEntry.Cut(lastPositions, step));
+      writer.append(new LogEntry.Cut(lastPositions, step, dependencies));
     }
   }
 
