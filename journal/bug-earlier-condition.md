@@ -27,7 +27,7 @@ columns of joins and lookups, and reach sinks.
 
 **Refused instead.** A confluent threshold must emit when new records cross, before it can know whether waiting ones would have crossed
 first, so it cannot choose between two `select`s. Commutative custom code is not proven to commute under two sets of parameters. Earlier lookup
-tables are not kept, because nothing removes an earlier definition and the bundle would grow by a table with each update. That was not attempted.
+tables are [kept up to a limit](bug-refused-edits.md).
 
 **Cost.** Until it is reset or removed, a component on such a path shares no sort. A sink on the path is written twice, with and without the column.
 A confluent threshold behind waiting records has one more copy of its aggregates for each change. The speed was not measured.

@@ -73,7 +73,7 @@ final class PipelineFixture {
     this(Bundles.create(getText(componentsAndSinks), options), memoryLimitBytes);
   }
 
-  private PipelineFixture(Bundle bundle, long memoryLimitBytes) {
+  PipelineFixture(Bundle bundle, long memoryLimitBytes) {
     this(new PipelineCompiler().compile(bundle), memoryLimitBytes);
     this.bundle = bundle;
   }
@@ -108,10 +108,14 @@ final class PipelineFixture {
 
   /** Continues with another pipeline as the change analysis decides, which must refuse nothing. */
   void applyChange(String componentsAndSinks, String... acceptedNames) throws IOException {
+    applyChange(Bundles.create(getText(componentsAndSinks), Map.of("shards", "2")), acceptedNames);
+  }
+
+  void applyChange(Bundle nextBundle, String... acceptedNames) throws IOException {
     ChangeReport report =
         ChangeAnalyzer.analyze(
             new ChangeAnalyzer.Running(bundle, Map.of(), Map.of()),
-            Bundles.create(getText(componentsAndSinks), Map.of("shards", "2")),
+            nextBundle,
             Set.of(acceptedNames),
             Set.of());
     assertThat(report.getRefusals()).isEmpty();

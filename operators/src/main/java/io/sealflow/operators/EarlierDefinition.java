@@ -14,12 +14,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param condition the {@code when}, {@code having} or {@code where}
  * @param results the {@code select}, {@code compute} or {@code add}
+ * @param table that of a lookup; null for its present one
  */
 public record EarlierDefinition(
     long endVersion,
     @Nullable Expression condition,
     List<NamedExpression> results,
-    Map<String, Object> parameters) {
+    Map<String, Object> parameters,
+    @Nullable EarlierTable table) {
+  public EarlierDefinition(
+      long endVersion,
+      @Nullable Expression condition,
+      List<NamedExpression> results,
+      Map<String, Object> parameters) {
+    this(endVersion, condition, results, parameters, null);
+  }
+
   public static EarlierDefinition of(long endVersion, Component component) {
     return switch (component) {
       case Component.Threshold threshold ->
@@ -48,6 +58,8 @@ public record EarlierDefinition(
           new Component.Filter(signature, Objects.requireNonNull(condition));
       case Component.Custom(var signature, var className, _, var rules) ->
           new Component.Custom(signature, className, parameters, rules);
+      case Component.Lookup lookup when table != null ->
+          new Component.Lookup(lookup.signature(), table.getTable(lookup), lookup.on());
       default -> component;
     };
   }

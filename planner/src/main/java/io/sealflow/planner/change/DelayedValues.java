@@ -1,16 +1,16 @@
 package io.sealflow.planner.change;
 
 import io.sealflow.model.Component;
+import io.sealflow.model.LookupTable;
 import io.sealflow.model.Signature;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.operators.factory.Operators;
 import io.sealflow.planner.change.Definitions.Constants;
-import java.nio.ByteBuffer;
+import java.util.AbstractList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -110,13 +110,41 @@ final class DelayedValues {
 
   private Object describeTableField(Component.Lookup lookup, String field) {
     String input = lookup.getInputs().getFirst().stream();
-    byte[] table = Objects.requireNonNull(pipeline.bundle().tables().get(lookup.table().file()));
     return List.of(
         field,
         lookup.on().stream().map(key -> describeField(input, key)).toList(),
         selectConstants.apply(lookup.getName()) == Constants.COMPARED
-            ? ByteBuffer.wrap(table)
+            ? findTableId(lookup, field)
             : Constants.IGNORED);
+  }
+
+  /**
+   * Returns the id of the keys and the values of {@code field}, which it reads once for each table.
+   */
+  private int findTableId(Component.Lookup lookup, String field) {
+    LookupTable table = lookup.table();
+    var columns =
+        Stream.concat(lookup.on().stream(), Stream.of(field))
+            .map(name -> table.columns().get(table.schema().requireIndex(name)))
+            .toList();
+    Integer id = ids.get(columns);
+    if (id == null) {
+      var cells =
+          new AbstractList<@Nullable Object>() {
+            @Override
+            public @Nullable Object get(int index) {
+              return columns.get(index % columns.size()).getObject(index / columns.size());
+            }
+
+            @Override
+            public int size() {
+              return columns.size() * table.rowCount();
+            }
+          };
+      id = ids.computeIfAbsent(cells, _ -> ids.size());
+      ids.put(columns, id);
+    }
+    return id;
   }
 
   private Object describeExpression(Component component, @Nullable Expression expression) {

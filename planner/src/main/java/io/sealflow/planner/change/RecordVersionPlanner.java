@@ -6,6 +6,7 @@ import io.sealflow.model.Signature;
 import io.sealflow.model.expression.Expressions;
 import io.sealflow.model.expression.NamedExpression;
 import io.sealflow.operators.EarlierDefinition;
+import io.sealflow.operators.EarlierTable;
 import io.sealflow.operators.RecordVersions;
 import io.sealflow.operators.custom.CustomFactory;
 import io.sealflow.operators.factory.Operators;
@@ -29,6 +30,9 @@ import java.util.stream.Stream;
  * their earlier definitions, and the streams that lead to them carry each record's version.
  */
 final class RecordVersionPlanner {
+  /** Bounds the heap for the earlier tables of one lookup, which only an acceptance removes. */
+  private static final int MAX_EARLIER_TABLE_MEBIBYTES = 8;
+
   private final PlannedVersion before;
   private final PlannedVersion after;
   private final Map<String, ComponentChange> changes;
@@ -271,8 +275,9 @@ final class RecordVersionPlanner {
   }
 
   private void addDefinitions(String name, String previousName) {
-    if (before.hasOtherTable(previousName, after, name)) {
-      addRisk(name, "the previous table is not kept");
+    if (after.getComponent(name) instanceof Component.Lookup lookup) {
+      addTables((Component.Lookup) before.getComponent(previousName), lookup);
+      return;
     }
     var adapter = new DefinitionAdapter(before, after, previousName, name);
     List<EarlierDefinition> earlier = new ArrayList<>();
@@ -297,6 +302,34 @@ final class RecordVersionPlanner {
       currentVersion = Math.max(currentVersion, earlier.getLast().endVersion());
     } else {
       addRisk(name, "with the previous one a result would depend on the order of arrival");
+    }
+  }
+
+  private void addTables(Component.Lookup previous, Component.Lookup next) {
+    String name = next.getName();
+    List<EarlierDefinition> earlier = new ArrayList<>(running.getEarlierDefinitions(name));
+    boolean isChanged = before.hasOtherTable(after, name);
+    if (!isChanged && earlier.isEmpty()) {
+      return;
+    }
+    long heapBytes = isChanged ? previous.table().getHeapBytes() : 0;
+    for (EarlierDefinition definition : earlier) {
+      heapBytes += Objects.requireNonNull(definition.table()).getTable(previous).getHeapBytes();
+    }
+    if (!previous.on().equals(next.on())
+        || !previous.table().schema().equals(next.table().schema())) {
+      addRisk(name, "the previous table has other fields or another key");
+    } else if (heapBytes > MAX_EARLIER_TABLE_MEBIBYTES << 20) {
+      addRisk(
+          name, "its previous tables would need more than " + MAX_EARLIER_TABLE_MEBIBYTES + " MiB");
+    } else {
+      if (isChanged) {
+        currentVersion = running.current() + 1;
+        earlier.add(
+            new EarlierDefinition(
+                currentVersion, null, List.of(), Map.of(), new EarlierTable(previous.table())));
+      }
+      definitions.put(name, earlier);
     }
   }
 

@@ -12,6 +12,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
@@ -372,7 +374,7 @@ class PartialResultsTest {
   }
 
   @Test
-  void newTableIsRefusedBehindWaitingRecords() {
+  void largeTableIsNotKeptBehindWaitingRecords() {
     String text =
         PIPELINE.replace(
             "# more",
@@ -382,7 +384,11 @@ class PartialResultsTest {
         delayed: {type: lookup, input: firsts, on: [key], table: rates.csv, fields: {key: int64, rate: int64}}
       """);
     List<Bundle> bundles =
-        Stream.of("key,rate\n1,1\n", "key,rate\n1,2\n")
+        Stream.of(
+                IntStream.range(0, 1_000_000)
+                    .mapToObj(key -> key + ",1\n")
+                    .collect(Collectors.joining("", "key,rate\n", "")),
+                "key,rate\n1,2\n")
             .map(
                 table ->
                     new PipelineFiles(
