@@ -199,6 +199,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [A seal term mixed the windows of two streams](bug-mixed-windows.md)
 - [Monotone thresholds got a sequencer](bug-monotone-forms.md)
 - [An upgrade from 0.1.0 split the key -0.0](bug-negative-zero-key.md)
+- [Held output got a replacement's new code](bug-new-code-for-held-output.md)
 - [Records that waited for a seal got a replacement's new code](bug-new-code-for-waiting-records.md)
 - [A new leader reported punctual producers as stalled](bug-new-leader-stall-alarms.md)
 - [An idle shard handed over a checkpoint of release 0.1.0](bug-old-checkpoint-at-barrier.md)
@@ -223,12 +224,15 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [Record versions affected later records, or were lost](bug-record-versions.md)
 - [Changes that promise to keep the state were refused](bug-refused-compatible-changes.md)
 - [A refused cursor created a subscription](bug-refused-cursor-subscription.md)
+- [Edits that release b34eadf1 accepted needed `--accept`](bug-refused-edits.md)
 - [A refused Kafka import left members without a timeout](bug-refused-import-members.md)
 - [A refused row advanced the automatic seal](bug-refused-row-advances-seal.md)
 - [Regressions of the stricter comparison and of the gateway's limits](bug-regressions-of-retries-and-gateway.md)
 - [A cursor of 0.1.0 can skip records after a restore](bug-released-cursor-after-restore.md)
+- [Removing an unfiltered aggregate crashed `deploy`](bug-relevance-filter-of-versions.md)
 - [A removed `avg` placed false holds for waiting records](bug-removed-average.md)
 - [A removed source acknowledged events](bug-removed-source.md)
+- [A renamed or split `map` dropped the constants of waiting records](bug-renamed-map.md)
 - [Reordered fields changed the results of a kept component](bug-reordered-tie-fields.md)
 - [A repeated `produce --max-lateness` advanced no seal](bug-repeated-file-seal.md)
 - [The report had an empty source name, a wrong warning and an incomplete search](bug-report-details.md)
@@ -247,10 +251,12 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [A roll under a producer's credential kept unreachable replicas](bug-roll-ignores-suspected-nodes.md)
 - [After a rotation, HTTP clients still trusted the retired authority](bug-rotated-trust-file.md)
 - [`consume` asked the wrong replicas for the end of its input](bug-saved-input-quorum.md)
+- [A key could change its side of a self-join](bug-self-join-side.md)
 - [A worker read the checkpoint of a shard that it had deleted](bug-served-deleted-checkpoint.md)
 - [Moving a shard deleted its last copies](bug-shard-moves.md)
 - [No leader after a restart beside a silent controller](bug-silent-controller.md)
 - [Producers expired while most members were silent](bug-silent-majority.md)
+- [A simplified filter dropped a waiting record](bug-simplified-filter.md)
 - [Copies of different times made workers skip new events](bug-skewed-backups.md)
 - [Restored cuts named entries that their source had lost](bug-skewed-cuts.md)
 - [A record could be skipped in only one component of a stage](bug-skip-in-second-component.md)
@@ -281,6 +287,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [One step or chunk of an ARRIVAL stage had unbounded output](bug-unbounded-arrival-output.md)
 - [One call of an engine in a step or a cut kept all its output in the heap](bug-unbounded-computed-output.md)
 - [All windows before a step had to fit the heap at once](bug-unbounded-input-before-step.md)
+- [An unchanged threshold was refused](bug-unchanged-threshold-refused.md)
 - [Seal keys and batch rows of the wrong type were accepted](bug-unchecked-value-types.md)
 - [A retry that was not compared counted as saved](bug-uncompared-retries.md)
 - [Unordered outputs delivered rows that one replica had computed](bug-unconfirmed-arrival-rows.md)
