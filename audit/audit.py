@@ -47,6 +47,7 @@ def create_options(arguments: argparse.Namespace, cluster_file: Path, gateway_ur
         arguments.seed,
         arguments.rate,
         arguments.shards,
+        arguments.upgrade_from is not None,
     )
 
 

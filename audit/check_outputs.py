@@ -41,7 +41,7 @@ def check_added_sink(history: History, counts: Counter[str]) -> Iterator[Violati
     counts["rows of an added component"] = len(rows)
     first_slots = [row[1] for row in rows]
     # After an upgrade from 0.1.0, the first complete window follows the wall clock, and so all of the audit's events.
-    if not any(fault["kind"].startswith("upgrade") for fault in history.faults):
+    if not history.upgraded_at or history.had_checksums:
         first_slots.append(START_TIME_MS + 1000 * activations[0] + 1)
     first_slot = min(first_slots, default=float("inf"))
     expected_rows = (row for row in history.get_rows("totals") if row[1] >= first_slot)

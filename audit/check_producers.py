@@ -16,7 +16,9 @@ from producers import GATEWAY_PRODUCER
 
 SAVED = "SAVED"
 REMEMBERED_REFUSAL_COUNT = 256
+EXACT_CHECKSUM_COUNT = 1024
 LEGACY_EXACT_CHECKSUM_COUNT = 1024
+LEGACY_LEADING_CHECKSUM_COUNT = 16
 LEGACY_DISTANCE_PER_RANGE_LENGTH = 16
 
 
@@ -81,9 +83,9 @@ class ProducerModel:
         self.memberships.append((opening.ended_at, member_until) if self.is_removable else (0, inf))
 
     def _record_legacy_checksums(self, calls: list[Call]) -> None:
-        """b34eadf1 logs the checksums of a session's events after each HTTP request, and before each retry.
+        """b34eadf1 commits the checksums of a producer's first events, and of an HTTP request, before it answers.
 
-        They are committed once a later send of new events has succeeded.
+        It logs those of a session's other events before each retry, and commits them with the next new events.
         """
         is_gateway = (self.source, self.name) == (GATEWAY_PRODUCER.source, GATEWAY_PRODUCER.name)
         committed_end = logged_end = sent_end = len(self.log)
@@ -93,7 +95,11 @@ class ProducerModel:
             if not call.has_succeeded or call.ended_at > self.upgraded_at:
                 return
             end = call.request["first_sequence"] + len(call.request["rows"])
-            if is_gateway or call.request["first_sequence"] < sent_end:
+            if is_gateway:
+                self.legacy_checksums.update(range(sent_end, end))
+            elif end >= LEGACY_LEADING_CHECKSUM_COUNT:
+                self.legacy_checksums.update(range(len(self.log), LEGACY_LEADING_CHECKSUM_COUNT))
+            if call.request["first_sequence"] < sent_end:
                 logged_end = sent_end
             if end > sent_end:
                 self.legacy_checksums.update(range(committed_end, logged_end))
@@ -111,6 +117,14 @@ class ProducerModel:
             each in repeated and each in self.legacy_checksums
             for each in range(sequence - radius, sequence + radius + 1)
         )
+
+    def _get_changed_retry_outcomes(self, sequence: int) -> set[str]:
+        """Returns the permitted outcomes of an event that differs from the first one with its sequence number."""
+        original_outcome = self.log[sequence][1]
+        if original_outcome != SAVED:
+            return {original_outcome, "SEQUENCE_CONFLICT", "OUTCOME_UNKNOWN"}
+        has_own_checksum = sequence >= max(self.legacy_count, len(self.log) - EXACT_CHECKSUM_COUNT)
+        return {"SEQUENCE_CONFLICT"} if has_own_checksum else {"SEQUENCE_CONFLICT", "OUTCOME_UNKNOWN"}
 
     def _check_opening(self, opening: Call) -> None:
         self.counts["sessions"] += 1
@@ -150,8 +164,8 @@ class ProducerModel:
             expected, actual = self.log[sequence][1], refusals.get(sequence, SAVED)
             if is_retry and create_event(row) != self.log[sequence][0]:
                 self.counts["changed retries"] += 1
-                if actual == SAVED:
-                    self._report("retries", f"sequence {sequence}, changed at {call.started_at:.3f} s, got {SAVED}")
+                if actual not in self._get_changed_retry_outcomes(sequence):
+                    self._report("retries", f"sequence {sequence}, changed at {call.started_at:.3f} s, got {actual}")
                 continue
             self.counts["retried events" if is_retry else f"events with the outcome {actual}"] += 1
             self.confirmed_sequence = max(self.confirmed_sequence, sequence)

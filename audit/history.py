@@ -14,11 +14,11 @@ from model import Json, Row
 class HistoryWriter:
     """A call is recorded before it is made and a result after it has arrived."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, is_earlier_release: bool) -> None:
         self._file = path.open("w", encoding="utf-8", buffering=1)
         self._lock = threading.Lock()
         self._start = time.monotonic()
-        self.is_upgraded = False
+        self.is_earlier_release = is_earlier_release
 
     def get_time(self) -> float:
         return time.monotonic() - self._start
@@ -32,7 +32,7 @@ class HistoryWriter:
     def record_upgrade(self, had_checksums: bool) -> None:
         """Records that no node or client of the earlier release runs any more."""
         self.append_record("upgrade", had_checksums=had_checksums)
-        self.is_upgraded = True
+        self.is_earlier_release = False
 
     def close(self) -> None:
         """Discards later records, which stalled client threads may still append."""

@@ -51,6 +51,11 @@ def refuse_saved_retry(history: History) -> None:
         sent_ids.add(call.request["rows"][0][0])
 
 
+def acknowledge_changed_retry(history: History) -> None:
+    conflict = next(call for call in find_calls(history, "send") if "SEQUENCE_CONFLICT" in str(call.result))
+    conflict.result["refusals"] = []
+
+
 def acknowledge_fenced_sessions(history: History) -> None:
     for call in history.calls:
         if call.request["operation"] == "send" and call.result.get("error") == "PRODUCER_FENCED":
@@ -99,6 +104,7 @@ MUTATIONS: dict[str, tuple[str, Callable[[History], None]]] = {
     "a confirmed seal is lost": ("late events", lose_seal),
     "a late event is accepted": ("late events", accept_late_event),
     "the retry of a saved event is refused": ("retries", refuse_saved_retry),
+    "a changed retry is acknowledged": ("retries", acknowledge_changed_retry),
     "a fenced session is acknowledged": ("fencing", acknowledge_fenced_sessions),
     "a session is fenced without a successor": ("fencing", fence_without_successor),
     "a tally precedes its key's seals": ("no early output", delay_seals),

@@ -91,7 +91,7 @@ class ProducerDriver:
             if self._random.random() < 0.02 and self._batches:
                 first, rows = self._random.choice(self._batches)
                 self._resend_batch(first, rows)
-                if self._history.is_upgraded:
+                if not self._history.is_earlier_release:
                     self._resend_batch(first, [[row[0] + CHANGED_ID_OFFSET, *row[1:]] for row in rows])
             if not self._await_results(MAX_OUTSTANDING_CALLS):
                 self.open_session()

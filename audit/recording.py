@@ -49,6 +49,7 @@ class RecordingOptions:
     seed: int
     rate: int
     shard_count: int
+    is_earlier_release: bool
 
 
 class Recording:
@@ -69,7 +70,7 @@ class Recording:
         self._is_upgraded = False
         self._is_switching = threading.Event()
         self._switch_seconds = 1.0
-        self.history = HistoryWriter(directory / "history.jsonl")
+        self.history = HistoryWriter(directory / "history.jsonl", options.is_earlier_release)
         self._adapters: list[Adapter] = []
         self._producer_adapters = [self._start_adapter() for _ in range(PRODUCER_PROCESS_COUNT)]
         self._consumer_adapter = self._start_adapter()
