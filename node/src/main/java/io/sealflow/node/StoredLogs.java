@@ -60,6 +60,11 @@ final class StoredLogs implements CommittedLogs {
   }
 
   @Override
+  public long getStoredOffset(LogId log) {
+    return Arrays.stream(roles).mapToLong(role -> role.getStoredOffset(log)).max().orElse(0);
+  }
+
+  @Override
   public boolean isJournalFull() {
     return Arrays.stream(roles).anyMatch(CommittedLogs::isJournalFull);
   }

@@ -5,25 +5,40 @@ import static io.sealflow.node.CopyPipeline.PRODUCER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sealflow.client.ConsumerOptions;
+import io.sealflow.client.Cursor;
 import io.sealflow.client.Producer;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.client.SinkConsumer;
 import io.sealflow.protocol.control.MetadataMessages;
+import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.feed.FeedMessages;
+import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.log.LogMessages;
+import io.sealflow.protocol.wire.Message;
 import io.sealflow.simulator.SimulatedClient;
 import io.sealflow.simulator.Simulation;
+import io.sealflow.worker.computed.ComputedLogMessages;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Where a consumer without a cursor starts, and when it has caught up. */
 class ConsumerBoundsTest {
   private static final String EXPIRING =
       CopyPipeline.TEXT.replace("[events]", "[{stream: events, retention: 10s}]");
+  private static final String NUMBERED =
+      CopyPipeline.TEXT.replace(
+          "sinks: [events]",
+          "components: {numbered: {type: sequence, input: events}}\nsinks: [events, numbered]");
+  private static final int INFORMED_NODE_ID = 5;
 
   private final Simulation simulation = new Simulation(1);
-  private final CopyPipeline pipeline = new CopyPipeline(simulation, 3);
+  private final CopyPipeline pipeline =
+      new CopyPipeline(simulation, 3, NodeRole.INGEST, NodeRole.WORKER, NodeRole.SEQUENCER);
   private final Producer producer = pipeline.waitFor(pipeline.client.openProducer(PRODUCER));
   private final SimulatedClient process = simulation.addClient();
   private final SealflowClient client = pipeline.connect(process);
@@ -76,6 +91,29 @@ class ConsumerBoundsTest {
     assertThat(pipeline.readIds(consumer, _ -> consumer.hasCaughtUp())).containsExactly(0L, 1L);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void doesNotCatchUpBeforeAnEntryWhoseCommitOnlyOneReplicaKnows(boolean isComputed) {
+    if (isComputed) {
+      pipeline.replacePipeline(NUMBERED);
+    }
+    ConsumerOptions options = isComputed ? ConsumerOptions.of("numbered") : CONSUMER;
+    pipeline.produceRecords(producer, 1);
+    SinkConsumer earlier = pipeline.waitFor(pipeline.client.openConsumer(options));
+    assertThat(pipeline.readIds(earlier, ids -> !ids.isEmpty())).containsExactly(0L);
+    Cursor cursor = earlier.getCursor();
+    simulation.runFor(Duration.ofSeconds(1));
+    simulation.getNetwork().setFilter(this::isDeliveredWithHiddenCommits);
+    pipeline.waitFor(pipeline.sendEvents(producer, 1));
+    assertThat(pipeline.readIds(earlier, ids -> !ids.isEmpty())).containsExactly(1L);
+
+    SinkConsumer consumer = pipeline.waitFor(client.openConsumer(options.withCursor(cursor)));
+    simulation.runFor(Duration.ofMillis(200));
+    dropMessages();
+
+    assertThat(pipeline.readIds(consumer, _ -> consumer.hasCaughtUp())).containsExactly(1L);
+  }
+
   @Test
   void catchesUpWithoutControllersAndOneReplica() {
     pipeline.produceRecords(producer, 2);
@@ -113,6 +151,24 @@ class ConsumerBoundsTest {
     simulation.runFor(Duration.ofSeconds(40));
 
     assertThatThrownBy(() -> pipeline.readBatch(consumer)).hasMessageContaining("CURSOR_EXPIRED");
+  }
+
+  /** Only one replica learns of commits, and the consumer's process does not hear from that one. */
+  private boolean isDeliveredWithHiddenCommits(int sender, int receiver, Message message) {
+    if (receiver == process.getAddress()) {
+      return sender != INFORMED_NODE_ID && !(message instanceof FeedMessages.Data);
+    }
+    return receiver == INFORMED_NODE_ID
+        || switch (message) {
+          case ComputedLogMessages.Votes _ -> false;
+          case LogMessages.Appends(List<LogMessages.Append> appends) ->
+              appends.stream()
+                  .noneMatch(
+                      append ->
+                          append.log().group().kind() == LogGroup.Kind.OUTPUT
+                              && append.committedOffset() > 1);
+          default -> true;
+        };
   }
 
   /** Drops only the messages of {@code types} that are sent to the consumer's process. */

@@ -46,6 +46,10 @@ final class CopyPipeline {
   private long nextId;
 
   CopyPipeline(Simulation simulation, int dataNodeCount) {
+    this(simulation, dataNodeCount, NodeRole.INGEST, NodeRole.WORKER);
+  }
+
+  CopyPipeline(Simulation simulation, int dataNodeCount, NodeRole... dataRoles) {
     this.simulation = simulation;
     cluster =
         new AssembledCluster(
@@ -55,7 +59,7 @@ final class CopyPipeline {
                     id ->
                         id < 3
                             ? Simulation.createNodeSpec(id, NodeRole.CONTROLLER)
-                            : Simulation.createNodeSpec(id, NodeRole.INGEST, NodeRole.WORKER))
+                            : Simulation.createNodeSpec(id, dataRoles))
                 .toList());
     client = connect(simulation.addClient());
     Bundle bundle = createBundle(TEXT);

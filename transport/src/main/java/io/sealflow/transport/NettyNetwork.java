@@ -62,6 +62,7 @@ public final class NettyNetwork implements Network {
   private final Map<Class<? extends Message>, Principal.Role[]> senderRoles = new HashMap<>();
   private final Set<Connection> connections = new HashSet<>();
   private final KnownRevocations knownRevocations;
+  private final List<X509Certificate> localChain;
   private final Set<Integer> refusingNodeIds = new HashSet<>();
   private Consumer<String> refusalListener = reason -> {};
   private IntConsumer dialFailureListener = nodeId -> {};
@@ -74,6 +75,7 @@ public final class NettyNetwork implements Network {
     this.localNodeId = localNodeId;
     isLoopbackEncrypted = cluster.isLoopbackEncrypted();
     knownRevocations = new KnownRevocations(credential);
+    localChain = credential.getChain();
     setHandler(
         RevocationUpdate.class,
         (peer, update) -> ((RemotePeer) peer).acceptRevocations(update.revocations()));
@@ -215,7 +217,12 @@ public final class NettyNetwork implements Network {
     }
   }
 
+  /** An expired credential fails in the TLS handshake, before a hello could name the reason. */
   void reportDialFailure(int nodeId) {
+    String refusal = localNodeId == Peer.CLIENT_NODE_ID ? findRefusal(localChain) : null;
+    if (refusal != null) {
+      reportRefusal(nodeId, refusal);
+    }
     loop.execute(() -> dialFailureListener.accept(nodeId));
   }
 

@@ -110,6 +110,11 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
   }
 
   @Override
+  public long getStoredOffset(LogId log) {
+    return resources.computedLogs().getStoredOffset(log);
+  }
+
+  @Override
   public boolean isRecovering(LogId log) {
     if (log.group().kind() != LogGroup.Kind.OUTPUT || log.group().index() < 0) {
       return false;

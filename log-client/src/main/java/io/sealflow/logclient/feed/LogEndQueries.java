@@ -20,21 +20,26 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Implements {@link Feeds#queryEnds}. Only a replica's first report counts, so the ends are fixed.
+ * Implements {@link Feeds#queryEnds}. An entry is stored on a quorum, but one replica that knows of
+ * its commit can deliver it. So a committed offset is a log's end only once every replica has
+ * reported, or once it covers all that a quorum had stored.
  */
 final class LogEndQueries {
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(20);
   private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(320);
 
-  /** {@code reports} holds, by log index and node id, the reported end. */
-  private record Query(LogGroup group, List<Map<Integer, Long>> reports, Consumer<long[]> onEnds) {
-    List<LogId> getPendingLogs() {
-      return IntStream.range(0, reports.size())
-          .filter(logIndex -> reports.get(logIndex).size() < Replication.QUORUM)
-          .mapToObj(group::getLog)
-          .toList();
+  /** The highest committed and the lowest stored offset that a replica has reported. */
+  private record Report(long committedOffset, long storedOffset) {
+    Report mergeWith(Report other) {
+      return new Report(
+          Math.max(committedOffset, other.committedOffset),
+          Math.min(storedOffset, other.storedOffset));
     }
   }
+
+  /** {@code reports} is indexed by log index and node id. */
+  private record Query(
+      LogGroup group, List<Map<Integer, Report>> reports, Consumer<long[]> onEnds) {}
 
   private final EventLoop loop;
   private final Network network;
@@ -49,8 +54,8 @@ final class LogEndQueries {
   }
 
   EventLoop.Timer startQuery(long queryId, LogGroup group, Consumer<long[]> onEnds) {
-    List<Map<Integer, Long>> reports =
-        Stream.<Map<Integer, Long>>generate(HashMap::new)
+    List<Map<Integer, Report>> reports =
+        Stream.<Map<Integer, Report>>generate(HashMap::new)
             .limit(locator.getLogCount(group))
             .toList();
     queries.put(queryId, new Query(group, reports, onEnds));
@@ -63,12 +68,33 @@ final class LogEndQueries {
     if (query == null) {
       return;
     }
-    query.getPendingLogs().stream()
+    getPendingLogs(query).stream()
         .flatMap(log -> locator.getLastReplicaNodes(log).stream())
         .distinct()
         .forEach(nodeId -> network.getPeer(nodeId).send(new GetLogEnds(queryId, query.group)));
     Duration nextDelay = Collections.min(List.of(retryDelay.multipliedBy(2), MAX_RETRY_DELAY));
     loop.schedule(retryDelay, () -> sendRequests(queryId, nextDelay));
+  }
+
+  private static List<LogId> getPendingLogs(Query query) {
+    return IntStream.range(0, query.reports.size())
+        .mapToObj(query.group::getLog)
+        .filter(log -> !isEndKnown(query.reports.get(log.index())))
+        .toList();
+  }
+
+  private static boolean isEndKnown(Map<Integer, Report> reports) {
+    if (reports.size() < Replication.QUORUM) {
+      return false;
+    }
+    long committedOffset = getCommittedOffset(reports);
+    long coveredCount =
+        reports.values().stream().filter(report -> report.storedOffset <= committedOffset).count();
+    return coveredCount >= Replication.QUORUM || reports.size() >= Replication.REPLICA_COUNT;
+  }
+
+  private static long getCommittedOffset(Map<Integer, Report> reports) {
+    return reports.values().stream().mapToLong(Report::committedOffset).max().orElseThrow();
   }
 
   private void handleReply(Peer peer, LogEnds reply) {
@@ -78,13 +104,14 @@ final class LogEndQueries {
     }
     for (int logIndex = 0; logIndex < query.reports.size(); logIndex++) {
       if (reply.endOffsets()[logIndex] != FeedMessages.UNAVAILABLE) {
-        query.reports.get(logIndex).putIfAbsent(peer.getNodeId(), reply.endOffsets()[logIndex]);
+        Report report = new Report(reply.endOffsets()[logIndex], reply.storedOffsets()[logIndex]);
+        query.reports.get(logIndex).merge(peer.getNodeId(), report, Report::mergeWith);
       }
     }
-    if (query.getPendingLogs().isEmpty()) {
+    if (getPendingLogs(query).isEmpty()) {
       queries.remove(reply.queryId());
       query.onEnds.accept(
-          query.reports.stream().mapToLong(ends -> Collections.max(ends.values())).toArray());
+          query.reports.stream().mapToLong(LogEndQueries::getCommittedOffset).toArray());
     }
   }
 }

@@ -190,6 +190,22 @@ class TransportSecurityTest {
     assertThat(received).isEmpty();
   }
 
+  @Test
+  void clientReportsTheExpiryOfItsCredentialAsARefusal() throws Exception {
+    ClusterFile cluster = createCluster("a", false);
+    listen(serverLoop, cluster, 0);
+    Path file = directory.resolve("expired.pem");
+    CertificateAuthority.issueCredential(
+        cluster, new Principal(Principal.Role.CONSUMER, "export"), Duration.ofMinutes(-1), file);
+    NettyNetwork client = NettyNetwork.createClient(clientLoop, cluster, Credential.read(file));
+    CompletableFuture<String> refusal = new CompletableFuture<>();
+    client.setRefusalListener(refusal::complete);
+
+    assertThatThrownBy(() -> connectToNode(client, 0)).hasCauseInstanceOf(ClusterException.class);
+
+    assertThat(refusal.getNow("none")).endsWith("has expired");
+  }
+
   /** Certificates hold whole seconds. */
   private Credential issueLaterNodeCredential(ClusterFile cluster) throws InterruptedException {
     Thread.sleep(Duration.ofSeconds(1));

@@ -155,7 +155,10 @@ public final class FeedMessages implements MessageCatalog {
   @MessageType(id = 306, senders = Role.CONSUMER)
   public record GetLogEnds(long queryId, LogGroup group) implements Message {}
 
-  /** By log index, the committed end, or {@link #UNAVAILABLE} unless the server must know it. */
+  /**
+   * By log index, the committed end, or {@link #UNAVAILABLE} unless the server must know it, and
+   * the end of the entries that the server may have acknowledged.
+   */
   @MessageType(id = 307)
-  public record LogEnds(long queryId, long[] endOffsets) implements Message {}
+  public record LogEnds(long queryId, long[] endOffsets, long[] storedOffsets) implements Message {}
 }

@@ -13,6 +13,14 @@ public interface CommittedLogs {
   long getCommittedOffset(LogId log);
 
   /**
+   * Returns the end of the entries that this node may have acknowledged. Another replica can know
+   * that they are committed before this node does.
+   */
+  default long getStoredOffset(LogId log) {
+    return getCommittedOffset(log);
+  }
+
+  /**
    * Returns whether this node may hold committed entries of {@code log} beyond {@link
    * #getCommittedOffset} that it has not confirmed since its start.
    */

@@ -33,7 +33,9 @@ final class LogEndResponder {
     LogGroup group = query.group();
     long[] endOffsets = new long[isActiveOutput(group) ? locator.getLogCount(group) : 0];
     Arrays.setAll(endOffsets, logIndex -> getEndOffset(group.getLog(logIndex)));
-    reader.send(new LogEnds(query.queryId(), endOffsets));
+    long[] storedOffsets = new long[endOffsets.length];
+    Arrays.setAll(storedOffsets, logIndex -> logs.getStoredOffset(group.getLog(logIndex)));
+    reader.send(new LogEnds(query.queryId(), endOffsets, storedOffsets));
   }
 
   /**

@@ -100,6 +100,13 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
   }
 
   @Override
+  public long getStoredOffset(LogId log) {
+    LogReplica replica = replicas.get(log);
+    SegmentTail tail = replica == null ? null : replica.getTail();
+    return Math.max(getCommittedOffset(log), tail == null ? 0 : tail.getOffset());
+  }
+
+  @Override
   public long getEpoch(LogId log) {
     LogReplica replica = replicas.get(log);
     return replica == null ? 0 : replica.getRecord().epoch();

@@ -101,6 +101,12 @@ public final class ComputedLogs implements CommittedLogs {
     return computed == null ? 0 : computed.getCommittedOffset();
   }
 
+  @Override
+  public long getStoredOffset(LogId log) {
+    ComputedLog computed = logs.get(log);
+    return computed == null ? 0 : computed.getPosition().offset();
+  }
+
   /** Also returns true for a log that is not open. */
   @Override
   public boolean isRecovering(LogId log) {
