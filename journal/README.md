@@ -154,6 +154,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [A new component's first window ignored the timers of an ended source](bug-first-window-after-timers.md)
 - [One flapping node blocked all moves in its zone](bug-flapping-node.md)
 - [The size limit of the object rollback made a fold's replicas diverge](bug-fold-object-rollback.md)
+- [A command that skipped all its files forgot them](bug-forgotten-skipped-files.md)
 - [Disks of another cluster or of an abandoned history were used](bug-forked-histories.md)
 - [A founder that restarted blocked its only partner](bug-founder-restarts.md)
 - [Free journal files kept a full disk full](bug-free-journal-files.md)

@@ -1,6 +1,7 @@
 package io.sealflow.cli.run;
 
 import io.sealflow.protocol.control.ProducerRequests.InputHistory;
+import io.sealflow.protocol.log.ProducerState;
 import io.sealflow.protocol.metadata.ProducerInputs;
 import io.sealflow.protocol.metadata.ProducerInputs.Attempt;
 import io.sealflow.protocol.metadata.ProducerInputs.FileSet;
@@ -41,7 +42,36 @@ public final class InputNumbering {
     // An input that has saved nothing is as if it had not been sent.
     if (inputs.removeIf(input -> input.firstSequence() >= nextSequence)) {
       isResumable = false;
+      retainSkippedFiles(history.inputs());
     }
+  }
+
+  /** Adds an input without lines for the files that only removed inputs have listed as skipped. */
+  private void retainSkippedFiles(List<Input> storedInputs) {
+    Set<Long> knownFiles = new HashSet<>(listSkippedFiles(inputs));
+    List<Long> skipped = listSkippedFiles(storedInputs).stream().filter(knownFiles::add).toList();
+    if (!skipped.isEmpty()) {
+      inputs.add(
+          new Input(
+              null,
+              ProducerState.NO_SEQUENCE,
+              true,
+              0,
+              List.of(),
+              new FileSet(List.of(), skipped, false)));
+    }
+  }
+
+  private static List<Long> listSkippedFiles(List<Input> storedInputs) {
+    return storedInputs.stream()
+        .map(Input::files)
+        .flatMap(files -> files == null ? Stream.empty() : files.skipped().stream())
+        .toList();
+  }
+
+  private static boolean hasOtherSkippedFiles(Input input, @Nullable FileSet files) {
+    return input.files() != null
+        && (files == null || !Set.copyOf(files.skipped()).containsAll(input.files().skipped()));
   }
 
   /** Returns the inputs that may have saved lines, oldest first. */
@@ -93,6 +123,7 @@ public final class InputNumbering {
       inputs.removeIf(
           other ->
               other.fingerprint() == null
+                  && !hasOtherSkippedFiles(other, files)
                   && (other.isComplete() || other.firstSequence() == firstSequence));
       removeRepeatedSkips();
       inputs.add(input);

@@ -97,7 +97,9 @@ public record InputSelection(
     }
     Set<Long> complete =
         findCompleteFiles(
-            inputs.stream().filter(input -> input.firstSequence() <= firstSequence).toList());
+            inputs.subList(0, inputs.indexOf(candidates.getFirst()) + 1).stream()
+                .filter(input -> input.firstSequence() <= firstSequence)
+                .toList());
     candidates.forEach(input -> getFiles(input).sent().forEach(complete::remove));
     return skipFiles(complete::contains, !mayHaveDuplicates(candidates.getFirst()));
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.sealflow.protocol.control.ProducerRequests.InputHistory;
 import io.sealflow.protocol.metadata.ProducerInputs;
 import io.sealflow.protocol.seal.SealMap;
+import io.sealflow.protocol.wire.RecordCodec;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -79,6 +80,31 @@ class InputSelectionTest {
         0,
         List.of(),
         new ProducerInputs.FileSet(List.of(sentFiles), List.of(), false));
+  }
+
+  @Test
+  void commandThatSavesNothingKeepsItsSkippedFilesInAFullHistory() {
+    int fileCount = ProducerInputs.MAX_INPUT_COUNT;
+    history =
+        new InputHistory(
+            0,
+            LongStream.range(0, fileCount)
+                .mapToObj(index -> createInput(index, true, index + 1))
+                .toList(),
+            false);
+    var codec = RecordCodec.of(InputHistory.class);
+    var attempt = new ProducerInputs.Attempt(fileCount, SealMap.EMPTY, null);
+
+    for (int count : List.of(fileCount, fileCount, 1, 0, fileCount)) {
+      var numbering =
+          new InputNumbering(
+              history, fileCount, changed -> history = codec.decode(codec.encode(changed)));
+      InputSelection selection = selectDirectory(count).skipSentFiles(numbering.getInputs(), null);
+      assertThat(selection.getSentPaths()).isEmpty();
+      numbering.completeInput(
+          numbering.beginInput(
+              selection.getFingerprint(), selection.getFileSet(), fileCount, 0, attempt));
+    }
   }
 
   @Test
