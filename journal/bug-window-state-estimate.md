@@ -25,3 +25,10 @@ Storing an object reads the size of the one that it replaces. A custom codec in 
 ## Test
 
 `StoredObjectTest.estimateFollowsTheBytesOfObjects`, `WindowStateLimitTest.rowsOfAnIntervalJoinAreWindowState` and `windowOfOnePartitionCountsWithItsOverhead`.
+
+## The strings of `top`
+
+A row counted only its share of a string that several rows of its batch had. `top` then discarded the other rows, so 100 rows with one string counted a hundredth of it.
+A list now counts its strings in full when it is cut (`WindowStateLimitTest.topCountsAStringThatItsDiscardedRowsShared`). A string that many groups share is overestimated.
+
+A review suspected the same of a sliding `count(distinct)`. By the code, its table of values counts like any other; that was not measured.

@@ -6,6 +6,7 @@ import io.sealflow.api.FieldType;
 import io.sealflow.engine.buffer.RowBuffer;
 import io.sealflow.engine.buffer.SortedRows;
 import io.sealflow.engine.progress.ClosedRegion;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.operators.expression.RowOrder;
 import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.batch.Batch;
@@ -193,6 +194,32 @@ sinks: [results]
       assertThat(budget.isExceeded()).isTrue();
     } while (released.nextSlice() != null);
     assertThat(budget.isExceeded()).isFalse();
+  }
+
+  @Test
+  void topCountsAStringThatItsDiscardedRowsShared() {
+    PipelineFixture fixture =
+        PipelineFixture.load(
+            """
+            pipeline: test
+            sources: {events: {fields: {time: timestamp, key: int64, value: int64, text: string}, seal: [time], producers: 1}}
+            components: {results: {type: top, input: events, by: [key, time], order_by: [value], limit: 1, force_order: true}}
+            sinks: [results]
+            """,
+            RuleVersion.V3);
+    int textLength = 10_000;
+    for (long key = 0; key < 50; key++) {
+      long rowKey = key;
+      String text = key + "x".repeat(textLength);
+      fixture.appendRows(
+          "events",
+          LongStream.range(0, 100)
+              .mapToObj(value -> List.of(0L, rowKey, value, text))
+              .toArray(List<?>[]::new));
+      fixture.pipeline.drain();
+
+      assertThat(fixture.pipeline.getWindowStateBytes()).isGreaterThan(key * textLength);
+    }
   }
 
   @Test

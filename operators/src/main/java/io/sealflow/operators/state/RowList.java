@@ -215,7 +215,6 @@ public final class RowList {
   public RowList selectRows(int[] indexes, int count) {
     RowList selected = new RowList(width);
     selected.size = count;
-    selected.stringBytes = stringBytes * count / Math.max(1, size);
     selected.values = new long[2 * count * width];
     selected.strings = strings == null ? null : new String[selected.values.length];
     selected.nulls = nulls == null ? null : new boolean[selected.values.length];
@@ -229,7 +228,21 @@ public final class RowList {
         System.arraycopy(nulls, from, selected.nulls, index * width, width);
       }
     }
+    selected.stringBytes = selected.measureStrings();
     return selected;
+  }
+
+  /** The rows that shared a string may be gone, so only a repetition in the next row is free. */
+  @SuppressWarnings("ReferenceEquality")
+  private long measureStrings() {
+    long byteCount = 0;
+    for (int cell = 0; strings != null && cell < size * width; cell++) {
+      String text = strings[cell];
+      if (text != null && (cell < width || text != strings[cell - width])) {
+        byteCount += ObjectSizes.estimateBytes(text);
+      }
+    }
+    return byteCount;
   }
 
   /** Compares the values of {@code column} in two stored rows, in canonical order. */
