@@ -31,10 +31,32 @@ It now pauses the log as a standby does. That was checked on real processes only
 ## Still open
 
 The writer has no limit. If it recomputes a mostly committed burst in the opposite order, as after a restart of all workers, it keeps a hash of each committed row.
-No checkpoint has the log's order then. A fix needs the writer's input order in its log, or a difference on disk. Neither was built.
-This follows from the code: three restarts of all workers did not show it, so it has no case.
+No checkpoint has the log's order then. A fix needs the writer's input order in its log, or a difference on disk.
+In the simulator it kept 126,770 hashes for 160,000 pairs. Three restarts of all workers on real processes did not show it.
 
 **Cost.** One copy of a checkpoint. With the third replica down, output pauses while the burst is spilled and copied: 13 s for 16 million pairs on a loaded machine.
 Bursts that exceed the limit but would fit the heap now take that path too.
 
 **Test.** `OppositeJoinOrderTest`.
+
+## Failed attempt: matching the log against spilled output
+
+It passed its tests, but made `simulate --replace --seeds 22` miss its barrier. The reason is unknown, so it was discarded. It changed no format, and its work grows with the square of the burst.
+
+A `SpillMatcher` in each `ArrivalLog` ran rounds, during which the log was paused. Let `pending` be the produced rows of `OutputDifference` minus the settled ones,
+`excess` the unmatched log rows minus `pending`, and `limit` the greater of `maxPendingRows` and the unmatched row limit minus `pending`.
+
+| Phase | Work | Ends |
+|---|---|---|
+| `IDLE` | The log is read | When own output is pending and `excess` reaches `limit`. A standby starts its first round only after its 30 s wait for a checkpoint |
+| `AWAITING_DISK` | None | With disk space, by writing the tail of `SpilledOutput`. It returns to `IDLE` once `excess` is at most a quarter of `limit` |
+| `REWRITING` | Each `loadSpilledOutput` replaces the oldest spill file by a newest one, without the rows whose hashes it removes from the unmatched ones, and adjusts the hash sum. Empty files are written too, because load barriers count files. `hasQueuedEntries` is true, because the files are out of order | When each file has been rewritten once |
+| `PRODUCING` | `ShardReplica` processes input without credit, if all outputs `canExceedCredit`. New output is filtered likewise before it spills | When `excess` is at most a quarter of `limit` |
+
+After its first round, a replica ignored `isAtLogRowLimit` until its spilled output was empty. Two further changes also affected replicas that ran no round:
+
+- `ShardReplica` set the limit in its constructor. Its first tick is too late, because a restarted replica has read the log by then.
+- Received entries were queued, and the limit was checked for each entry instead of each chunk. That was a wrong guess, which did not change the test's result.
+
+The test crashed all workers after three quarters of 160,000 pairs had been delivered, and restarted two or three, with both orders of the sources. It required each pair once,
+and that a new metric of unmatched log rows stayed below a third of the pairs.
