@@ -6,7 +6,7 @@
 
 **Cause.** A producer states only in its first session that it has no timeout. Until then, the declared member had the source's 10 s.
 
-**Fix.** A declared member that never had a session does not expire while another declared member has no timeout. Before the first import starts, all members are silent and no timeout runs.
+**Fix.** A declared member that never had a session does not expire while an import has reserved another declared member. At first any member without a timeout had that effect, which was [a regression](bug-absent-producer-never-expires.md). Before the first import starts, all members are silent and no timeout runs.
 
 **Rejected.** Exempting every unopened member: one server that is dead at the first deployment would then hold all windows open.
 

@@ -3,6 +3,7 @@ package io.sealflow.controller;
 import static io.sealflow.controller.SimulatedControlPlane.SOURCE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.metadata.ProducerRecord.State;
@@ -14,9 +15,18 @@ class UnopenedMemberTest {
   private final SimulatedControlPlane cluster = new SimulatedControlPlane(1, 3, 3);
 
   @Test
-  void staysWhileAnotherDeclaredMemberHasNoTimeout() {
-    cluster.deploy(4, 10_000);
+  void expiresBesideAnUnreservedMemberWithoutTimeout() {
+    cluster.deploy(2, 10_000);
     openWithoutTimeout("0");
+    cluster.runForSeconds(60);
+
+    assertThat(getStates()).containsExactly(State.MEMBER, State.EXPIRED);
+  }
+
+  @Test
+  void staysWhileAnImportHasReservedAnotherDeclaredMember() {
+    cluster.deploy(4, 10_000);
+    openAndReserve("0");
     cluster.openProducer("1");
     SimulatedClient process = cluster.simulation.addClient();
     cluster.openProducer(process, "2");
@@ -30,14 +40,23 @@ class UnopenedMemberTest {
   @Test
   void expiresIfOnlyAnUndeclaredMemberHasNoTimeout() {
     cluster.deploy(1, 10_000);
-    openWithoutTimeout("east-0");
+    openAndReserve("east-0");
     cluster.runForSeconds(60);
 
     assertThat(getStates()).containsExactly(State.EXPIRED, State.MEMBER);
   }
 
-  private void openWithoutTimeout(String name) {
+  private void openAndReserve(String name) {
+    long sessionId = openWithoutTimeout(name).getSessionId();
     cluster.waitFor(
+        cluster
+            .connect(cluster.simulation.addClient())
+            .getAdminClient()
+            .reserveProducer(SOURCE, name, sessionId, "import"));
+  }
+
+  private Producer openWithoutTimeout(String name) {
+    return cluster.waitFor(
         cluster
             .connect(cluster.simulation.addClient())
             .openProducer(ProducerOptions.of(SOURCE, name).withoutSessionTimeout()));

@@ -6,6 +6,7 @@ import io.sealflow.controller.store.Transaction;
 import io.sealflow.protocol.control.StallRequests;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.ProducerInputs;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.topology.Source;
 import java.time.Duration;
@@ -91,17 +92,22 @@ public final class SessionMonitor {
 
   /**
    * A member states only in its first session that it has no timeout. Until then, a declared member
-   * has none if another declared one has none, as when the imports of two topics start in turn.
+   * has none if an import feeds another declared one, because the imports of several topics start in turn.
    */
   private Predicate<ProducerEntry> findAwaitedMembers(
       SourceProgress source, List<ProducerEntry> members) {
-    boolean hasMemberWithoutTimeout =
-        members.stream()
-            .anyMatch(member -> !member.record.hasSessionTimeout() && source.isDeclared(member));
+    boolean hasImportedMember =
+        members.stream().anyMatch(member -> isImported(member.record) && source.isDeclared(member));
     return member ->
-        hasMemberWithoutTimeout
+        hasImportedMember
             && source.isDeclared(member)
             && metadata.getWrittenLog(member.record.getLog()).epoch() == 0;
+  }
+
+  /** An import reserves its names. {@code withoutSessionTimeout} alone exempts no other member. */
+  private boolean isImported(ProducerRecord member) {
+    return !member.hasSessionTimeout()
+        && ProducerInputs.getRecord(metadata, member.source(), member.name()).owner() != null;
   }
 
   /**

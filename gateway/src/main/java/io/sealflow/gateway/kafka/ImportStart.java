@@ -41,6 +41,10 @@ final class ImportStart {
     committedOffsets.values().forEach(identity::checkLabel);
   }
 
+  boolean hasCommittedOffsets() {
+    return !committedOffsets.isEmpty();
+  }
+
   /** Throws if a producer lacks events that it had saved when its offset was committed. */
   void checkNothingLost(Map<TopicPartition, Producer> producers, KafkaClients kafka) {
     Map<TopicPartition, Long> firstLostOffsets = new LinkedHashMap<>();

@@ -115,6 +115,11 @@ public final class KafkaImporter {
           new TreeMap<>(Comparator.comparingInt(TopicPartition::partition));
       groupByMembership(added, starts)
           .forEach(group -> producers.putAll(openProducers(group, starts)));
+      if (!starts.hasCommittedOffsets()) {
+        // No name has been used. Until they are reserved, the declared names of other topics can
+        // expire, so this precedes the next call to Kafka.
+        reserveNames(producers);
+      }
       starts.checkNothingLost(producers, kafka);
       producers.forEach(
           (partition, producer) -> {
@@ -123,11 +128,10 @@ public final class KafkaImporter {
             imports.put(
                 partition, new PartitionImport(producer, start, deadLetterTopic, deadLetters::add));
           });
-      // Only now is it known that the sequence numbers of these names are offsets of this topic.
-      producers.entrySet().stream()
-          .map(entry -> reserveName(entry.getKey(), entry.getValue()))
-          .toList()
-          .forEach(CompletableFuture::join);
+      if (starts.hasCommittedOffsets()) {
+        // Only now is it known that the sequence numbers of these names are offsets of this topic.
+        reserveNames(producers);
+      }
     }
   }
 
@@ -184,6 +188,13 @@ public final class KafkaImporter {
   /** Returns the owner for which an import of {@code topic} reserves its producers' names. */
   public static String getOwner(String topic) {
     return "the import of the Kafka topic '" + topic + "'";
+  }
+
+  private void reserveNames(Map<TopicPartition, Producer> producers) {
+    producers.entrySet().stream()
+        .map(entry -> reserveName(entry.getKey(), entry.getValue()))
+        .toList()
+        .forEach(CompletableFuture::join);
   }
 
   private CompletableFuture<?> reserveName(TopicPartition partition, Producer producer) {
