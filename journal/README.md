@@ -97,6 +97,7 @@ the code of their time; the [manual](../README.md) describes the present.
 The [known issues](../README.md#known-issues) are those that are open.
 
 - [Abandoned requests took all permits of a gateway](bug-abandoned-requests.md)
+- [A producer that never connected held every window open](bug-absent-producer-never-expires.md)
 - [An added `avg` used a kept sum](bug-added-average.md)
 - [A node on an added host served a certificate for other hosts](bug-added-host-certificate.md)
 - [No alarm for an open window without producers](bug-alarm-without-members.md)
@@ -179,6 +180,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [A join dropped the rest of a sliced chunk](bug-join-drops-open-chunk.md)
 - [A journal took the disk space of the checkpoint that would truncate it](bug-journal-takes-checkpoint-space.md)
 - [A declared partition expired before its import started](bug-kafka-declared-partition.md)
+- [An import skipped a deleted record that lacked its dead letter](bug-kafka-deleted-dead-letter.md)
 - [An export without its cursor repeated records](bug-kafka-export-lost-cursor.md)
 - [A restarted export moved shards to other partitions](bug-kafka-export-partitions.md)
 - [Exports to two Kafka clusters shared a subscription](bug-kafka-export-subscription.md)
@@ -267,6 +269,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [A skip also applied to equal records that the component could process](bug-skip-of-equal-records.md)
 - [A key-range seal released no sliding window or interval join](bug-sliding-key-seal.md)
 - [A sliding aggregate lost its open windows when its aggregates changed](bug-sliding-state-layout.md)
+- [A slow consumer skipped shards that it had not read yet](bug-slow-consumer-skips-shards.md)
 - [Slow or stalled disks left the controllers without a leader](bug-slow-controller-disks.md)
 - [A slow writer was not replaced while its standbys followed it](bug-slow-leading-writer.md)
 - [Slow commits starved membership changes](bug-slow-membership-changes.md)

@@ -12,7 +12,7 @@ The start was the truncation offset in the local metadata. A truncation before t
 
 ## Fix
 
-Without a cursor or subscription, `SinkFetcher` moves the start of a log of which it has read nothing. It does so only
+Without a cursor or subscription, `SinkFetcher` moves the starts of its logs [until it delivers an entry](bug-slow-consumer-skips-shards.md). It does so only
 up to the sink's end at the opening, once that is known.
 
 ## Alternatives

@@ -54,6 +54,14 @@ final class BufferedProducer implements Producer {
   }
 
   @Override
+  public boolean isRangeSaved(long firstSequence, long lastSequence) {
+    var state = session.getCommittedState();
+    return lastSequence <= state.lastSequence()
+        && !state.refused().mayOverlap(firstSequence, lastSequence)
+        && !state.skipped().mayOverlap(firstSequence, lastSequence);
+  }
+
+  @Override
   public long getLegacySequenceCount() {
     return session.getCommittedState().getLegacySequenceCount();
   }

@@ -37,6 +37,12 @@ public interface Producer extends AutoCloseable {
   /** Returns the highest sequence number whose outcome is durable, or -1 if there is none. */
   long getLastSavedSequence();
 
+  /**
+   * Returns whether an event is known to be saved under each number from {@code firstSequence} to
+   * {@code lastSequence}: none is refused, unused, or too old to tell.
+   */
+  boolean isRangeSaved(long firstSequence, long lastSequence);
+
   /** Returns the first sequence number after those that clients of earlier releases have used. */
   long getLegacySequenceCount();
 

@@ -35,6 +35,9 @@ final class SinkFetcher {
   private static final long MAX_QUEUED_BYTES = 16 << 20;
   private static final Duration CHECK_PERIOD = Duration.ofMillis(80);
 
+  /** For this long after the first chunk, the start waits for the first chunks of other logs. */
+  private static final Duration START_TIMEOUT = Duration.ofSeconds(1);
+
   /** An element of the queue. */
   sealed interface Item {}
 
@@ -56,6 +59,8 @@ final class SinkFetcher {
     LOST_HISTORY
   }
 
+  private record PendingChunk(int firstSlot, FeedChunk chunk, long arrivalNanos) {}
+
   private final EventLoop loop;
   private final Feeds feeds;
   private final ClusterMetadata metadata;
@@ -71,10 +76,10 @@ final class SinkFetcher {
   /** By slot, the offset after the last queued entry. */
   private long[] offsets;
 
-  /** The slots of this version of which an entry has been queued. */
-  private final BitSet startedSlots = new BitSet();
+  /** The chunks that have arrived while the start can still move. A move discards them. */
+  private final List<PendingChunk> pendingChunks = new ArrayList<>();
 
-  /** Whether the caller has named no start, and nothing of an earlier version has been queued. */
+  /** Whether the caller has named no start, and no entry of any log has been queued. */
   private boolean startsAtOldest;
 
   private boolean isStopped;
@@ -141,9 +146,54 @@ final class SinkFetcher {
               Feeds.ALL_LOGS,
               new FeedView.Entries(),
               Arrays.copyOfRange(offsets, firstSlot, firstSlot + logCount),
-              chunk -> enqueueChunk(firstSlot, chunk)));
+              chunk -> receiveChunk(firstSlot, chunk)));
     }
     updatePause();
+  }
+
+  private void receiveChunk(int firstSlot, FeedChunk chunk) {
+    if (startsAtOldest) {
+      pendingChunks.add(new PendingChunk(firstSlot, chunk, loop.getMonotonicNanos()));
+      releasePendingChunks();
+    } else {
+      enqueueChunk(firstSlot, chunk);
+      updatePause();
+    }
+  }
+
+  /**
+   * Fixes the start of all logs at once. It waits for their first chunks, within bounds, so that a
+   * truncation that overlaps the opening does not fail the consumer.
+   */
+  private void releasePendingChunks() {
+    if (pendingChunks.isEmpty()) {
+      return;
+    }
+    long elapsedNanos = loop.getMonotonicNanos() - pendingChunks.get(0).arrivalNanos;
+    long sizeBytes =
+        pendingChunks.stream().mapToLong(pending -> pending.chunk.getSizeBytes()).sum();
+    if (elapsedNanos >= START_TIMEOUT.toNanos()
+        || sizeBytes >= MAX_QUEUED_BYTES
+        || hasAllFirstChunks()) {
+      startsAtOldest = false;
+      List<PendingChunk> released = List.copyOf(pendingChunks);
+      pendingChunks.clear();
+      released.forEach(pending -> enqueueChunk(pending.firstSlot, pending.chunk));
+      updatePause();
+    }
+  }
+
+  /** Returns whether each log has a pending chunk, or had no retained entry at the opening. */
+  private boolean hasAllFirstChunks() {
+    BitSet receivedSlots = new BitSet();
+    for (PendingChunk pending : pendingChunks) {
+      pending
+          .chunk
+          .ranges()
+          .forEach(range -> receivedSlots.set(pending.firstSlot + range.logIndex()));
+    }
+    return IntStream.range(0, offsets.length)
+        .allMatch(slot -> receivedSlots.get(slot) || isAfterOpeningEnd(slot, offsets[slot] + 1));
   }
 
   private void enqueueChunk(int firstSlot, FeedChunk chunk) {
@@ -151,14 +201,12 @@ final class SinkFetcher {
     int next = 0;
     for (FeedChunk.Range range : chunk.ranges()) {
       int slot = firstSlot + range.logIndex();
-      startedSlots.set(slot);
       for (; offsets[slot] < range.toOffset(); offsets[slot]++) {
         LogEntry content = chunk.entries().get(next++);
         queuedBytes.addAndGet(FeedChunk.getSizeBytes(content));
         queue.add(new Entry(slot, content, history));
       }
     }
-    updatePause();
   }
 
   private void updatePause() {
@@ -181,6 +229,8 @@ final class SinkFetcher {
     } else if (subscriptions.stream().anyMatch(Feeds.Subscription::isExpired)) {
       stopReading();
       queue.add(Failure.EXPIRED);
+    } else {
+      releasePendingChunks();
     }
   }
 
@@ -194,8 +244,6 @@ final class SinkFetcher {
     while (isVersionFinished()) {
       sinkLogs = sinkLogs.inVersion(metadata.getVersions(), sinkLogs.version().number() + 1);
       offsets = new long[sinkLogs.logs().size()];
-      startsAtOldest &= startedSlots.isEmpty();
-      startedSlots.clear();
       queue.add(new NextVersion(sinkLogs, HistoryPosition.getLatest(metadata)));
       moveDeletedStarts();
       skipDeletedMarkers();
@@ -204,14 +252,14 @@ final class SinkFetcher {
     return hasMoved;
   }
 
-  /** Follows a truncation that precedes a log's first chunk, unless it deletes later output too. */
+  /**
+   * Follows a truncation that precedes the first queued entry, unless it deletes later output too.
+   */
   private boolean moveDeletedStarts() {
     boolean hasMoved = false;
     for (int slot = 0; startsAtOldest && slot < offsets.length; slot++) {
       long startOffset = metadata.getTruncationOffset(sinkLogs.logs().get(slot));
-      if (!startedSlots.get(slot)
-          && startOffset > offsets[slot]
-          && !isAfterOpeningEnd(slot, startOffset)) {
+      if (startOffset > offsets[slot] && !isAfterOpeningEnd(slot, startOffset)) {
         offsets[slot] = startOffset;
         queue.add(new MovedStart(slot, startOffset));
         hasMoved = true;
@@ -268,5 +316,6 @@ final class SinkFetcher {
   private void closeSubscriptions() {
     subscriptions.forEach(Feeds.Subscription::close);
     subscriptions.clear();
+    pendingChunks.clear();
   }
 }

@@ -21,6 +21,7 @@ import io.sealflow.simulator.Simulation;
 import io.sealflow.worker.computed.ComputedLogMessages;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,6 +36,9 @@ class ConsumerBoundsTest {
           "sinks: [events]",
           "components: {numbered: {type: sequence, input: events}}\nsinks: [events, numbered]");
   private static final int INFORMED_NODE_ID = 5;
+  private static final String SHARDED =
+      CopyPipeline.TEXT.replace("[events]", "[events, {stream: numbered, retention: 10s}]")
+          + "components: {numbered: {type: sequence, input: events, by: [id]}}";
 
   private final Simulation simulation = new Simulation(1);
   private final CopyPipeline pipeline =
@@ -169,6 +173,54 @@ class ConsumerBoundsTest {
                               && append.committedOffset() > 1);
           default -> true;
         };
+  }
+
+  @Test
+  void unreadShardsAreNotSkippedAfterTheFirstRecord() {
+    pipeline.replacePipeline(SHARDED, 6);
+    pipeline.produceRecords(producer, 100);
+    SinkConsumer consumer = openWithSingleChunk();
+    pipeline.readBatch(consumer);
+    simulation.runFor(Duration.ofSeconds(40));
+    dropMessages();
+
+    assertThatThrownBy(() -> pipeline.readIds(consumer, _ -> consumer.hasCaughtUp()))
+        .hasMessageContaining("CURSOR_EXPIRED");
+  }
+
+  @Test
+  void truncationBetweenTheFirstChunksOfTwoShardsMovesTheStartOfAllShards() {
+    pipeline.replacePipeline(SHARDED, 6);
+    pipeline.produceRecords(producer, 100);
+    SinkConsumer consumer = openWithSingleChunk();
+    Cursor start = consumer.getCursor();
+    // Finds the last consumer that opens before the truncation.
+    while (true) {
+      simulation.runFor(Duration.ofMillis(300));
+      SinkConsumer next = openWithSingleChunk();
+      if (!next.getCursor().equals(start)) {
+        break;
+      }
+      consumer.close();
+      consumer = next;
+    }
+    dropMessages();
+    pipeline.produceRecords(producer, 1);
+
+    assertThat(pipeline.readIds(consumer, ids -> ids.contains(100L))).containsExactly(100L);
+  }
+
+  /** Opens the sink of {@link #SHARDED}, and drops every chunk after the first. */
+  private SinkConsumer openWithSingleChunk() {
+    AtomicInteger chunkCount = new AtomicInteger();
+    simulation
+        .getNetwork()
+        .setFilter(
+            (_, receiver, message) ->
+                receiver != process.getAddress()
+                    || !(message instanceof FeedMessages.Data)
+                    || chunkCount.incrementAndGet() == 1);
+    return pipeline.waitFor(client.openConsumer(ConsumerOptions.of("numbered")));
   }
 
   /** Drops only the messages of {@code types} that are sent to the consumer's process. */

@@ -62,7 +62,7 @@ final class CopyPipeline {
                             : Simulation.createNodeSpec(id, dataRoles))
                 .toList());
     client = connect(simulation.addClient());
-    Bundle bundle = createBundle(TEXT);
+    Bundle bundle = createBundle(TEXT, 1);
     waitFor(client.getAdminClient().waitUntilReady(TIMEOUT));
     waitFor(
         client
@@ -75,12 +75,17 @@ final class CopyPipeline {
   }
 
   void replacePipeline(String text) {
+    replacePipeline(text, 1);
+  }
+
+  void replacePipeline(String text, int shardCount) {
     ReplacementClient replacements = new ReplacementClient(client);
     var status = waitFor(replacements.getStatus());
     Bundle running = waitFor(client.getAdminClient().downloadBundle(status.deployment()));
     waitFor(
         replacements.replace(
-            CheckedChange.check(status, running, createBundle(text), CheckedChange.Overrides.NONE)
+            CheckedChange.check(
+                    status, running, createBundle(text, shardCount), CheckedChange.Overrides.NONE)
                 .change(),
             TIMEOUT));
   }
@@ -133,7 +138,7 @@ final class CopyPipeline {
     return simulation.runUntilDone(future, TIMEOUT);
   }
 
-  private static Bundle createBundle(String text) {
-    return Bundles.create(text, Map.of(PlannerOptions.SHARDS, "1"));
+  private static Bundle createBundle(String text, int shardCount) {
+    return Bundles.create(text, Map.of(PlannerOptions.SHARDS, String.valueOf(shardCount)));
   }
 }

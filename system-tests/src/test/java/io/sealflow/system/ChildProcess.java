@@ -59,6 +59,10 @@ final class ChildProcess implements AutoCloseable {
         .isZero();
   }
 
+  boolean isAlive() {
+    return process.isAlive();
+  }
+
   void checkRunning() {
     assertThat(process.isAlive()).as(this::readError).isTrue();
   }

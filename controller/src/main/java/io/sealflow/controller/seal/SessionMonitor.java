@@ -92,7 +92,8 @@ public final class SessionMonitor {
 
   /**
    * A member states only in its first session that it has no timeout. Until then, a declared member
-   * has none if an import feeds another declared one, because the imports of several topics start in turn.
+   * has none if an import feeds another declared one, because the imports of several topics start
+   * in turn.
    */
   private Predicate<ProducerEntry> findAwaitedMembers(
       SourceProgress source, List<ProducerEntry> members) {

@@ -150,6 +150,24 @@ final class ImportStart {
     return origins;
   }
 
+  /**
+   * Throws unless every record from the committed offset to before {@code startOffset} was saved.
+   * Dead letters are committed with the offset, so none of those records has one.
+   */
+  void checkDeletedRecordsSaved(TopicPartition partition, Producer producer, long startOffset) {
+    OffsetAndMetadata committed = committedOffsets.get(partition);
+    if (committed != null
+        && committed.offset() < startOffset
+        && !producer.isRangeSaved(committed.offset(), startOffset - 1)) {
+      throw new IllegalStateException(
+          ("Kafka has deleted the offsets from %d to before %d of %s, which may include refused"
+                  + " records whose dead letters were not written. To continue without them, set"
+                  + " the offset of the consumer group '%s' for %3$s to %2$d")
+              .formatted(
+                  committed.offset(), startOffset, partition, reader.groupMetadata().groupId()));
+    }
+  }
+
   /** The leader epoch in the result makes the consumer detect a truncation below its offset. */
   OffsetAndMetadata findStart(TopicPartition partition, long lastSequence) {
     Set<TopicPartition> partitions = Set.of(partition);

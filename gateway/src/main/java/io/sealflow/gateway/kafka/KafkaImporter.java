@@ -124,6 +124,7 @@ public final class KafkaImporter {
       producers.forEach(
           (partition, producer) -> {
             OffsetAndMetadata start = starts.findStart(partition, producer.getLastSavedSequence());
+            starts.checkDeletedRecordsSaved(partition, producer, start.offset());
             reader.seek(partition, start);
             imports.put(
                 partition, new PartitionImport(producer, start, deadLetterTopic, deadLetters::add));

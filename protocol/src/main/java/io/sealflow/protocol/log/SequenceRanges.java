@@ -23,6 +23,13 @@ public record SequenceRanges(long[] bounds, long lastForgottenSequence) {
     return sequence <= lastForgottenSequence;
   }
 
+  /** Returns whether a number from {@code first} to {@code last} is or may be a member. */
+  public boolean mayOverlap(long first, long last) {
+    return isForgotten(first)
+        || contains(first)
+        || Arrays.binarySearch(bounds, first) != Arrays.binarySearch(bounds, last);
+  }
+
   /**
    * Adds ranges above all members, and forgets all but the last {@code maxRangeCount} and those
    * that end at or after {@code minRetainedSequence}.
