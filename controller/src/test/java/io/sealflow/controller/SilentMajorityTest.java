@@ -49,6 +49,28 @@ class SilentMajorityTest {
   }
 
   @Test
+  void endedShortSessionsAreNoMajorityUnderANewLeader() {
+    cluster.deploy(1, 10_000);
+    SimulatedClient process = cluster.simulation.addClient();
+    cluster.openProducer(process, "0");
+    process.pause();
+    cluster.openProducer("job-1").abort();
+    cluster.openProducer("job-2").abort();
+    cluster.runForSeconds(25);
+    cluster.openProducer("job-3").abort();
+
+    cluster.consensus.deposeLeader();
+    cluster.runForSeconds(5);
+    process.resume();
+    cluster.runForSeconds(30);
+
+    assertThat(cluster.getMetadata().getProducers(0))
+        .filteredOn(ProducerRecord::isMember)
+        .extracting(ProducerRecord::name)
+        .containsExactly("0");
+  }
+
+  @Test
   void pendingExpiryEndsWhenTheMajorityFallsSilent() {
     cluster.deploy(2, 10_000);
     cluster.openProducer("0");

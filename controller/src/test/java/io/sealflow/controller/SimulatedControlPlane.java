@@ -94,7 +94,7 @@ final class SimulatedControlPlane {
   /** By node id, the share of a worker's time that each of its replicas takes. */
   IntToDoubleFunction replicaBusyShare = _ -> 0;
 
-  private LeaderContext leader;
+  LeaderContext leader;
 
   SimulatedControlPlane(long seed, int ingestCount, int workerCount) {
     this(seed, ingestCount, workerCount, null);

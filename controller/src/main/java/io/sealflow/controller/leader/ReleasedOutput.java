@@ -4,9 +4,7 @@ import io.sealflow.controller.store.Transaction;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogPosition;
-import io.sealflow.protocol.id.Replication;
 import io.sealflow.protocol.metadata.ClusterMetadata;
-import io.sealflow.protocol.metadata.NodeRecord;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.ReleasedLogEnds;
 import io.sealflow.protocol.topology.Topology;
@@ -51,17 +49,15 @@ public final class ReleasedOutput {
   }
 
   /**
-   * Returns the nodes whose ends are awaited. One dead node has no only copy of delivered entries.
+   * Returns the nodes whose ends are awaited. Even a single dead node may hold the only copy of a
+   * delivered entry, because another may have registered with an empty or older disk.
    */
   static List<String> findPendingNodes(ClusterMetadata metadata) {
-    List<NodeRecord> nodes =
-        metadata.getNodes().stream()
-            .filter(node -> node.hasRole(NodeRole.WORKER) || node.hasRole(NodeRole.INGEST))
-            .filter(node -> !hasRecord(metadata, node.spec().id()))
-            .toList();
-    return nodes.size() < Replication.QUORUM && nodes.stream().noneMatch(NodeRecord::live)
-        ? List.of()
-        : nodes.stream().map(node -> node.spec().name()).toList();
+    return metadata.getNodes().stream()
+        .filter(node -> node.hasRole(NodeRole.WORKER) || node.hasRole(NodeRole.INGEST))
+        .filter(node -> !hasRecord(metadata, node.spec().id()))
+        .map(node -> node.spec().name())
+        .toList();
   }
 
   private static boolean hasRecord(ClusterMetadata metadata, int nodeId) {

@@ -163,7 +163,6 @@ public final class SealProgress {
         addRecord(record);
         addWrittenLog(metadata.getWrittenLog(record.getLog()));
       }
-      ShortSessions.restoreJoinTimes(sources.get(index), metadata);
     }
   }
 

@@ -1,13 +1,7 @@
 package io.sealflow.controller.seal;
 
-import io.sealflow.protocol.metadata.ClusterMetadata;
-import io.sealflow.protocol.metadata.MembershipChange;
-import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.SealSpec;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -52,24 +46,5 @@ final class ShortSessions {
     return source.isDeclared(member)
         || !member.record.hasSessionTimeout()
         || (isEstablished(source, member) && member.hasSealedTime());
-  }
-
-  /**
-   * For a new leader, counts as established the members that joined long before the last change.
-   */
-  static void restoreJoinTimes(SourceProgress source, ClusterMetadata metadata) {
-    List<MembershipChange> changes =
-        metadata.getRecords(
-            RecordKey.Kind.MEMBERSHIP_CHANGE, source.getIndex(), MembershipChange.class);
-    Set<Integer> recentIndexes = new HashSet<>();
-    for (MembershipChange change : changes) {
-      long ageMillis = changes.getLast().wallClockMillis() - change.wallClockMillis();
-      if (ageMillis / 2 <= source.getSource().sessionTimeoutMillis()) {
-        recentIndexes.add(change.producerIndex());
-      }
-    }
-    source.getProducers().stream()
-        .filter(producer -> !recentIndexes.contains(producer.record.index()))
-        .forEach(producer -> producer.joinNanos = ProducerEntry.NEVER);
   }
 }
