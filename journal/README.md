@@ -234,6 +234,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [A refused row advanced the automatic seal](bug-refused-row-advances-seal.md)
 - [Regressions of the stricter comparison and of the gateway's limits](bug-regressions-of-retries-and-gateway.md)
 - [A cursor of 0.1.0 can skip records after a restore](bug-released-cursor-after-restore.md)
+- [A valid cursor of 0.1.0 was refused](bug-released-cursor-refused.md)
 - [Removing an unfiltered aggregate crashed `deploy`](bug-relevance-filter-of-versions.md)
 - [A removed `avg` placed false holds for waiting records](bug-removed-average.md)
 - [A removed source acknowledged events](bug-removed-source.md)
@@ -260,6 +261,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [A worker read the checkpoint of a shard that it had deleted](bug-served-deleted-checkpoint.md)
 - [Moving a shard deleted its last copies](bug-shard-moves.md)
 - [No leader after a restart beside a silent controller](bug-silent-controller.md)
+- [Ended short sessions never expired under a new leader](bug-short-sessions-new-leader.md)
 - [Producers expired while most members were silent](bug-silent-majority.md)
 - [A simplified filter dropped a waiting record](bug-simplified-filter.md)
 - [Copies of different times made workers skip new events](bug-skewed-backups.md)

@@ -46,7 +46,7 @@ final class ProducerEntry {
 
   long nextResendNanos = NEVER;
 
-  /** When a name that the pipeline does not declare joined, or {@link #NEVER} if long ago. */
+  /** When the name joined or this term began, or {@link #NEVER} if the pipeline declares it. */
   long joinNanos = NEVER;
 
   /** Covers the entries below {@link #eventTimesOffset}. */
