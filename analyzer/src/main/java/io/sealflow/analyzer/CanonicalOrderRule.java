@@ -53,16 +53,18 @@ final class CanonicalOrderRule {
         .toList();
   }
 
-  /** Returns whether each term that has {@code name} has a gate field that is at least as fine. */
+  /** Returns whether each term that has {@code name} has a gate field that determines it. */
   static boolean isWindowOfGate(String name, List<SealTerm> terms, List<String> gate) {
     return terms.stream()
         .filter(term -> term.findTimeField(name) != null)
-        .map(List::of)
         .allMatch(
             term ->
-                gate.stream()
+                term.timeFields().stream()
+                    .filter(field -> gate.contains(field.name()))
                     .anyMatch(
-                        field -> getWindowMillis(field, term) <= getWindowMillis(name, term)));
+                        field ->
+                            TimeMappingOrder.determinesWindow(
+                                field.window(), term.getTimeField(name).window())));
   }
 
   private static long getMaxWindowMillis(String name, List<SealTerm> terms) {

@@ -48,7 +48,7 @@ record UniqueKeys(DependencyGraph graph, Function<String, List<SealTerm>> stream
     return originals;
   }
 
-  /** Returns {@code fields} and the sealed times that are at least as coarse as one of them. */
+  /** Returns {@code fields} and the sealed times that one of them determines. */
   private Set<String> addWindows(Signature.Input input, Collection<String> fields) {
     Set<String> result = new HashSet<>(fields);
     List<SealTerm> terms = streamTerms.apply(input.stream());

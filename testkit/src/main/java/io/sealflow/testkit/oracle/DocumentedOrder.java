@@ -1,5 +1,6 @@
 package io.sealflow.testkit.oracle;
 
+import io.sealflow.analyzer.TimeMappingOrder;
 import io.sealflow.model.Component;
 import io.sealflow.model.Release;
 import io.sealflow.model.Signature;
@@ -42,7 +43,8 @@ record DocumentedOrder(Component component, SealedTimes times) {
                                 .isPresent()))
         .sorted(
             Comparator.<String, Boolean>comparing(
-                    name -> derivations.stream().noneMatch(each -> isFinerThanGate(name, each)))
+                    name ->
+                        derivations.stream().noneMatch(each -> variesWithinPartition(name, each)))
                 .thenComparingLong(name -> getWindowSizes(name, derivations).max().orElseThrow()))
         .limit(1)
         .map(name -> new SortKey(name, false))
@@ -56,12 +58,12 @@ record DocumentedOrder(Component component, SealedTimes times) {
         : component.getInputs().stream().map(Signature.Input::name).toList();
   }
 
-  private boolean isFinerThanGate(String name, Map<String, TimeMapping> derivation) {
+  private boolean variesWithinPartition(String name, Map<String, TimeMapping> derivation) {
     TimeMapping mapping = derivation.get(name);
     return mapping != null
         && component.signature().getEffectiveGate().stream()
-            .flatMapToLong(field -> getWindowSizes(field, List.of(derivation)))
-            .allMatch(size -> size > mapping.getGranularityMillis());
+            .flatMap(field -> Stream.ofNullable(derivation.get(field)))
+            .noneMatch(window -> TimeMappingOrder.determinesWindow(window, mapping));
   }
 
   private static LongStream getWindowSizes(
