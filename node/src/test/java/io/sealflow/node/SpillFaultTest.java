@@ -10,6 +10,7 @@ import io.sealflow.simulator.SimulatedDisk;
 import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.Simulation;
 import io.sealflow.worker.WorkerSettings;
+import io.sealflow.worker.checkpoint.CheckpointMessages.ChunkReply;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -89,6 +90,27 @@ class SpillFaultTest {
     simulation.runFor(Duration.ofSeconds(5));
     assertThat(getAlarms()).isEmpty();
     job.verifySinks();
+  }
+
+  @Test
+  void suspendedReplicaClearsItsDiskAlarmWhenSpaceIsFreed() {
+    SimulatedNode worker = workers.getFirst();
+    SimulatedDisk disk = worker.getDisk();
+    disk.setCapacityBytes(disk.getUsedBytes() + RESERVE_BYTES);
+    simulation.getNetwork().setFilter((_, _, message) -> !(message instanceof ChunkReply));
+    sendHours(100);
+    job.sealSentHours();
+    for (int hourCount = 0; hourCount < 200; hourCount++) {
+      job.sendHour();
+      job.sealSentHours();
+      simulation.runFor(Duration.ofMillis(60));
+    }
+    assertThat(getAlarms()).singleElement().asString().contains("waits for disk space");
+
+    disk.setCapacityBytes(1 << 30);
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(worker.getMetric("sealflow_shard_suspended")).isPositive();
+    assertThat(getAlarms()).isEmpty();
   }
 
   private void sendHours(int hourCount) {

@@ -183,6 +183,8 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
   void onTick() {
     comparison.onTick();
     cycleCredits.onTick();
+    // A suspended replica, or one without credit, runs no quantum that would clear the flag.
+    isOutOfSpillSpace = isOutOfSpillSpace && lacksSpillSpace();
   }
 
   @Override
@@ -227,11 +229,14 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
     return false;
   }
 
+  private boolean lacksSpillSpace() {
+    return memoryBudget.isExhausted(
+            directory, steps.isRunning() ? STEP_MEMORY_FACTOR : INPUT_MEMORY_FACTOR)
+        || (!steps.isRunning() && memoryBudget.awaitsWindowSpill(directory));
+  }
+
   private boolean processInput(@Nullable Frontier limit) {
-    isOutOfSpillSpace =
-        memoryBudget.isExhausted(
-                directory, steps.isRunning() ? STEP_MEMORY_FACTOR : INPUT_MEMORY_FACTOR)
-            || (!steps.isRunning() && memoryBudget.awaitsWindowSpill(directory));
+    isOutOfSpillSpace = lacksSpillSpace();
     if (isOutOfSpillSpace) {
       return !steps.isRunning() && driver.beginReadyStep(limit);
     }

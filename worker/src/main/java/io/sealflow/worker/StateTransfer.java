@@ -253,7 +253,8 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
         || (replica.isAtUnmatchedRowLimit()
             // From a checkpoint before the unmatched rows, it would produce the same order again.
             && (replica.getUnconfirmedWriters().isEmpty()
-                || offered.frontier().hasReached(replica.getFrontier()))
+                ? !offered.isAtPosition(replica.getFrontier(), offsets)
+                : offered.frontier().hasReached(replica.getFrontier()))
             && IntStream.range(0, offsets.length)
                 .allMatch(index -> offered.outputs().get(index).offset() >= offsets[index]));
   }

@@ -51,6 +51,14 @@ public record Manifest(
     return files.stream().mapToLong(StoredFile::sizeBytes).sum();
   }
 
+  /** Returns whether this checkpoint resumes exactly at {@code input} and {@code outputOffsets}. */
+  public boolean isAtPosition(Frontier input, long[] outputOffsets) {
+    return frontier.hasReached(input)
+        && input.hasReached(frontier)
+        && IntStream.range(0, outputs.size())
+            .allMatch(index -> outputs.get(index).offset() == outputOffsets[index]);
+  }
+
   /** Returns whether this checkpoint resumes at or after {@code other} in every log. */
   public boolean hasReached(Manifest other) {
     return frontier.hasReached(other.frontier)
