@@ -137,6 +137,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [A damaged `identity` file stopped its node](bug-damaged-identity.md)
 - [The default order took a window instead of the event time](bug-default-order.md)
 - [The default order ignored a window that overlaps the gate's](bug-overlapping-windows.md)
+- [Names that send one HTTP request hold every window open](bug-single-http-requests.md)
 - [A disk alarm outlived the full disk](bug-stale-disk-alarm.md)
 - [Two standbys copied one checkpoint from each other forever](bug-checkpoint-copy-loop.md)
 - [A delayed copy of a call took effect again](bug-delayed-calls.md)
