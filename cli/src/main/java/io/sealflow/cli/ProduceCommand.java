@@ -250,6 +250,7 @@ final class ProduceCommand implements Callable<Integer> {
         input.files() != null && input.files().isFromEarlierRelease()
             ? Long.MAX_VALUE
             : producer.getLegacySequenceCount());
+    sender.setRequiresValidHeader(!input.isComplete());
     if (input.endSequence() != null) {
       sender.setEndSequence(input.endSequence());
     }

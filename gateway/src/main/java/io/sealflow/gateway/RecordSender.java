@@ -4,6 +4,7 @@ import io.sealflow.client.EarlierDefinition;
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerException;
 import io.sealflow.client.SendResult;
+import io.sealflow.gateway.format.InputFormatException;
 import io.sealflow.gateway.format.ParsedRows;
 import io.sealflow.gateway.format.ParsedRows.Rejection;
 import io.sealflow.protocol.batch.Batch;
@@ -45,6 +46,7 @@ public final class RecordSender implements Consumer<ParsedRows> {
   private long savedCount;
   private long duplicateCount;
   private boolean hasConflict;
+  private boolean requiresValidHeader;
 
   public RecordSender(Producer producer, long firstSequence, RejectionListener listener) {
     this(producer, producer::sendParsedBatch, firstSequence, listener);
@@ -73,8 +75,21 @@ public final class RecordSender implements Consumer<ParsedRows> {
     endSequence = sequence;
   }
 
+  /**
+   * Makes an invalid CSV header throw {@link InputFormatException} at an unused sequence number.
+   */
+  public void setRequiresValidHeader(boolean isRequired) {
+    requiresValidHeader = isRequired;
+  }
+
   @Override
   public void accept(ParsedRows parsed) {
+    if (requiresValidHeader
+        && parsed.headerViolation() != null
+        && parsed.rejections().stream()
+            .anyMatch(row -> getSequence(row.line()) > previousLastSequence)) {
+      throw new InputFormatException(parsed.headerViolation());
+    }
     ParsedRows rows =
         parsed
             .rejectSurplusRowsAfter(legacySequenceCount - firstSequence)

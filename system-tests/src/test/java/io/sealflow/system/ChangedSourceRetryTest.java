@@ -162,6 +162,46 @@ class ChangedSourceRetryTest {
     }
   }
 
+  @Test
+  void invalidHeaderAtAnUnusedSequenceLeavesTheInputInterrupted() throws Exception {
+    String template =
+        """
+        pipeline: changes
+        sources:
+          cards:
+            fields: {id: int64%s}
+        components:
+          ids: {type: filter, input: cards, where: "id > 0"}
+        sinks: [ids]
+        """;
+    LocalCluster cluster =
+        LocalCluster.start(directory, new ClusterLayout(1, 3, 3).withSharedNodes());
+    try (var _ = new DeployedPipeline(cluster, template.formatted(""), 1)) {
+      assertThat(produceText("cards", "id,score\n1,1\n", "--producer=0")).startsWith("1 saved");
+      replacePipeline(template.formatted(", scores: {type: int64, optional: true}"));
+
+      Path file = Files.writeString(directory.resolve("day.csv"), "id,score\n1,1\n2,1\n");
+      String rejectedOption = "--rejected=" + directory.resolve("day-rejected.jsonl");
+      assertThat(
+              CommandResult.execute(
+                      "produce",
+                      "cards",
+                      file,
+                      "--first-sequence=0",
+                      rejectedOption,
+                      "--cluster",
+                      directory)
+                  .error())
+          .contains("the column 'score'");
+      Files.writeString(file, "id,ignored\n1,1\n2,1\n");
+      assertThat(
+              CommandResult.execute(
+                      "produce", "cards", file, rejectedOption, "--cluster", directory)
+                  .error())
+          .contains("--first-sequence 0");
+    }
+  }
+
   private void replacePipeline(String text) throws Exception {
     Path file = Files.writeString(directory.resolve("changed.yaml"), text);
     CommandResult result =

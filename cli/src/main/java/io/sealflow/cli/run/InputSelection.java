@@ -92,7 +92,7 @@ public record InputSelection(
     if (firstSequence == null) {
       return skipCompleteFiles(inputs);
     }
-    if (candidates.isEmpty()) {
+    if (candidates.isEmpty() || hasUnknownFiles(candidates.getFirst())) {
       return this;
     }
     Set<Long> complete =
@@ -102,6 +102,15 @@ public record InputSelection(
                 .toList());
     candidates.forEach(input -> getFiles(input).sent().forEach(complete::remove));
     return skipFiles(complete::contains, !mayHaveDuplicates(candidates.getFirst()));
+  }
+
+  /**
+   * Whether {@code input} has no file list, so it skipped nothing, and is no single selected file.
+   */
+  private boolean hasUnknownFiles(Input input) {
+    return input.files() == null
+        && input.fingerprint() != null
+        && filterFiles(file -> file.equals(input.fingerprint())).isEmpty();
   }
 
   private static boolean mayHaveDuplicates(Input input) {

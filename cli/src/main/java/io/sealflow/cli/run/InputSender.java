@@ -36,6 +36,7 @@ public final class InputSender {
   private final AtomicLong duplicateCount = new AtomicLong();
   private final AtomicLong lastProgressNanos = new AtomicLong();
   private volatile boolean hasConflict;
+  private volatile boolean requiresValidHeader;
   private volatile long legacySequenceCount;
   private volatile long endSequence = Long.MAX_VALUE;
 
@@ -52,6 +53,11 @@ public final class InputSender {
   /** As {@link RecordSender#setEndSequence}, for all inputs. */
   public void setEndSequence(long sequence) {
     endSequence = sequence;
+  }
+
+  /** As {@link RecordSender#setRequiresValidHeader}, for all inputs. */
+  public void setRequiresValidHeader(boolean isRequired) {
+    requiresValidHeader = isRequired;
   }
 
   /** Sends all records, waits for their outcomes, and returns the next sequence number. */
@@ -151,6 +157,7 @@ public final class InputSender {
             (rejection, _) -> rejections.addRejection(name, rejection));
     sender.allowEmptySurplusCells(legacySequenceCount);
     sender.setEndSequence(endSequence);
+    sender.setRequiresValidHeader(requiresValidHeader);
     return sender;
   }
 

@@ -54,6 +54,18 @@ class InputSelectionTest {
   }
 
   @Test
+  void continuationOfAnEarlierReleaseSkipsFilesOnlyIfItsSingleFileIsSelected() {
+    var complete = new ProducerInputs.Input(1L, 0, true, 0, List.of(), null);
+    var directory = new ProducerInputs.Input(99L, 10, false, 0, List.of(), null);
+    var singleFile = new ProducerInputs.Input(2L, 10, false, 0, List.of(), null);
+
+    assertThat(selectDirectory(2).skipSentFiles(List.of(complete, directory), 10L).getSentPaths())
+        .containsExactly(Path.of("1"), Path.of("2"));
+    assertThat(selectDirectory(2).skipSentFiles(List.of(complete, singleFile), 10L).getSentPaths())
+        .containsExactly(Path.of("2"));
+  }
+
+  @Test
   void linkedFileIsSentOnceUnlessTheRepeatedInputHasSentItTwice() {
     var all =
         new InputSelection(

@@ -35,6 +35,7 @@ final class CsvParser extends CsvCallbackHandler<@Nullable Void> {
     this.header = header;
     this.previousLineCount = previousLineCount;
     this.assembler = assembler;
+    assembler.headerViolation = headerViolation;
   }
 
   void parse(Reader input) throws IOException {

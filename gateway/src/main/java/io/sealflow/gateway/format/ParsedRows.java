@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Consecutive records of a text input.
@@ -17,9 +18,14 @@ import java.util.stream.Stream;
  * @param rejections the records that are malformed, and therefore not in {@code batch}
  * @param surplusRows the rejections that rows of {@code batch} would have if empty surplus cells
  *     were not allowed
+ * @param headerViolation why only an earlier schema accepts the CSV header, or null
  */
 public record ParsedRows(
-    Batch batch, long[] lines, List<Rejection> rejections, List<Rejection> surplusRows) {
+    Batch batch,
+    long[] lines,
+    List<Rejection> rejections,
+    List<Rejection> surplusRows,
+    @Nullable String headerViolation) {
   /** A record that is not saved. */
   public record Rejection(long line, String code, String reason) {}
 
@@ -66,7 +72,8 @@ public record ParsedRows(
         Stream.concat(rejections.stream(), added.stream())
             .sorted(Comparator.comparingLong(Rejection::line))
             .toList(),
-        surplusRows.stream().filter(row -> !rejectedLines.contains(row.line)).toList());
+        surplusRows.stream().filter(row -> !rejectedLines.contains(row.line)).toList(),
+        headerViolation);
   }
 
   /** Returns the same records with {@code lineCount} added to every line number. */
@@ -75,7 +82,8 @@ public record ParsedRows(
         batch,
         Arrays.stream(lines).map(line -> line + lineCount).toArray(),
         shiftLines(rejections, lineCount),
-        shiftLines(surplusRows, lineCount));
+        shiftLines(surplusRows, lineCount),
+        headerViolation);
   }
 
   private static List<Rejection> shiftLines(List<Rejection> entries, long lineCount) {

@@ -50,6 +50,7 @@ final class RowAssembler {
 
   final boolean allowsEmptySurplusCells;
   final List<Schema> earlierSchemas;
+  @Nullable String headerViolation;
 
   RowAssembler(InputSchema input, Consumer<ParsedRows> consumer) {
     allowsEmptySurplusCells = input.allowsEmptySurplusCells();
@@ -163,7 +164,12 @@ final class RowAssembler {
     int rowCount = builder.getRowCount();
     if (rowCount > 0 || !rejections.isEmpty()) {
       ParsedRows rows =
-          new ParsedRows(builder.build(), Arrays.copyOf(lines, rowCount), rejections, surplusRows);
+          new ParsedRows(
+              builder.build(),
+              Arrays.copyOf(lines, rowCount),
+              rejections,
+              surplusRows,
+              headerViolation);
       surplusRows = new ArrayList<>();
       rejections = new ArrayList<>();
       textLength = 0;
