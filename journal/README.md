@@ -237,6 +237,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [A refused Kafka import left members without a timeout](bug-refused-import-members.md)
 - [A refused row advanced the automatic seal](bug-refused-row-advances-seal.md)
 - [Regressions of the stricter comparison and of the gateway's limits](bug-regressions-of-retries-and-gateway.md)
+- [Continuing an input of an earlier release shifted its lines](bug-released-continuation.md)
 - [A cursor of 0.1.0 can skip records after a restore](bug-released-cursor-after-restore.md)
 - [A valid cursor of 0.1.0 was refused](bug-released-cursor-refused.md)
 - [Removing an unfiltered aggregate crashed `deploy`](bug-relevance-filter-of-versions.md)
@@ -246,6 +247,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [Reordered fields changed the results of a kept component](bug-reordered-tie-fields.md)
 - [A repeated `produce --max-lateness` advanced no seal](bug-repeated-file-seal.md)
 - [The report had an empty source name, a wrong warning and an incomplete search](bug-report-details.md)
+- [A resumed CSV file with an invalid header counted as complete](bug-resumed-csv-header.md)
 - [Each restart used up one file of the disk budget](bug-restarts-fill-journal.md)
 - [An upgrade corrupted the rows of a large interval join](bug-restore-into-spilled-window.md)
 - [A restore undid later revocations](bug-restore-undoes-revocations.md)
@@ -299,6 +301,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [One step or chunk of an ARRIVAL stage had unbounded output](bug-unbounded-arrival-output.md)
 - [One call of an engine in a step or a cut kept all its output in the heap](bug-unbounded-computed-output.md)
 - [All windows before a step had to fit the heap at once](bug-unbounded-input-before-step.md)
+- [A repeated file gets `OUTCOME_UNKNOWN` after any replacement by `b34eadf1`](bug-unchanged-source-repeat-unknown.md)
 - [An unchanged threshold was refused](bug-unchanged-threshold-refused.md)
 - [Seal keys and batch rows of the wrong type were accepted](bug-unchecked-value-types.md)
 - [A retry that was not compared counted as saved](bug-uncompared-retries.md)
