@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Executors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,6 +32,19 @@ class GatewayOutageTest {
   @ParameterizedTest
   @ValueSource(ints = {1, REQUEST_COUNT})
   void refusesTheRequestsBehindStalledOpenings(int nameCount) throws Exception {
+    checkOutage((gateway, index) -> gateway.post(getPath("new-" + index % nameCount, 0), EVENT));
+  }
+
+  @Test
+  void refusesTheReadsBehindStalledControllerCalls() throws Exception {
+    checkOutage((gateway, _) -> gateway.get("/v1/sinks/events?subscription=reader"));
+  }
+
+  private interface RequestSender {
+    Reply sendRequest(GatewayClient gateway, int index) throws Exception;
+  }
+
+  private void checkOutage(RequestSender sender) throws Exception {
     LocalCluster cluster =
         LocalCluster.start(directory, new ClusterLayout(1, 3, 3, 1, Map.of("memory", "512MiB")));
     var executor = Executors.newVirtualThreadPerTaskExecutor();
@@ -40,18 +54,20 @@ class GatewayOutageTest {
               cluster.getNodes(NodeRole.GATEWAY).getFirst(),
               directory.resolve("credentials/admin.pem"));
       assertThat(gateway.post(getPath("open", 0), EVENT).status()).isEqualTo(200);
+      assertThat(gateway.get("/v1/sinks/events?wait_ms=30000").body()).contains(EVENT);
       pipeline.getNodeIds(NodeRole.CONTROLLER).forEach(cluster::kill);
 
       var replies = new ExecutorCompletionService<Reply>(executor);
       for (int index = 0; index < REQUEST_COUNT; index++) {
-        String path = getPath("new-" + index % nameCount, 0);
-        replies.submit(() -> gateway.post(path, EVENT));
+        int requestIndex = index;
+        replies.submit(() -> sender.sendRequest(gateway, requestIndex));
       }
 
       for (int count = MAX_WAITING_COUNT; count < REQUEST_COUNT; count++) {
         assertThat(replies.take().get().body()).contains("UNAVAILABLE", "still waiting");
       }
       assertThat(gateway.post(getPath("open", 1), EVENT).status()).isEqualTo(200);
+      assertThat(gateway.get("/v1/sinks/events?wait_ms=30000").body()).contains(EVENT);
     } finally {
       executor.shutdownNow();
     }

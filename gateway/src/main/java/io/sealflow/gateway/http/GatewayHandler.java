@@ -53,11 +53,17 @@ public final class GatewayHandler implements HttpHandler {
   private final Semaphore readPermits = new Semaphore(MAX_ACTIVE_REQUESTS, true);
   private final Semaphore writePermits = new Semaphore(MAX_ACTIVE_REQUESTS, true);
 
-  /** Leaves half of either kind of permits to the requests that need no controller. */
+  /** Leaves write and read permits to the requests that need no controller. */
   private final FailFastSemaphore controllerPermits =
       new FailFastSemaphore(
           MAX_ACTIVE_REQUESTS / 2,
           "earlier requests are still waiting for the controllers or for a session; repeat the request");
+
+  /** Separate, so that stalled sessions cannot block reads by subscription. */
+  private final FailFastSemaphore subscriptionReadPermits =
+      new FailFastSemaphore(
+          MAX_ACTIVE_REQUESTS / 4,
+          "earlier reads are still waiting for the controllers; repeat the request");
 
   private final MemoryPool uploadMemory = new MemoryPool(HEAP_BYTES / 8, Request.CHUNK_BYTES);
   private @Nullable List<Route> routes;
@@ -158,7 +164,8 @@ public final class GatewayHandler implements HttpHandler {
           new ProducerEndpoints(
               client, new MemoryPool(HEAP_BYTES / 5, SMALL_REQUEST_BYTES), controllerPermits);
       SinkEndpoints sinks =
-          new SinkEndpoints(client, new MemoryPool(HEAP_BYTES / 3, SMALL_REQUEST_BYTES));
+          new SinkEndpoints(
+              client, new MemoryPool(HEAP_BYTES / 3, SMALL_REQUEST_BYTES), subscriptionReadPermits);
       StatusEndpoints status = new StatusEndpoints(client, analyzer);
       routes =
           List.of(

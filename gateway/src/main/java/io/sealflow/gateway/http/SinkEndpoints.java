@@ -36,8 +36,10 @@ final class SinkEndpoints {
 
   private final SealflowClient client;
   private final MemoryPool memory;
+  private final FailFastSemaphore controllerPermits;
 
-  SinkEndpoints(SealflowClient client, MemoryPool memory) {
+  SinkEndpoints(SealflowClient client, MemoryPool memory, FailFastSemaphore controllerPermits) {
+    this.controllerPermits = controllerPermits;
     this.memory = memory;
     this.client = client;
   }
@@ -72,18 +74,20 @@ final class SinkEndpoints {
 
   /** Does the part of an opening that may wait for the controllers, which needs no memory. */
   private ConsumerOptions resolveStart(ConsumerOptions options) {
-    Cursor start =
-        client
-            .openConsumer(options)
-            .thenApply(
-                consumer -> {
-                  consumer.close();
-                  return consumer.getCursor();
-                })
-            .join();
-    return options.subscription() == null && options.cursor() == null
-        ? options
-        : ConsumerOptions.of(options.sink()).withCursor(start);
+    try (var _ = options.subscription() == null ? null : controllerPermits.acquirePermit()) {
+      Cursor start =
+          client
+              .openConsumer(options)
+              .thenApply(
+                  consumer -> {
+                    consumer.close();
+                    return consumer.getCursor();
+                  })
+              .join();
+      return options.subscription() == null && options.cursor() == null
+          ? options
+          : ConsumerOptions.of(options.sink()).withCursor(start);
+    }
   }
 
   /**
