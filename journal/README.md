@@ -110,6 +110,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [The manual did not say that `CAST` truncates](bug-cast-truncation.md)
 - [`hasCaughtUp` was true too early, or never](bug-caught-up.md)
 - [`hasCaughtUp` missed a record that one replica had delivered](bug-caught-up-before-commit.md)
+- [Lagging key seals end all workers](bug-lagging-key-seals.md)
 - [A client with an expired credential waited without an error](bug-expired-client-credential.md)
 - [A threshold placed `none` depended on order after a new `when`](bug-changed-count-threshold.md)
 - [A failed callback kept its change of a stored object](bug-changed-object.md)

@@ -13,3 +13,9 @@
 **Cost.** Such a request must be repeated, where it used to wait.
 
 **Test.** `GatewayOutageTest`.
+
+**What the first fix missed.** An independent, model-run test of the fix found two more waits that hold a permit. Reads by subscription
+(`subscription-reads-block-gateway`) now have a limit of their own. The same limit on `/v1/status` was undone: the status answers without a leader, and is needed most then.
+
+**Open.** A `POST` reserves its memory before it enters either queue, and waits for that memory without a timeout. Large requests
+that need a session therefore still take all write permits. No fix was tried; `large-abandoned-requests-block-gateway` is expected to fail.
