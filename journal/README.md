@@ -245,6 +245,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [A removed `avg` placed false holds for waiting records](bug-removed-average.md)
 - [A removed source acknowledged events](bug-removed-source.md)
 - [A renamed or split `map` dropped the constants of waiting records](bug-renamed-map.md)
+- [Waiting records got a mixture of two definitions](bug-mixed-definitions.md)
 - [Reordered fields changed the results of a kept component](bug-reordered-tie-fields.md)
 - [A repeated `produce --max-lateness` advanced no seal](bug-repeated-file-seal.md)
 - [The report had an empty source name, a wrong warning and an incomplete search](bug-report-details.md)

@@ -1,27 +1,25 @@
 package io.sealflow.planner.change;
 
+import io.sealflow.api.FieldType;
+import io.sealflow.api.Schema;
 import io.sealflow.model.Signature;
 import io.sealflow.model.Sink;
 import io.sealflow.operators.RecordVersions;
 import io.sealflow.operators.factory.Operators;
-import io.sealflow.planner.change.Definitions.Constants;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
  * Verifies the {@link RecordVersions} of a new plan: at each reader that both pipelines have, a
- * waiting record must have got the constants and tables that the running plan would give it.
+ * waiting record must have got the values and conditions that the running plan would give it.
  */
 final class DelayedValueComparison {
   /** A sink, or an input of a component that is no stateless built-in, in both pipelines. */
-  private record Reader(
-      String component, String oldStream, String newStream, List<String> fields) {}
+  record Reader(String component, String oldStream, String newStream, List<String> fields) {}
 
   private record Pair(DelayedValues previous, DelayedValues next) {
     boolean hasEqualField(Reader reader, String field) {
@@ -41,22 +39,13 @@ final class DelayedValueComparison {
   private final PlannedVersion after;
   private final RecordVersions running;
   private final RecordVersions planned;
-  private final Predicate<String> isExempt;
   private final Map<Object, Integer> ids = new HashMap<>();
   private final List<Reader> readers = new ArrayList<>();
 
-  /**
-   * {@code isExempt} selects the stateless components whose new definitions apply to all records.
-   */
-  DelayedValueComparison(
-      PlannedVersion before,
-      PlannedVersion after,
-      RecordVersions planned,
-      Predicate<String> isExempt) {
+  DelayedValueComparison(PlannedVersion before, PlannedVersion after, RecordVersions planned) {
     this.before = before;
     this.after = after;
     this.planned = planned;
-    this.isExempt = isExempt;
     running = before.plan().graph().getRecordVersions();
     after.analysis().components().keySet().stream()
         .filter(before::hasComponent)
@@ -80,10 +69,18 @@ final class DelayedValueComparison {
   }
 
   private void addReader(String name, String oldStream, String newStream, List<String> fields) {
-    List<String> oldFields = before.plan().graph().getSchema(oldStream).getNames();
-    readers.add(
-        new Reader(
-            name, oldStream, newStream, fields.stream().filter(oldFields::contains).toList()));
+    Schema previous = before.plan().graph().getSchema(oldStream);
+    Schema next = after.plan().graph().getSchema(newStream);
+    List<String> keptFields =
+        fields.stream()
+            .filter(previous.getNames()::contains)
+            .filter(field -> getFieldType(previous, field) == getFieldType(next, field))
+            .toList();
+    readers.add(new Reader(name, oldStream, newStream, keptFields));
+  }
+
+  private static FieldType getFieldType(Schema schema, String field) {
+    return schema.fields().get(schema.requireIndex(field)).type();
   }
 
   private static boolean isSink(PlannedVersion version, String stream) {
@@ -92,47 +89,25 @@ final class DelayedValueComparison {
         .anyMatch(stream::equals);
   }
 
-  /** Returns, by reading component, a value that differs for the records of {@code origin}. */
-  Map<String, String> findDifferences(String origin) {
-    Map<String, String> differences = new TreeMap<>();
-    Pair currentShapes = createPair(origin, Long.MAX_VALUE, _ -> Constants.IGNORED);
+  /** Returns, by reader, a value that is not proven equal for the records of {@code origin}. */
+  Map<Reader, String> findDifferences(String origin) {
+    Map<Reader, String> differences = new LinkedHashMap<>();
     for (long version : findVersions()) {
-      Pair shapes = createPair(origin, version, _ -> Constants.IGNORED);
-      Pair values =
-          createPair(
-              origin,
-              version,
-              name -> isExempt.test(name) ? Constants.IGNORED : Constants.COMPARED);
+      Pair values = createPair(origin, version);
       for (Reader reader : readers) {
         if (!values.previous.isReached(reader.oldStream)
             || !values.next.isReached(reader.newStream)) {
           continue;
         }
-        if (shapes.hasEqualConditions(reader) && !values.hasEqualConditions(reader)) {
-          differences.put(reader.component, "a filter");
+        if (!values.hasEqualConditions(reader)) {
+          differences.put(reader, "a filter");
         }
         reader.fields.stream()
             .filter(field -> !values.hasEqualField(reader, field))
-            .filter(
-                field ->
-                    shapes.hasEqualField(reader, field)
-                        || currentShapes.hasEqualField(reader, field)
-                        || hasOnlyOtherConstants(reader, field))
-            .forEach(field -> differences.put(reader.component, "the field '" + field + "'"));
+            .forEach(field -> differences.put(reader, "the field '" + field + "'"));
       }
     }
     return differences;
-  }
-
-  /** Also covers an expression that moves across the component in which the records wait. */
-  private boolean hasOnlyOtherConstants(Reader reader, String field) {
-    Predicate<Constants> isEqual =
-        constants ->
-            before
-                .definitions()
-                .describeField(reader.oldStream, field, constants)
-                .equals(after.definitions().describeField(reader.newStream, field, constants));
-    return isEqual.test(Constants.IGNORED) && !isEqual.test(Constants.COMPARED);
   }
 
   /** Returns one record version of each range in which the running definitions are equal. */
@@ -146,11 +121,11 @@ final class DelayedValueComparison {
         .toList();
   }
 
-  private Pair createPair(String origin, long version, Function<String, Constants> constants) {
+  private Pair createPair(String origin, long version) {
     return new Pair(
         new DelayedValues(
-            before, origin, each -> running.getDefinitions(each).getValue(version), constants, ids),
+            before, origin, each -> running.getDefinitions(each).getValue(version), ids),
         new DelayedValues(
-            after, origin, each -> planned.getDefinitions(each).getValue(version), constants, ids));
+            after, origin, each -> planned.getDefinitions(each).getValue(version), ids));
   }
 }

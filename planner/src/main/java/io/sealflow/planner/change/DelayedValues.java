@@ -12,7 +12,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -26,7 +25,6 @@ final class DelayedValues {
   private final PlannedVersion pipeline;
   private final String origin;
   private final UnaryOperator<Component> selectDefinition;
-  private final Function<String, Constants> selectConstants;
   private final Map<Object, Integer> ids;
   private final Map<List<String>, Object> fields = new HashMap<>();
   private final Map<String, Set<Object>> conditions = new HashMap<>();
@@ -36,19 +34,16 @@ final class DelayedValues {
    * Creates the descriptions for one pipeline.
    *
    * @param selectDefinition returns the definition of a component for the record version
-   * @param selectConstants tells by component name whether its constants and its table count
    * @param ids as for {@link Definitions}
    */
   DelayedValues(
       PlannedVersion pipeline,
       String origin,
       UnaryOperator<Component> selectDefinition,
-      Function<String, Constants> selectConstants,
       Map<Object, Integer> ids) {
     this.pipeline = pipeline;
     this.origin = origin;
     this.selectDefinition = selectDefinition;
-    this.selectConstants = selectConstants;
     this.ids = ids;
   }
 
@@ -113,9 +108,7 @@ final class DelayedValues {
     return List.of(
         field,
         lookup.on().stream().map(key -> describeField(input, key)).toList(),
-        selectConstants.apply(lookup.getName()) == Constants.COMPARED
-            ? findTableId(lookup, field)
-            : Constants.IGNORED);
+        findTableId(lookup, field));
   }
 
   /**
@@ -150,9 +143,7 @@ final class DelayedValues {
   private Object describeExpression(Component component, @Nullable Expression expression) {
     String input = component.getInputs().getFirst().stream();
     return Definitions.describeValue(
-        expression,
-        selectConstants.apply(component.getName()),
-        field -> describeField(input, field));
+        expression, Constants.COMPARED, field -> describeField(input, field));
   }
 
   private static Stream<Expression> splitConjunction(Expression condition) {

@@ -15,6 +15,7 @@ import io.sealflow.planner.change.ComponentChange.Risk;
 import io.sealflow.protocol.metadata.ComponentStart;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -49,9 +50,6 @@ final class RecordVersionPlanner {
   /** By component of the new pipeline, the running one whose definitions it continues. */
   private final Map<String, String> predecessors = new TreeMap<>();
 
-  /** The new components that stand in for a removed one whose definitions are lost. */
-  private final Set<String> substitutes = new HashSet<>();
-
   private long currentVersion;
 
   RecordVersionPlanner(
@@ -75,19 +73,15 @@ final class RecordVersionPlanner {
     predecessors.forEach(this::addDefinitions);
     before.analysis().components().keySet().stream()
         .filter(this::dropsNeededDefinition)
-        .forEach(
-            name -> {
-              addRisk(name, "it is removed or renamed");
-              substitutes.addAll(findSuccessors(name));
-            });
-    definitions
-        .keySet()
-        .forEach(name -> visitDelayedInputs(name, versionedStreams, this::addVersionedInput));
+        .forEach(name -> addRisk(name, "it is removed or renamed"));
     // With an equal file, only corrected rules can change a constant, and those apply to all
     // records.
     if (!before.bundle().pipelineText().equals(after.bundle().pipelineText())) {
       verifyDelayedValues();
     }
+    definitions
+        .keySet()
+        .forEach(name -> visitDelayedInputs(name, versionedStreams, this::addVersionedInput));
   }
 
   private void addPredecessor(String name) {
@@ -100,33 +94,77 @@ final class RecordVersionPlanner {
     }
   }
 
-  /** Refuses each loss of a constant or a table that the matching of components has overlooked. */
+  /**
+   * Refuses the change at each reader whose values are not proven equal. The stateless built-ins
+   * before it lose their earlier definitions, so an acceptance applies only the new pipeline's.
+   * That can affect other readers, so the comparison repeats until no definition is removed.
+   */
   private void verifyDelayedValues() {
-    Set<String> exemptNames = new HashSet<>(substitutes);
-    risks
-        .keySet()
-        .forEach(name -> exemptNames.addAll(List.of(name, predecessors.getOrDefault(name, name))));
-    var comparison =
-        new DelayedValueComparison(before, after, createVersions(), exemptNames::contains);
-    Map<String, String> differences = new TreeMap<>();
-    delayedStreams.stream()
-        .filter(
-            stream ->
-                !Operators.isStateless(
-                    Objects.requireNonNull(after.plan().graph().findProducer(stream))))
-        .sorted()
-        .forEach(origin -> differences.putAll(comparison.findDifferences(origin)));
-    differences.forEach(
+    Set<String> refusedNames = Set.copyOf(risks.keySet());
+    Map<String, String> refusedValues = new TreeMap<>();
+    for (boolean hasRemoved = true; hasRemoved; ) {
+      Set<String> removedNames = new HashSet<>();
+      findDifferences()
+          .forEach(
+              (reader, value) -> {
+                Set<String> path = findBuiltIns(after, reader.newStream());
+                removedNames.addAll(path);
+                path.addAll(findBuiltIns(before, reader.oldStream()));
+                if (!isRefusedByComponents(path, refusedNames)) {
+                  refusedValues.putIfAbsent(reader.component(), value);
+                }
+              });
+      hasRemoved = definitions.keySet().removeAll(removedNames);
+    }
+    refusedValues.forEach(
         (name, value) ->
             risks.merge(
                 name,
                 new Risk(
-                    "records that wait for a seal would get another constant or table in "
-                        + value
-                        + ", which moves between stateless components",
+                    "records that wait for a seal would get another definition of " + value,
                     "--accept " + name + " applies the new definition to them"),
                 (first, second) ->
                     new Risk(first.reason() + "; and " + second.reason(), first.remedy())));
+  }
+
+  /** Returns whether the refusals of {@code refusedNames} cover each change in {@code path}. */
+  private boolean isRefusedByComponents(Set<String> path, Set<String> refusedNames) {
+    Set<String> otherNames = new HashSet<>(path);
+    refusedNames.stream()
+        .filter(name -> path.contains(name) && !after.hasComponent(name))
+        .forEach(name -> findSuccessors(name).forEach(otherNames::remove));
+    return otherNames.removeAll(refusedNames)
+        && otherNames.stream()
+            .allMatch(
+                name ->
+                    isInBothVersions(name)
+                        && isUnchanged(name, name)
+                        && running.getEarlierDefinitions(name).isEmpty());
+  }
+
+  private Map<DelayedValueComparison.Reader, String> findDifferences() {
+    var comparison = new DelayedValueComparison(before, after, createVersions());
+    Map<DelayedValueComparison.Reader, String> differences = new LinkedHashMap<>();
+    delayedStreams.stream()
+        .filter(stream -> !isBuiltIn(after, stream))
+        .sorted()
+        .forEach(origin -> differences.putAll(comparison.findDifferences(origin)));
+    return differences;
+  }
+
+  /** Returns the stateless built-ins between {@code stream} and the nearest other producers. */
+  private static Set<String> findBuiltIns(PlannedVersion version, String stream) {
+    Set<String> names = new HashSet<>();
+    if (isBuiltIn(version, stream)) {
+      names.add(stream);
+      names.addAll(version.findUpstream(stream, name -> isBuiltIn(version, name)));
+      names.removeIf(name -> !isBuiltIn(version, name));
+    }
+    return names;
+  }
+
+  private static boolean isBuiltIn(PlannedVersion version, String name) {
+    return version.hasComponent(name) && Operators.isStateless(version.getComponent(name));
   }
 
   RecordVersions createVersions() {

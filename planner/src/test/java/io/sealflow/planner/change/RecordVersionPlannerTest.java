@@ -3,11 +3,13 @@ package io.sealflow.planner.change;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.model.load.PipelineFiles;
+import io.sealflow.operators.EarlierDefinition;
 import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.topology.Bundle;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -137,6 +139,43 @@ class RecordVersionPlannerTest {
     assertThat(report.getRefusals()).isEmpty();
     assertThat(report.graph().getRecordVersions().getEarlierDefinitions("charges"))
         .hasSize(definitionCount);
+    assertThat(describeDefinition(report, "charges", 0))
+        .isEqualTo(describeDefinition(analyzeVersions(PIPELINE, PIPELINE, PIPELINE), "fees", 0));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          last: {type: map, input: unique, add: {fee: value + 30}} | last: {type: map, input: unique, add: {fee: value}}; other: {type: map, input: events, add: {fee: value * 5}}
+          other: {type: map, input: unique, add: {fee: value * 7}}; fees: {type: map, input: unique, add: {fee: value + 30}}; last: {type: map, input: fees, select: {fee: fee}} | charges: {type: map, input: unique, add: {fee: value * 2 + 30}}; last: {type: map, input: charges, select: {fee: fee}}
+          fees: {type: map, input: unique, add: {fee: value * 2 + 30}}; last: {type: map, input: fees, select: {fee: fee}} | fees: {type: map, input: unique, add: {fee: value * 2}}; surcharges: {type: map, input: fees, select: {fee: fee + 30}}; last: {type: map, input: surcharges, select: {fee: fee}}
+          fees: {type: map, input: unique, add: {fee: value * 2 + 30}}; last: {type: map, input: fees, select: {fee: fee}} | fees: {type: map, input: unique, add: {fee: value * 2}}; surcharges: {type: map, input: fees, select: {fee: fee + 20 + 10}}; last: {type: map, input: surcharges, select: {fee: fee}}
+          positive: {type: filter, input: unique, where: value > 0}; last: {type: map, input: positive, select: {fee: value}} | small: {type: filter, input: unique, where: value > 0 AND value < 50}; last: {type: map, input: small, select: {fee: value}}
+          """)
+  void unprovenChangeIsRefusedAndKeepsNoEarlierDefinition(String previous, String next) {
+    ChangeReport report =
+        analyzeChange(Bundles.create(createPipeline(previous), Map.of()), createPipeline(next));
+
+    assertThat(report.getRefusals())
+        .singleElement()
+        .asString()
+        .startsWith("last: records that wait");
+    assertThat(report.graph().getRecordVersions().definitions()).isEmpty();
+  }
+
+  private static String createPipeline(String components) {
+    return PIPELINE.substring(0, PIPELINE.indexOf("fees:"))
+        + components.replace("; ", "\n  ")
+        + "\nsinks: [outbreaks, last"
+        + (components.contains("other:") ? ", other]" : "]");
+  }
+
+  private static Object describeDefinition(ChangeReport report, String name, long version) {
+    var component = Objects.requireNonNull(report.graph().findProducer(name));
+    var definition = report.graph().getRecordVersions().getDefinitions(component).getValue(version);
+    return Definitions.describeSyntax(EarlierDefinition.of(0, definition).results());
   }
 
   private static ChangeReport analyzeVersions(String first, String second, String third) {
