@@ -8,10 +8,12 @@ Case: `revocation-by-name-depends-on-clocks`. Found by an independent, model-run
 
 **Fix.** The credentials directory records the latest issue time. A revocation there takes a later one, and the name's next credential takes at least the revocation's.
 
-**Limit.** Issuing is offline, so a revocation on a machine without that directory cannot tell an earlier credential with a fast clock from a later one. The command says so.
-Covering a whole day of skew was not built: it would refuse the replacement that the manual says to issue.
-`remote-revocation-misses-later-clock` is expected to fail.
+**On another machine** (`remote-revocation-misses-later-clock`) the issue times are unknown, so the revocation covers the whole day of tolerated skew.
+That alone would refuse the replacement. The issuer therefore reads the controllers' revocations, and the certificate names the latest one of its name,
+which then does not cover it. Each further revocation takes a later time than all earlier ones.
 
-**Cost.** None.
+**Cost.** Issuing calls the controllers: about 2 s more while their ports are closed, and up to 30 s while their hosts are silent. A replacement that is issued
+without an answer, within a day after a revocation elsewhere, is refused; the command warns.
 
-**Test.** `IssuedCertificatesTest.revocationByNameFollowsAnIssueWithALaterClockAndPrecedesTheNext`.
+**Tests.** `IssuedCertificatesTest.revocationByNameFollowsAnIssueWithALaterClockAndPrecedesTheNext`,
+`CredentialLifecycleTest.revocationByNameOnAnotherMachineCoversALaterClockButNotTheNextCredential`.

@@ -26,8 +26,11 @@ An HTTP client decides from its `ca.pem` and the server's chain alone. A revocat
 | A unique DNS name in each node certificate, which a name constraint in `ca.pem` excludes | The first fix. Java ignores the constraints of a trust anchor (`java-http-client-accepts-revoked-node`), and certificates of earlier releases have no such name |
 | An intermediate issuer for each node credential, whose key is discarded | Chosen. `ca.pem` has the authority until the first revocation, and then self-signed copies of the valid issuers. Earlier copies of the file keep working |
 
-That also excludes a credential of an earlier release. While another such credential is in use, the file must keep the authority, and has the name constraints.
+That also excludes a credential of an earlier release. While another such credential was in use, the file at first kept the authority, so Java still
+accepted the revoked one (`released-credential-keeps-revoked-node-trusted`). `revoke` now certifies the key of each such credential under a new issuer. The chain
+travels with the revocations, and the node presents it over HTTPS. It keeps the serial number, so a later revocation covers both. The name constraints are gone.
+The chains have their own file, so that `revocations` keeps its released format.
 
 **Cost.** Each handshake verifies one more signature. After a revocation, each new node credential needs a new `ca.pem`. Connecting takes up to 1 s longer while most controllers are silent. A hello grows by 33 bytes for each revoked certificate.
 
-**Test.** `TransportSecurityTest`, `IssuedCertificatesTest`.
+**Test.** `TransportSecurityTest`, `IssuedCertificatesTest`, `CredentialLifecycleTest.nodesWithoutARecordedIssuerServeClientsWhoseTrustFileLacksTheAuthority`.

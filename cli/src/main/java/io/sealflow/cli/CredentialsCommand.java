@@ -3,6 +3,7 @@ package io.sealflow.cli;
 import io.sealflow.node.security.CertificateAuthority;
 import io.sealflow.protocol.wire.Principal;
 import io.sealflow.transport.ClusterFile;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -47,7 +48,7 @@ final class CredentialsCommand implements Callable<Integer> {
   private Duration validity = Duration.ofDays(CertificateAuthority.VALIDITY_DAYS);
 
   @Override
-  public Integer call() {
+  public Integer call() throws IOException {
     if (role == Principal.Role.PRODUCER && (name == null || !name.matches("\\*|[^/]+/.+"))) {
       throw new CommandException(
           ExitStatus.USAGE, "a producer needs --name SOURCE/PRODUCER, 'SOURCE/*' or '*'");
@@ -65,7 +66,11 @@ final class CredentialsCommand implements Callable<Integer> {
           ExitStatus.INVALID_INPUT, file + " already exists; choose another file with --output");
     }
     CertificateAuthority.issueCredential(
-        cluster, new Principal(role, name != null ? name : roleName), validity, file);
+        cluster,
+        new Principal(role, name != null ? name : roleName),
+        validity,
+        ClusterRevocations.fetchForIssuer(cluster),
+        file);
     spec.commandLine().getOut().println(file);
     return ExitStatus.SUCCESS;
   }

@@ -1,5 +1,6 @@
 package io.sealflow.cli;
 
+import io.sealflow.client.SealflowClient;
 import io.sealflow.node.security.CertificateAuthority;
 import io.sealflow.node.security.IssueTimes;
 import io.sealflow.protocol.metadata.Revocations;
@@ -58,6 +59,7 @@ final class CredentialsRevokeCommand implements Callable<Integer> {
       throw new CommandException(ExitStatus.USAGE, "pass either FILE, or --role and --name");
     }
     ClusterFile cluster = ClusterFile.read(clusterOptions.getClusterPath());
+    Credential ownCredential = clusterOptions.readCredential(cluster);
     Principal principal;
     Revocations revocations;
     if (file != null) {
@@ -70,28 +72,34 @@ final class CredentialsRevokeCommand implements Callable<Integer> {
               Set.of());
     } else {
       principal = new Principal(Objects.requireNonNull(role), Objects.requireNonNull(name));
-      long issuedBeforeMillis =
-          IssueTimes.findRevocationTime(cluster, Instant.now()).toEpochMilli();
+      long issuedBeforeMillis = findIssuedBeforeMillis(cluster, ownCredential, principal);
       waitForNextSecond();
       revocations =
           new Revocations(
               Set.of(), Set.of(new Revocations.Holder(principal, issuedBeforeMillis)), Set.of());
     }
 
-    List<X509Certificate> liveCertificates =
-        SafeRevocation.revoke(
-            cluster, clusterOptions.readCredential(cluster), revocations, principal.role());
+    List<List<X509Certificate>> liveChains =
+        SafeRevocation.revoke(cluster, ownCredential, revocations, principal.role());
     spec.commandLine().getOut().println("Revoked " + principal + ".");
-    if (file == null && !hasAuthority(cluster)) {
-      spec.commandLine()
-          .getOut()
-          .println(
-              "If the clock of the machine that has authority.pem is ahead of this one, its latest credentials stay valid. Run this command there to cover them.");
-    }
     if (principal.role() == Principal.Role.NODE) {
-      spec.commandLine().getOut().println(updateTrustFile(cluster, liveCertificates));
+      spec.commandLine().getOut().println(updateTrustFile(cluster, ownCredential, liveChains));
     }
     return ExitStatus.SUCCESS;
+  }
+
+  /**
+   * Returns a time after every issue so far, and after every revocation that a certificate may
+   * name. Only the issuer's machine knows the issue times, so others assume the greatest skew.
+   */
+  private static long findIssuedBeforeMillis(
+      ClusterFile cluster, Credential credential, Principal principal) throws IOException {
+    Instant latestIssueTime =
+        Instant.now().plus(hasAuthority(cluster) ? Duration.ZERO : Credential.MAX_CLOCK_SKEW);
+    return Math.max(
+        IssueTimes.findRevocationTime(cluster, latestIssueTime).toEpochMilli(),
+        ClusterRevocations.fetchRevocations(cluster, credential).getIssuedBeforeMillis(principal)
+            + 1);
   }
 
   private static boolean hasAuthority(ClusterFile cluster) {
@@ -99,15 +107,16 @@ final class CredentialsRevokeCommand implements Callable<Integer> {
   }
 
   /** Returns what the operator must do for HTTP clients. */
-  private static String updateTrustFile(ClusterFile cluster, List<X509Certificate> liveCertificates)
-      throws IOException, GeneralSecurityException {
+  private static String updateTrustFile(
+      ClusterFile cluster, Credential credential, List<List<X509Certificate>> liveChains)
+      throws IOException {
     if (!hasAuthority(cluster)) {
       return "HTTP clients still trust it. Repeat this command on the machine that has authority.pem, to get a new ca.pem for them.";
     }
-    try {
-      return CertificateAuthority.updateTrustFile(cluster, liveCertificates)
-          ? "Some HTTP clients trust it even with the new ca.pem, because another node credential stems from an earlier release or is not recorded here. Replace and revoke that one too, or run 'sealflow credentials rotate'."
-          : "Give HTTP clients the new ca.pem, now and whenever you issue a node credential.";
+    try (SealflowClient client = SealflowClient.connect(cluster, credential)) {
+      CertificateAuthority.updateTrustFile(
+          cluster, liveChains, added -> client.getAdminClient().revokeCredentials(added).join());
+      return "Give HTTP clients the new ca.pem, now and whenever you issue a node credential.";
     } catch (FileSystemException failure) {
       return "HTTP clients still trust it. Repeat this command once ca.pem can be written: "
           + failure;

@@ -6,6 +6,8 @@ import io.sealflow.protocol.wire.Principal;
 import io.sealflow.transport.ClusterFile;
 import io.sealflow.transport.Credential;
 import io.sealflow.transport.CredentialPolicy;
+import io.sealflow.transport.RevocationFiles;
+import java.io.IOException;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Set;
@@ -36,9 +38,10 @@ final class CredentialsRotateCommand implements Callable<Integer> {
   private boolean finishes;
 
   @Override
-  public Integer call() {
+  public Integer call() throws IOException {
     ClusterFile cluster = ClusterFile.read(clusterOptions.getClusterPath());
     if (!finishes) {
+      RevocationFiles.addBesideCredentials(cluster, ClusterRevocations.fetchForIssuer(cluster));
       CertificateAuthority.beginRotation(cluster);
       spec.commandLine().getOut().println(NEXT_STEPS);
       return ExitStatus.SUCCESS;

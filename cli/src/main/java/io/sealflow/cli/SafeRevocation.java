@@ -20,10 +20,10 @@ final class SafeRevocation {
   private SafeRevocation() {}
 
   /**
-   * {@code role} is the highest one that {@code revocations} may concern. Returns the certificates
-   * of the connected nodes, which for the role NODE are all live ones.
+   * {@code role} is the highest one that {@code revocations} may concern. Returns the certificate
+   * chains of the connected nodes, which for the role NODE are all live ones.
    */
-  static List<X509Certificate> revoke(
+  static List<List<X509Certificate>> revoke(
       ClusterFile cluster, Credential credential, Revocations revocations, Principal.Role role) {
     if (CredentialPolicy.of(credential, revocations).findRefusal(credential.getChain()) != null) {
       throw new CommandException(
@@ -35,8 +35,9 @@ final class SafeRevocation {
         checkNodes(client, revocations);
       }
       client.getAdminClient().revokeCredentials(revocations).join();
-      RevocationFiles.addBesideCredentials(cluster, revocations);
-      return client.submit(((NettyNetwork) client.getNetwork())::getPeerCertificates).join();
+      RevocationFiles.addBesideCredentials(
+          cluster, client.getAdminClient().getRevocations(ClusterRevocations.CALL_TIMEOUT).join());
+      return client.submit(((NettyNetwork) client.getNetwork())::getPeerChains).join();
     }
   }
 

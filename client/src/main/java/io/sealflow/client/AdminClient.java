@@ -275,7 +275,12 @@ public final class AdminClient {
 
   /** Makes every node refuse {@code revocations}, also on open connections. It cannot be undone. */
   public CompletableFuture<Done> revokeCredentials(Revocations revocations) {
-    return sendCall(new AdminRequests.RevokeCredentials(revocations));
+    return sendCall(new AdminRequests.RevokeCredentials(revocations)).thenApply(all -> new Done());
+  }
+
+  /** Fails with UNAVAILABLE if no controller leader answers within {@code timeout}. */
+  public CompletableFuture<Revocations> getRevocations(Duration timeout) {
+    return sendCall(new AdminRequests.RevokeCredentials(Revocations.NONE), timeout);
   }
 
   /** Returns the last commit of a subscription; empty if it is absent or has no commit. */

@@ -64,7 +64,8 @@ final class NodeHttpServer {
       throw new ClusterException(
           "cannot listen on " + address + ": " + exception.getMessage(), exception);
     }
-    server.setHttpsConfigurator(createConfigurator(credential.createJdkContext(), onHandshake));
+    server.setHttpsConfigurator(
+        createConfigurator(credential.createJdkContext(guard::getServerChain), onHandshake));
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
     NodeHttpServer endpoints = new NodeHttpServer(server, loop, guard);
     endpoints.addEndpoint(

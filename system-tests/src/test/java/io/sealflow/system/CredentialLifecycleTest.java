@@ -15,10 +15,15 @@ import io.sealflow.node.LocalCluster;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -28,6 +33,9 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -95,6 +103,87 @@ class CredentialLifecycleTest {
     pipeline.cluster.getNodes().forEach(node -> pipeline.cluster.kill(node.id()));
     pipeline.cluster.restart(gateway.id());
     waitUntil("the restarted node refuses", () -> isRefusedAsRevoked(readerFile));
+  }
+
+  @Test
+  void revocationByNameOnAnotherMachineCoversALaterClockButNotTheNextCredential(
+      @TempDir Path remoteDirectory) throws Exception {
+    Files.createDirectory(remoteDirectory.resolve("credentials"));
+    for (String name : List.of("cluster.yaml", "credentials/admin.pem")) {
+      Files.copy(directory.resolve(name), remoteDirectory.resolve(name));
+    }
+    // A credential gets the time of its name's last revocation, so this simulates a later clock.
+    Files.writeString(
+        directory.resolve("credentials/latest-issue-time"),
+        Instant.now().plus(Duration.ofHours(5)).toString());
+    runCommand(0, "revoke", "--role=consumer", "--name=reader");
+    Path file = issueCredential("consumer", "reader");
+
+    for (Path revokerDirectory : List.of(remoteDirectory, remoteDirectory, directory)) {
+      Path revokedFile = file;
+      assertThat(new GatewayClient(gateway, revokedFile).get("/health").status()).isEqualTo(200);
+      assertThat(
+              CommandResult.execute(
+                      "credentials",
+                      "revoke",
+                      "--role=consumer",
+                      "--name=reader",
+                      "--cluster",
+                      revokerDirectory)
+                  .status())
+          .isZero();
+      waitUntil("the gateway refuses the credential", () -> isRefusedAsRevoked(revokedFile));
+      file = issueCredential("consumer", "reader");
+    }
+    assertThat(new GatewayClient(gateway, file).get("/health").status()).isEqualTo(200);
+  }
+
+  @Test
+  void nodesWithoutARecordedIssuerServeClientsWhoseTrustFileLacksTheAuthority() throws Exception {
+    Files.delete(directory.resolve("credentials/node-certificates"));
+    List<X509Certificate> previousTrustFile = readTrustFile();
+
+    runCommand(0, "revoke", issueCredential("node", "retired"));
+
+    assertThat(readTrustFile())
+        .singleElement()
+        .extracting(X509Certificate::getPublicKey)
+        .isNotEqualTo(previousTrustFile.getFirst().getPublicKey());
+    waitUntil("the gateway has the new chain", () -> isGatewayTrusted(readTrustFile()));
+    assertThat(isGatewayTrusted(previousTrustFile)).isTrue();
+
+    pipeline.cluster.getNodes().forEach(node -> pipeline.cluster.kill(node.id()));
+    Files.delete(directory.resolve("credentials/revocations"));
+    pipeline.cluster.restart(gateway.id());
+    waitUntil("the restarted gateway has it", () -> isGatewayTrusted(readTrustFile()));
+  }
+
+  private List<X509Certificate> readTrustFile() throws IOException, GeneralSecurityException {
+    try (InputStream input = Files.newInputStream(directory.resolve("credentials/ca.pem"))) {
+      return CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
+          .map(X509Certificate.class::cast)
+          .toList();
+    }
+  }
+
+  private boolean isGatewayTrusted(List<X509Certificate> anchors)
+      throws IOException, GeneralSecurityException {
+    KeyStore store = KeyStore.getInstance("JKS");
+    store.load(null, null);
+    for (X509Certificate anchor : anchors) {
+      store.setCertificateEntry("anchor-" + store.size(), anchor);
+    }
+    TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
+    factory.init(store);
+    SSLContext context = SSLContext.getInstance("TLSv1.3");
+    context.init(null, factory.getTrustManagers(), null);
+    try (SSLSocket socket =
+        (SSLSocket) context.getSocketFactory().createSocket(gateway.host(), gateway.httpPort())) {
+      socket.startHandshake();
+      return true;
+    } catch (IOException refused) {
+      return false;
+    }
   }
 
   @ParameterizedTest

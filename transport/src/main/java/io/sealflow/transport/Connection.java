@@ -115,6 +115,10 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     return chain.get(0);
   }
 
+  List<X509Certificate> getChain() {
+    return chain;
+  }
+
   /** Closes the connection and returns false if the other end's credential is not accepted. */
   boolean checkCredential() {
     String refusal = network.findRefusal(chain);

@@ -24,18 +24,21 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.naming.ldap.Rdn;
+import javax.net.ssl.KeyManager;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509ExtendedKeyManager;
 
 /**
  * A PEM file with a certificate, the certificate of the cluster's authority, and a PKCS #8 key, in
@@ -135,6 +138,11 @@ public final class Credential {
 
   /** Returns a context of the JDK's provider, for its HTTP server and client. */
   public SSLContext createJdkContext() {
+    return createJdkContext(() -> chain);
+  }
+
+  /** Each handshake presents the result of {@code chainSupplier}, which must certify this key. */
+  public SSLContext createJdkContext(Supplier<List<X509Certificate>> chainSupplier) {
     try {
       // The store stays in memory. PKCS12 would derive an encryption key in 10,000 iterations.
       KeyStore store = KeyStore.getInstance("JKS");
@@ -149,7 +157,12 @@ public final class Credential {
       TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
       trust.init(store);
       SSLContext context = SSLContext.getInstance(PROTOCOL);
-      context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
+      context.init(
+          new KeyManager[] {
+            new ChainKeyManager((X509ExtendedKeyManager) keys.getKeyManagers()[0], chainSupplier)
+          },
+          trust.getTrustManagers(),
+          null);
       return context;
     } catch (GeneralSecurityException | IOException exception) {
       throw new IllegalStateException("cannot create a TLS context: " + exception, exception);

@@ -23,6 +23,12 @@ public record CredentialPolicy(List<X509Certificate> authorities, Revocations re
   /** Prefixes a serial number in an alternative name of the certificate that overwrote its file. */
   public static final String PREDECESSOR_URI_PREFIX = "urn:sealflow:predecessor:";
 
+  /**
+   * Prefixes, in an alternative name, the {@code issuedBeforeMillis} of the last revocation by name
+   * that the issuer knew. That revocation precedes the certificate, whatever the clocks showed.
+   */
+  public static final String REVOCATION_URI_PREFIX = "urn:sealflow:after-revocation:";
+
   public static CredentialPolicy of(Credential local, Revocations revocations) {
     return new CredentialPolicy(local.getAuthorities(), revocations);
   }
@@ -36,15 +42,35 @@ public record CredentialPolicy(List<X509Certificate> authorities, Revocations re
   public static Set<String> getSerialNumberHistory(X509Certificate certificate)
       throws CertificateParsingException {
     Set<String> serialNumbers = new TreeSet<>(Set.of(formatSerialNumber(certificate)));
+    serialNumbers.addAll(findUriSuffixes(certificate, PREDECESSOR_URI_PREFIX));
+    return serialNumbers;
+  }
+
+  private static List<String> findUriSuffixes(X509Certificate certificate, String prefix)
+      throws CertificateParsingException {
+    List<String> suffixes = new ArrayList<>();
     Collection<List<?>> names = certificate.getSubjectAlternativeNames();
     if (names != null) {
       for (List<?> name : names) {
-        if (name.get(1) instanceof String uri && uri.startsWith(PREDECESSOR_URI_PREFIX)) {
-          serialNumbers.add(uri.substring(PREDECESSOR_URI_PREFIX.length()));
+        if (name.get(1) instanceof String uri && uri.startsWith(prefix)) {
+          suffixes.add(uri.substring(prefix.length()));
         }
       }
     }
-    return serialNumbers;
+    return suffixes;
+  }
+
+  private boolean isRevokedByName(X509Certificate certificate, Principal principal) {
+    long issuedBeforeMillis = revocations.getIssuedBeforeMillis(principal);
+    long issuedMillis =
+        certificate.getNotBefore().toInstant().plus(Credential.MAX_CLOCK_SKEW).toEpochMilli();
+    try {
+      return issuedMillis < issuedBeforeMillis
+          && findUriSuffixes(certificate, REVOCATION_URI_PREFIX).stream()
+              .noneMatch(millis -> Long.parseLong(millis) >= issuedBeforeMillis);
+    } catch (CertificateParsingException | NumberFormatException malformed) {
+      return true;
+    }
   }
 
   /** Returns {@code authority}'s key as {@link Revocations} holds it. */
@@ -56,14 +82,8 @@ public record CredentialPolicy(List<X509Certificate> authorities, Revocations re
   public @Nullable String findRefusal(List<X509Certificate> chain) {
     X509Certificate certificate = chain.get(0);
     Principal principal = Credential.parseSubject(certificate);
-    long issuedMillis =
-        certificate.getNotBefore().toInstant().plus(Credential.MAX_CLOCK_SKEW).toEpochMilli();
     if (revocations.serialNumbers().contains(formatSerialNumber(certificate))
-        || revocations.holders().stream()
-            .anyMatch(
-                holder ->
-                    holder.principal().equals(principal)
-                        && issuedMillis < holder.issuedBeforeMillis())) {
+        || isRevokedByName(certificate, principal)) {
       return principal + " has been revoked";
     }
     if (certificate.getNotAfter().toInstant().isBefore(Instant.now())) {
@@ -82,7 +102,7 @@ public record CredentialPolicy(List<X509Certificate> authorities, Revocations re
   /**
    * TLS may have verified the chain against a retired authority, so signatures are checked again.
    */
-  private static boolean isIssuedUnder(List<X509Certificate> chain, X509Certificate authority) {
+  public static boolean isIssuedUnder(List<X509Certificate> chain, X509Certificate authority) {
     List<X509Certificate> issuers = new ArrayList<>(List.of(authority));
     for (int index = 0; index < issuers.size(); index++) {
       X509Certificate issuer = issuers.get(index);

@@ -204,6 +204,11 @@ public final class NettyNetwork implements Network {
     return connections.stream().map(Connection::getCertificate).toList();
   }
 
+  /** Returns the certificate chains of the connected peers. */
+  public List<List<X509Certificate>> getPeerChains() {
+    return connections.stream().map(Connection::getChain).toList();
+  }
+
   /** Returns why the holder of {@code chain} is refused, or null. May be called from any thread. */
   public @Nullable String findRefusal(List<X509Certificate> chain) {
     return knownRevocations.findRefusal(chain);

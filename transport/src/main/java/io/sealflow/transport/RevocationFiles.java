@@ -6,6 +6,7 @@ import io.sealflow.protocol.wire.RecordFileFormat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,9 +19,18 @@ public final class RevocationFiles {
 
   static final int FORMAT_VERSION = 1;
 
+  private static final String CHAINS_FILE_NAME = "server-chains";
   private static final Logger LOGGER = LoggerFactory.getLogger(RevocationFiles.class);
-  private static final RecordFileFormat<Revocations> FORMAT =
-      new RecordFileFormat<>(Revocations.class, FORMAT_VERSION);
+  private static final RecordFileFormat<StoredRevocations> FORMAT =
+      new RecordFileFormat<>(StoredRevocations.class, FORMAT_VERSION);
+  private static final RecordFileFormat<StoredChains> CHAINS_FORMAT =
+      new RecordFileFormat<>(StoredChains.class, FORMAT_VERSION);
+
+  private record StoredRevocations(
+      Set<String> serialNumbers, Set<Revocations.Holder> holders, Set<String> authorities) {}
+
+  /** {@link Revocations#serverChains}, which have their own file in the same directory. */
+  private record StoredChains(Set<String> serverChains) {}
 
   private RevocationFiles() {}
 
@@ -54,18 +64,38 @@ public final class RevocationFiles {
 
   /** An absent or damaged file counts as empty. */
   public static Revocations readFile(Path file) throws IOException {
+    StoredRevocations stored =
+        readRecord(file, FORMAT, new StoredRevocations(Set.of(), Set.of(), Set.of()));
+    StoredChains chains =
+        readRecord(
+            file.resolveSibling(CHAINS_FILE_NAME), CHAINS_FORMAT, new StoredChains(Set.of()));
+    return new Revocations(
+        stored.serialNumbers(), stored.holders(), stored.authorities(), chains.serverChains());
+  }
+
+  private static <T> T readRecord(Path file, RecordFileFormat<T> format, T defaultValue)
+      throws IOException {
     if (!Files.exists(file)) {
-      return Revocations.NONE;
+      return defaultValue;
     }
-    Revocations stored = FORMAT.decode(Files.readAllBytes(file), file.toString());
+    T stored = format.decode(Files.readAllBytes(file), file.toString());
     if (stored == null) {
       LOGGER.warn("{} has a wrong checksum, and is ignored", file);
-      return Revocations.NONE;
+      return defaultValue;
     }
     return stored;
   }
 
   public static void writeFile(Path file, Revocations revocations) throws IOException {
-    DurableFiles.replaceFile(file, FORMAT.encode(revocations));
+    DurableFiles.replaceFile(
+        file,
+        FORMAT.encode(
+            new StoredRevocations(
+                revocations.serialNumbers(), revocations.holders(), revocations.authorities())));
+    if (!revocations.serverChains().isEmpty()) {
+      DurableFiles.replaceFile(
+          file.resolveSibling(CHAINS_FILE_NAME),
+          CHAINS_FORMAT.encode(new StoredChains(revocations.serverChains())));
+    }
   }
 }

@@ -2,7 +2,6 @@ package io.sealflow.controller.cluster;
 
 import io.sealflow.controller.leader.CallTransactions;
 import io.sealflow.controller.leader.LeaderContext;
-import io.sealflow.protocol.call.Done;
 import io.sealflow.protocol.control.AdminRequests.RevokeCredentials;
 import io.sealflow.protocol.metadata.Revocations;
 
@@ -16,10 +15,13 @@ public final class RevocationService {
                 context.getStore(),
                 call,
                 transaction -> {
-                  transaction
-                      .require(Revocations.KEY)
-                      .put(Revocations.getRecord(context.getMetadata()).union(request.added()));
-                  return new Done();
+                  Revocations stored = Revocations.getRecord(context.getMetadata());
+                  Revocations united = stored.union(request.added());
+                  transaction.require(Revocations.KEY);
+                  if (!united.equals(stored)) {
+                    transaction.put(united);
+                  }
+                  return united;
                 }));
   }
 }

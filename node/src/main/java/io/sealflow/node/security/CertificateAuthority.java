@@ -3,11 +3,13 @@ package io.sealflow.node.security;
 import io.netty.util.NetUtil;
 import io.sealflow.protocol.env.DurableFiles;
 import io.sealflow.protocol.env.NodeSpec;
+import io.sealflow.protocol.metadata.Revocations;
 import io.sealflow.protocol.wire.Principal;
 import io.sealflow.transport.ClusterFile;
 import io.sealflow.transport.Credential;
 import io.sealflow.transport.CredentialPolicy;
 import io.sealflow.transport.CredentialsLock;
+import io.sealflow.transport.RevocationFiles;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
@@ -28,7 +30,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.bouncycastle.asn1.ASN1ObjectIdentifier;
 import org.bouncycastle.asn1.DERUTF8String;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
@@ -39,13 +43,12 @@ import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
-import org.bouncycastle.asn1.x509.GeneralSubtree;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
-import org.bouncycastle.asn1.x509.NameConstraints;
 import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
@@ -123,6 +126,7 @@ public final class CertificateAuthority {
           new Principal(Principal.Role.NODE, "node"),
           Duration.between(Instant.now(), certificate.getNotAfter().toInstant()),
           true,
+          Revocations.NONE,
           file);
     }
   }
@@ -141,8 +145,37 @@ public final class CertificateAuthority {
 
   public static void issueCredential(
       ClusterFile cluster, Principal principal, Duration validity, Path outputFile) {
+    issueCredential(cluster, principal, validity, Revocations.NONE, outputFile);
+  }
+
+  /** No revocation in {@code clusterRevocations} or beside the credentials covers the result. */
+  public static void issueCredential(
+      ClusterFile cluster,
+      Principal principal,
+      Duration validity,
+      Revocations clusterRevocations,
+      Path outputFile) {
     writeCredential(
-        cluster, principal, validity, principal.role() == Principal.Role.NODE, outputFile);
+        cluster,
+        principal,
+        validity,
+        principal.role() == Principal.Role.NODE,
+        clusterRevocations,
+        outputFile);
+  }
+
+  /** Returns an administrator's credential with a new name, whose key remains in no file. */
+  public static Credential createTemporaryCredential(ClusterFile cluster) throws IOException {
+    Path directory = Files.createTempDirectory("sealflow-credential");
+    Path file = directory.resolve("admin.pem");
+    try {
+      Principal principal = new Principal(Principal.Role.ADMIN, UUID.randomUUID().toString());
+      writeCredential(cluster, principal, Credential.MAX_CLOCK_SKEW, true, Revocations.NONE, file);
+      return Credential.read(file);
+    } finally {
+      Files.deleteIfExists(file);
+      Files.delete(directory);
+    }
   }
 
   /**
@@ -186,7 +219,12 @@ public final class CertificateAuthority {
     for (Principal.Role role : List.of(Principal.Role.ADMIN, Principal.Role.NODE)) {
       String name = role.name().toLowerCase(Locale.ROOT);
       writeCredential(
-          cluster, new Principal(role, name), VALIDITY, true, cluster.getCredentialFile(name));
+          cluster,
+          new Principal(role, name),
+          VALIDITY,
+          true,
+          Revocations.NONE,
+          cluster.getCredentialFile(name));
     }
   }
 
@@ -195,6 +233,7 @@ public final class CertificateAuthority {
       Principal principal,
       Duration validity,
       boolean trustsPrevious,
+      Revocations clusterRevocations,
       Path outputFile) {
     runOperation(
         () -> {
@@ -207,7 +246,12 @@ public final class CertificateAuthority {
                   .addRDN(BCStyle.CN, new DERUTF8String(principal.name()))
                   .build();
           BigInteger serialNumber = createSerialNumber();
-          Instant issueTime = IssueTimes.allocateIssueTime(cluster, principal, Instant.now());
+          long revocationMillis =
+              RevocationFiles.readFile(RevocationFiles.getFileBesideCredentials(cluster))
+                  .union(clusterRevocations)
+                  .getIssuedBeforeMillis(principal);
+          Instant issueTime =
+              IssueTimes.allocateIssueTime(cluster, revocationMillis, Instant.now());
           boolean isNode = principal.role() == Principal.Role.NODE;
           Authority issuer = isNode ? createNodeIssuer(serialNumber, validity) : authority;
           X509v3CertificateBuilder builder =
@@ -222,8 +266,9 @@ public final class CertificateAuthority {
           addPurposes(builder, isNode);
           addAlternativeNames(
               builder,
-              isNode ? listNodeNames(cluster, serialNumber) : Stream.of(),
-              readSerialNumbers(outputFile));
+              isNode ? listNodeNames(cluster) : Stream.of(),
+              readSerialNumbers(outputFile),
+              revocationMillis);
           X509CertificateHolder certificate = issueCertificate(builder, issuer);
           List<Object> objects = new ArrayList<>(List.of(certificate));
           if (isNode) {
@@ -281,7 +326,10 @@ public final class CertificateAuthority {
         () -> {
           NodeCertificates.recordCertificate(cluster, certificate, issuer);
           if (NodeCertificates.hasIssuersInTrustFile(cluster)) {
-            writeIssuersToTrustFile(cluster);
+            // The revocations beside the credentials may have been lost since the file was written.
+            List<Object> issuers = new ArrayList<>(List.of(issuer));
+            issuers.addAll(NodeCertificates.readTrustFile(cluster));
+            writePem(cluster.getCredentialFile("ca"), issuers, List.of());
           }
         };
     CredentialsLock.runOptionalUpdate(
@@ -329,7 +377,7 @@ public final class CertificateAuthority {
   private static void writeAuthority(ClusterFile cluster, Authority authority)
       throws IOException, GeneralSecurityException, OperatorCreationException {
     if (!NodeCertificates.hasIssuersInTrustFile(cluster)) {
-      writeTrustFile(cluster, authority);
+      writePem(cluster.getCredentialFile("ca"), List.of(authority.certificate), List.of());
     }
     writePem(
         cluster.getCredentialFile(AUTHORITY),
@@ -338,24 +386,57 @@ public final class CertificateAuthority {
   }
 
   /**
-   * Writes {@code ca.pem} again, so that it excludes the revoked node credentials.
+   * Writes {@code ca.pem} again, so that it has only the issuers of the valid node credentials.
    *
-   * @param liveCertificates those that the nodes present
-   * @return whether a node credential without a recorded issuer keeps the authority in the file, so
-   *     that only name constraints exclude the revoked ones
+   * @param liveChains those that the nodes present
+   * @param publisher first commits the server chains of nodes that have no recorded issuer
    */
-  public static boolean updateTrustFile(ClusterFile cluster, List<X509Certificate> liveCertificates)
-      throws IOException, GeneralSecurityException {
-    Operation operation =
-        () -> {
-          if (NodeCertificates.hasAllIssuers(cluster, liveCertificates)) {
-            writeIssuersToTrustFile(cluster);
-          } else {
-            writeTrustFile(cluster, readAuthority(cluster));
-          }
-        };
-    CredentialsLock.runUpdate(cluster, () -> runOperation(operation));
-    return !NodeCertificates.hasIssuersInTrustFile(cluster);
+  public static void updateTrustFile(
+      ClusterFile cluster, List<List<X509Certificate>> liveChains, Consumer<Revocations> publisher)
+      throws IOException {
+    CredentialsLock.runUpdate(
+        cluster, () -> runOperation(() -> recertifyUnrecordedNodes(cluster, liveChains)));
+    publisher.accept(RevocationFiles.readFile(RevocationFiles.getFileBesideCredentials(cluster)));
+    CredentialsLock.runUpdate(cluster, () -> runOperation(() -> writeIssuersToTrustFile(cluster)));
+  }
+
+  /** A copy keeps the serial number and the times, so each revocation covers both or neither. */
+  private static void recertifyUnrecordedNodes(
+      ClusterFile cluster, List<List<X509Certificate>> liveChains)
+      throws IOException, GeneralSecurityException, OperatorCreationException {
+    Authority authority = readAuthority(cluster);
+    JcaX509CertificateConverter converter = new JcaX509CertificateConverter();
+    for (X509Certificate certificate :
+        NodeCertificates.findUnrecordedCertificates(
+            cluster, converter.getCertificate(authority.certificate), liveChains)) {
+      X509CertificateHolder original = new X509CertificateHolder(certificate.getEncoded());
+      Authority issuer = createNodeIssuer(createSerialNumber(), VALIDITY);
+      X509v3CertificateBuilder builder =
+          new X509v3CertificateBuilder(
+              issuer.certificate.getSubject(),
+              original.getSerialNumber(),
+              original.getNotBefore(),
+              original.getNotAfter(),
+              original.getSubject(),
+              original.getSubjectPublicKeyInfo());
+      for (ASN1ObjectIdentifier id : original.getExtensions().getExtensionOIDs()) {
+        if (!id.equals(Extension.authorityKeyIdentifier)) {
+          builder.addExtension(original.getExtension(id));
+        }
+      }
+      X509CertificateHolder copy = issueCertificate(builder, issuer);
+      List<X509Certificate> chain = new ArrayList<>();
+      chain.add(converter.getCertificate(copy));
+      chain.add(converter.getCertificate(certifyAuthority(issuer, authority, VALIDITY)));
+      if (!authority.transition.isEmpty()) {
+        chain.add(converter.getCertificate(authority.transition.getFirst()));
+      }
+      Path file = RevocationFiles.getFileBesideCredentials(cluster);
+      Revocations added =
+          new Revocations(Set.of(), Set.of(), Set.of(), Set.of(ServerChains.encodeChain(chain)));
+      RevocationFiles.writeFile(file, RevocationFiles.readFile(file).union(added));
+      NodeCertificates.recordCertificate(cluster, copy, issuer.certificate);
+    }
   }
 
   private static void writeIssuersToTrustFile(ClusterFile cluster)
@@ -364,20 +445,6 @@ public final class CertificateAuthority {
         cluster.getCredentialFile("ca"),
         List.copyOf(NodeCertificates.findValidIssuers(cluster)),
         List.of());
-  }
-
-  private static void writeTrustFile(ClusterFile cluster, Authority authority)
-      throws IOException, GeneralSecurityException, OperatorCreationException {
-    GeneralSubtree[] revokedNames = NodeCertificates.findRevokedNames(cluster);
-    X509CertificateHolder certificate =
-        revokedNames.length == 0
-            ? authority.certificate
-            : signCertificate(
-                new X509v3CertificateBuilder(authority.certificate)
-                    .addExtension(
-                        Extension.nameConstraints, false, new NameConstraints(null, revokedNames)),
-                authority.key);
-    writePem(cluster.getCredentialFile("ca"), List.of(certificate), List.of());
   }
 
   private static BigInteger createSerialNumber() {
@@ -397,26 +464,29 @@ public final class CertificateAuthority {
     builder.addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes));
   }
 
-  private static Stream<GeneralName> listNodeNames(ClusterFile cluster, BigInteger serialNumber) {
-    Stream<GeneralName> hosts =
-        Stream.concat(
-                Stream.of("localhost", "127.0.0.1", "::1"),
-                cluster.nodes().stream().map(NodeSpec::host))
-            .distinct()
-            .map(CertificateAuthority::createHostName);
-    return Stream.concat(hosts, Stream.of(NodeCertificates.createUniqueName(serialNumber)));
+  private static Stream<GeneralName> listNodeNames(ClusterFile cluster) {
+    return Stream.concat(
+            Stream.of("localhost", "127.0.0.1", "::1"),
+            cluster.nodes().stream().map(NodeSpec::host))
+        .distinct()
+        .map(CertificateAuthority::createHostName);
   }
 
   private static void addAlternativeNames(
       X509v3CertificateBuilder builder,
       Stream<GeneralName> ownNames,
-      Set<String> predecessorSerialNumbers)
+      Set<String> predecessorSerialNumbers,
+      long revocationMillis)
       throws IOException {
-    Stream<GeneralName> predecessors =
-        predecessorSerialNumbers.stream()
-            .map(serialNumber -> CredentialPolicy.PREDECESSOR_URI_PREFIX + serialNumber)
+    Stream<GeneralName> uris =
+        Stream.concat(
+                predecessorSerialNumbers.stream()
+                    .map(CredentialPolicy.PREDECESSOR_URI_PREFIX::concat),
+                revocationMillis > 0
+                    ? Stream.of(CredentialPolicy.REVOCATION_URI_PREFIX + revocationMillis)
+                    : Stream.of())
             .map(uri -> new GeneralName(GeneralName.uniformResourceIdentifier, uri));
-    GeneralName[] names = Stream.concat(ownNames, predecessors).toArray(GeneralName[]::new);
+    GeneralName[] names = Stream.concat(ownNames, uris).toArray(GeneralName[]::new);
     if (names.length > 0) {
       builder.addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
     }

@@ -39,6 +39,7 @@ public final class CredentialGuard {
   private final Credential credential;
   private final Path file;
   private volatile Revocations revocations;
+  private volatile List<X509Certificate> serverChain;
 
   public CredentialGuard(ClusterFile cluster, Credential credential, Path dataDirectory)
       throws IOException {
@@ -47,6 +48,12 @@ public final class CredentialGuard {
     revocations =
         RevocationFiles.readFile(file)
             .union(RevocationFiles.readFile(RevocationFiles.getFileBesideCredentials(cluster)));
+    serverChain = ServerChains.selectChain(credential, revocations);
+  }
+
+  /** Returns the certificates that this node presents to HTTP clients. For any thread. */
+  public List<X509Certificate> getServerChain() {
+    return serverChain;
   }
 
   public Revocations getRevocations() {
@@ -98,6 +105,7 @@ public final class CredentialGuard {
 
   private void addRevocations(Revocations added, NettyNetwork network) {
     revocations = revocations.union(added);
+    serverChain = ServerChains.selectChain(credential, revocations);
     network.setRevocations(revocations);
     try {
       RevocationFiles.writeFile(file, revocations);

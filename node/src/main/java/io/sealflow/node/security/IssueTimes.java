@@ -1,11 +1,9 @@
 package io.sealflow.node.security;
 
 import io.sealflow.protocol.env.DurableFiles;
-import io.sealflow.protocol.wire.Principal;
 import io.sealflow.transport.ClusterFile;
 import io.sealflow.transport.Credential;
 import io.sealflow.transport.CredentialsLock;
-import io.sealflow.transport.RevocationFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -31,17 +29,15 @@ public final class IssueTimes {
     return Collections.max(List.of(now, latest)).truncatedTo(ChronoUnit.SECONDS).plusSeconds(1);
   }
 
-  /** Records and returns an issue time that no known revocation of {@code principal} covers. */
-  static Instant allocateIssueTime(ClusterFile cluster, Principal principal, Instant now)
+  /**
+   * Records and returns an issue time. It follows {@code revocationMillis}, the time of the name's
+   * last revocation, unless that is later than a revocation in this directory would be.
+   */
+  static Instant allocateIssueTime(ClusterFile cluster, long revocationMillis, Instant now)
       throws IOException {
-    Instant issueTime =
-        Instant.ofEpochMilli(
-            RevocationFiles.readFile(RevocationFiles.getFileBesideCredentials(cluster))
-                .holders()
-                .stream()
-                .filter(holder -> holder.principal().equals(principal))
-                .mapToLong(holder -> holder.issuedBeforeMillis())
-                .reduce(now.toEpochMilli(), Math::max));
+    long boundedMillis =
+        Math.min(revocationMillis, findRevocationTime(cluster, now).toEpochMilli());
+    Instant issueTime = Instant.ofEpochMilli(Math.max(now.toEpochMilli(), boundedMillis));
     CredentialsLock.runOptionalUpdate(
         cluster,
         "A revocation by name may miss this credential if the clock is set back",

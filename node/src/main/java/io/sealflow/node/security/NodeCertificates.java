@@ -8,35 +8,27 @@ import io.sealflow.transport.CredentialsLock;
 import io.sealflow.transport.RevocationFiles;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.PublicKey;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import javax.security.auth.x500.X500Principal;
-import org.bouncycastle.asn1.x509.GeneralName;
-import org.bouncycastle.asn1.x509.GeneralSubtree;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.util.Arrays;
 
 /**
  * Records the node certificates of the present authority, each with the self-signed certificate of
- * its own issuer. After a revocation, {@code ca.pem} lists the issuers of the valid ones. While a
- * node has no such issuer, name constraints exclude the revoked ones by their unique DNS names.
+ * its own issuer. After a revocation, {@code ca.pem} lists the issuers of the valid ones.
  */
 final class NodeCertificates {
   private NodeCertificates() {}
-
-  static GeneralName createUniqueName(BigInteger serialNumber) {
-    return new GeneralName(GeneralName.dNSName, "node-" + serialNumber.toString(16) + ".invalid");
-  }
 
   /** The caller holds the {@link CredentialsLock}. */
   static void recordCertificate(
@@ -49,16 +41,6 @@ final class NodeCertificates {
 
   static void deleteRecords(ClusterFile cluster) throws IOException {
     Files.deleteIfExists(getFile(cluster));
-  }
-
-  /** Returns the unique names of the certificates that have been revoked from this machine. */
-  static GeneralSubtree[] findRevokedNames(ClusterFile cluster)
-      throws IOException, GeneralSecurityException {
-    return readCertificates(getFile(cluster)).stream()
-        .filter(NodeCertificates::isLeaf)
-        .filter(createValidityCheck(cluster).negate())
-        .map(certificate -> new GeneralSubtree(createUniqueName(certificate.getSerialNumber())))
-        .toArray(GeneralSubtree[]::new);
   }
 
   /** Returns the issuers of the certificates that are neither revoked nor expired, newest first. */
@@ -76,24 +58,44 @@ final class NodeCertificates {
         .toList();
   }
 
-  /** Returns whether the valid issuers cover {@code liveCertificates}, and a valid node.pem. */
-  static boolean hasAllIssuers(ClusterFile cluster, List<X509Certificate> liveCertificates)
+  /**
+   * Returns those of {@code liveChains} and of node.pem that are valid under {@code authority}, but
+   * whose key has no recorded certificate.
+   */
+  static List<X509Certificate> findUnrecordedCertificates(
+      ClusterFile cluster, X509Certificate authority, List<List<X509Certificate>> liveChains)
       throws IOException, GeneralSecurityException {
-    List<X500Principal> names =
-        findValidIssuers(cluster).stream().map(X509Certificate::getSubjectX500Principal).toList();
-    List<X509Certificate> required = new ArrayList<>(liveCertificates);
+    List<PublicKey> recordedKeys =
+        readRecords(cluster).stream().map(X509Certificate::getPublicKey).toList();
+    List<List<X509Certificate>> chains = new ArrayList<>(liveChains);
     if (Files.exists(cluster.getCredentialFile("node"))) {
-      required.add(Credential.read(cluster.getCredentialFile("node")).getChain().getFirst());
+      chains.add(Credential.read(cluster.getCredentialFile("node")).getChain());
     }
-    return required.stream()
+    return chains.stream()
+        .filter(chain -> CredentialPolicy.isIssuedUnder(chain, authority))
+        .map(List::getFirst)
         .filter(createValidityCheck(cluster))
-        .allMatch(certificate -> names.contains(certificate.getIssuerX500Principal()));
+        .filter(certificate -> !recordedKeys.contains(certificate.getPublicKey()))
+        .distinct()
+        .toList();
+  }
+
+  static List<X509Certificate> readRecords(ClusterFile cluster)
+      throws IOException, GeneralSecurityException {
+    return readCertificates(getFile(cluster));
   }
 
   static boolean hasIssuersInTrustFile(ClusterFile cluster)
       throws IOException, GeneralSecurityException {
-    return !Collections.disjoint(
-        readCertificates(getFile(cluster)), readCertificates(cluster.getCredentialFile("ca")));
+    List<X509Certificate> recorded = readRecords(cluster);
+    return !recorded.isEmpty()
+        && Files.exists(cluster.getCredentialFile("ca"))
+        && recorded.containsAll(readTrustFile(cluster));
+  }
+
+  static List<X509Certificate> readTrustFile(ClusterFile cluster)
+      throws IOException, GeneralSecurityException {
+    return readCertificates(cluster.getCredentialFile("ca"));
   }
 
   private static Predicate<X509Certificate> createValidityCheck(ClusterFile cluster)

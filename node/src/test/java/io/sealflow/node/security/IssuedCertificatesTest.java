@@ -6,6 +6,7 @@ import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.metadata.Revocations;
 import io.sealflow.protocol.wire.Principal;
+import io.sealflow.protocol.wire.RecordFileFormat;
 import io.sealflow.transport.ClusterFile;
 import io.sealflow.transport.Credential;
 import io.sealflow.transport.CredentialPolicy;
@@ -14,7 +15,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
 import java.security.cert.CertificateException;
-import java.security.cert.X509CertSelector;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -28,8 +28,6 @@ import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
-import org.bouncycastle.asn1.ASN1OctetString;
-import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.openssl.PEMParser;
@@ -113,8 +111,7 @@ class IssuedCertificatesTest {
     ClusterFile cluster = createCluster("127.0.0.1");
     CertificateAuthority.createClusterCredentials(cluster);
     Principal principal = new Principal(Principal.Role.CONSUMER, "reader");
-    Instant issueTime =
-        IssueTimes.allocateIssueTime(cluster, principal, Instant.now().plusSeconds(3600));
+    Instant issueTime = IssueTimes.allocateIssueTime(cluster, 0, Instant.now().plusSeconds(3600));
 
     Instant revocationTime = IssueTimes.findRevocationTime(cluster, Instant.now());
     Revocations revocations =
@@ -157,32 +154,69 @@ class IssuedCertificatesTest {
       }
     }
 
-    assertThat(NodeCertificates.findRevokedNames(cluster)).hasSize(tasks.size());
+    assertThat(NodeCertificates.readRecords(cluster)).hasSize(2 * (tasks.size() + 1));
+    assertThat(NodeCertificates.findValidIssuers(cluster)).hasSize(1);
   }
 
   @Test
   void trustFileExcludesOnlyTheRevokedNodeCredential() throws Exception {
     ClusterFile cluster = createCluster("127.0.0.1");
     CertificateAuthority.createClusterCredentials(cluster);
-    Credential revoked = Credential.read(cluster.getCredentialFile("node"));
+    Credential unrecorded = Credential.read(cluster.getCredentialFile("node"));
+    NodeCertificates.deleteRecords(cluster);
+
+    Credential revoked = issueAndRevokeNodeCredential(cluster, "revoked");
+
+    assertThat(isTrustedByJdk(revoked)).isFalse();
+    assertThat(isTrustedByJdk(unrecorded)).isTrue();
+
+    RevocationFiles.addBesideCredentials(
+        cluster, createPolicyThatRevokes(unrecorded).revocations());
     CertificateAuthority.issueCredential(
         cluster, revoked.getPrincipal(), cluster.getCredentialFile("replacement"));
-    RevocationFiles.addBesideCredentials(cluster, createPolicyThatRevokes(revoked).revocations());
+    CertificateAuthority.updateTrustFile(cluster, List.of(), _ -> {});
 
-    // The authority signs admin.pem directly, as it did the node credentials of earlier releases.
-    assertThat(
-            CertificateAuthority.updateTrustFile(cluster, readCertificates("admin").subList(0, 1)))
-        .isTrue();
-
-    X509Certificate authority = readCertificates("ca").getFirst();
-    X509Certificate replacement = readCertificates("replacement").getFirst();
-    X509CertSelector selector = new X509CertSelector();
-    selector.setNameConstraints(
-        ASN1OctetString.getInstance(authority.getExtensionValue(Extension.nameConstraints.getId()))
-            .getOctets());
+    assertThat(isTrustedByJdk(unrecorded)).isFalse();
     assertThat(isTrustedByJdk(Credential.read(cluster.getCredentialFile("replacement")))).isTrue();
-    assertThat(selector.match(replacement)).isTrue();
-    assertThat(selector.match(revoked.getChain().getFirst())).isFalse();
+  }
+
+  @Test
+  void laterIssueKeepsARevocationWhoseRecordIsLost() throws Exception {
+    ClusterFile cluster = createCluster("127.0.0.1");
+    CertificateAuthority.createClusterCredentials(cluster);
+    Credential revoked = issueAndRevokeNodeCredential(cluster, "revoked");
+    Files.delete(RevocationFiles.getFileBesideCredentials(cluster));
+
+    CertificateAuthority.createClusterCredentials(createCluster("127.0.0.2"));
+
+    assertThat(isTrustedByJdk(revoked)).isFalse();
+  }
+
+  @Test
+  void revocationInARotationDoesNotCertifyANodeOfThePreviousAuthority() throws Exception {
+    ClusterFile cluster = createCluster("127.0.0.1");
+    CertificateAuthority.createClusterCredentials(cluster);
+    Credential previous = Credential.read(cluster.getCredentialFile("node"));
+    CertificateAuthority.beginRotation(cluster);
+    Credential revoked = issueAndRevokeNodeCredential(cluster, "revoked");
+
+    CertificateAuthority.updateTrustFile(cluster, List.of(previous.getChain()), _ -> {});
+
+    assertThat(isTrustedByJdk(revoked)).isFalse();
+    assertThat(isTrustedByJdk(previous)).isFalse();
+  }
+
+  @Test
+  void revocationsOfFormatVersionOneAreRead() throws Exception {
+    record Released(Set<String> serialNumbers, Set<Revocations.Holder> holders, Set<String> keys) {}
+    Path file = directory.resolve(RevocationFiles.FILE_NAME);
+    Files.write(
+        file,
+        new RecordFileFormat<>(Released.class, 1)
+            .encode(new Released(Set.of("ab"), Set.of(), Set.of("key"))));
+
+    assertThat(RevocationFiles.readFile(file))
+        .isEqualTo(new Revocations(Set.of("ab"), Set.of(), Set.of("key")));
   }
 
   @Test
@@ -232,11 +266,13 @@ class IssuedCertificatesTest {
     Credential credential = Credential.read(file);
     RevocationFiles.addBesideCredentials(
         cluster, createPolicyThatRevokes(credential).revocations());
-    CertificateAuthority.updateTrustFile(cluster, List.of());
+    CertificateAuthority.updateTrustFile(cluster, List.of(), _ -> {});
     return credential;
   }
 
   private boolean isTrustedByJdk(Credential server) throws Exception {
+    Path file = directory.resolve("credentials").resolve(RevocationFiles.FILE_NAME);
+    List<X509Certificate> chain = ServerChains.selectChain(server, RevocationFiles.readFile(file));
     KeyStore store = KeyStore.getInstance("JKS");
     store.load(null, null);
     for (X509Certificate certificate : readCertificates("ca")) {
@@ -246,7 +282,7 @@ class IssuedCertificatesTest {
     factory.init(store);
     try {
       ((X509TrustManager) factory.getTrustManagers()[0])
-          .checkServerTrusted(server.getChain().toArray(X509Certificate[]::new), "UNKNOWN");
+          .checkServerTrusted(chain.toArray(X509Certificate[]::new), "UNKNOWN");
       return true;
     } catch (CertificateException _) {
       return false;

@@ -109,12 +109,12 @@ public final class AdminRequests implements MessageCatalog {
     }
   }
 
-  /** Adds to the credentials that nodes refuse. */
+  /** Adds to the credentials that nodes refuse, and returns all of them. */
   @MessageType(id = 471, senders = Role.ADMIN)
-  public record RevokeCredentials(Revocations added) implements ControlRequest<Done> {
+  public record RevokeCredentials(Revocations added) implements ControlRequest<Revocations> {
     @Override
-    public Class<Done> getReplyType() {
-      return Done.class;
+    public Class<Revocations> getReplyType() {
+      return Revocations.class;
     }
   }
 

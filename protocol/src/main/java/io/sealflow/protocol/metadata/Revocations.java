@@ -1,6 +1,7 @@
 package io.sealflow.protocol.metadata;
 
 import io.sealflow.protocol.wire.Principal;
+import io.sealflow.protocol.wire.SinceRevision;
 import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.Set;
@@ -10,14 +11,25 @@ import java.util.Set;
  *
  * @param serialNumbers of certificates, in hexadecimal
  * @param authorities the public keys, in Base64, of retired authorities
+ * @param serverChains certificate chains, as PkiPath in Base64, for nodes whose credentials a
+ *     {@code ca.pem} without the authority does not cover. Such a node presents, over HTTPS, the
+ *     last issued chain that has its key
  */
-public record Revocations(Set<String> serialNumbers, Set<Holder> holders, Set<String> authorities)
+public record Revocations(
+    Set<String> serialNumbers,
+    Set<Holder> holders,
+    Set<String> authorities,
+    @SinceRevision(3) Set<String> serverChains)
     implements MetadataRecord {
   public static final RecordKey KEY = RecordKey.of(RecordKey.Kind.REVOCATIONS, 0, 0);
   public static final Revocations NONE = new Revocations(Set.of(), Set.of(), Set.of());
 
   /** Every credential of {@code principal} that was issued before {@code issuedBeforeMillis}. */
   public record Holder(Principal principal, long issuedBeforeMillis) {}
+
+  public Revocations(Set<String> serialNumbers, Set<Holder> holders, Set<String> authorities) {
+    this(serialNumbers, holders, authorities, Set.of());
+  }
 
   public static Revocations getRecord(ClusterMetadata metadata) {
     return Objects.requireNonNullElse(metadata.getRecord(KEY, Revocations.class), NONE);
@@ -27,7 +39,16 @@ public record Revocations(Set<String> serialNumbers, Set<Holder> holders, Set<St
     return new Revocations(
         unite(serialNumbers, other.serialNumbers),
         unite(holders, other.holders),
-        unite(authorities, other.authorities));
+        unite(authorities, other.authorities),
+        unite(serverChains, other.serverChains));
+  }
+
+  /** Returns the greatest {@code issuedBeforeMillis} of {@code principal}, or 0. */
+  public long getIssuedBeforeMillis(Principal principal) {
+    return holders.stream()
+        .filter(holder -> holder.principal().equals(principal))
+        .mapToLong(Holder::issuedBeforeMillis)
+        .reduce(0, Math::max);
   }
 
   @Override
