@@ -90,7 +90,8 @@ class SharedSlotsTest {
       if (second % 7 == 6) {
         fixture.replace(text, RuleVersion.V2, 1 + (int) second % 4, names);
         assertThat(fixture.getStage(names[0]).components()).containsExactlyInAnyOrder(names);
-      } else if (second == 16 && finalRules != RuleVersion.V2) {
+      } else if (second == 16) {
+        // Also under V2: a replacement changes how getRows interleaves the shards.
         fixture.replace(text, finalRules, 2, names);
       }
     }
@@ -100,7 +101,10 @@ class SharedSlotsTest {
     return fixture;
   }
 
-  /** A replacement under the rules V3 moves the components to separate stages. */
+  /**
+   * A replacement under the rules V3 moves the components to separate stages. The reference runs
+   * keep the rules V2, so an error of that switch cannot affect both sides.
+   */
   @ParameterizedTest
   @EnumSource(names = {"V2", "V3"})
   void eachComponentEmitsWhatItEmitsAlone(RuleVersion finalRules) throws IOException {
@@ -111,9 +115,10 @@ class SharedSlotsTest {
     assertThat(both.drainAndRead("short.counts"))
         .hasSize(6000)
         .isEqualTo(
-            runPipeline(finalRules, SHORT, "short.counts", "short").drainAndRead("short.counts"));
+            runPipeline(RuleVersion.V2, SHORT, "short.counts", "short")
+                .drainAndRead("short.counts"));
     assertThat(both.drainAndRead("long.counts"))
         .isEqualTo(
-            runPipeline(finalRules, LONG, "long.counts", "long").drainAndRead("long.counts"));
+            runPipeline(RuleVersion.V2, LONG, "long.counts", "long").drainAndRead("long.counts"));
   }
 }

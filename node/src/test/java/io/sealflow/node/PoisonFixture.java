@@ -141,8 +141,12 @@ abstract class PoisonFixture {
     simulation.runFor(Duration.ofSeconds(10));
   }
 
+  String getFirstAlarmRecordId() {
+    return getAlarms().getFirst().replaceAll(".*skip-record (\\w+).*", "$1");
+  }
+
   void skipRecord() {
-    String id = getAlarms().getFirst().replaceAll(".*skip-record (\\w+).*", "$1");
+    String id = getFirstAlarmRecordId();
     await(admin.skipRecord(id));
     await(admin.skipRecord(id));
     simulation.runFor(Duration.ofSeconds(5));

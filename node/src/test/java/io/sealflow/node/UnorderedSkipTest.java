@@ -3,6 +3,7 @@ package io.sealflow.node;
 import static io.sealflow.node.PoisonJars.ORDER_DEPENDENT_RELEASE;
 import static io.sealflow.node.PoisonJars.STATE_DEPENDENT_RELEASE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.ProducerOptions;
@@ -86,15 +87,18 @@ class UnorderedSkipTest extends PoisonFixture {
 
   @Test
   void deliveredRecordThatFailsAfterARestartCannotBeSkipped() {
+    String recordId = findPoisonRecordId();
     deliverRecordAndRestart(SimulatedNode::crash);
 
     assertThat(getAlarms()).hasSize(3).allMatch(alarm -> alarm.contains("has processed it before"));
+    assertSkipIsRefused(recordId);
   }
 
   /** The third replica may not have voted for the record, and one stop permits no skip. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void deliveredRecordThatFailsAfterAPowerLossCannotBeSkipped(boolean hasTornWrites) {
+    String recordId = findPoisonRecordId();
     deliverRecordAndRestart(
         hasTornWrites ? SimulatedNode::losePower : SimulatedNode::loseUnsyncedData);
 
@@ -102,6 +106,7 @@ class UnorderedSkipTest extends PoisonFixture {
         .hasSize(3)
         .filteredOn(alarm -> alarm.contains("has processed it before"))
         .hasSizeGreaterThanOrEqualTo(2);
+    assertSkipIsRefused(recordId);
   }
 
   @ParameterizedTest
@@ -151,6 +156,32 @@ class UnorderedSkipTest extends PoisonFixture {
     assertThat(
             readColumn("subject.out", "id").stream().mapToLong(id -> (Long) id).sorted().toArray())
         .isEqualTo(LongStream.range(0, idCount).toArray());
+  }
+
+  /** Runs a separate simulation, because only the alarm of a first attempt contains the id. */
+  private String findPoisonRecordId() {
+    startProducer(Placement.NONE, 1);
+    sendHour(0);
+    REMAINING_FAILURES.set(Integer.MAX_VALUE);
+    await(producer.send(List.of(HOUR, POISON_ID)));
+    simulation.runFor(Duration.ofSeconds(30));
+    String recordId = getFirstAlarmRecordId();
+    // The id is valid: this simulation has not delivered the record, and accepts the skip.
+    await(admin.skipRecord(recordId));
+    return recordId;
+  }
+
+  private void assertSkipIsRefused(String recordId) {
+    List<String> alarms = getAlarms();
+    boolean isStopReported = alarms.stream().anyMatch(alarm -> alarm.contains("skip-record"));
+
+    assertThatThrownBy(() -> await(admin.skipRecord(recordId)))
+        .hasMessageContaining(
+            isStopReported ? "only one replica has stopped" : "no shard has stopped")
+        .hasMessageContaining(recordId);
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(getAlarms()).containsAll(alarms);
+    assertThat(readColumn("errors", "code")).isEmpty();
   }
 
   private void deliverRecordAndRestart(Consumer<SimulatedNode> fault) {
