@@ -3,6 +3,7 @@ package io.sealflow.testkit.simulation;
 import io.sealflow.protocol.control.ClusterStatus;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.id.LogPosition;
+import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.MembershipChange;
 import io.sealflow.protocol.metadata.MetadataChange;
 import io.sealflow.protocol.wire.Message;
@@ -37,6 +38,7 @@ final class ClusterSimulation {
   private final DeliveryChecker checker;
   private final FaultInjector faults;
   private final QuorumMonitor quorums;
+  private final StepMonitor steps;
   private final TruncationMonitor truncations = new TruncationMonitor();
   private final List<Consumer<MetadataChange>> metadataListeners = new ArrayList<>();
 
@@ -50,6 +52,7 @@ final class ClusterSimulation {
     LOGGER.debug("Pipeline {}", pipeline.variant());
     inputs = Workload.createInputs(pipeline, simulation.getRandom());
     quorums = new QuorumMonitor(simulation);
+    steps = new StepMonitor(inputs);
     boolean isOverloaded = simulation.getRandom().nextInt(10) == 0;
     cluster = new SimulatedCluster(simulation, pipelines, isOverloaded, this::observeMetadata);
     workload = new Workload(simulation, cluster, inputs, isOverloaded);
@@ -193,7 +196,8 @@ final class ClusterSimulation {
     return faults.acceptMessage(sender, receiver, message);
   }
 
-  private void observeMetadata(MetadataChange change) {
+  private void observeMetadata(ClusterMetadata metadata, MetadataChange change) {
+    steps.observeMetadata(metadata, change);
     quorums.observeMetadata(change);
     truncations.observeMetadata(change);
     metadataListeners.forEach(listener -> listener.accept(change));

@@ -2,6 +2,8 @@ package io.sealflow.testkit.simulation;
 
 import io.sealflow.client.ProducerException;
 import io.sealflow.client.SendResult;
+import io.sealflow.protocol.log.ProducerState;
+import io.sealflow.protocol.log.RecentDigests;
 import io.sealflow.protocol.seal.KeyRange;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.testkit.oracle.Tuple;
@@ -42,6 +44,10 @@ final class ProducerInput {
   private static final List<KeyRange> ALL_KEYS =
       List.of(KeyRange.of(Long.MIN_VALUE, Long.MAX_VALUE));
   private static final long MAX_DISORDER_MILLIS = 300;
+
+  /** A producer's log retains the digest or the refusal of at least this many last events. */
+  private static final int RETAINED_OUTCOME_COUNT =
+      Math.min(RecentDigests.MIN_EVENT_COUNT, ProducerState.MAX_REFUSED_RANGES);
 
   final String source;
   final String name;
@@ -129,6 +135,10 @@ final class ProducerInput {
     return true;
   }
 
+  SealMap getSentMarks() {
+    return sentMarks;
+  }
+
   /** Records that windows may close without this producer from now on. */
   void recordAbsence() {
     mayBeOutsideProducerSet = true;
@@ -151,6 +161,10 @@ final class ProducerInput {
       Supplier<String> subject = () -> "event " + event.values + " of " + this + " (" + code + ")";
       Promise.SAVED_ONCE.require(
           !(event.isSaved && event.isRefused), () -> subject.get() + " was saved and refused");
+      Promise.SAVED_ONCE.require(
+          code != ProducerException.Code.OUTCOME_UNKNOWN
+              || send.firstSequence() + row < events.size() - RETAINED_OUTCOME_COUNT,
+          () -> subject.get() + " has no outcome, but is among the last " + RETAINED_OUTCOME_COUNT);
       Promise.SEALED.require(
           !(event.isSaved && event.isLate && replaysMarks),
           () -> subject.get() + " was saved after its mark");

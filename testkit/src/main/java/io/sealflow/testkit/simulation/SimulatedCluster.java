@@ -6,6 +6,7 @@ import io.sealflow.node.NodeAssembly;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
+import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.MetadataChange;
 import io.sealflow.simulator.SimulatedClient;
 import io.sealflow.simulator.SimulatedNode;
@@ -22,7 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,7 +54,7 @@ final class SimulatedCluster {
       Simulation simulation,
       CompiledPipeline.Compiler compiler,
       boolean isOverloaded,
-      Consumer<MetadataChange> onMetadataChange) {
+      BiConsumer<ClusterMetadata, MetadataChange> onMetadataChange) {
     this.simulation = simulation;
     RandomGenerator random = simulation.getRandom();
     hasSeparateRoles = random.nextBoolean();
@@ -99,7 +100,8 @@ final class SimulatedCluster {
                         journalSettings,
                         workerSettings,
                         peersPerTick));
-            assembly.getMetadata().addListener(onMetadataChange);
+            ClusterMetadata metadata = assembly.getMetadata();
+            metadata.addListener(change -> onMetadataChange.accept(metadata, change));
             assemblies.put(spec.id(), assembly);
           });
     }
