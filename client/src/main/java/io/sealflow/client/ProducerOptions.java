@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param owner must match if the name is {@link AdminClient#reserveProducer reserved}
  * @param hasCreditTimeout whether {@code timeout} also limits a wait for disk space
  * @param continuationCheck see {@link #withContinuationCheck}
+ * @param isProxied see {@link #withProxiedSession}
  */
 public record ProducerOptions(
     String source,
@@ -29,7 +30,8 @@ public record ProducerOptions(
     boolean isInputImmutable,
     @Nullable String owner,
     boolean hasCreditTimeout,
-    @Nullable BiPredicate<Duration, Duration> continuationCheck) {
+    @Nullable BiPredicate<Duration, Duration> continuationCheck,
+    boolean isProxied) {
 
   /** What drives automatic seals. */
   public enum AutoSeal {
@@ -68,7 +70,8 @@ public record ProducerOptions(
         false,
         null,
         true,
-        null);
+        null,
+        false);
   }
 
   public ProducerOptions withAutoSeal(AutoSeal mode, Duration lateness) {
@@ -83,7 +86,8 @@ public record ProducerOptions(
         isInputImmutable,
         owner,
         hasCreditTimeout,
-        continuationCheck);
+        continuationCheck,
+        isProxied);
   }
 
   public ProducerOptions withMaxBufferedEvents(int eventCount) {
@@ -98,7 +102,8 @@ public record ProducerOptions(
         isInputImmutable,
         owner,
         hasCreditTimeout,
-        continuationCheck);
+        continuationCheck,
+        isProxied);
   }
 
   public ProducerOptions withTimeout(Duration newTimeout) {
@@ -113,7 +118,8 @@ public record ProducerOptions(
         isInputImmutable,
         owner,
         hasCreditTimeout,
-        continuationCheck);
+        continuationCheck,
+        isProxied);
   }
 
   public ProducerOptions withOwner(String newOwner) {
@@ -128,7 +134,8 @@ public record ProducerOptions(
         isInputImmutable,
         newOwner,
         hasCreditTimeout,
-        continuationCheck);
+        continuationCheck,
+        isProxied);
   }
 
   /** Keeps windows open for a successor however long it takes; for input that can be replayed. */
@@ -144,7 +151,8 @@ public record ProducerOptions(
         isInputImmutable,
         owner,
         hasCreditTimeout,
-        continuationCheck);
+        continuationCheck,
+        isProxied);
   }
 
   /**
@@ -164,7 +172,8 @@ public record ProducerOptions(
         true,
         owner,
         hasCreditTimeout,
-        continuationCheck);
+        continuationCheck,
+        isProxied);
   }
 
   /** Lets events wait for disk space however long it takes. */
@@ -180,7 +189,8 @@ public record ProducerOptions(
         isInputImmutable,
         owner,
         false,
-        continuationCheck);
+        continuationCheck,
+        isProxied);
   }
 
   /**
@@ -201,6 +211,27 @@ public record ProducerOptions(
         isInputImmutable,
         owner,
         hasCreditTimeout,
-        check);
+        check,
+        isProxied);
+  }
+
+  /**
+   * For a gateway, which holds a session after its client's last request. The controllers then take
+   * only appends, and not the open session, as evidence of a long-lived producer.
+   */
+  public ProducerOptions withProxiedSession() {
+    return new ProducerOptions(
+        source,
+        name,
+        autoSeal,
+        allowedLateness,
+        maxBufferedEvents,
+        timeout,
+        hasSessionTimeout,
+        isInputImmutable,
+        owner,
+        hasCreditTimeout,
+        continuationCheck,
+        true);
   }
 }

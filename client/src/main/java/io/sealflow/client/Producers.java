@@ -158,7 +158,8 @@ public final class Producers {
                   options.name(),
                   options.hasSessionTimeout(),
                   options.owner(),
-                  options.continuationCheck() != null),
+                  options.continuationCheck() != null,
+                  options.isProxied()),
               this);
       String reason =
           "timed out after %d ms; it needs a controller leader, three registered ingest nodes, and the replicas of any earlier session"

@@ -3,12 +3,16 @@ package io.sealflow.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.client.Producer;
+import io.sealflow.client.ProducerOptions;
 import io.sealflow.protocol.log.LogMessages;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.simulator.SimulatedClient;
 import io.sealflow.simulator.SimulatedNode;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No producer expires while the silence of most members points to a fault of the cluster. */
 class SilentMajorityTest {
@@ -92,6 +96,82 @@ class SilentMajorityTest {
     cluster.runForSeconds(5);
 
     assertThat(cluster.waitFor(producer.send(List.of(1L, 1L)))).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void idleSessionsOfAGatewayAreNoMajority(boolean changesLeader) {
+    cluster.deploy(1, 10_000);
+    cluster.openProducer("0");
+    List<Producer> jobs = openProxiedProducers();
+    jobs.forEach(job -> cluster.waitFor(job.send(List.of(1L, 1L))));
+    if (changesLeader) {
+      cluster.consensus.deposeLeader();
+    }
+    cluster.runForSeconds(60);
+
+    jobs.forEach(Producer::abort);
+    cluster.runForSeconds(15);
+
+    assertThat(cluster.getMetadata().getProducers(0))
+        .filteredOn(ProducerRecord::isMember)
+        .extracting(ProducerRecord::name)
+        .containsExactly("0");
+  }
+
+  @Test
+  void repeatedRequestsEstablishTheClientsOfAGateway() {
+    cluster.deploy(1, 10_000);
+    cluster.openProducer("0");
+    List<Producer> services = openProxiedProducers();
+    for (int round = 0; round < 2; round++) {
+      services.forEach(service -> cluster.waitFor(service.send(List.of(1L, 1L))));
+      cluster.runForSeconds(12);
+    }
+
+    services.forEach(Producer::abort);
+    cluster.consensus.deposeLeader();
+    cluster.runForSeconds(30);
+
+    assertThat(cluster.getMetadata().getProducers(0)).hasSize(4).allMatch(ProducerRecord::isMember);
+  }
+
+  @Test
+  void absentDeclaredMemberExpiresBesideIdleProxiedSessions() {
+    cluster.deploy(1, 10_000);
+    openProxiedProducers().forEach(job -> cluster.waitFor(job.send(List.of(1L, 1L))));
+
+    cluster.runForSeconds(25);
+
+    assertThat(cluster.getMetadata().getProducers(0))
+        .filteredOn(ProducerRecord::isMember)
+        .extracting(ProducerRecord::name)
+        .containsExactly("http-1", "http-2", "http-3");
+  }
+
+  @Test
+  void noProxiedMemberExpiresWhileAllMembersAreSilent() {
+    cluster.deploy(1, 10_000);
+    List<Producer> jobs = openProxiedProducers();
+    cluster.runForSeconds(25);
+
+    jobs.forEach(Producer::abort);
+    cluster.runForSeconds(30);
+
+    assertThat(cluster.getMetadata().getProducers(0))
+        .filteredOn(ProducerRecord::isMember)
+        .hasSize(3);
+  }
+
+  /** Two of the three names are members before the gateway opens them. */
+  private List<Producer> openProxiedProducers() {
+    cluster.openProducer("http-1").abort();
+    cluster.openProducer("http-2").abort();
+    var gateway = cluster.connect(cluster.simulation.addClient());
+    return Stream.of("http-1", "http-2", "http-3")
+        .map(name -> ProducerOptions.of(SimulatedControlPlane.SOURCE, name).withProxiedSession())
+        .map(options -> cluster.waitFor(gateway.openProducer(options)))
+        .toList();
   }
 
   private List<SimulatedNode> getIngestNodes() {

@@ -16,7 +16,11 @@ public interface ProducerAdmission {
    * @throws ControlException if the source is unknown or the name is invalid
    */
   void admitProducer(
-      String source, String producer, boolean hasSessionTimeout, Consumer<ProducerRecord> onMember);
+      String source,
+      String producer,
+      boolean hasSessionTimeout,
+      boolean isProxied,
+      Consumer<ProducerRecord> onMember);
 
   /** Returns whether the producer of {@code log} leaves its set as soon as the log is closed. */
   boolean isRemovalPending(LogId log);

@@ -184,6 +184,7 @@ public final class LogCoordinator implements LogCloser {
         request.source(),
         request.producer(),
         request.hasSessionTimeout(),
+        request.isProxied(),
         producer -> {
           if (!request.isContinuation()) {
             lastOpeningNanos.put(producer.getLog(), context.getLoop().getMonotonicNanos());

@@ -49,6 +49,11 @@ final class ProducerEntry {
   /** When the name joined or this term began, or {@link #NEVER} if the pipeline declares it. */
   long joinNanos = NEVER;
 
+  /** When its log first advanced since {@link #joinNanos}, or {@link #NEVER}. */
+  long firstAppendNanos = NEVER;
+
+  long lastAppendNanos = NEVER;
+
   /** Covers the entries below {@link #eventTimesOffset}. */
   EventTimeBound eventTimes = EventTimeBound.EMPTY;
 
@@ -105,6 +110,14 @@ final class ProducerEntry {
   /** Returns whether the producer has sealed a time beyond its floor. */
   boolean hasSealedTime() {
     return marks.getMinTime() > record.floor().getMinTime();
+  }
+
+  void advanceCommittedOffset(long offset, long nowNanos) {
+    if (offset > committedOffset) {
+      committedOffset = offset;
+      firstAppendNanos = firstAppendNanos == NEVER ? nowNanos : firstAppendNanos;
+      lastAppendNanos = nowNanos;
+    }
   }
 
   void addEventTimes(EventTimeBound bound, long offset) {

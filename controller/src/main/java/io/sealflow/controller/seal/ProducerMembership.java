@@ -48,7 +48,14 @@ public final class ProducerMembership implements ProducerAdmission {
 
   /** {@code onCommitted} gets null for the removal of a name that has been retired meanwhile. */
   private record Request(
-      State state, boolean hasSessionTimeout, Consumer<@Nullable ProducerRecord> onCommitted) {}
+      State state,
+      boolean hasSessionTimeout,
+      boolean isProxied,
+      Consumer<@Nullable ProducerRecord> onCommitted) {
+    Request(State state, Consumer<@Nullable ProducerRecord> onCommitted) {
+      this(state, true, false, onCommitted);
+    }
+  }
 
   private final LeaderContext context;
   private final ClusterMetadata metadata;
@@ -82,12 +89,8 @@ public final class ProducerMembership implements ProducerAdmission {
       String source,
       String producer,
       boolean hasSessionTimeout,
+      boolean isProxied,
       Consumer<ProducerRecord> onMember) {
-    Request request =
-        new Request(
-            State.MEMBER,
-            hasSessionTimeout,
-            record -> onMember.accept(Objects.requireNonNull(record)));
     SourceProgress sourceProgress = progress.findSource(source);
     String removal = LogAccess.describeRemoval(sourceProgress.getIndex(), metadata);
     if (removal != null) {
@@ -102,6 +105,12 @@ public final class ProducerMembership implements ProducerAdmission {
     }
     Name name = new Name(sourceProgress.getIndex(), producer);
     ProducerEntry entry = sourceProgress.findProducer(producer);
+    Request request =
+        new Request(
+            State.MEMBER,
+            hasSessionTimeout,
+            isProxied && (entry == null || !sourceProgress.isDeclared(entry)),
+            record -> onMember.accept(Objects.requireNonNull(record)));
     if (entry == null) {
       validateNewProducer(sourceProgress, producer);
     } else {
@@ -141,7 +150,7 @@ public final class ProducerMembership implements ProducerAdmission {
   void removeFinishedProducer(ProducerRecord producer) {
     Name name = new Name(producer.source(), producer.name());
     if (!requests.containsKey(name)) {
-      addRequest(name, new Request(State.REMOVED, true, _ -> {}));
+      addRequest(name, new Request(State.REMOVED, _ -> {}));
     }
   }
 
@@ -149,7 +158,7 @@ public final class ProducerMembership implements ProducerAdmission {
   void expireProducer(ProducerRecord producer) {
     Name name = new Name(producer.source(), producer.name());
     if (!requests.containsKey(name)) {
-      addRequest(name, new Request(State.EXPIRED, true, _ -> {}));
+      addRequest(name, new Request(State.EXPIRED, _ -> {}));
     }
   }
 
@@ -185,13 +194,18 @@ public final class ProducerMembership implements ProducerAdmission {
     }
     if (request.member()) {
       boolean hasSessionTimeout = entry == null || entry.record.hasSessionTimeout();
+      boolean isProxied = entry != null && entry.record.isProxied();
       admitProducer(
-          request.source(), request.producer(), hasSessionTimeout, _ -> call.reply(new Done()));
+          request.source(),
+          request.producer(),
+          hasSessionTimeout,
+          isProxied,
+          _ -> call.reply(new Done()));
       return;
     }
     addRequest(
         new Name(source.getIndex(), source.requireProducer(request.producer()).record.name()),
-        new Request(State.REMOVED, true, _ -> call.reply(new Done())));
+        new Request(State.REMOVED, _ -> call.reply(new Done())));
   }
 
   private void addRequest(Name name, Request request) {
@@ -247,7 +261,10 @@ public final class ProducerMembership implements ProducerAdmission {
       return request.state() != State.MEMBER;
     }
     return switch (request.state()) {
-      case MEMBER -> record.isMember() && record.hasSessionTimeout() == request.hasSessionTimeout();
+      case MEMBER ->
+          record.isMember()
+              && record.hasSessionTimeout() == request.hasSessionTimeout()
+              && (record.isEstablished() || record.isProxied() == request.isProxied());
       case EXPIRED -> !record.isMember() || !record.hasSessionTimeout();
       case REMOVED -> record.state() == State.REMOVED;
     };
@@ -325,7 +342,8 @@ public final class ProducerMembership implements ProducerAdmission {
         isJoin ? record.endOffset() : metadata.getWrittenLog(record.getLog()).baseOffset(),
         request.hasSessionTimeout(),
         !isJoin || !record.isEstablished(),
-        record.markPeriodMillis());
+        record.markPeriodMillis(),
+        request.isProxied());
   }
 
   /** Returns the coordinator of written logs that this object has started. */

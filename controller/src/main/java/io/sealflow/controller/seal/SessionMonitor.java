@@ -127,14 +127,21 @@ public final class SessionMonitor {
 
   /**
    * Short sessions that have ended are no sign of a fault, however many there are. Nor is the
-   * silence of a finished member a sign of either a fault or its absence.
+   * silence of a finished member a sign of either a fault or its absence. A gateway's idle session
+   * counts only while it is reachable.
    */
   private static boolean isMajority(
       SourceProgress source, Predicate<ProducerEntry> isSilent, List<ProducerEntry> members) {
     List<ProducerEntry> witnesses =
         members.stream().filter(isSilent.and(ProducerEntry::isFinished).negate()).toList();
     List<ProducerEntry> established =
-        witnesses.stream().filter(member -> ShortSessions.isEstablished(source, member)).toList();
+        witnesses.stream()
+            .filter(
+                member ->
+                    isSilent.test(member)
+                        ? ShortSessions.isEstablished(source, member)
+                        : ShortSessions.isLongLived(source, member))
+            .toList();
     List<ProducerEntry> counted = established.isEmpty() ? witnesses : established;
     return 2 * counted.stream().filter(isSilent).count() > counted.size();
   }

@@ -14,14 +14,26 @@ final class ShortSessions {
 
   /**
    * Returns whether {@code member} is declared, never expires, or has been heard for longer than a
-   * session timeout.
+   * session timeout. A gateway's session outlasts its client, so only appends count for it.
    */
   static boolean isEstablished(SourceProgress source, ProducerEntry member) {
-    long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(source.getSource().sessionTimeoutMillis());
     return member.joinNanos == ProducerEntry.NEVER
         || member.record.isEstablished()
         || !member.record.hasSessionTimeout()
-        || member.lastContactNanos > member.joinNanos + timeoutNanos;
+        || (member.record.isProxied()
+            ? exceedsTimeout(source, member.firstAppendNanos, member.lastAppendNanos)
+            : exceedsTimeout(source, member.joinNanos, member.lastContactNanos));
+  }
+
+  /** As {@link #isEstablished}, but the idle time of a gateway's session counts too. */
+  static boolean isLongLived(SourceProgress source, ProducerEntry member) {
+    return isEstablished(source, member)
+        || exceedsTimeout(source, member.joinNanos, member.lastContactNanos);
+  }
+
+  private static boolean exceedsTimeout(SourceProgress source, long startNanos, long endNanos) {
+    long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(source.getSource().sessionTimeoutMillis());
+    return startNanos != ProducerEntry.NEVER && endNanos > startNanos + timeoutNanos;
   }
 
   /**
@@ -45,6 +57,6 @@ final class ShortSessions {
   private static boolean determinesFloor(SourceProgress source, ProducerEntry member) {
     return source.isDeclared(member)
         || !member.record.hasSessionTimeout()
-        || (isEstablished(source, member) && member.hasSealedTime());
+        || (isLongLived(source, member) && member.hasSealedTime());
   }
 }

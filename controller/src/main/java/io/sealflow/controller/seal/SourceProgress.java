@@ -127,6 +127,7 @@ final class SourceProgress {
     producer.record = record;
     if (!wasMember && !declaredNames.contains(record.name())) {
       producer.joinNanos = nowNanos;
+      producer.firstAppendNanos = ProducerEntry.NEVER;
     }
     updateMemberMarks(producer);
   }

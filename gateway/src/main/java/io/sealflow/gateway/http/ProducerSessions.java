@@ -105,7 +105,7 @@ final class ProducerSessions {
   }
 
   static ProducerOptions createOptions(String source, String name) {
-    return ProducerOptions.of(source, name).withTimeout(OUTCOME_TIMEOUT);
+    return ProducerOptions.of(source, name).withTimeout(OUTCOME_TIMEOUT).withProxiedSession();
   }
 
   void runTask(Request request, ProducerOptions options, Mode mode, Task task) throws IOException {

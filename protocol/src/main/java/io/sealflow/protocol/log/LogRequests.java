@@ -20,6 +20,7 @@ public final class LogRequests implements MessageCatalog {
    * the name is reserved for another {@code owner}.
    *
    * @param isContinuation whether the call leaves {@link LogDescription#openingAgeNanos} as it is
+   * @param isProxied see {@link io.sealflow.protocol.metadata.ProducerRecord#isProxied}
    */
   @MessageType(id = 120, senders = Principal.Role.PRODUCER)
   public record JoinSource(
@@ -27,10 +28,11 @@ public final class LogRequests implements MessageCatalog {
       String producer,
       boolean hasSessionTimeout,
       @Nullable String owner,
-      boolean isContinuation)
+      boolean isContinuation,
+      boolean isProxied)
       implements ControlRequest<LogDescription> {
     public JoinSource(String source, String producer, boolean hasSessionTimeout) {
-      this(source, producer, hasSessionTimeout, null, false);
+      this(source, producer, hasSessionTimeout, null, false, false);
     }
 
     @Override

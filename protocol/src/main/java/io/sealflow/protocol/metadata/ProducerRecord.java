@@ -18,6 +18,8 @@ import io.sealflow.protocol.wire.SinceRevision;
  *     timeout. Records before revision 3 decode to false, so that an upgrade expires no silent
  *     majority.
  * @param markPeriodMillis the approximate interval between its seals, or 0 if short or unknown
+ * @param isProxied whether a gateway holds the session, which then outlasts its client. Maintained
+ *     only until the member is established.
  */
 public record ProducerRecord(
     int source,
@@ -28,7 +30,8 @@ public record ProducerRecord(
     long endOffset,
     boolean hasSessionTimeout,
     @SinceRevision(3) boolean mayBeShortSession,
-    @SinceRevision(3) long markPeriodMillis)
+    @SinceRevision(3) long markPeriodMillis,
+    @SinceRevision(3) boolean isProxied)
     implements MetadataRecord {
   /** The membership of a producer. */
   public enum State {
@@ -47,12 +50,21 @@ public record ProducerRecord(
       SealMap floor,
       long endOffset,
       boolean hasSessionTimeout) {
-    this(source, index, name, state, floor, endOffset, hasSessionTimeout, true, 0);
+    this(source, index, name, state, floor, endOffset, hasSessionTimeout, true, 0, false);
   }
 
   public ProducerRecord toEstablished() {
     return new ProducerRecord(
-        source, index, name, state, floor, endOffset, hasSessionTimeout, false, markPeriodMillis);
+        source,
+        index,
+        name,
+        state,
+        floor,
+        endOffset,
+        hasSessionTimeout,
+        false,
+        markPeriodMillis,
+        isProxied);
   }
 
   public ProducerRecord withMarkPeriodMillis(long periodMillis) {
@@ -65,7 +77,8 @@ public record ProducerRecord(
         endOffset,
         hasSessionTimeout,
         mayBeShortSession,
-        periodMillis);
+        periodMillis,
+        isProxied);
   }
 
   public boolean isEstablished() {
