@@ -10,6 +10,6 @@ A model-run review of the fix for [changed sources](bug-retry-after-changed-sour
 
 **Rejected.** Demanding a comparison after every upgrade: events of 0.1.0 have no checksums, so ordinary repetitions would become unknown.
 
-**Cost.** In such a cluster, a range with a forgotten refusal that the present definition does not reproduce gets `OUTCOME_UNKNOWN` as a whole. On real processes, that was 291,358 of 300,000 lines for the widened source, and none for an unchanged source beside it. An unchanged source with late lines [is affected](bug-unchanged-source-repeat-unknown.md). `Source` has a new component.
+**Cost.** In such a cluster, a range with a forgotten refusal that the present definition does not reproduce gets `OUTCOME_UNKNOWN` as a whole. On real processes, that was 291,358 of 300,000 lines for the widened source, and none for an unchanged source beside it. An unchanged source with late lines [needed another fix](bug-unchanged-source-repeat-unknown.md). `Source` has a new component.
 
 **Test.** `UnrecordedDefinitionTest`.

@@ -10,6 +10,7 @@ import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.SealSpec;
 import io.sealflow.protocol.topology.Source;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -103,6 +104,12 @@ final class BufferedProducer implements Producer {
 
   @Override
   public CompletableFuture<SendResult> sendParsedBatch(long[] sequences, Batch batch) {
+    return sendParsedBatch(sequences, batch, null);
+  }
+
+  @Override
+  public CompletableFuture<SendResult> sendParsedBatch(
+      long[] sequences, Batch batch, @Nullable BitSet predictedLateRows) {
     if (sequences.length < batch.rowCount()) {
       throw new IllegalArgumentException(
           sequences.length + " sequence numbers for " + batch.rowCount() + " rows");
@@ -117,7 +124,10 @@ final class BufferedProducer implements Producer {
     return batch.rowCount() == 0
         ? sendBatch(batch)
         : buffer.addBatch(
-            checkSequence(sequences[0]), sequences, EventShapes.appendNulls(getSchema(), batch));
+            checkSequence(sequences[0]),
+            sequences,
+            EventShapes.appendNulls(getSchema(), batch),
+            predictedLateRows);
   }
 
   @Override

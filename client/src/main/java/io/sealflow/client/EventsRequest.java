@@ -6,6 +6,7 @@ import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -48,6 +49,9 @@ final class EventsRequest extends ProducerRequest {
 
   /** The result of {@link RowDigests#hashRows}, if the caller's thread has computed it. */
   long @Nullable [] rowHashes;
+
+  /** See {@link Producer#sendParsedBatch(long[], Batch, BitSet)}. */
+  @Nullable BitSet predictedLateRows;
 
   private final long firstSequence;
   private final long @Nullable [] sequences;

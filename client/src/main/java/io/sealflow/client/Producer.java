@@ -5,6 +5,7 @@ import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.seal.KeyRange;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.Source;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -83,6 +84,15 @@ public interface Producer extends AutoCloseable {
    * milliseconds. The other methods refuse a column whose values all look like another unit.
    */
   CompletableFuture<SendResult> sendParsedBatch(long[] sequences, Batch batch);
+
+  /**
+   * As {@link #sendParsedBatch(long[], Batch)}, for retries whose refusals may be forgotten.
+   *
+   * @param predictedLateRows the rows that are presumed to have got {@code WINDOW_SEALED}. It
+   *     decides outcomes only where the other rows match the checksum of the saved events.
+   */
+  CompletableFuture<SendResult> sendParsedBatch(
+      long[] sequences, Batch batch, @Nullable BitSet predictedLateRows);
 
   /** Promises that no later event has a time below {@code beforeMillis}, rounded down. */
   CompletableFuture<Void> seal(long beforeMillis);

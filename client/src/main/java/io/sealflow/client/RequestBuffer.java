@@ -7,6 +7,7 @@ import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.Source;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -82,9 +83,17 @@ final class RequestBuffer {
     return future;
   }
 
-  /** Adds a batch; {@code sequences}, if present, starts with {@code requestedSequence}. */
   CompletableFuture<SendResult> addBatch(
       long requestedSequence, long @Nullable [] sequences, Batch batch) {
+    return addBatch(requestedSequence, sequences, batch, null);
+  }
+
+  /** Adds a batch; {@code sequences}, if present, starts with {@code requestedSequence}. */
+  CompletableFuture<SendResult> addBatch(
+      long requestedSequence,
+      long @Nullable [] sequences,
+      Batch batch,
+      @Nullable BitSet predictedLateRows) {
     if (batch.rowCount() == 0) {
       return addEmptyBatch();
     }
@@ -99,6 +108,7 @@ final class RequestBuffer {
         EventsRequest request =
             new EventsRequest(normalized, rowBytes, firstSequence, sequences, future, List.of());
         request.rowHashes = rowHashes;
+        request.predictedLateRows = predictedLateRows;
         addRequest(request);
       }
     } catch (ProducerException error) {

@@ -31,6 +31,12 @@ final class RetryComparison {
     long getSequence() {
       return request.getSequence(row);
     }
+
+    boolean isPredictedLate() {
+      return lateMessage != null
+          && request.predictedLateRows != null
+          && request.predictedLateRows.get(row);
+    }
   }
 
   /** Consecutive retries of one request, from {@code first} on, with equal late messages. */
@@ -65,6 +71,9 @@ final class RetryComparison {
   /** The sum of the retries that cannot have been late. */
   private long timelySum;
 
+  /** The sum of the retries that the caller does not predict to have been late. */
+  private long predictedSum;
+
   /** Starts the comparison of the range that contains {@code sequence}. */
   RetryComparison(EventDigests digests, long sequence, boolean isInputImmutable) {
     this.isInputImmutable = isInputImmutable;
@@ -89,7 +98,7 @@ final class RetryComparison {
   void addRetry(Retry retry, long[] digests) {
     long sequence = retry.getSequence();
     nextSequence = sequence + 1;
-    if (getEventCount(expectedSum) == 1 && sequence != lastSequence) {
+    if (getEventCount(expectedSum) == 1 && sequence != lastSequence && !retry.isPredictedLate()) {
       refuseAsUnknown(retry, "its refusal or gap is no longer remembered");
       return;
     }
@@ -97,6 +106,7 @@ final class RetryComparison {
     hasOtherFormats |= retry.knownOutcome != null;
     needsComparison |= !isInputImmutable || retry.knownOutcome == EarlierDefinition.Outcome.UNKNOWN;
     timelySum += retry.lateMessage == null ? digests[0] : 0;
+    predictedSum += retry.isPredictedLate() ? 0 : digests[0];
     addPending(retry);
     if (sequence == lastSequence) {
       resolvePending(compareSums());
@@ -135,6 +145,9 @@ final class RetryComparison {
     }
     if (timelySum == expectedSum) {
       return RetryComparison::refuseIfLate;
+    }
+    if (predictedSum == expectedSum) {
+      return RetryComparison::refuseIfPredictedLate;
     }
     long count = getEventCount(expectedSum);
     boolean isDifferent =
@@ -176,6 +189,12 @@ final class RetryComparison {
   private static void refuseIfLate(Retry retry) {
     if (retry.lateMessage != null) {
       retry.request.refuseRow(retry.row, Code.WINDOW_SEALED, retry.lateMessage);
+    }
+  }
+
+  private static void refuseIfPredictedLate(Retry retry) {
+    if (retry.isPredictedLate()) {
+      refuseIfLate(retry);
     }
   }
 

@@ -137,6 +137,41 @@ class ChangedSourceRetryTest {
     }
   }
 
+  /** An unrecorded replacement by b34eadf1 counts as the same change of formats. */
+  @Test
+  void checksumsConfirmForgottenLateLinesAfterAFormatChange() throws Exception {
+    String template =
+        """
+        pipeline: changes
+        sources:
+          equal: {fields: {time: {type: timestamp, time_zone: %1$s}}, seal: [time]}
+          shifted: {fields: {time: {type: timestamp, time_zone: %1$s}}, seal: [time]}
+        sinks: [equal, shifted]
+        """;
+    String withOffsets =
+        IntStream.range(0, 160_000)
+            .mapToObj(
+                row -> Instant.ofEpochSecond(1_600_000_000L + (row % 50 == 0 ? 0 : row)) + "\n")
+            .collect(joining("", "time\n", ""));
+    String withoutOffsets = withOffsets.replace("Z", "");
+    LocalCluster cluster =
+        LocalCluster.start(directory, new ClusterLayout(1, 3, 3).withSharedNodes());
+    try (var _ = new DeployedPipeline(cluster, template.formatted("UTC"), 1)) {
+      assertThat(produceText("equal", withOffsets, "--max-lateness=1s"))
+          .startsWith("158111 saved, 0 already saved, 1889 rejected");
+      assertThat(produceText("shifted", withoutOffsets, "--max-lateness=1s"))
+          .startsWith("158111 saved");
+      replacePipeline(template.formatted("Europe/Paris"));
+
+      assertThat(produceText("equal", withOffsets, "--max-lateness=1s"))
+          .startsWith("0 saved, 158111 already saved, 1889 rejected");
+      Path rejectionFile = directory.resolve("rejected.jsonl");
+      assertThat(Files.readString(rejectionFile).contains("OUTCOME_UNKNOWN")).isFalse();
+      assertThat(produceText("shifted", withoutOffsets, "--max-lateness=1s")).startsWith("0 saved");
+      assertThat(Files.readString(rejectionFile).contains("OUTCOME_UNKNOWN")).isTrue();
+    }
+  }
+
   @Test
   void csvRetryIsReadAfterASimilarlyNamedFieldIsAdded() throws Exception {
     LocalCluster cluster =

@@ -16,6 +16,7 @@ import io.sealflow.protocol.topology.Source;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -48,6 +49,11 @@ public final class RepeatableSender implements RecordSender.BatchSender {
 
   /** The highest event time before the present block, apart from those in the future. */
   private long maxTimeBeforeBlock = SealMap.OPEN;
+
+  /** As {@link #maxTime}, if changed formats affect no line. It never advances a seal. */
+  private long predictedMaxTime = SealMap.OPEN;
+
+  private long predictedMaxTimeBeforeBlock = SealMap.OPEN;
 
   /** With {@code maxLatenessMillis}, the source must have a timed seal. */
   public RepeatableSender(Producer producer, Input input, @Nullable Long maxLatenessMillis) {
@@ -85,7 +91,8 @@ public final class RepeatableSender implements RecordSender.BatchSender {
     observeTimes(sequences, batch);
     long baseTime = maxTimeBeforeBlock;
     return producer
-        .sendParsedBatch(sequences, batch)
+        .sendParsedBatch(
+            sequences, batch, hasOtherFormats ? predictLateRows(sequences, batch) : null)
         .thenApply(
             result -> {
               observeComparedTimes(sequences, batch, result);
@@ -101,6 +108,7 @@ public final class RepeatableSender implements RecordSender.BatchSender {
 
   private CompletableFuture<Void> sealSentLines() {
     maxTimeBeforeBlock = maxTime;
+    predictedMaxTimeBeforeBlock = Math.max(predictedMaxTime, maxTime);
     return maxLatenessMillis == null
         ? CompletableFuture.allOf()
         : producer.seal(SealMap.subtractLateness(maxTime, maxLatenessMillis));
@@ -131,21 +139,72 @@ public final class RepeatableSender implements RecordSender.BatchSender {
               maxTime,
               input.startMillis(),
               row -> {
-                Attempt attempt = findAttempt(sequences[row]);
                 EarlierDefinition earlier = producer.findEarlierDefinition(sequences[row]);
-                if (earlier != null && !canAdvanceSeal(earlier)) {
-                  return false;
-                }
-                return EventRules.findViolation(
-                            earlier == null ? producer.getSchema() : earlier.schema(), batch, row)
-                        == null
-                    && (attempt == null
-                        ? input.attempts().isEmpty()
-                        : EventRules.findSealedRow(
-                                seal, attempt.sealedRegion(), batch::getColumn, row, row + 1)
-                            > row);
+                return (earlier == null || canAdvanceSeal(earlier))
+                    && isAccepted(seal, earlier, sequences[row], batch, row);
               });
     }
+  }
+
+  /** Returns whether {@code row} is valid, and was not sealed at the start of its attempt. */
+  private boolean isAccepted(
+      SealSpec seal, @Nullable EarlierDefinition earlier, long sequence, Batch batch, int row) {
+    Attempt attempt = findAttempt(sequence);
+    return EventRules.findViolation(
+                earlier == null ? producer.getSchema() : earlier.schema(), batch, row)
+            == null
+        && (attempt == null
+            ? input.attempts().isEmpty()
+            : !isSealed(seal, attempt.sealedRegion(), batch, row));
+  }
+
+  /**
+   * Returns the rows that were late if their lines had the present values, or null without a seal.
+   */
+  private @Nullable BitSet predictLateRows(long[] sequences, Batch batch) {
+    SealSpec seal = producer.getSource().seal();
+    if (seal == null) {
+      return null;
+    }
+    if (seal.isTimed()) {
+      predictedMaxTime =
+          seal.findMaxTime(
+              batch,
+              predictedMaxTime,
+              input.startMillis(),
+              row ->
+                  isAccepted(
+                      seal,
+                      producer.findEarlierDefinition(sequences[row]),
+                      sequences[row],
+                      batch,
+                      row));
+    }
+    BitSet lateRows = new BitSet();
+    IdentityHashMap<Attempt, SealMap> marksByAttempt = new IdentityHashMap<>();
+    for (int row = 0; row < batch.rowCount(); row++) {
+      Attempt attempt = findAttempt(sequences[row]);
+      if (attempt != null) {
+        SealMap marks =
+            marksByAttempt.computeIfAbsent(
+                attempt, _ -> computeMarks(seal, attempt, predictedMaxTimeBeforeBlock));
+        lateRows.set(row, isSealed(seal, marks, batch, row));
+      }
+    }
+    return lateRows;
+  }
+
+  /** Returns what {@code attempt} had sealed after lines with the highest time {@code baseTime}. */
+  private static SealMap computeMarks(SealSpec seal, Attempt attempt, long baseTime) {
+    if (attempt.maxLatenessMillis() == null) {
+      return attempt.sealedRegion();
+    }
+    long time = SealMap.subtractLateness(baseTime, attempt.maxLatenessMillis());
+    return attempt.sealedRegion().union(seal.roundDown(SealMap.ofAllKeys(time)));
+  }
+
+  private static boolean isSealed(SealSpec seal, SealMap marks, Batch batch, int row) {
+    return EventRules.findSealedRow(seal, marks, batch::getColumn, row, row + 1) == row;
   }
 
   private static boolean canAdvanceSeal(EarlierDefinition earlier) {
@@ -188,13 +247,9 @@ public final class RepeatableSender implements RecordSender.BatchSender {
     if (seal == null || attempt == null) {
       return attempt == null ? unknown : null;
     }
-    SealMap marks = attempt.sealedRegion();
-    if (attempt.maxLatenessMillis() != null) {
-      long time = SealMap.subtractLateness(baseTime, attempt.maxLatenessMillis());
-      marks = marks.union(seal.roundDown(SealMap.ofAllKeys(time)));
-    }
+    SealMap marks = computeMarks(seal, attempt, baseTime);
     int row = unknown.row();
-    return EventRules.findSealedRow(seal, marks, batch::getColumn, row, row + 1) > row
+    return !isSealed(seal, marks, batch, row)
         ? null
         : new Refusal(
             row,
