@@ -2,6 +2,7 @@ package io.sealflow.system;
 
 import static io.sealflow.system.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.Cursor;
@@ -22,6 +23,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
@@ -46,11 +48,16 @@ class KafkaExportTest {
         contested: {fields: {text: string}}
         texts: {fields: {text: string}}
         batched: {fields: {text: string}}
+        log: {fields: {text: string}}
+        log-a: {fields: {text: string}}
+        pending: {fields: {text: string}}
+        literal: {fields: {text: string}}
         keys: {fields: {text: string}}
       components:
         numbered: {type: sequence, input: keys, by: [text]}
         restricted: {type: sequence, input: texts}
-      sinks: [contested, shared, orphaned, upgraded, restricted, numbered, batched]
+      sinks: [contested, shared, orphaned, upgraded, restricted, numbered, batched,
+        log, log-a, pending, literal]
       """;
 
   @TempDir static Path directory;
@@ -86,6 +93,62 @@ class KafkaExportTest {
       assertThat(findCommittedCursor("shared", name)).contains(committed);
       assertThat(exportRecords(second, "shared", 3)).hasSize(3);
     }
+  }
+
+  @Test
+  void exportsWhoseNamesJoinToTheSameTextRunConcurrently() throws Exception {
+    openSubscription("log", "test").close();
+    openSubscription("log-a", "test").close();
+    try (ChildProcess first = broker.startConnector(directory, "export", "log", "a-b");
+        ChildProcess second = broker.startConnector(directory, "export", "log-a", "b")) {
+      for (int recordCount : List.of(1, 2)) {
+        sendTexts("log", List.of("text"));
+        sendTexts("log-a", List.of("text"));
+        waitUntil(
+            "both records are exported",
+            () -> {
+              first.checkRunning();
+              second.checkRunning();
+              return broker.readCommitted("a-b").size() == recordCount
+                  && broker.readCommitted("b").size() == recordCount;
+            });
+      }
+    }
+  }
+
+  @Test
+  void abortsTheOpenTransactionOfAnEarlierRelease() throws Exception {
+    broker.createTopic("pending", 1);
+    openSubscription("pending", "test").close();
+    sendTexts("pending", List.of("first"));
+    String releasedId = "sealflow-" + pipeline.client.getClusterId() + "-pending-pending";
+    try (var producer = broker.createTransactionalProducer(releasedId)) {
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>("pending", "{\"text\":\"first\"}")).get();
+      try (var _ = broker.startConnector(directory, "export", "pending", "pending")) {
+        waitUntil(
+            "the export has started",
+            () -> !broker.readCommitted("pending.sealflow-cursor").isEmpty());
+      }
+
+      assertThatThrownBy(producer::commitTransaction).isInstanceOf(KafkaException.class);
+    }
+    assertThat(exportRecords(broker, "pending", 1)).hasSize(1);
+  }
+
+  @Test
+  void continuesWithAPermissionForOnlyTheReleasedTransactionalId() throws Exception {
+    String releasedId = "sealflow-" + pipeline.client.getClusterId() + "-literal-literal";
+    AclBinding denial =
+        new AclBinding(
+            new ResourcePattern(
+                ResourceType.TRANSACTIONAL_ID, releasedId + ":", PatternType.PREFIXED),
+            new AccessControlEntry("User:*", "*", AclOperation.ALL, AclPermissionType.DENY));
+    broker.admin.createAcls(List.of(denial)).all().get();
+    openSubscription("literal", "test").close();
+    sendTexts("literal", List.of("first"));
+
+    assertThat(exportRecords(broker, "literal", 1)).hasSize(1);
   }
 
   @Test

@@ -24,6 +24,7 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
@@ -61,10 +62,27 @@ public record KafkaClients(Map<String, String> properties) {
   }
 
   /**
+   * Fences the earlier producers of a connector, and ends their open transaction.
+   *
+   * @param releasedId the transactional id of earlier releases, which other connectors may share
+   * @param qualifier distinguishes those connectors; its separator occurs in no topic name
+   */
+  KafkaProducer<byte[], byte[]> createProducer(String releasedId, String qualifier, String topic)
+      throws InterruptedException, ExecutionException {
+    createProducer(releasedId, topic).close(CLOSE_TIMEOUT);
+    try {
+      return createProducer(releasedId + ":" + qualifier, topic);
+    } catch (TransactionalIdAuthorizationException _) {
+      // An ACL names exactly the id of an earlier release.
+      return createProducer(releasedId, topic);
+    }
+  }
+
+  /**
    * Fences earlier producers with {@code transactionalId} and ends their open transaction. Batches
    * stay within the limit of {@code topic}, because the client may retry a larger one forever.
    */
-  KafkaProducer<byte[], byte[]> createProducer(String transactionalId, String topic)
+  private KafkaProducer<byte[], byte[]> createProducer(String transactionalId, String topic)
       throws InterruptedException, ExecutionException {
     Map<String, Object> config = new HashMap<>(properties);
     findMaxMessageBytes(topic)
@@ -75,7 +93,12 @@ public record KafkaClients(Map<String, String> properties) {
     config.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, transactionalId);
     var producer =
         new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer());
-    producer.initTransactions();
+    try {
+      producer.initTransactions();
+    } catch (KafkaException exception) {
+      producer.close(Duration.ZERO);
+      throw exception;
+    }
     return producer;
   }
 

@@ -54,7 +54,7 @@ public final class KafkaExporter {
     ExportRouter router = new ExportRouter(kafka, topic);
     while (true) {
       // A new producer aborts the failed transaction of its predecessor.
-      var producer = kafka.createProducer(positions.exportId(), topic);
+      var producer = kafka.createProducer(positions.exportId(), "export:" + topic.length(), topic);
       try {
         resumeExport(producer, router);
         return;

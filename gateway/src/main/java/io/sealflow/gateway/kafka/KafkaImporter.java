@@ -63,7 +63,8 @@ public final class KafkaImporter {
       throw new IllegalArgumentException("the Kafka topic '" + topic + "' does not exist");
     }
     kafka.createTopicIfAbsent(KafkaClients.defineLargeRecordTopic(deadLetterTopic));
-    var writer = kafka.createProducer(importId, deadLetterTopic);
+    // Imports that share the offsets of one group and topic must fence each other.
+    var writer = kafka.createProducer(importId, "import:" + topic.length(), deadLetterTopic);
     try (Admin admin = kafka.createAdmin();
         var reader = kafka.createConsumer(importId)) {
       importRecords(new TopicIdentity(admin, topic), reader, writer);
