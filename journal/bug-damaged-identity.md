@@ -14,9 +14,14 @@ Damage that raised the version still looked like the directory of a later releas
 A second copy of the version in a file name was rejected: a restore that copies a later release's files over this one's would leave that name.
 
 A directory that this release has never opened has neither the checksum nor the second copy. One wrong byte outside the node id is repaired there, because random cluster ids differ in more,
-later releases write a checksum, and the versions 1 and 2 were never released. Damage to its node id or to several bytes is refused: the file may then equal that of another node's
+and later releases write a checksum. Damage to its node id or to several bytes is refused: the file may then equal that of another node's
 directory, which must stay unchanged. `damaged-released-identity-stops-node` is expected to fail.
 
-**Cost.** None.
+**A regression of that repair.** It took the versions 1 and 2 for damage, and the row of `DataDirectoryTest` that required their refusal was changed to another cluster.
+Builds before the first release did write them, so this broke promise 18. A model-run review of the tests found it. Both versions are refused again, and the row is restored.
+
+**Rejected.** Repairing a node id that the cluster file lacks: a machine's cluster file may be outdated, and two swapped directories count as two lost disks.
+
+**Cost.** Damage that turns the version of an earlier release into 1 or 2 also stops the node.
 
 **Test.** `DataDirectoryTest`.

@@ -15,4 +15,7 @@ The follower had not joined again, so none led, where the release elects one (`p
 with B, and is now cut off from both, while B has returned on a copy of its disk from before that command. Both runs are inside the fault model, and B and C have the same disks and
 messages in both. Continuing loses the command in the second, so they must wait in the first too. Only a removal that precedes B's restart rules the second run out, and silence takes time to detect.
 
+Committing only with all voters does not help either: A and B can remove C, and then commit without it. A lease against that removal would pause all commands
+for its duration after every single failure, and would make safety depend on clock rates. Neither was built.
+
 **Test.** `system-tests/known-bugs/restart-beside-silent-controller` is expected to fail; its control restarts after 15 s.

@@ -176,8 +176,13 @@ final class DataDirectory {
   /**
    * Returns whether {@code actual} is an earlier release's identity with the expected node id and
    * one wrong byte elsewhere. Cluster ids are random, so that of another cluster differs in more.
+   * Builds before the first release wrote the lower versions, so those are not damage.
    */
   private static boolean isDamagedWithIntactIds(String actual, String expected) {
+    if (IntStream.range(1, RELEASED_FORMAT_VERSION)
+        .anyMatch(version -> actual.startsWith(formatVersionLine(version)))) {
+      return false;
+    }
     List<String> candidates =
         IntStream.range(RELEASED_FORMAT_VERSION, FORMAT_VERSION)
             .mapToObj(

@@ -22,6 +22,8 @@ class DataDirectoryTest {
 
   @ParameterizedTest
   @CsvSource({
+    "1, abc, 1, has an unknown format",
+    "2, abc, 1, has an unknown format",
     "1, def, 1, has an unknown format",
     "3, def, 1, belongs to another cluster or node",
     "99, abc, 1, has an unknown format",
@@ -77,7 +79,6 @@ class DataDirectoryTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "format=1\ncluster=abc\nnode=1\n",
         "format=7\ncluster=abc\nnode=1\n",
         "format=x\ncluster=abc\nnode=1\n",
         "xormat=3\ncluster=abc\nnode=1\n",
