@@ -11,8 +11,12 @@ A faulty writer may have told C alone that the entry is committed, and C may hav
 **Fix.** With the [second round of the comparison](bug-differing-entries.md#the-second-round), C has served nothing beyond the compared offsets of A and B. The entries below the greater one are durable on two replicas.
 If it reaches the writer's end, and C has been silent for 200 ms, the recovery ends the segment there without a copy. A replica syncs that offset before it reports it.
 
-They still wait if A or B has restarted, or if C's acknowledgement of an entry has reached the writer but its hash has not reached A. Only the writer then vouches for a second copy.
+**After a restart.** That rule at first needed two replicas that had not restarted, because a compared offset is not synced before it is used. A restarted replica
+has compared at most its tail, so the rule now also applies if that tail does not exceed the end. This covers a restart of the lagging replica.
 
+**Open.** They still wait for the copy if A has restarted with entries beyond its stored compared offset, or if C's acknowledgement of an entry has reached the writer but its hash has not reached A.
+Only the writer then vouches for a second copy. Two options were rejected. Ending at A's tail would acknowledge entries that have one copy. Syncing each compared offset
+adds an fsync to every delivery, and still misses the entries that were acknowledged just before the crash.
 Without a controller leader, or if only the writer has lost the replica, they do wait for the fetch. The one stall of 30 s that was seen earlier remains unexplained.
 
 **Test.** `LaggingReplicaTest`.

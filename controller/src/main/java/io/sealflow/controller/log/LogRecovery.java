@@ -169,7 +169,6 @@ final class LogRecovery {
    */
   @Nullable Result findComparedEnd(long writerEndOffset) {
     if (reports.size() != QUORUM
-        || segment.replicas().stream().filter(this::hasTrustedReport).count() != QUORUM
         || loop.getMonotonicNanos() - attemptStartNanos < REPORT_TIMEOUT_NANOS) {
       return null;
     }
@@ -180,6 +179,7 @@ final class LogRecovery {
     TailReport leading = sorted.getLast();
     long endOffset = leading.comparedOffset();
     if (endOffset < minEndOffset
+        || !coversUntrustedTails(endOffset)
         || sorted.stream().anyMatch(report -> report.committedOffset() > endOffset)
         || (endOffset < writerEndOffset && !hasDifferingEntry(sorted.getFirst(), leading))) {
       return null;
@@ -188,6 +188,19 @@ final class LogRecovery {
       return new Result(endOffset, leading.firstUncompared().precedingState());
     }
     return endOffset == leading.tailOffset() ? new Result(endOffset, leading.state()) : null;
+  }
+
+  /**
+   * A restarted replica has forgotten its last comparisons, so none of its entries is discarded.
+   * Its disk may also be old, so the absent replica first gets the time of one attempt to answer.
+   */
+  private boolean coversUntrustedTails(long endOffset) {
+    boolean hasTimedOut =
+        attemptCount > 0 || loop.getMonotonicNanos() - attemptStartNanos >= ATTEMPT_TIMEOUT_NANOS;
+    return segment.replicas().stream()
+        .filter(replica -> !hasTrustedReport(replica))
+        .map(replica -> reports.get(replica.nodeId()))
+        .allMatch(report -> report == null || (hasTimedOut && report.tailOffset() <= endOffset));
   }
 
   private static boolean hasDifferingEntry(TailReport first, TailReport second) {

@@ -26,6 +26,34 @@ class LaggingReplicaTest {
   }
 
   @Test
+  void restrictedRollSkipsTheGapOfARestartedReplica() {
+    CompletableFuture<?> acknowledgement = sendBehindGap(Principal.Role.PRODUCER);
+    cluster.ingestNodes.get(2).losePower();
+    cluster.ingestNodes.get(2).restart();
+
+    cluster.runFor(10_000);
+    assertThat(acknowledgement).isCompleted();
+
+    cluster.simulation.getNetwork().setFilter((_, _, _) -> true);
+    cluster.runFor(2000);
+    assertThat(cluster.getServedIds(FIRST_LOG)).containsExactly(0L, 1L);
+  }
+
+  @Test
+  void restrictedRollCopiesTheUncomparedEntriesOfARestartedReplica() {
+    CompletableFuture<?> acknowledgement = sendBehindGap(Principal.Role.PRODUCER);
+    cluster.ingestNodes.getFirst().losePower();
+    cluster.ingestNodes.getFirst().restart();
+    cluster.runFor(10_000);
+    assertThat(acknowledgement).as("known issue: the roll waits for the copy").isNotDone();
+    cluster.simulation.getNetwork().setFilter((_, _, _) -> true);
+
+    cluster.runFor(3000);
+    assertThat(acknowledgement).isCompleted();
+    assertThat(cluster.getServedIds(FIRST_LOG)).containsExactly(0L, 1L);
+  }
+
+  @Test
   void gapThatARestrictedRollHasSkippedIsFilledAfterItsHolderRestarts() {
     cluster.await(sendBehindGap(Principal.Role.PRODUCER));
     cluster.ingestNodes.getFirst().losePower();
