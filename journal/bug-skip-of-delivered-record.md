@@ -39,3 +39,15 @@ The case `skip-after-power-loss` showed that limit.
 **Cost.** A sync in the latency of each output of an `ARRIVAL` stage with a custom component. It was not measured. A shard without output no longer writes its frontier.
 
 **Test.** `UnorderedSkipTest.deliveredRecordThatFailsAfterAPowerLossCannotBeSkipped` and `stalledDiskOfOneWorkerDoesNotHoldOutput`. The case deleted the file, which a power loss does not do to a synced one. It passed on real processes once it reset the files to their contents at the last completed `fdatasync` instead.
+
+## Within a burst
+
+A simulated cluster confirmed that limit, with a step that emits 800,000 rows.
+
+**Fix.** The output of an unfinished chunk or step is always held, and spills beyond its memory. Only a replica that has no disk space for the rest releases it earlier.
+It then records the whole chunk or step as processed, so every vote is covered by a synced frontier.
+
+**Cost.** Such a burst is written to disk once, and its first row waits for its last. If a poison record follows in a burst that was released for lack of disk space, both a skip
+and a corrected jar are refused, as for a delivered record.
+
+**Test.** `BurstSkipTest`. No test covers the release without disk space.

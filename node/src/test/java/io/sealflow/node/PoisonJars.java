@@ -53,6 +53,11 @@ final class PoisonJars {
   /** Fails on an even id that follows an odd one in its partition. */
   static final int ORDER_DEPENDENT_RELEASE = 21;
 
+  /** Emits each id {@link #BURST_ROW_COUNT} times, and fails on a poison record. */
+  static final int BURST_RELEASE = 0;
+
+  private static final int BURST_ROW_COUNT = 10;
+
   static final long FIRST_BULK_ID = -100_000;
 
   private PoisonJars() {}
@@ -99,7 +104,9 @@ final class PoisonJars {
       if (release == ORDER_DEPENDENT_RELEASE && isEvenAfterOdd(row, state)) {
         throw new OutOfMemoryError("Requested array size exceeds VM limit");
       }
-      countRecord(row, state);
+      for (int index = 0; index < (release == BURST_RELEASE ? BURST_ROW_COUNT : 1); index++) {
+        countRecord(row, state);
+      }
     }
 
     private boolean isEvenAfterOdd(Row row, State state) {
@@ -127,7 +134,7 @@ final class PoisonJars {
     }
 
     private int getIncrement() {
-      return placement == Placement.KEYED_FOLD && release != STATE_DEPENDENT_RELEASE ? release : 1;
+      return placement == Placement.KEYED_FOLD && release < STATE_DEPENDENT_RELEASE ? release : 1;
     }
 
     private void emitRow(long rowId, State state) {

@@ -47,7 +47,7 @@ final class ProcessedInput {
     return bytes == null ? context.getInitialFrontier().toInputPoint() : CODEC.decode(bytes);
   }
 
-  /** Makes the completed frontier of {@code replica} durable, and then releases its held output. */
+  /** Makes the started frontier of {@code replica} durable, and then releases its held output. */
   void releaseOutput(ShardReplica replica) {
     List<Runnable> releases = isSyncing ? List.of() : replica.pollHeldOutput();
     if (releases.isEmpty()) {
@@ -58,7 +58,7 @@ final class ProcessedInput {
           releases.forEach(Runnable::run);
           onSynced();
         };
-    InputPoint point = frontier.toInputPoint().merge(replica.getCompletedFrontier().toInputPoint());
+    InputPoint point = frontier.toInputPoint().merge(replica.getStartedFrontier().toInputPoint());
     if (context.hasReached(frontier, context.toFrontier(point))) {
       onDurable.run();
       return;

@@ -57,6 +57,8 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
   private final long unmatchedRowLimit;
   private final MemoryBudget memoryBudget;
   private final Disk directory;
+  private final BooleanSupplier hasSpillSpace;
+  private final boolean holdsOutput;
   private final ArrivalLogs arrivalLogs;
   private final StageEngine engine;
   private final StepRunner steps;
@@ -87,6 +89,8 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
     memoryBudget = resources.memoryBudget();
     unmatchedRowLimit = resources.settings().memoryBudgetBytes() / BUDGET_BYTES_PER_UNMATCHED_ROW;
     this.directory = directory;
+    hasSpillSpace = resources.hasSpillSpace();
+    holdsOutput = ProcessedInput.isNeeded(context, pipeline);
     deleteScratchFiles(directory);
     arrivalLogs = resources.arrivalLogs();
     engine =
@@ -124,16 +128,14 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
       OutputPosition position = outputPositions.get(outputs.size());
       outputs.add(
           mode.hasWrittenOutputs()
-              ? resources
-                  .arrivalLogs()
-                  .openLog(
-                      context,
-                      log,
-                      position,
-                      driver,
-                      this::getStartedFrontier,
-                      new SpilledOutput(directory, log, resources.hasSpillSpace()),
-                      ProcessedInput.isNeeded(context, pipeline))
+              ? arrivalLogs.openLog(
+                  context,
+                  log,
+                  position,
+                  driver,
+                  this::getStartedFrontier,
+                  new SpilledOutput(directory, log, resources.hasSpillSpace()),
+                  holdsOutput)
               : resources
                   .computedLogs()
                   .openLog(
@@ -167,7 +169,7 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
     boolean hasCredit = true;
     boolean isCycleFull = false;
     for (OutputLog output : outputs) {
-      hasCredit &= isAtBoundary ? output.hasCredit() : output.hasReserve();
+      hasCredit &= isAtBoundary ? output.hasCredit() : hasReserve(output);
       isCycleFull |= output.isCycleFull();
     }
     driver.setFeedbackOnly(isCycleFull);
@@ -178,6 +180,11 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
     boolean mayRead = hasCredit && !(isAtBoundary && comparison.isRequesting());
     return (mayRead && processInput(inputLimit))
         || ((!mayRead || isCycleFull) && processRequiredInput());
+  }
+
+  /** Held output gets no credit before its chunk or step ends, so the rest of it spills. */
+  private boolean hasReserve(OutputLog output) {
+    return output.hasReserve() || (holdsOutput && hasSpillSpace.getAsBoolean());
   }
 
   void onTick() {
@@ -300,11 +307,11 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
   }
 
   /**
-   * See {@link OutputLog#pollHeldOutput}. No frontier covers the output of an unfinished chunk or
-   * step, so that is released only if the rest lacks credit or disk space.
+   * See {@link OutputLog#pollHeldOutput}. A release within a chunk or step makes all its records
+   * count as processed, so it happens only if the rest lacks disk space.
    */
   List<Runnable> pollHeldOutput() {
-    return isAtBoundary() || isOutOfSpillSpace || matchesAnyOutput(output -> !output.hasCredit())
+    return isAtBoundary() || isOutOfSpillSpace || matchesAnyOutput(output -> !hasReserve(output))
         ? outputs.stream().flatMap(output -> Stream.ofNullable(output.pollHeldOutput())).toList()
         : List.of();
   }
@@ -469,7 +476,8 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
     outputs.forEach(OutputLog::close);
   }
 
-  private Frontier getStartedFrontier() {
+  /** Returns the frontier that includes an unfinished chunk or step. */
+  Frontier getStartedFrontier() {
     Frontier applied = getFrontier();
     return steps.isRunning()
         ? new Frontier(applied.feeds(), applied.cutOffset(), applied.step() + 1)
