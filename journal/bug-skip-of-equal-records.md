@@ -36,6 +36,24 @@ A model-run review suspected it for one batch. A simulated cluster showed it for
 
 **Fix.** If that run stops within input whose output the replica has released, another one executes that input, and takes the checkpoint. A skip then starts behind it.
 
-**Still open:** `skip-takes-earlier-equal-record`. No checkpoint lies within a batch, or within the rows that a fold has collected, and only mode `ARRIVAL` records its released input. A checkpoint also needs committed output, which replicas that stop at different frontiers may not get. The earlier equal records then go to `errors` too, each by its own `skip-record`. The total is that of the input without the records in `errors`.
+## An earlier equal record in the same batch
 
-**Rejected, without an implementation.** Each replica could skip the copy on which it failed, by its ordinal. Replicas with the same frontier would then differ in their output, which `RowAudit` takes as proof of a mismatch. The ordinal also changes when a replay takes the producers in another order.
+The case `skip-takes-earlier-equal-record` remained: no checkpoint lies within a batch, or within the rows that a fold has collected.
+
+**Fix.** Each replica skips the occurrence on which it failed (`RecordOccurrence`, `FailedOccurrences`). The run after a first failure executes and counts the equal
+records until one fails. Snapshots keep the count, so it survives checkpoints and restarts. The replica has received that many equal records, so a replay in any order reaches
+the occurrence, and each decision still skips exactly one record. A replay that fails on an earlier one moves the skip there, without a further decision.
+
+This was first rejected, because replicas at one frontier can differ in their output until each has applied the skip. They already could, since their checkpoints differ.
+
+A replica has no count if it has copied a checkpoint with a pending skip, or if the callback cannot be aborted, because counting would end the worker a second time. It skips the first
+equal record. If a later one then fails, it replays with the skip moved to that one.
+
+**Rejected.** Identifying the occurrence by the index of its callback, or by its state, saves the second execution, but both change with the order of the producers.
+Counting all records in advance needs a table of all their hashes.
+
+**Still open.** If the callback cannot be aborted, and the replay takes a checkpoint between the skipped and the failing record, the skip cannot be moved. The failing record then needs a second one.
+
+**Cost.** A poison record of a `CW` or `commutative` path runs twice, so the worker's other shards wait for two timeouts. A field in engine snapshot 4, and the file `poison-occurrences`.
+
+**Test.** `UnorderedSkipTest`: `skipAppliesToTheFailingOneOfEqualRecordsInABatch`, `eachFailureInABatchNeedsOneSkip` and `replicaThatHasNotStoppedSkipsOneEqualRecord`.

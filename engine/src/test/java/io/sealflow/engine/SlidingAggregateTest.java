@@ -65,17 +65,8 @@ class SlidingAggregateTest {
   }
 
   @Test
-  void windowBeyondTheGreatestTimestampIsAnError() {
-    PipelineFixture test =
-        PipelineFixture.load(
-            """
-        pipeline: test
-        sources: {events: {fields: {time: timestamp}, seal: [time]}}
-        components:
-          result: {type: aggregate, input: events, by: [], sliding: {time: time, size: 2m, every: 1m}, compute: {row_count: count(*)}}
-        sinks: [result]
-        """,
-            RuleVersion.CURRENT);
+  void windowBeyondTheGreatestTimestampIsAnErrorUnderEarlierRules() {
+    PipelineFixture test = createUngrouped("count(*)", RuleVersion.V2);
     test.appendRows("events", createRow(Long.MAX_VALUE - MINUTE), createRow(Long.MIN_VALUE));
     test.pipeline.finish();
 
@@ -83,6 +74,43 @@ class SlidingAggregateTest {
     assertThat(test.drainAndRead("errors"))
         .hasSize(3)
         .containsOnly(List.of("result", "OVERFLOW", "{}"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"count(*)", "count(distinct time)"})
+  void recordWithOverflowingWindowsIsOneError(String count) {
+    PipelineFixture test = createUngrouped(count, RuleVersion.CURRENT);
+    long minTime = (Math.ceilDiv(Long.MIN_VALUE, MINUTE) + 1) * MINUTE;
+    long maxTime = (Long.MAX_VALUE / MINUTE - 1) * MINUTE - 1;
+    test.appendRows(
+        "events",
+        createRow(Long.MIN_VALUE),
+        createRow(minTime - 1),
+        createRow(minTime),
+        createRow(maxTime),
+        createRow(maxTime + 1),
+        createRow(Long.MAX_VALUE - 1));
+    test.pipeline.finish();
+
+    assertThat(test.drainAndRead("result")).map(List::getLast).containsExactly(1L, 1L, 1L, 1L);
+    assertThat(test.drainAndRead("errors"))
+        .hasSize(4)
+        .doesNotHaveDuplicates()
+        .allMatch(error -> error.get(1).equals("OVERFLOW"));
+    assertThat(test.pipeline.findDivergentOutputs()).isEmpty();
+  }
+
+  private static PipelineFixture createUngrouped(String count, RuleVersion rules) {
+    return PipelineFixture.load(
+        """
+        pipeline: test
+        sources: {events: {fields: {time: timestamp}, seal: [time]}}
+        components:
+          result: {type: aggregate, input: events, by: [], sliding: {time: time, size: 2m, every: 1m}, compute: {row_count: %s}}
+        sinks: [result]
+        """
+            .formatted(count),
+        rules);
   }
 
   private static PipelineFixture create(String result) {

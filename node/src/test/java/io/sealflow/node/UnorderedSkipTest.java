@@ -76,6 +76,53 @@ class UnorderedSkipTest extends PoisonFixture {
     assertCounts(Placement.CONFLUENT, 6, 1);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"FOLD", "KEYED_FOLD", "CONFLUENT"})
+  void skipAppliesToTheFailingOneOfEqualRecordsInABatch(Placement placement) {
+    sendOrderDependentBatch(placement, 2, 2, 3, 2);
+    getWorkers().forEach(SimulatedNode::restart);
+    simulation.runFor(Duration.ofSeconds(20));
+    skipRecord();
+
+    assertCounts(placement, 3, 1);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FOLD", "KEYED_FOLD", "CONFLUENT"})
+  void eachFailureInABatchNeedsOneSkip(Placement placement) {
+    sendOrderDependentBatch(placement, 2, 4, 2, 3, 2, 4, 2);
+    for (int count = 0; count < 3; count++) {
+      skipRecord();
+      simulation.runFor(Duration.ofSeconds(20));
+    }
+
+    assertCounts(placement, 4, 3);
+  }
+
+  /** The absent worker copies a checkpoint, and must then replace one that had stopped. */
+  @ParameterizedTest
+  @EnumSource(names = {"FOLD", "CONFLUENT"})
+  void replicaThatHasNotStoppedSkipsOneEqualRecord(Placement placement) {
+    sendOrderDependentBatch(placement, 2, 3, 2);
+    getWorkers().getFirst().crash();
+    simulation.runFor(Duration.ofSeconds(10));
+    skipRecord();
+    getWorkers().getFirst().restart();
+    simulation.runFor(Duration.ofSeconds(10));
+    getWorkers().getLast().restart();
+
+    assertCounts(placement, 2, 1);
+  }
+
+  private void sendOrderDependentBatch(Placement placement, long... ids) {
+    startProducer(placement, ORDER_DEPENDENT_RELEASE);
+    BatchBuilder events = new BatchBuilder(producer.getSchema());
+    LongStream.of(ids).forEach(id -> events.addRow(List.of(0L, id)));
+    await(producer.sendBatch(events.build()));
+    await(producer.seal(HOUR));
+    simulation.runFor(Duration.ofSeconds(20));
+  }
+
   @Test
   void orderedStageIdentifiesAConfluentWriteByItsState() {
     startProducer(Placement.ORDERED_CONFLUENT, STATE_DEPENDENT_RELEASE);

@@ -9,6 +9,9 @@ public interface Combiner {
   /** Returns the gate fields followed by the fields of the partial state. */
   Schema getPartialSchema();
 
+  /** Returns false if one of {@code rows} fails in the operator, which then needs the records. */
+  boolean canCombine(Rows rows);
+
   /**
    * Returns one row for each gate value of {@code rows}, for {@link
    * StatefulOperator#mergePartials}. It cannot fail: a component whose aggregate arguments can fail

@@ -1,5 +1,6 @@
 package io.sealflow.operators;
 
+import io.sealflow.model.RuleVersion;
 import io.sealflow.model.SortKey;
 import io.sealflow.model.TimerRules;
 import java.util.List;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param sharedTable null unless the operator shares this table with others
  * @param isWriteOrderFixed whether all replicas apply the writes of a partition in the same order
  * @param orderBy the leading keys of the canonical order; empty if the placement has none
+ * @param rules those of the deployment
  */
 public record OperatorOptions(
     List<String> windowFields,
@@ -30,7 +32,8 @@ public record OperatorOptions(
     boolean isSpeculative,
     @Nullable SharedTable sharedTable,
     boolean isWriteOrderFixed,
-    List<SortKey> orderBy) {
+    List<SortKey> orderBy,
+    RuleVersion rules) {
   /** No windows, no held output and no computed time fields. */
   public static final OperatorOptions DEFAULT =
       new OperatorOptions(List.of(), Set.of(), null, TimerRules.DEFAULT, false, null);
@@ -51,7 +54,8 @@ public record OperatorOptions(
         isSpeculative,
         sharedTable,
         false,
-        List.of());
+        List.of(),
+        RuleVersion.CURRENT);
   }
 
   public OperatorOptions withTimerRules(TimerRules newTimerRules) {
@@ -63,7 +67,8 @@ public record OperatorOptions(
         isSpeculative,
         sharedTable,
         isWriteOrderFixed,
-        orderBy);
+        orderBy,
+        rules);
   }
 
   public OperatorOptions withWindowFields(List<String> newWindowFields) {
@@ -75,6 +80,7 @@ public record OperatorOptions(
         isSpeculative,
         sharedTable,
         isWriteOrderFixed,
-        orderBy);
+        orderBy,
+        rules);
   }
 }

@@ -3,6 +3,7 @@ package io.sealflow.worker;
 import io.sealflow.protocol.control.ShardStatus.PoisonStop;
 import io.sealflow.protocol.engine.CallbackPolicy;
 import io.sealflow.protocol.engine.PoisonRecordException;
+import io.sealflow.protocol.engine.RecordOccurrence;
 import io.sealflow.protocol.id.PoisonRecord;
 import io.sealflow.protocol.metadata.PoisonDecisions.Decision;
 import io.sealflow.protocol.metadata.PoisonDecisions.InputPoint;
@@ -12,6 +13,7 @@ import io.sealflow.worker.checkpoint.Manifest;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.ShardContext;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -50,6 +52,7 @@ final class PoisonRecords {
   private final ShardContext context;
   private final CheckpointStore store;
   private final Duration timeout;
+  private final FailedOccurrences occurrences;
   private List<Decision> decisions = List.of();
   private @Nullable Marker marker;
   private EqualRecordReplay equalRecordReplay = EqualRecordReplay.NOT_STARTED;
@@ -64,6 +67,7 @@ final class PoisonRecords {
     this.context = context;
     this.store = store;
     this.timeout = timeout;
+    occurrences = new FailedOccurrences(store);
   }
 
   /** Reads the decisions and the marker for a new run of the replica. */
@@ -77,6 +81,40 @@ final class PoisonRecords {
             || marker.heapBytes != Runtime.getRuntime().maxMemory())) {
       deleteMarker();
     }
+    occurrences.loadOccurrences();
+    occurrences.removeOccurrences(
+        each -> isSkipped(each) ? !each.isCounted() : !isMarked(each.record()));
+  }
+
+  /** Forgets all failures before a peer's checkpoint, which has other counts, is installed. */
+  void clearFailures() {
+    deleteMarker();
+    occurrences.removeOccurrences(_ -> true);
+  }
+
+  private List<PoisonRecord> getSkippedRecords() {
+    return decisions.stream()
+        .filter(decision -> decision.correction() == null)
+        .map(Decision::record)
+        .toList();
+  }
+
+  private boolean isSkipped(RecordOccurrence occurrence) {
+    return occurrence.skipCount() < Collections.frequency(getSkippedRecords(), occurrence.record());
+  }
+
+  private boolean isMarked(PoisonRecord record) {
+    return marker != null && marker.stop.record().equals(record);
+  }
+
+  /** A replay in another order can fail before the equal record that a skip has selected. */
+  private boolean tryMovePendingSkip(PoisonRecordException failure) {
+    RecordOccurrence occurrence = failure.getOccurrence();
+    if (occurrence == null || !isSkipped(occurrence)) {
+      return false;
+    }
+    occurrences.addOccurrence(occurrence);
+    return true;
   }
 
   boolean hasNewDecision() {
@@ -90,20 +128,22 @@ final class PoisonRecords {
   CallbackPolicy createPolicy(ShardProgram program, Supplier<ShardReplica> replica) {
     return new CallbackPolicy(
         timeout,
-        decisions.stream()
-            .filter(decision -> decision.correction() == null)
-            .map(Decision::record)
-            .toList(),
+        getSkippedRecords(),
         program.deferredRecords(),
         marker == null || equalRecordReplay == EqualRecordReplay.RUNNING
             ? null
             : marker.stop.record(),
+        occurrences.getOccurrences(),
         failure -> {
           if (equalRecordReplay == EqualRecordReplay.RUNNING) {
             // A first attempt's marker would repeat the replay, and the exit, after each restart.
             marker = null;
           }
-          storeFailure(failure, program, replica.get());
+          if (!tryMovePendingSkip(failure)) {
+            storeFailure(failure, program, replica.get());
+          }
+          // A run that counts the equal records would end the node again.
+          occurrences.removeOccurrences(each -> !each.isCounted());
           throw new IllegalStateException(
               failure.getMessage() + ". After a restart, only its shard is stopped", failure);
         });
@@ -111,6 +151,9 @@ final class PoisonRecords {
 
   /** Returns whether the record of {@code failure} was known. Otherwise another run must follow. */
   boolean recordFailure(PoisonRecordException failure, ShardProgram program, ShardReplica replica) {
+    if (tryMovePendingSkip(failure)) {
+      return false;
+    }
     Marker known = findMarker(failure);
     boolean mayReplay =
         known == null
@@ -136,8 +179,9 @@ final class PoisonRecords {
     return true;
   }
 
+  /** An unordered write whose callback has run may be another occurrence than the marker's. */
   private @Nullable Marker findMarker(PoisonRecordException failure) {
-    return marker != null && marker.stop.record().equals(failure.getRecord()) ? marker : null;
+    return isMarked(failure.getRecord()) && failure.getOccurrence() == null ? marker : null;
   }
 
   /**
@@ -171,10 +215,14 @@ final class PoisonRecords {
             timeout.toMillis(),
             Runtime.getRuntime().maxMemory());
     store.writeMarker(CODEC.encode(marker));
+    RecordOccurrence occurrence = failure.getOccurrence();
+    if (occurrence != null && (occurrence.isCounted() || !isRecomputing)) {
+      occurrences.addOccurrence(occurrence);
+    }
     return !hasRunCallback;
   }
 
-  void deleteMarker() {
+  private void deleteMarker() {
     finishEqualRecordReplay();
     equalRecordReplay = EqualRecordReplay.NOT_STARTED;
     marker = null;

@@ -195,7 +195,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   public void onDownloaded(Manifest manifest) {
     closeReplica();
     transfer.releaseFiles();
-    poisonRecords.deleteMarker();
+    poisonRecords.clearFailures();
     if (!context.getStage().mode().hasWrittenOutputs()) {
       List<LogId> logs = context.getOutputLogs();
       long[] committedOffsets = report.getCommittedOffsets();

@@ -31,6 +31,9 @@ final class AdaptiveCombiner {
       batchesUntilProbe--;
       return null;
     }
+    if (!combiner.canCombine(records)) {
+      return null;
+    }
     Batch partials = combiner.combine(records);
     if (partials.rowCount() > records.getRowCount() / MIN_ROWS_PER_PARTIAL) {
       batchesUntilProbe = BATCHES_BETWEEN_PROBES;

@@ -17,6 +17,7 @@ import io.sealflow.operators.SharedTable;
 import io.sealflow.operators.Speculation;
 import io.sealflow.operators.StatefulOperator;
 import io.sealflow.operators.custom.CustomOperator;
+import io.sealflow.operators.custom.EqualRecordCounts;
 import io.sealflow.operators.keyed.Gate;
 import io.sealflow.operators.row.Rows;
 import io.sealflow.operators.state.NamedTable;
@@ -133,7 +134,8 @@ final class TaskRunner {
                 sharing.isSpeculative,
                 sharing.table,
                 task.isWriteOrderFixed(mode),
-                task.orderBy()),
+                task.orderBy(),
+                outputs.getGraph().getPipeline().rules()),
             new Router());
     windowTables =
         sharing.isSpeculative && sharing.table != null
@@ -483,18 +485,22 @@ final class TaskRunner {
 
   Stream<SnapshotFormat.SkipCount> getSkipCounts() {
     return operator instanceof CustomOperator custom
-        ? custom.getSkipCounts().entrySet().stream()
+        ? custom.getEqualRecordCounts().entrySet().stream()
             .map(
                 entry ->
                     new SnapshotFormat.SkipCount(
-                        Section.Owner.of(task), entry.getKey(), entry.getValue()))
+                        Section.Owner.of(task),
+                        entry.getKey(),
+                        entry.getValue().skipCount(),
+                        entry.getValue().callbackCount()))
         : Stream.empty();
   }
 
   void restoreSkipCount(SnapshotFormat.SkipCount stored) {
     if (operator instanceof CustomOperator custom
         && stored.owner().equals(Section.Owner.of(task))) {
-      custom.restoreSkipCount(stored.hash(), stored.count());
+      custom.restoreEqualRecordCounts(
+          stored.hash(), new EqualRecordCounts(stored.count(), stored.callbackCount()));
     }
   }
 

@@ -67,8 +67,10 @@ public final class SnapshotFormat {
 
   /**
    * How many equal poison records with {@code hash} a task has skipped in this pipeline version.
+   *
+   * @param callbackCount those that it has passed to the component instead
    */
-  public record SkipCount(Section.Owner owner, long hash, int count) {}
+  public record SkipCount(Section.Owner owner, long hash, int count, long callbackCount) {}
 
   /** The least times that an operator still expects of an input. */
   public record InputTime(Section.Reader input, InputTimes times) {}

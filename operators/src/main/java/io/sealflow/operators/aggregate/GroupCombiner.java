@@ -15,6 +15,7 @@ import io.sealflow.protocol.batch.Column;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -32,8 +33,15 @@ final class GroupCombiner implements Combiner {
 
   private final Schema partialSchema;
   private final UnaryOperator<Rows> prefilter;
+  private final Predicate<Rows> isCombinable;
 
   GroupCombiner(Gate gate, AggregateList list, UnaryOperator<Rows> prefilter) {
+    this(gate, list, prefilter, _ -> true);
+  }
+
+  GroupCombiner(
+      Gate gate, AggregateList list, UnaryOperator<Rows> prefilter, Predicate<Rows> isCombinable) {
+    this.isCombinable = isCombinable;
     this.gate = gate;
     this.prefilter = prefilter;
     StateLayout layout = new StateLayout();
@@ -53,6 +61,11 @@ final class GroupCombiner implements Combiner {
   @Override
   public Schema getPartialSchema() {
     return partialSchema;
+  }
+
+  @Override
+  public boolean canCombine(Rows rows) {
+    return isCombinable.test(rows);
   }
 
   @Override

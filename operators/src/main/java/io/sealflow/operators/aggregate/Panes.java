@@ -6,6 +6,8 @@ import io.sealflow.api.Schema;
 import io.sealflow.model.ComponentPath;
 import io.sealflow.model.Signature;
 import io.sealflow.model.SlidingWindow;
+import io.sealflow.operators.expression.Failures;
+import io.sealflow.operators.row.ErrorCode;
 import io.sealflow.operators.row.Rows;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
@@ -86,6 +88,22 @@ record Panes(SlidingWindow sliding, int timeColumn) {
     return timeMillis == Long.MAX_VALUE
         ? timeMillis
         : Math.floorDiv(timeMillis, sliding.everyMillis()) - sliding.getPaneCount() + 1;
+  }
+
+  /** Returns an overflow for each of {@code rows} that has a window which is not in range. */
+  Failures findOverflows(Rows rows) {
+    long everyMillis = sliding.everyMillis();
+    long otherPaneCount = sliding.getPaneCount() - 1L;
+    long minTime = (Math.ceilDiv(Long.MIN_VALUE, everyMillis) + otherPaneCount) * everyMillis;
+    long endTime = (Long.MAX_VALUE / everyMillis - otherPaneCount) * everyMillis;
+    long[] times = rows.getColumn(timeColumn).values();
+    Failures failures = new Failures(rows.getRowCount());
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      if (times[row] < minTime || times[row] >= endTime) {
+        failures.add(row, ErrorCode.OVERFLOW);
+      }
+    }
+    return failures;
   }
 
   /** Returns whether the start and the end of {@code window} are timestamps. */

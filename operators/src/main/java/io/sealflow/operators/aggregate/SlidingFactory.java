@@ -48,7 +48,8 @@ record SlidingFactory(
             new GroupCombiner(
                 Gate.of(Panes.extendSignature(component.signature())),
                 list,
-                rows -> panes.appendPane(rows, 0)))
+                rows -> panes.appendPane(rows, 0),
+                rows -> panes.findOverflows(rows).isEmpty()))
         : Optional.empty();
   }
 

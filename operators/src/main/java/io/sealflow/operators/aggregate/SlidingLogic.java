@@ -2,6 +2,7 @@ package io.sealflow.operators.aggregate;
 
 import io.sealflow.api.FieldType;
 import io.sealflow.model.Component;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.operators.InputTimes;
 import io.sealflow.operators.expression.Failures;
 import io.sealflow.operators.keyed.Gate;
@@ -95,7 +96,10 @@ final class SlidingLogic implements OperatorLogic {
   }
 
   private void addRows(Rows rows) {
-    Failures failures = new Failures(rows.getRowCount());
+    Failures failures =
+        context.getOptions().rules().isAtLeast(RuleVersion.V3)
+            ? panes.findOverflows(rows)
+            : new Failures(rows.getRowCount());
     AggregateState.Arguments arguments = aggregates.evaluateArguments(rows, failures);
     int updateCount = merger == null ? panes.sliding().getPaneCount() : 1;
     for (int offset = 0; offset < updateCount && arguments.rows().getRowCount() > 0; offset++) {

@@ -8,6 +8,7 @@ import io.sealflow.operators.guard.CallbackMonitor;
 import io.sealflow.operators.guard.GuardedCode;
 import io.sealflow.protocol.engine.CallbackPolicy;
 import io.sealflow.protocol.engine.PoisonRecordException;
+import io.sealflow.protocol.engine.RecordOccurrence;
 import io.sealflow.protocol.id.PoisonRecord;
 import java.time.Instant;
 import java.util.Arrays;
@@ -20,6 +21,17 @@ import org.jspecify.annotations.Nullable;
 /** Applies a {@link CallbackPolicy} to the callbacks of one custom operator. */
 final class CallbackGuard implements GuardedCode {
   private static final int MAX_DESCRIPTION_LENGTH = 1000;
+
+  private record CapturedCallback(
+      CallbackPolicy getPolicy,
+      PoisonRecord describeCallback,
+      @Nullable RecordOccurrence occurrence)
+      implements GuardedCode {
+    @Override
+    public PoisonRecordException createFailure(String reason) {
+      return new PoisonRecordException(describeCallback, occurrence, reason);
+    }
+  }
 
   private final CallbackPolicy policy;
   private final Signature signature;
@@ -35,7 +47,7 @@ final class CallbackGuard implements GuardedCode {
   /** Null if the identity of a callback does not include its state. */
   private final @Nullable LongSupplier stateHash;
 
-  private final Map<Long, Integer> skipCounts = new TreeMap<>();
+  private final Map<Long, EqualRecordCounts> countsByHash = new TreeMap<>();
 
   private CallbackMonitor monitor = CallbackMonitor.getCurrent();
 
@@ -53,7 +65,11 @@ final class CallbackGuard implements GuardedCode {
     this.keySchema = keySchema;
     this.invocation = invocation;
     listedHashes =
-        Stream.concat(policy.skippedRecords().stream(), Stream.ofNullable(policy.knownRecord()))
+        Stream.of(
+                policy.skippedRecords().stream(),
+                Stream.ofNullable(policy.knownRecord()),
+                policy.occurrences().stream().map(RecordOccurrence::record))
+            .flatMap(records -> records)
             .filter(record -> record.component().equals(signature.name()))
             .mapToLong(PoisonRecord::hash)
             .sorted()
@@ -71,14 +87,9 @@ final class CallbackGuard implements GuardedCode {
         && Arrays.binarySearch(
                 listedPrefixes, CallbackHashes.getPrefix(CallbackHashes.hashArguments(invocation)))
             >= 0
-        && Arrays.binarySearch(listedHashes, computeHash()) >= 0) {
-      if (trySkipCallback()) {
-        return false;
-      }
-      PoisonRecord known = policy.knownRecord();
-      if (known != null && known.equals(describeCallback())) {
-        throw new PoisonRecordException(known, "has exceeded its limits before");
-      }
+        && Arrays.binarySearch(listedHashes, computeHash()) >= 0
+        && trySkipCallback()) {
+      return false;
     }
     if (!monitor.isCurrent()) {
       monitor = CallbackMonitor.getCurrent();
@@ -88,22 +99,61 @@ final class CallbackGuard implements GuardedCode {
   }
 
   /**
-   * Replicas that apply writes in different orders cannot tell equal records apart. The result
-   * depends only on their number, so each decision skips one: the next that a replica gets.
+   * Replicas that apply writes in different orders cannot agree on one of several equal records.
+   * The result depends only on their number, so each decision skips one, which the replica selects.
    */
   private boolean trySkipCallback() {
     long hash = computeHash();
+    EqualRecordCounts counts = countsByHash.getOrDefault(hash, EqualRecordCounts.ZERO);
+    long selectedCount =
+        policy.occurrences().stream()
+            .filter(
+                each ->
+                    matchesRecord(each.record(), hash) && each.skipCount() == counts.skipCount())
+            .mapToLong(RecordOccurrence::callbackCount)
+            .findFirst()
+            .orElse(counts.callbackCount());
     long decisionCount =
-        policy.skippedRecords().stream()
-            .filter(record -> record.hash() == hash && record.component().equals(signature.name()))
-            .count();
-    if (decisionCount <= skipCounts.getOrDefault(hash, 0)) {
-      return false;
+        policy.skippedRecords().stream().filter(record -> matchesRecord(record, hash)).count();
+    boolean isSkipped =
+        decisionCount > counts.skipCount() && counts.callbackCount() >= selectedCount;
+    PoisonRecord known = policy.knownRecord();
+    if (!isSkipped
+        && counts.callbackCount() == selectedCount
+        && known != null
+        && known.equals(describeCallback())) {
+      throw new PoisonRecordException(known, "has exceeded its limits before");
     }
     if (isUnorderedWrite()) {
-      skipCounts.merge(hash, 1, Integer::sum);
+      countsByHash.put(hash, counts.addRecord(isSkipped));
     }
-    return true;
+    return isSkipped;
+  }
+
+  private boolean matchesRecord(PoisonRecord record, long hash) {
+    return record.hash() == hash && record.component().equals(signature.name());
+  }
+
+  /** Returns that of the callback that has begun last, or null unless it is an unordered write. */
+  private @Nullable RecordOccurrence findOccurrence(PoisonRecord record) {
+    if (!isUnorderedWrite()) {
+      return null;
+    }
+    EqualRecordCounts counts = countsByHash.get(record.hash());
+    return counts == null || Arrays.binarySearch(listedHashes, record.hash()) < 0
+        ? RecordOccurrence.ofUncounted(record)
+        : new RecordOccurrence(record, counts.skipCount(), counts.callbackCount() - 1);
+  }
+
+  @Override
+  public PoisonRecordException createFailure(String reason) {
+    return captureCallback().createFailure(reason);
+  }
+
+  /** Returns the identity of the invocation's callback, which later invocations do not change. */
+  GuardedCode captureCallback() {
+    PoisonRecord record = describeCallback();
+    return new CapturedCallback(policy, record, findOccurrence(record));
   }
 
   private boolean isUnorderedWrite() {
@@ -115,8 +165,8 @@ final class CallbackGuard implements GuardedCode {
             .anyMatch(path -> path.from().equals(input) && path.label().isWriting());
   }
 
-  Map<Long, Integer> getSkipCounts() {
-    return skipCounts;
+  Map<Long, EqualRecordCounts> getEqualRecordCounts() {
+    return countsByHash;
   }
 
   /** See {@link CallbackMonitor#endCallback}. */
@@ -128,14 +178,8 @@ final class CallbackGuard implements GuardedCode {
    * Repeats a callback that has succeeded, in order to undo {@code failedCallback}. An exceeded
    * limit is attributed to the latter, because the output of the former may be committed.
    */
-  void replayCallback(PoisonRecord failedCallback, Runnable callback) {
-    record Replay(CallbackPolicy getPolicy, PoisonRecord describeCallback) implements GuardedCode {
-      @Override
-      public boolean reportsResourceErrors() {
-        return false;
-      }
-    }
-    monitor.beginCallback(new Replay(policy, failedCallback));
+  void replayCallback(GuardedCode failedCallback, Runnable callback) {
+    monitor.beginCallback(failedCallback);
     try {
       callback.run();
     } catch (Throwable failure) {

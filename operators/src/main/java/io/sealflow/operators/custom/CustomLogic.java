@@ -7,6 +7,7 @@ import io.sealflow.model.Signature;
 import io.sealflow.operators.SharedTable;
 import io.sealflow.operators.Versioned;
 import io.sealflow.operators.expression.Failures;
+import io.sealflow.operators.guard.GuardedCode;
 import io.sealflow.operators.keyed.OperatorContext;
 import io.sealflow.operators.keyed.OperatorLogic;
 import io.sealflow.operators.row.ErrorCode;
@@ -23,7 +24,6 @@ import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.engine.CallbackPolicy;
 import io.sealflow.protocol.engine.SlicedIo;
-import io.sealflow.protocol.id.PoisonRecord;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -422,15 +422,15 @@ final class CustomLogic implements OperatorLogic {
     return Objects.requireNonNull(digest).computeHash(state);
   }
 
-  Map<Long, Integer> getSkipCounts() {
-    return guard.getSkipCounts();
+  Map<Long, EqualRecordCounts> getEqualRecordCounts() {
+    return guard.getEqualRecordCounts();
   }
 
   private void undoCallback(@Nullable ObjectBackup backup) {
     state.rollBackChanges();
     endCallback(false);
     if (backup != null) {
-      PoisonRecord failedCallback = guard.describeCallback();
+      GuardedCode failedCallback = guard.captureCallback();
       backup.restoreObjects(
           state,
           () -> {

@@ -16,15 +16,13 @@ public final class CustomOperator extends KeyedOperator {
     this.logic = logic;
   }
 
-  /**
-   * Returns, by hash, how many equal unordered writes have been skipped. A snapshot must keep that.
-   */
-  public Map<Long, Integer> getSkipCounts() {
-    return Collections.unmodifiableMap(logic.getSkipCounts());
+  /** Returns the counts of poison records by hash. A snapshot must keep them. */
+  public Map<Long, EqualRecordCounts> getEqualRecordCounts() {
+    return Collections.unmodifiableMap(logic.getEqualRecordCounts());
   }
 
-  public void restoreSkipCount(long hash, int count) {
-    logic.getSkipCounts().put(hash, count);
+  public void restoreEqualRecordCounts(long hash, EqualRecordCounts counts) {
+    logic.getEqualRecordCounts().put(hash, counts);
   }
 
   /** Adds the state of {@code source} through {@link MergeableComponent#merge}. */

@@ -164,7 +164,7 @@ public final class CallbackMonitor {
       reason = findResourceError(failure);
     }
     if (reason != null) {
-      throw new PoisonRecordException(source.describeCallback(), reason);
+      throw source.createFailure(reason);
     }
   }
 

@@ -1,6 +1,7 @@
 package io.sealflow.operators.guard;
 
 import io.sealflow.protocol.engine.CallbackPolicy;
+import io.sealflow.protocol.engine.PoisonRecordException;
 import io.sealflow.protocol.id.PoisonRecord;
 
 /** The source of the callbacks that a {@link CallbackMonitor} watches. */
@@ -9,6 +10,11 @@ public interface GuardedCode {
 
   /** Describes the running callback. The watchdog calls it only while that callback is stuck. */
   PoisonRecord describeCallback();
+
+  /** Returns the failure of the running callback, which has exceeded a limit. */
+  default PoisonRecordException createFailure(String reason) {
+    return new PoisonRecordException(describeCallback(), reason);
+  }
 
   /** Returns whether a stack overflow is an ordinary failure, whose committed error must replay. */
   default boolean reportsResourceErrors() {

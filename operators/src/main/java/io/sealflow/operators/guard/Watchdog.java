@@ -1,7 +1,6 @@
 package io.sealflow.operators.guard;
 
 import io.sealflow.protocol.engine.CallbackPolicy;
-import io.sealflow.protocol.engine.PoisonRecordException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -75,9 +74,7 @@ final class Watchdog {
         monitor.interruptCallback(sequence);
         if (tickCount == UNWIND_TICKS) {
           String reason = abortReason + " and could not be aborted";
-          policy
-              .onUninterruptible()
-              .accept(new PoisonRecordException(code.describeCallback(), reason));
+          policy.onUninterruptible().accept(code.createFailure(reason));
         }
       } else if (policy.timeout() != null) {
         abortReason = findExceededLimit(policy.timeout());

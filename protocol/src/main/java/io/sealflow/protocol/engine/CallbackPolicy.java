@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param skippedRecords go to the sink {@code errors} without a callback
  * @param deferredRecords are not folded, but wait in the snapshot for a corrected jar
  * @param knownRecord causes a {@link PoisonRecordException} at once, without a callback
+ * @param occurrences select the equal unordered write to which a skip or {@code knownRecord}
+ *     applies; by default the next one. An uncounted {@code knownRecord} gets its callbacks.
  * @param onUninterruptible called on another thread if a callback cannot be aborted, in which case
  *     the engine's thread may never return
  */
@@ -21,6 +23,7 @@ public record CallbackPolicy(
     List<PoisonRecord> skippedRecords,
     List<PoisonRecord> deferredRecords,
     @Nullable PoisonRecord knownRecord,
+    List<RecordOccurrence> occurrences,
     Consumer<PoisonRecordException> onUninterruptible) {
   public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(5);
 
@@ -34,6 +37,6 @@ public record CallbackPolicy(
       List<PoisonRecord> skippedRecords,
       @Nullable PoisonRecord knownRecord,
       Consumer<PoisonRecordException> onUninterruptible) {
-    this(timeout, skippedRecords, List.of(), knownRecord, onUninterruptible);
+    this(timeout, skippedRecords, List.of(), knownRecord, List.of(), onUninterruptible);
   }
 }

@@ -1,6 +1,7 @@
 package io.sealflow.protocol.engine;
 
 import io.sealflow.protocol.id.PoisonRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A callback of a custom component has exceeded its time or memory. That depends on the machine as
@@ -10,11 +11,23 @@ public final class PoisonRecordException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   private final transient PoisonRecord record;
+  private final transient @Nullable RecordOccurrence occurrence;
 
   /** Creates an exception; {@code reason} is a predicate, such as "ran for more than 5 s". */
   public PoisonRecordException(PoisonRecord record, String reason) {
+    this(record, null, reason);
+  }
+
+  public PoisonRecordException(
+      PoisonRecord record, @Nullable RecordOccurrence occurrence, String reason) {
     super("component '%s' %s in %s".formatted(record.component(), reason, record.description()));
     this.record = record;
+    this.occurrence = occurrence;
+  }
+
+  /** Returns null unless the callback of an unordered write has run. */
+  public @Nullable RecordOccurrence getOccurrence() {
+    return occurrence;
   }
 
   public PoisonRecord getRecord() {

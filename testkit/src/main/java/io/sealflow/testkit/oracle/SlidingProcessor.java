@@ -39,11 +39,16 @@ final class SlidingProcessor implements Processor {
 
   @Override
   public void processRecord(int input, Tuple row) {
-    Tuple arguments = GroupAggregates.evaluateArguments(aggregates, row);
     Tuple key = row.project(Processor.findIndexes(schema, component.by()));
     BigInteger time = BigInteger.valueOf(row.getLong(schema.requireIndex(sliding.timeField())));
     BigInteger every = BigInteger.valueOf(sliding.everyMillis());
-    for (BigInteger start = time.subtract(time.mod(every));
+    BigInteger lastStart = time.subtract(time.mod(every));
+    BigInteger firstStart = lastStart.add(every).subtract(BigInteger.valueOf(sliding.sizeMillis()));
+    if (firstStart.bitLength() >= Long.SIZE || getEnd(lastStart).bitLength() >= Long.SIZE) {
+      throw new ArithmeticException("a window of the time " + time + " exceeds 64 bits");
+    }
+    Tuple arguments = GroupAggregates.evaluateArguments(aggregates, row);
+    for (BigInteger start = lastStart;
         getEnd(start).compareTo(time) > 0;
         start = start.subtract(every)) {
       groups

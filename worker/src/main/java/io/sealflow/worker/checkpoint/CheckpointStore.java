@@ -48,6 +48,7 @@ public final class CheckpointStore {
   private static final String TEMPORARY_NAME = "manifest.tmp";
   private static final String STAGED_MANIFEST_NAME = "manifest.staged";
   private static final String MARKER_NAME = "poison-record";
+  private static final String OCCURRENCES_NAME = "poison-occurrences";
   private static final List<String> PROCESSED_INPUT_NAMES =
       List.of("processed-input-0", "processed-input-1");
   private static final String APPLIED_CUTS_NAME = "applied-cuts";
@@ -162,7 +163,7 @@ public final class CheckpointStore {
     directory.listNames().stream()
         .filter(name -> !name.startsWith(STAGED_PREFIX) && !name.equals(MARKER_NAME))
         .filter(name -> !PROCESSED_INPUT_NAMES.contains(name))
-        .filter(name -> !name.equals(APPLIED_CUTS_NAME))
+        .filter(name -> !name.equals(APPLIED_CUTS_NAME) && !name.equals(OCCURRENCES_NAME))
         .forEach(directory::delete);
   }
 
@@ -178,6 +179,7 @@ public final class CheckpointStore {
     names.remove(MANIFEST_NAME);
     names.remove(TEMPORARY_NAME);
     names.remove(MARKER_NAME);
+    names.remove(OCCURRENCES_NAME);
     PROCESSED_INPUT_NAMES.forEach(names::remove);
     names.remove(APPLIED_CUTS_NAME);
     usedNames.forEach(names::remove);
@@ -219,6 +221,20 @@ public final class CheckpointStore {
   /** Stores the description of a poison record. It is not synced, since it only saves time. */
   public void writeMarker(byte[] record) {
     writeRecord(MARKER_NAME, record).close();
+  }
+
+  public byte @Nullable [] readOccurrences() {
+    StoredRecord record = readRecord(OCCURRENCES_NAME);
+    return record == null ? null : record.bytes;
+  }
+
+  /** Stores which equal records have failed. It is not synced, since a replay finds them again. */
+  public void writeOccurrences(byte[] record) {
+    writeRecord(OCCURRENCES_NAME, record).close();
+  }
+
+  public void deleteOccurrences() {
+    directory.delete(OCCURRENCES_NAME);
   }
 
   public byte @Nullable [] readProcessedInput(int slot) {
