@@ -278,6 +278,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [A delivered record could be skipped](bug-skip-of-delivered-record.md)
 - [A skip also applied to equal records that the component could process](bug-skip-of-equal-records.md)
 - [A key-range seal released no sliding window or interval join](bug-sliding-key-seal.md)
+- [A record with an extreme time appeared in `errors` once for each sliding window](bug-sliding-overflow-errors.md)
 - [A sliding aggregate lost its open windows when its aggregates changed](bug-sliding-state-layout.md)
 - [A slow consumer skipped shards that it had not read yet](bug-slow-consumer-skips-shards.md)
 - [Slow or stalled disks left the controllers without a leader](bug-slow-controller-disks.md)
