@@ -156,6 +156,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [Failing callbacks blocked all workers](bug-failing-callbacks-block-workers.md)
 - [A producer's false offset stopped all ingest nodes](bug-false-offsets.md)
 - [The status blamed producers that were sealing](bug-false-stall-alarms.md)
+- [A delayed `DELETE` removed a recreated subscription](bug-delayed-delete.md)
 - [A gateway ran a fenced request again](bug-fenced-request-runs-again.md)
 - [A fenced session answered requests that append nothing](bug-fenced-session-answers.md)
 - [The first complete window missed some earlier input](bug-first-complete-window.md)

@@ -24,6 +24,7 @@ import io.sealflow.protocol.control.SealExplanation;
 import io.sealflow.protocol.control.StallRequests;
 import io.sealflow.protocol.control.StorageRequests;
 import io.sealflow.protocol.control.SubscriptionRequests.DeleteSubscription;
+import io.sealflow.protocol.control.SubscriptionRequests.GetLastDeletion;
 import io.sealflow.protocol.control.SubscriptionRequests.GetSubscription;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Network;
@@ -48,6 +49,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -303,7 +305,27 @@ public final class AdminClient {
 
   /** Deletes a subscription, so that the sink is no longer retained for it. */
   public CompletableFuture<Done> deleteSubscription(String sink, String name) {
-    return sendCall(new DeleteSubscription(sink, name));
+    return sendCall(new DeleteSubscription(sink, name, null));
+  }
+
+  /**
+   * As {@link #deleteSubscription(String, String)}, for a request that its own retry may have
+   * overtaken. Fails with UNAVAILABLE unless {@code isSentAfterDeletion} accepts a lower bound of
+   * the time since the last deletion of {@code name}.
+   */
+  public CompletableFuture<Done> deleteSubscription(
+      String sink, String name, Predicate<Duration> isSentAfterDeletion) {
+    return sendCall(new GetLastDeletion(sink, name))
+        .thenCompose(
+            last -> {
+              if (!isSentAfterDeletion.test(Duration.ofNanos(last.ageNanos()))) {
+                throw new ControlException(
+                    ControlException.Code.UNAVAILABLE,
+                    "the request may have been sent before subscription '%s' was last deleted; repeat the request"
+                        .formatted(name));
+              }
+              return sendCall(new DeleteSubscription(sink, name, last.token()));
+            });
   }
 
   private static PollResult<ClusterStatus> checkReadiness(ClusterStatus status) {

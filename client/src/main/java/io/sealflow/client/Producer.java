@@ -91,8 +91,10 @@ public interface Producer extends AutoCloseable {
    * @param predictedLateRows the rows that are presumed to have got {@code WINDOW_SEALED}. It
    *     decides outcomes only where the other rows match the checksum of the saved events.
    */
-  CompletableFuture<SendResult> sendParsedBatch(
-      long[] sequences, Batch batch, @Nullable BitSet predictedLateRows);
+  default CompletableFuture<SendResult> sendParsedBatch(
+      long[] sequences, Batch batch, @Nullable BitSet predictedLateRows) {
+    return sendParsedBatch(sequences, batch);
+  }
 
   /** Promises that no later event has a time below {@code beforeMillis}, rounded down. */
   CompletableFuture<Void> seal(long beforeMillis);

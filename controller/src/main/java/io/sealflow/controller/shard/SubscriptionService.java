@@ -12,7 +12,9 @@ import io.sealflow.protocol.control.ControlException.Code;
 import io.sealflow.protocol.control.PendingCommits;
 import io.sealflow.protocol.control.SubscriptionRequests.CommitSubscription;
 import io.sealflow.protocol.control.SubscriptionRequests.DeleteSubscription;
+import io.sealflow.protocol.control.SubscriptionRequests.GetLastDeletion;
 import io.sealflow.protocol.control.SubscriptionRequests.GetSubscription;
+import io.sealflow.protocol.control.SubscriptionRequests.LastDeletion;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.metadata.ClusterMetadata;
@@ -34,10 +36,12 @@ public final class SubscriptionService {
   private final ClusterMetadata metadata;
   private final RandomGenerator random;
   private final PendingCommits pendingCommits = new PendingCommits();
+  private final DeletionTimes deletions;
 
   public SubscriptionService(LeaderContext context) {
     metadata = context.getMetadata();
     random = context.getLoop().getRandom();
+    deletions = new DeletionTimes(context.getLoop().getMonotonicNanos());
     MetadataStore store = context.getStore();
     context.setCallHandler(
         GetSubscription.class,
@@ -50,10 +54,13 @@ public final class SubscriptionService {
     context.setCallHandler(
         CommitSubscription.class, (request, call) -> handleCommit(context, request, call));
     context.setCallHandler(
-        DeleteSubscription.class,
-        (request, call) ->
-            CallTransactions.commitAndReply(
-                store, call, transaction -> deleteSubscription(request, call, transaction)));
+        DeleteSubscription.class, (request, call) -> handleDeletion(context, request, call));
+    context.setCallHandler(
+        GetLastDeletion.class,
+        (request, call) -> {
+          long nanos = deletions.getDeletionNanos(getKey(request.sink(), request.name()));
+          call.reply(new LastDeletion(nanos, context.getLoop().getMonotonicNanos() - nanos));
+        });
   }
 
   /** Returns the logs of a sink in all pipeline versions. A replacement only appends to them. */
@@ -175,12 +182,28 @@ public final class SubscriptionService {
     return subscription;
   }
 
-  private Done deleteSubscription(
-      DeleteSubscription request, LeaderContext.IncomingCall<Done> call, Transaction transaction) {
-    int sink = TopologyLookup.findSink(metadata, request.sink());
-    RecordKey key = RecordKey.ofSubscription(sink, request.name());
-    call.requireUnchangedSinceEarlierAttempt(key);
-    transaction.delete(key);
-    return new Done();
+  private RecordKey getKey(String sink, String name) {
+    return RecordKey.ofSubscription(TopologyLookup.findSink(metadata, sink), name);
+  }
+
+  private void handleDeletion(
+      LeaderContext context, DeleteSubscription request, LeaderContext.IncomingCall<Done> call) {
+    RecordKey key = getKey(request.sink(), request.name());
+    Long expectedToken = request.expectedToken();
+    if (expectedToken != null && expectedToken != deletions.getDeletionNanos(key)) {
+      throw new ControlException(
+          Code.UNAVAILABLE,
+          "subscription '%s' may have been deleted since the request was sent; repeat the request"
+              .formatted(request.name()));
+    }
+    deletions.recordDeletion(key, context.getLoop().getMonotonicNanos());
+    CallTransactions.commitAndReply(
+        context.getStore(),
+        call,
+        transaction -> {
+          call.requireUnchangedSinceEarlierAttempt(key);
+          transaction.delete(key);
+          return new Done();
+        });
   }
 }

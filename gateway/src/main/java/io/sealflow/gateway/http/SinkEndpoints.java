@@ -140,7 +140,11 @@ final class SinkEndpoints {
 
   void deleteSubscription(Request request, String sink, String name) throws IOException {
     request.requireConsumerRole();
-    client.getAdminClient().deleteSubscription(sink, name).join();
+    client
+        .getAdminClient()
+        .deleteSubscription(
+            sink, name, age -> request.isSentAfter(System.nanoTime() - age.toNanos()))
+        .join();
     request.sendJson(200, Map.of());
   }
 

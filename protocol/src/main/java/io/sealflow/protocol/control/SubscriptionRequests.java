@@ -9,6 +9,7 @@ import io.sealflow.protocol.wire.MessageCatalog;
 import io.sealflow.protocol.wire.MessageType;
 import io.sealflow.protocol.wire.Principal.Role;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The calls of consumers to the controller leader. */
 public final class SubscriptionRequests implements MessageCatalog {
@@ -40,9 +41,32 @@ public final class SubscriptionRequests implements MessageCatalog {
     }
   }
 
-  /** Deletes a subscription if it exists. */
+  /** Asks when a subscription's deletion was last requested. */
+  @MessageType(id = 217, senders = Role.CONSUMER)
+  public record GetLastDeletion(String sink, String name) implements ControlRequest<LastDeletion> {
+    @Override
+    public Class<LastDeletion> getReplyType() {
+      return LastDeletion.class;
+    }
+  }
+
+  /**
+   * The reply to {@link GetLastDeletion}.
+   *
+   * @param token changes with each deletion and each leader
+   * @param ageNanos a lower bound of the time since that deletion
+   */
+  public record LastDeletion(long token, long ageNanos) {}
+
+  /**
+   * Deletes a subscription if it exists.
+   *
+   * @param expectedToken unless it is null or the current {@link LastDeletion#token}, the call
+   *     fails with UNAVAILABLE
+   */
   @MessageType(id = 213, senders = Role.CONSUMER)
-  public record DeleteSubscription(String sink, String name) implements ControlRequest<Done> {
+  public record DeleteSubscription(String sink, String name, @Nullable Long expectedToken)
+      implements ControlRequest<Done> {
     @Override
     public boolean needsCurrentStamp() {
       return true;
