@@ -38,6 +38,11 @@ while the other is down, a roll with a false end can replace or discard a served
 were correct and the entry unserved. Only waiting for the third tells the two apart. That would stall every correct producer whose replica restarts while another is down, which
 `FalseOffsetTest.trueOffsetEndsASegmentWhoseRecoveryWouldNeedAllReplicas` forbids.
 
+A later attempt narrowed that case, at no cost: the leader raises the named end to the highest committed offset that a replica has reported in its term
+(`FalseOffsetTest.rollCannotWithdrawAnEntryThatAReplicaHasReportedAsCommitted`). It stays open for entries after the last report, and after a change of the leader, which the
+reproduction now includes. Asking the workers would not close it, because those that have read the entry may run on the two failed nodes. Serving only what all three
+replicas or the controllers know would, but output placed `none` would then wait for the controllers whenever one replica is down.
+
 **Cost.** Under a `producer` credential only: a hash of each entry on each replica, up to 64 bytes to each peer, and two messages between replicas before a delivery. After a lost one, delivery waits for up to 200 ms. Throughput was not measured.
 
 **Test.** `DifferingEntriesTest`, and `RandomLogFaultTest` under restricted credentials. The Spin model does not cover the comparison.

@@ -25,6 +25,9 @@ public interface ProducerAdmission {
   /** Returns whether the producer of {@code log} leaves its set as soon as the log is closed. */
   boolean isRemovalPending(LogId log);
 
+  /** Returns the highest committed offset that a replica of a producer's log has reported. */
+  long getCommittedOffset(LogId log);
+
   /** Throws PERMISSION_DENIED unless {@code principal} may act as {@code producer}. */
   static void authorizeProducer(Principal principal, String source, String producer) {
     if (!principal.canProduce(source, producer)) {

@@ -340,7 +340,8 @@ final class LogController {
       if (waiting.hasFinalOffset(log, getAwaitedOffset())) {
         RollLog roll = requireNonNull(waiting.roll());
         if (!waiting.isTrusted()) {
-          restrictedEndOffset = roll.endOffset();
+          // An absent replica may have served the entries that it has reported.
+          restrictedEndOffset = Math.max(roll.endOffset(), admission.getCommittedOffset(id));
         } else if (lacksReplicas) {
           return new LogRecovery.Result(roll.endOffset(), getEndState(log, roll));
         }

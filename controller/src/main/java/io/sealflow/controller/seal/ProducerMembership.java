@@ -125,6 +125,11 @@ public final class ProducerMembership implements ProducerAdmission {
   }
 
   @Override
+  public long getCommittedOffset(LogId log) {
+    return progress.getCommittedOffset(log);
+  }
+
+  @Override
   public boolean isRemovalPending(LogId log) {
     ProducerRecord producer = metadata.getProducer(log);
     Deque<Request> queue =

@@ -69,6 +69,36 @@ class FalseOffsetTest {
     assertThat(cluster.getServedIds(FIRST_LOG)).containsExactly(0L, 1L);
   }
 
+  @Test
+  void rollCannotWithdrawAnEntryThatAReplicaHasReportedAsCommitted() {
+    SimulatedClient writer = cluster.simulation.addClient(new Principal(Role.PRODUCER, "*"));
+    Producer producer = cluster.openProducer(writer);
+    cluster.ingestNodes.get(2).crash();
+    cluster.await(producer.send(List.of(0, 100, 1)));
+    cluster.runFor(1000);
+    writer.crash();
+    WrittenLog log = cluster.getRecord(FIRST_LOG);
+    assertThat(log.baseOffset()).isZero();
+    cluster.ingestNodes.get(0).crash();
+    cluster.ingestNodes.get(1).getDisk().wipe();
+    cluster.ingestNodes.get(1).restart();
+    cluster.ingestNodes.get(2).restart();
+    Session session = new Session(FIRST_LOG, log.writerId(), log.getOpenSegment().number());
+    CompletableFuture<OpenedSegment> reply = new CompletableFuture<>();
+
+    cluster
+        .connect(process)
+        .getControllerClient()
+        .call(
+            new RollLog(session, 0, ProducerState.INITIAL, List.of(), List.of()),
+            LogCluster.TIMEOUT,
+            reply::complete,
+            reply::completeExceptionally);
+
+    cluster.simulation.schedule(Duration.ofSeconds(8), cluster.ingestNodes.get(0)::restart);
+    assertThat(cluster.await(reply).startState().lastSequence()).isZero();
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {10, 1L << 62})
   void falseCommitIsNotReportedAndBlocksNoSuccessor(long committedOffset) {
