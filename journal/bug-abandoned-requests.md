@@ -17,5 +17,13 @@
 **What the first fix missed.** An independent, model-run test of the fix found two more waits that hold a permit. Reads by subscription
 (`subscription-reads-block-gateway`) now have a limit of their own. The same limit on `/v1/status` was undone: the status answers without a leader, and is needed most then.
 
-**Open.** A `POST` reserves its memory before it enters either queue, and waits for that memory without a timeout. Large requests
-that need a session therefore still take all write permits. No fix was tried; `large-abandoned-requests-block-gateway` is expected to fail.
+## Large requests
+
+**Symptom.** In `large-abandoned-requests-block-gateway`, large requests without a session held the gateway's memory for 30 s each. Those that waited for the memory took all write permits.
+
+**Fix.** A write holds no permit while it waits for memory. A request with reserved memory first waits for `LeaderProbe`, one shared call that is repeated until a leader answers.
+After 5 s without an answer, such a request gets 503 as soon as another needs its memory. `/report` held a read permit for 30 s in the same way, and now has a limit of its own.
+
+**Rejected.** A timeout on the wait for memory would refuse the large requests of open producers too. Opening the session before the body is parsed would let an unreadable body add a member.
+
+**Cost.** Two more controller calls for a large request that opens a session. If the controllers fail just after the probe, that request still holds its memory for 30 s, once.

@@ -24,6 +24,7 @@ class GatewayOutageTest {
       sinks: [events]
       """;
   private static final String EVENT = "{\"id\":1}";
+  private static final String LARGE_BODY = (EVENT + "\n").repeat(10_000);
   private static final int REQUEST_COUNT = 80;
   private static final int MAX_WAITING_COUNT = 32;
 
@@ -38,6 +39,16 @@ class GatewayOutageTest {
   @Test
   void refusesTheReadsBehindStalledControllerCalls() throws Exception {
     checkOutage((gateway, _) -> gateway.get("/v1/sinks/events?subscription=reader"));
+  }
+
+  @Test
+  void refusesTheLargeRequestsWhoseMemoryOthersNeed() throws Exception {
+    checkOutage((gateway, index) -> gateway.post(getPath("new-" + index, 0), LARGE_BODY));
+  }
+
+  @Test
+  void refusesTheReportsBehindStalledControllerCalls() throws Exception {
+    checkOutage((gateway, _) -> gateway.get("/report"));
   }
 
   private interface RequestSender {
@@ -67,6 +78,7 @@ class GatewayOutageTest {
         assertThat(replies.take().get().body()).contains("UNAVAILABLE", "still waiting");
       }
       assertThat(gateway.post(getPath("open", 1), EVENT).status()).isEqualTo(200);
+      assertThat(gateway.post(getPath("open", 2), LARGE_BODY).status()).isEqualTo(200);
       assertThat(gateway.get("/v1/sinks/events?wait_ms=30000").body()).contains(EVENT);
     } finally {
       executor.shutdownNow();

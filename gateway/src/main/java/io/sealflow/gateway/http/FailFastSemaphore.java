@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
  * occupies memory and one of the gateway's permits, even if its client has disconnected.
  */
 final class FailFastSemaphore {
-  private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
+  static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
   /** Closing it releases the permit. */
   interface Permit extends AutoCloseable {

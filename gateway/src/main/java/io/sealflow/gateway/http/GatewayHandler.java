@@ -65,6 +65,11 @@ public final class GatewayHandler implements HttpHandler {
           MAX_ACTIVE_REQUESTS / 4,
           "earlier reads are still waiting for the controllers; repeat the request");
 
+  private final FailFastSemaphore reportPermits =
+      new FailFastSemaphore(
+          MAX_ACTIVE_REQUESTS / 16,
+          "earlier reports are still waiting for the controllers; repeat the request");
+
   private final MemoryPool uploadMemory = new MemoryPool(HEAP_BYTES / 8, Request.CHUNK_BYTES);
   private @Nullable List<Route> routes;
 
@@ -93,14 +98,12 @@ public final class GatewayHandler implements HttpHandler {
             () -> refusalFinder.apply(exchange),
             connections.getMinSendNanos(exchange.getRemoteAddress()));
     Semaphore permits = exchange.getRequestMethod().equals("GET") ? readPermits : writePermits;
-    boolean hasPermit = false;
     try {
       try {
         request.checkCredential();
         refuseCrossSiteRequest(exchange);
         request.receiveBody(uploadMemory);
-        permits.acquireUninterruptibly();
-        hasPermit = true;
+        request.acquirePermit(permits);
         request.checkCredential();
         dispatchRequest(
             request, exchange.getRequestMethod(), exchange.getRequestURI().getRawPath());
@@ -112,7 +115,7 @@ public final class GatewayHandler implements HttpHandler {
                 Map.of(
                     "code", failure.getCode(), "message", String.valueOf(failure.getMessage()))));
       } finally {
-        permits.release(hasPermit ? 1 : 0);
+        request.releasePermit();
       }
       connections.recordWrite(exchange.getRemoteAddress());
       request.writeResponse();
@@ -148,9 +151,9 @@ public final class GatewayHandler implements HttpHandler {
         : URLDecoder.decode(path.group(group).replace("+", "%2B"), StandardCharsets.UTF_8);
   }
 
-  private Endpoint limitControllerCalls(Endpoint endpoint) {
+  private static Endpoint limitControllerCalls(FailFastSemaphore permits, Endpoint endpoint) {
     return (request, first, second) -> {
-      try (var _ = controllerPermits.acquirePermit()) {
+      try (var _ = permits.acquirePermit()) {
         request.checkCredential();
         endpoint.serve(request, first, second);
       }
@@ -172,7 +175,12 @@ public final class GatewayHandler implements HttpHandler {
               new Route("GET", "/", List.of(), (request, _, _) -> status.sendPage(request)),
               new Route(
                   "GET", "/v1/status", List.of(), (request, _, _) -> status.sendStatus(request)),
-              new Route("GET", "/report", List.of(), (request, _, _) -> status.sendReport(request)),
+              new Route(
+                  "GET",
+                  "/report",
+                  List.of(),
+                  limitControllerCalls(
+                      reportPermits, (request, _, _) -> status.sendReport(request))),
               new Route("GET", PRODUCER, List.of(), producers::describeProducer),
               new Route("PUT", PRODUCER, List.of(), producers::openSession),
               new Route(
@@ -187,12 +195,12 @@ public final class GatewayHandler implements HttpHandler {
                   "PUT",
                   SUBSCRIPTION,
                   List.of("cursor"),
-                  limitControllerCalls(sinks::commitSubscription)),
+                  limitControllerCalls(controllerPermits, sinks::commitSubscription)),
               new Route(
                   "DELETE",
                   SUBSCRIPTION,
                   List.of(),
-                  limitControllerCalls(sinks::deleteSubscription)));
+                  limitControllerCalls(controllerPermits, sinks::deleteSubscription)));
     }
     return routes;
   }

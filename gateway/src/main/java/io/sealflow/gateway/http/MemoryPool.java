@@ -41,8 +41,12 @@ final class MemoryPool {
     return new Reservation(count);
   }
 
+  boolean isExempt(long byteCount) {
+    return byteCount <= exemptBytes;
+  }
+
   private int countUnits(long byteCount) {
-    return byteCount <= exemptBytes ? 0 : Math.clamp(byteCount / UNIT_BYTES, 1, unitCount);
+    return isExempt(byteCount) ? 0 : Math.clamp(byteCount / UNIT_BYTES, 1, unitCount);
   }
 
   /** Bytes that one thread holds. */
@@ -51,6 +55,10 @@ final class MemoryPool {
 
     private Reservation(int count) {
       this.count = count;
+    }
+
+    boolean isEmpty() {
+      return count == 0;
     }
 
     /** Returns whether this holds memory for which a request has waited for {@code timeout}. */

@@ -44,6 +44,7 @@ final class ProducerEndpoints {
 
   private final SealflowClient client;
   private final ProducerSessions sessions;
+  private final LeaderProbe leaderProbe;
   private final MemoryPool memory;
   private final FailFastSemaphore controllerPermits;
 
@@ -51,7 +52,8 @@ final class ProducerEndpoints {
     this.controllerPermits = controllerPermits;
     this.memory = memory;
     this.client = client;
-    sessions = new ProducerSessions(client, controllerPermits);
+    leaderProbe = new LeaderProbe(client.getAdminClient());
+    sessions = new ProducerSessions(client, controllerPermits, leaderProbe);
   }
 
   /** Adds no member. A member's exact progress is known only after its session has been fenced. */
@@ -100,12 +102,12 @@ final class ProducerEndpoints {
           "BODY_TOO_LARGE",
           "the seal has too many keys for this gateway's memory; send them in several requests");
     }
-    request.reserveMemory(memory, byteCount);
+    request.reserveMemoryWithoutPermit(memory, byteCount);
     SealRequest seal = request.readJson(SealRequest.class);
     // An invalid request opens no session.
     var _ = seal.parseTime(source);
     List<KeyRange> ranges = seal.parseRanges(source);
-    sessions.endOutdatedSession(source, name);
+    sessions.endOutdatedSession(request, source, name);
     sessions.runTask(
         request,
         ProducerSessions.createOptions(sourceName, name),
@@ -125,9 +127,9 @@ final class ProducerEndpoints {
           "first_sequence is required, so that a repeated request saves nothing twice;"
               + " pass next_sequence of the previous response, or of a GET of the producer");
     }
-    request.reserveMemory(memory, EventsBody.estimateBytes(request, source));
+    request.reserveMemoryWithoutPermit(memory, EventsBody.estimateBytes(request, source));
     EventsBody body = parseBody(request, source, name, firstSequence);
-    sessions.endOutdatedSession(source, name);
+    sessions.endOutdatedSession(request, source, name);
     sessions.runTask(
         request,
         ProducerSessions.createOptions(sourceName, name),
@@ -160,6 +162,7 @@ final class ProducerEndpoints {
       return new EventsBody(request, RecordInput.getInputSchema(source));
     } catch (InputFormatException failure) {
       EventsBody body = new EventsBody(request, RecordInput.getInputSchema(source, false, true));
+      leaderProbe.awaitLeader(request, source.name(), name);
       var description = fetchDescription(source.name(), name);
       if (!description.isMember() && description.lastSequence() < firstSequence) {
         throw failure;

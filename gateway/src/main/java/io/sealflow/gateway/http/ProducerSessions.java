@@ -54,7 +54,7 @@ final class ProducerSessions {
         new FailFastSemaphore(
             1,
             "an earlier request of this producer is still waiting for the cluster; repeat the request");
-    @Nullable Producer producer;
+    volatile @Nullable Producer producer;
     @Nullable ProducerOptions options;
     int requestCount;
     long lastUseNanos;
@@ -71,10 +71,13 @@ final class ProducerSessions {
 
   private final SealflowClient client;
   private final FailFastSemaphore controllerPermits;
+  private final LeaderProbe leaderProbe;
   private final PauseDetector pauses = new PauseDetector();
   private final Map<ProducerOptions, Session> sessions = new HashMap<>();
 
-  ProducerSessions(SealflowClient client, FailFastSemaphore controllerPermits) {
+  ProducerSessions(
+      SealflowClient client, FailFastSemaphore controllerPermits, LeaderProbe leaderProbe) {
+    this.leaderProbe = leaderProbe;
     this.controllerPermits = controllerPermits;
     this.client = client;
     var scheduler =
@@ -87,8 +90,13 @@ final class ProducerSessions {
   }
 
   /** Ends a held session that was opened before a replacement changed the source's fields. */
-  void endOutdatedSession(Source source, String name) {
-    Session session = acquireSession(createOptions(source.name(), name));
+  void endOutdatedSession(Request request, Source source, String name) {
+    ProducerOptions options = createOptions(source.name(), name);
+    if (!hasProducer(options)) {
+      // The holder of the session's lock may be waiting for the controllers.
+      leaderProbe.awaitLeader(request, source.name(), name);
+    }
+    Session session = acquireSession(options);
     try (var _ = session.lock.acquirePermit()) {
       if (session.producer != null && !hasSameInput(session.producer.getSource(), source)) {
         session.end();
@@ -136,6 +144,11 @@ final class ProducerSessions {
     }
   }
 
+  private synchronized boolean hasProducer(ProducerOptions options) {
+    Session session = sessions.get(options);
+    return session != null && session.producer != null;
+  }
+
   private synchronized Session acquireSession(ProducerOptions options) {
     Session session = sessions.computeIfAbsent(options, _ -> new Session());
     session.requestCount++;
@@ -156,6 +169,7 @@ final class ProducerSessions {
     if (session.producer != null && session.times != null && mayRun(request, session.times)) {
       return session.producer;
     }
+    leaderProbe.awaitLeader(request, options.source(), options.name());
     try (var _ = controllerPermits.acquirePermit()) {
       return openProducer(request, session, options, mode);
     }

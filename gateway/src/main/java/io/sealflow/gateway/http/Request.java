@@ -18,6 +18,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,7 @@ final class Request {
   private long arrivalNanos = System.nanoTime();
   private final Map<String, String> parameters = new HashMap<>();
   private final List<MemoryPool.Reservation> reservations = new ArrayList<>();
+  private @Nullable Semaphore heldPermits;
   private byte[] requestBody = {};
   private int bodyLength;
   private int responseStatus;
@@ -123,6 +126,37 @@ final class Request {
   /** Reserves memory until the response is complete, and as much as that needs until it is sent. */
   void reserveMemory(MemoryPool pool, long byteCount) {
     reservations.add(pool.reserveBytes(byteCount));
+  }
+
+  /** As {@link #reserveMemory}, but other requests use this one's permit while it waits. */
+  void reserveMemoryWithoutPermit(MemoryPool pool, long byteCount) {
+    if (!pool.isExempt(byteCount)) {
+      Semaphore permits = Objects.requireNonNull(heldPermits);
+      releasePermit();
+      reserveMemory(pool, byteCount);
+      acquirePermit(permits);
+    }
+  }
+
+  void acquirePermit(Semaphore permits) {
+    permits.acquireUninterruptibly();
+    heldPermits = permits;
+  }
+
+  void releasePermit() {
+    if (heldPermits != null) {
+      heldPermits.release();
+      heldPermits = null;
+    }
+  }
+
+  boolean hasReservedMemory() {
+    return !reservations.stream().allMatch(MemoryPool.Reservation::isEmpty);
+  }
+
+  /** Returns whether another request has waited for this one's memory for {@code timeout}. */
+  boolean delaysOthers(Duration timeout) {
+    return reservations.stream().anyMatch(reservation -> reservation.delaysOthers(timeout));
   }
 
   void releaseMemory() {
@@ -220,8 +254,7 @@ final class Request {
   }
 
   private boolean mayAbortResponse() {
-    return refusalFinder.get() != null
-        || reservations.stream().anyMatch(reservation -> reservation.delaysOthers(IDLE_TIMEOUT));
+    return refusalFinder.get() != null || delaysOthers(IDLE_TIMEOUT);
   }
 
   /** Reads up to {@code capacity} bytes in all, and returns whether the body has ended. */
