@@ -22,8 +22,12 @@ help computed keys.
 **Second fix.** An interval join now appends the rows of -0.0 to those of 0.0, bucket by bucket. A `latest` join keeps the later of its two rows, by
 `order_by` and then by the other fields (`NegativeZeroKeyTest`: `intervalJoinMatchesTheRowsOfBothZeros`, `latestJoinKeepsTheNewestRowOfBothZeros`).
 
-**No fix exists** for a custom component, or a `latest` join in arrival order, that has state under both zeros (`upgrade-leaves-both-zeros-split`).
+**Third fix.** The argument below first claimed that the API has no merge callback, but 0.1.0 already had `MergeableComponent`. Its `merge` now combines the two partitions, if
+`verify` checks it: the writes are `commutative` and an output is `final`. Timers or an expiry exclude it, because `merge` does not cover them. A `merge` that throws stops the
+restore until the jar is corrected (`NegativeZeroKeyTest.mergeableComponentCombinesBothZeros`).
+
+**No fix exists** for another custom component, or a `latest` join in arrival order, that has state under both zeros (`upgrade-leaves-both-zeros-split`).
 Take a component that stores its last value. The inputs `(0.0, a), (-0.0, b)` and `(-0.0, b), (0.0, a)` leave the same checkpoint, but the merged state must
-be `b` after one and `a` after the other. Order is not the only obstacle: two slots of 1 merge to 2 in a counter and to 1 in a flag, and the API has no merge callback.
+be `b` after one and `a` after the other. Order is not the only obstacle: two slots of 1 merge to 2 in a counter and to 1 in a flag, and only `merge` could tell which.
 Only a replay could decide, and the input below a checkpoint is truncated. Refusing the upgrade would not help either, because clients now send 0.0 for both.
 So later records continue the state of 0.0. That of -0.0 is kept, and still gets its timers and its close.

@@ -3,10 +3,17 @@ package io.sealflow.engine;
 import static io.sealflow.engine.ChangedLogicTest.finishAndRead;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealflow.api.Configuration;
+import io.sealflow.api.LongSlot;
+import io.sealflow.api.MergeableComponent;
+import io.sealflow.api.Output;
+import io.sealflow.api.Row;
+import io.sealflow.api.State;
 import io.sealflow.model.RuleVersion;
 import io.sealflow.protocol.seal.SealMap;
 import java.io.IOException;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,6 +54,42 @@ class NegativeZeroKeyTest {
             .formatted(ChangedLogicTest.Fees.class.getName(), isCommutative),
         "subject.out",
         -1);
+  }
+
+  /** Counts the records of a partition. */
+  public static final class MergeableCounter implements MergeableComponent {
+    private LongSlot count;
+    private Output output;
+
+    @Override
+    public void configure(Configuration configuration) {
+      count = configuration.declareLong();
+      output = configuration.getOutput("out");
+    }
+
+    @Override
+    public void onRecord(Row row, State state) {
+      state.setLong(count, state.getLong(count) + 1);
+    }
+
+    @Override
+    public void merge(State target, State source) {
+      target.setLong(count, target.getLong(count) + source.getLong(count));
+    }
+
+    @Override
+    public void onClose(State state) {
+      output.setLong(output.getField("total"), state.getLong(count)).emit();
+    }
+  }
+
+  @Test
+  void mergeableComponentCombinesBothZeros() throws IOException {
+    checkResults(
+        "type: custom, class: '%s', inputs: {in: rows}, outputs: {out: {total: int64}}, paths: [{from: in, to: out, label: OW, gate: [zero, hour], final: true, commutative: true}]"
+            .formatted(MergeableCounter.class.getName()),
+        "subject.out",
+        1);
   }
 
   @ParameterizedTest

@@ -7,6 +7,7 @@ import io.sealflow.model.Signature;
 import io.sealflow.operators.SharedTable;
 import io.sealflow.operators.Versioned;
 import io.sealflow.operators.expression.Failures;
+import io.sealflow.operators.guard.CallbackMonitor;
 import io.sealflow.operators.guard.GuardedCode;
 import io.sealflow.operators.keyed.OperatorContext;
 import io.sealflow.operators.keyed.OperatorLogic;
@@ -111,6 +112,42 @@ final class CustomLogic implements OperatorLogic {
     sharing = sharedTable == null ? new SharedTable() : sharedTable;
     sharing.join(table, binding.layout, binding.getTimeToLiveMillis() > 0);
     sweep = new TableSweep(table);
+    enableKeyMerge(policy);
+  }
+
+  /** {@code verify} checks {@code merge} only for commutative writes with a final output. */
+  private void enableKeyMerge(CallbackPolicy policy) {
+    Signature signature = context.getSignature();
+    if (component instanceof MergeableComponent
+        && !time.isEnabled()
+        && signature.paths().stream().anyMatch(ComponentPath::isFinal)
+        && signature.paths().stream()
+            .allMatch(path -> path.commutative() || !path.label().isWriting())) {
+      binding.layout.setMerger(
+          (target, source, key) ->
+              CallbackMonitor.runGuarded(
+                  policy, signature.name(), "merge", () -> mergePartition(target, source, key)));
+    }
+  }
+
+  private void mergePartition(Slots target, Slots source, Batch key) {
+    StateView sourceState = new StateView(binding, hasState, time);
+    state.bindSlots(target);
+    sourceState.bindSlots(source);
+    invocation.key.bindRows(ComponentBinding.KEY_INPUT, Rows.of(key));
+    invocation.callback = Invocation.Callback.NONE;
+    mergeRow(sourceState, 0);
+  }
+
+  private void mergeRow(StateView sourceState, int row) {
+    invocation.row = row;
+    state.bindRow(row, true);
+    sourceState.bindRow(row, false);
+    ((MergeableComponent) component).merge(state, sourceState);
+    if (objectBackup != null) {
+      objectBackup.discardSnapshot(state);
+    }
+    state.commitChanges();
   }
 
   @Override
@@ -250,15 +287,8 @@ final class CustomLogic implements OperatorLogic {
             side.invocation.callback = Invocation.Callback.NONE;
           }
           for (int row = 0; row < keys.rowCount(); row++) {
-            invocation.row = row;
             source.invocation.row = row;
-            state.bindRow(row, true);
-            source.state.bindRow(row, false);
-            ((MergeableComponent) component).merge(state, source.state);
-            if (objectBackup != null) {
-              objectBackup.discardSnapshot(state);
-            }
-            state.commitChanges();
+            mergeRow(source.state, row);
           }
         });
   }
