@@ -204,6 +204,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [A latest join matched the greatest value of a day](bug-latest-join-within-window.md)
 - [A latest join with reference data matched the greatest value](bug-latest-join-without-order.md)
 - [A seal in the middle of a local day refused events of that day](bug-local-window-seal.md)
+- [`produce` saved files again under another locale](bug-locale-fingerprint.md)
 - [A longer wait repeated output, or was refused](bug-longer-wait.md)
 - [A merge of many spill files exhausted the heap](bug-merge-of-many-runs.md)
 - [A batch without its last optional columns stopped an ingest node](bug-missing-optional-columns.md)

@@ -97,14 +97,13 @@ final class ProduceCommand implements Callable<Integer> {
     InputSelection all = InputSelection.selectAll(listFiles());
     try (SealflowClient client = clusterOptions.connect()) {
       AdminClient admin = client.getAdminClient();
-      try (Producer producer =
-              client.openProducer(createOptions(admin, all.getFingerprint())).join();
+      try (Producer producer = client.openProducer(createOptions(admin, all)).join();
           RejectionFile rejections = new RejectionFile(rejectedPath)) {
         Long sealTime =
             sealBefore == null ? null : SealKeys.parseTime(producer.getSource(), sealBefore);
         InputNumbering numbering =
             new InputNumbering(
-                getHistory(admin),
+                getHistory(admin, all),
                 producer.getLastSavedSequence() + 1,
                 changed ->
                     admin
@@ -179,11 +178,12 @@ final class ProduceCommand implements Callable<Integer> {
     return selection;
   }
 
-  private InputHistory getHistory(AdminClient admin) {
-    return admin.describeProducer(source, producerName).join().history();
+  private InputHistory getHistory(AdminClient admin, InputSelection all) {
+    return all.migrateFingerprints(admin.describeProducer(source, producerName).join().history());
   }
 
-  private ProducerOptions createOptions(AdminClient admin, @Nullable Long fingerprint) {
+  private ProducerOptions createOptions(AdminClient admin, InputSelection all) {
+    Long fingerprint = all.getFingerprint();
     ProducerOptions options =
         ProducerOptions.of(source, producerName)
             .withMaxBufferedEvents(InputSender.MAX_BUFFERED_EVENTS);
@@ -193,7 +193,7 @@ final class ProduceCommand implements Callable<Integer> {
           : options.withAutoSeal(ProducerOptions.AutoSeal.EVENT_TIME, maxLateness);
     }
     // The lines of repeated files are those that had their numbers before, whatever the gaps.
-    InputHistory history = getHistory(admin);
+    InputHistory history = getHistory(admin, all);
     boolean isRepeated =
         history.inputs().reversed().stream()
             .filter(input -> firstSequence == null || firstSequence == input.firstSequence())

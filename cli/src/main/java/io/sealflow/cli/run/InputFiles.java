@@ -13,8 +13,10 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -66,8 +68,18 @@ public final class InputFiles {
     return Math.max(1, inputs.values().stream().mapToInt(List::size).sum());
   }
 
-  /** Hashes of real paths and contents: of all files together, and of each as if it were alone. */
-  public record Fingerprints(long combined, List<Long> files) {}
+  /**
+   * Hashes of real paths and contents: of all files together, and of each as if it were alone.
+   *
+   * @param aliases these hashes by those of earlier releases, which decoded paths by the locale
+   */
+  public record Fingerprints(long combined, List<Long> files, Map<Long, Long> aliases) {
+    Fingerprints(long combined, List<Long> files) {
+      this(combined, files, Map.of());
+    }
+  }
+
+  private record FileSummary(Path realPath, byte[] contents) {}
 
   /** Returns null unless all inputs are regular files. */
   static @Nullable Fingerprints computeFingerprints(List<Path> files) throws IOException {
@@ -80,12 +92,31 @@ public final class InputFiles {
         return null;
       }
     }
+    List<FileSummary> summaries = new ArrayList<>();
+    for (Path file : files) {
+      summaries.add(new FileSummary(file.toRealPath(), summarizeFile(file)));
+    }
+    // Unlike Path.toString, a URI decodes the bytes of a path as UTF-8 in every locale.
+    Fingerprints current = hashSummaries(summaries, path -> path.toUri().getPath());
+    Fingerprints legacy = hashSummaries(summaries, Path::toString);
+    Map<Long, Long> aliases = new HashMap<>(Map.of(legacy.combined(), current.combined()));
+    for (int index = 0; index < files.size(); index++) {
+      aliases.putIfAbsent(legacy.files().get(index), current.files().get(index));
+    }
+    return new Fingerprints(current.combined(), current.files(), aliases);
+  }
+
+  private static Fingerprints hashSummaries(
+      List<FileSummary> summaries, Function<Path, String> pathDecoder) {
     MessageDigest digest = createDigest();
     List<Long> fingerprints = new ArrayList<>();
-    for (Path file : files) {
-      byte[] summary = summarizeFile(file);
-      digest.update(summary);
-      fingerprints.add(ByteBuffer.wrap(createDigest().digest(summary)).getLong());
+    for (FileSummary summary : summaries) {
+      byte[] path = pathDecoder.apply(summary.realPath()).getBytes(StandardCharsets.UTF_8);
+      digest.update(path);
+      digest.update(summary.contents());
+      MessageDigest fileDigest = createDigest();
+      fileDigest.update(path);
+      fingerprints.add(ByteBuffer.wrap(fileDigest.digest(summary.contents())).getLong());
     }
     return new Fingerprints(ByteBuffer.wrap(digest.digest()).getLong(), fingerprints);
   }
@@ -93,7 +124,7 @@ public final class InputFiles {
   private static byte[] summarizeFile(Path file) throws IOException {
     ByteArrayOutputStream summary = new ByteArrayOutputStream();
     long size = Files.size(file);
-    summary.writeBytes((file.toRealPath() + "\0" + size + "\0").getBytes(StandardCharsets.UTF_8));
+    summary.writeBytes(("\0" + size + "\0").getBytes(StandardCharsets.UTF_8));
     try (FileChannel channel = FileChannel.open(file)) {
       LongStream.range(0, Math.ceilDiv(size, HASHED_PART_BYTES))
           .parallel()

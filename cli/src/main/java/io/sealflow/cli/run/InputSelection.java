@@ -1,5 +1,6 @@
 package io.sealflow.cli.run;
 
+import io.sealflow.protocol.control.ProducerRequests.InputHistory;
 import io.sealflow.protocol.metadata.ProducerInputs.FileSet;
 import io.sealflow.protocol.metadata.ProducerInputs.Input;
 import java.io.IOException;
@@ -38,6 +39,28 @@ public record InputSelection(
   /** Identifies all files together, including the skipped ones. */
   public @Nullable Long getFingerprint() {
     return fingerprints == null ? null : fingerprints.combined();
+  }
+
+  /** Replaces the fingerprints that an earlier release has stored for these files. */
+  public InputHistory migrateFingerprints(InputHistory history) {
+    return new InputHistory(
+        history.revision(),
+        history.inputs().stream().map(this::migrateFingerprint).toList(),
+        history.isResumable());
+  }
+
+  private Input migrateFingerprint(Input input) {
+    Long stored = input.fingerprint();
+    return fingerprints == null || stored == null
+        ? input
+        : new Input(
+            fingerprints.aliases().getOrDefault(stored, stored),
+            input.firstSequence(),
+            input.isComplete(),
+            input.startMillis(),
+            input.attempts(),
+            input.files(),
+            input.endSequence());
   }
 
   public List<Path> getSentPaths() {

@@ -9,6 +9,7 @@ import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.wire.RecordCodec;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -117,6 +118,21 @@ class InputSelectionTest {
           numbering.beginInput(
               selection.getFingerprint(), selection.getFileSet(), fileCount, 0, attempt));
     }
+  }
+
+  @Test
+  void inputOfAnEarlierReleaseIsFoundByItsAlias() {
+    var stored = new ProducerInputs.Input(7L, 0, true, 0, List.of(), null);
+    var selection =
+        new InputSelection(
+            List.of(Path.of("1"), Path.of("2")),
+            new InputFiles.Fingerprints(3, List.of(1L, 2L), Map.of(7L, 1L)),
+            Set.of());
+
+    var migrated = selection.migrateFingerprints(new InputHistory(1, List.of(stored), false));
+
+    assertThat(selection.skipSentFiles(migrated.inputs(), null).getSentPaths())
+        .containsExactly(Path.of("2"));
   }
 
   @Test

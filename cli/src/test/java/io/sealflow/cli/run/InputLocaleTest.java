@@ -1,0 +1,49 @@
+package io.sealflow.cli.run;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class InputLocaleTest {
+  @TempDir Path directory;
+
+  /** Prints the fingerprints of the files below the directory in {@code arguments}. */
+  public static void main(String[] arguments) throws IOException {
+    var fingerprints = InputFiles.computeFingerprints(InputFiles.listFiles(Path.of(arguments[0])));
+    System.out.println(fingerprints.combined());
+    fingerprints.files().forEach(System.out::println);
+  }
+
+  @Test
+  void fingerprintsDoNotDependOnTheLocale() throws Exception {
+    for (String name : List.of("M%C3%BCller.csv", "M%C3%B6ller.csv")) {
+      Files.writeString(Path.of(URI.create(directory.toUri() + name)), "id\n1\n");
+    }
+
+    assertThat(computeFingerprints("C"))
+        .hasSize(3)
+        .doesNotHaveDuplicates()
+        .isEqualTo(computeFingerprints("C.UTF-8"));
+  }
+
+  private List<String> computeFingerprints(String locale) throws Exception {
+    var builder =
+        new ProcessBuilder(
+            ProcessHandle.current().info().command().orElseThrow(),
+            "-cp",
+            System.getProperty("java.class.path"),
+            InputLocaleTest.class.getName(),
+            directory.toString());
+    builder.environment().put("LC_ALL", locale);
+    Process process = builder.start();
+    List<String> lines = process.inputReader().lines().toList();
+    assertThat(process.waitFor()).isZero();
+    return lines;
+  }
+}
