@@ -14,4 +14,6 @@ definitions, so `--accept` applies exactly the new ones. The comparison repeats,
 
 **Limit.** The comparison omits a reader that the waiting records reach in only one pipeline, and pools the filters and the expressions of a union's branches.
 
-**Test.** `RecordVersionPlannerTest.unprovenChangeIsRefusedAndKeepsNoEarlierDefinition`.
+[A later fix](bug-waiting-record-paths.md) removed that limit and most of that cost.
+
+**Test.** `EditedBuiltInsTest.editAppliesOnlyToLaterRecords`.

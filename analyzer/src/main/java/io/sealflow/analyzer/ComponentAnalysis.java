@@ -1,5 +1,7 @@
 package io.sealflow.analyzer;
 
+import io.sealflow.analyzer.range.ExpressionRanges;
+import io.sealflow.analyzer.range.Range;
 import io.sealflow.model.Component;
 import io.sealflow.model.ComponentPath;
 import io.sealflow.model.PathLabel;
@@ -7,6 +9,7 @@ import io.sealflow.model.Release;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.SortKey;
 import io.sealflow.model.TimerRules;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -92,5 +95,22 @@ public record ComponentAnalysis(
   /** Returns whether all paths are CR. */
   public boolean isStateless() {
     return paths.stream().allMatch(path -> path.label() == PathLabel.CR);
+  }
+
+  /**
+   * Returns whether this is a threshold that is not monotone for all values of its input fields.
+   */
+  public boolean dependsOnInputRanges() {
+    Map<String, Range> ranges = new HashMap<>();
+    component
+        .getInputs()
+        .getFirst()
+        .schema()
+        .getNames()
+        .forEach(name -> ranges.put(name, Range.INT64));
+    return component instanceof Component.Threshold threshold
+        && new MonotoneThresholdRule(threshold, new ExpressionRanges(ranges))
+            .findViolation()
+            .isPresent();
   }
 }

@@ -112,17 +112,20 @@ final class PipelineFixture {
   }
 
   void applyChange(Bundle nextBundle, String... acceptedNames) throws IOException {
-    ChangeReport report =
-        ChangeAnalyzer.analyze(
-            new ChangeAnalyzer.Running(bundle, Map.of(), Map.of()),
-            nextBundle,
-            Set.of(acceptedNames),
-            Set.of());
+    ChangeReport report = analyzeChange(nextBundle, acceptedNames);
     assertThat(report.getRefusals()).isEmpty();
     bundle = report.bundle();
     CompiledPipeline next = new PipelineCompiler().compile(bundle);
     topology = next.getTopology();
     pipeline = pipeline.replace(next, report.getHandoverStarts());
+  }
+
+  ChangeReport analyzeChange(Bundle nextBundle, String... acceptedNames) {
+    return ChangeAnalyzer.analyze(
+        new ChangeAnalyzer.Running(bundle, Map.of(), Map.of()),
+        nextBundle,
+        Set.of(acceptedNames),
+        Set.of());
   }
 
   /** Returns the fixture of a complete pipeline file, which has sources of its own. */

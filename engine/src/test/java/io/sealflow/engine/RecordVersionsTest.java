@@ -397,9 +397,11 @@ class RecordVersionsTest {
     String extended = text.replace("input: unique", "input: charges");
     PipelineFixture test = new PipelineFixture(text.replace("* 3", "* 2"));
     test.applyChange(text);
-    test.applyChange(extended);
+    test.applyChange(extended, "fees");
     test.append("events", 0, 1, 10);
-    test.applyChange(extended.replace("* 3", "* 4"));
+    var bundle = Bundles.create(PipelineFixture.getText(extended.replace("* 3", "* 4")), Map.of());
+    assertThat(test.analyzeChange(bundle).graph().getRecordVersions().inherited()).isEqualTo(1);
+    test.applyChange(bundle);
 
     assertThat(finishAndRead(test, "fees")).containsExactly(createRow(30), createRow(30));
   }
@@ -481,7 +483,8 @@ class RecordVersionsTest {
             new EarlierDefinition(1, null, List.of(), Map.of("expiry", 10)),
             new EarlierDefinition(2, null, List.of(), Map.of("rate", 2, "expiry", 10)));
     var versions =
-        new RecordVersions(2, 0, Map.of("fees", definitions), Map.of(), List.of(), List.of());
+        new RecordVersions(
+            2, 0, Map.of("fees", definitions), Map.of(), List.of(), List.of(), Map.of());
     List<Long> totals = new ArrayList<>();
     StatefulOperator operator =
         plan.catalog()

@@ -6,6 +6,8 @@ import io.sealflow.model.expression.NamedExpression;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,19 +17,44 @@ import org.jspecify.annotations.Nullable;
  * @param condition the {@code when}, {@code having} or {@code where}
  * @param results the {@code select}, {@code compute} or {@code add}
  * @param table that of a lookup; null for its present one
+ * @param inputConditions by input of a stateless built-in, the condition of removed filters
  */
 public record EarlierDefinition(
     long endVersion,
     @Nullable Expression condition,
     List<NamedExpression> results,
     Map<String, Object> parameters,
-    @Nullable EarlierTable table) {
+    @Nullable EarlierTable table,
+    Map<Integer, Expression> inputConditions) {
+  public EarlierDefinition {
+    inputConditions = new TreeMap<>(Objects.requireNonNullElse(inputConditions, Map.of()));
+  }
+
   public EarlierDefinition(
       long endVersion,
       @Nullable Expression condition,
       List<NamedExpression> results,
       Map<String, Object> parameters) {
-    this(endVersion, condition, results, parameters, null);
+    this(endVersion, condition, results, parameters, null, Map.of());
+  }
+
+  public EarlierDefinition withEndVersion(long version) {
+    return new EarlierDefinition(version, condition, results, parameters, table, inputConditions);
+  }
+
+  public EarlierDefinition withExpressions(
+      @Nullable Expression newCondition, List<NamedExpression> newResults) {
+    return new EarlierDefinition(
+        endVersion, newCondition, newResults, parameters, table, inputConditions);
+  }
+
+  public EarlierDefinition withTable(@Nullable EarlierTable newTable) {
+    return new EarlierDefinition(
+        endVersion, condition, results, parameters, newTable, inputConditions);
+  }
+
+  public EarlierDefinition withInputConditions(Map<Integer, Expression> conditions) {
+    return new EarlierDefinition(endVersion, condition, results, parameters, table, conditions);
   }
 
   public static EarlierDefinition of(long endVersion, Component component) {
@@ -44,6 +71,14 @@ public record EarlierDefinition(
           new EarlierDefinition(endVersion, null, List.of(), custom.parameters());
       default -> new EarlierDefinition(endVersion, null, List.of(), Map.of());
     };
+  }
+
+  /** Returns {@code earlier}, and then the parts of {@code component} itself. */
+  public static Versioned<EarlierDefinition> appendCurrent(
+      List<EarlierDefinition> earlier, Component component) {
+    return new Versioned<>(
+        Stream.concat(earlier.stream(), Stream.of(of(Long.MAX_VALUE, component))).toList(),
+        earlier.stream().map(EarlierDefinition::endVersion).toList());
   }
 
   /** Returns {@code component} with the parts of this definition. */

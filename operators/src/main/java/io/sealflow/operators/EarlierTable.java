@@ -1,5 +1,7 @@
 package io.sealflow.operators;
 
+import io.sealflow.api.Field;
+import io.sealflow.api.Schema;
 import io.sealflow.model.Component;
 import io.sealflow.model.LookupTable;
 import io.sealflow.model.table.TableColumn;
@@ -11,7 +13,10 @@ import io.sealflow.protocol.batch.BatchCodec;
 import io.sealflow.protocol.batch.Column;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,10 +31,62 @@ public final class EarlierTable {
     encodedRows = new byte[0];
   }
 
-  public EarlierTable(LookupTable table) {
-    BatchBuilder rows = new BatchBuilder(table.schema());
-    table.rows().forEach(rows::addRow);
+  /**
+   * Stores {@code earlier} with the fields of {@code lookup}, which has the same key. An added or
+   * retyped field gets the values of the table of {@code lookup}.
+   */
+  public EarlierTable(LookupTable earlier, Component.Lookup lookup) {
+    LookupTable current = lookup.table();
+    List<Field> fields = current.schema().fields();
+    List<Field> addedFields =
+        fields.stream().filter(field -> !hasField(earlier.schema(), field)).toList();
+    Map<List<Object>, @Nullable Object[]> rowsByKey = new LinkedHashMap<>();
+    copyFields(
+        earlier,
+        fields.stream().filter(field -> !addedFields.contains(field)).toList(),
+        lookup,
+        rowsByKey);
+    if (!addedFields.isEmpty()) {
+      copyFields(
+          current,
+          fields.stream()
+              .filter(field -> addedFields.contains(field) || lookup.on().contains(field.name()))
+              .toList(),
+          lookup,
+          rowsByKey);
+    }
+    BatchBuilder rows =
+        new BatchBuilder(
+            new Schema(
+                fields.stream()
+                    .map(field -> Field.of(field.name(), field.type()).withOptional(true))
+                    .toList()));
+    rowsByKey.values().forEach(row -> rows.addRow(Arrays.asList(row)));
     encodedRows = BatchCodec.encode(rows.build());
+  }
+
+  private static boolean hasField(Schema schema, Field field) {
+    int index = schema.indexOf(field.name());
+    return index >= 0 && schema.getField(index).type() == field.type();
+  }
+
+  private static void copyFields(
+      LookupTable table,
+      List<Field> fields,
+      Component.Lookup lookup,
+      Map<List<Object>, @Nullable Object[]> rowsByKey) {
+    Schema schema = lookup.table().schema();
+    for (List<@Nullable Object> row : table.rows()) {
+      List<Object> key =
+          lookup.on().stream()
+              .map(name -> Objects.requireNonNull(row.get(table.schema().requireIndex(name))))
+              .toList();
+      @Nullable Object[] values = rowsByKey.computeIfAbsent(key, _ -> new Object[schema.size()]);
+      for (Field field : fields) {
+        values[schema.requireIndex(field.name())] =
+            row.get(table.schema().requireIndex(field.name()));
+      }
+    }
   }
 
   /** Returns the table, which is decoded once for all operators of {@code lookup}. */

@@ -8,6 +8,7 @@ import io.sealflow.protocol.batch.Column;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
@@ -20,6 +21,8 @@ import java.util.stream.Stream;
  * @param inputs by component, the indexes of the inputs that have the column
  * @param streams the streams that have the column
  * @param unorderedThresholds those that get records of several versions in an arrival order
+ * @param minVersions by component and input name, the version that earlier records get when they
+ *     arrive there, because the components before that input lack their definitions
  */
 public record RecordVersions(
     long current,
@@ -27,10 +30,15 @@ public record RecordVersions(
     Map<String, List<EarlierDefinition>> definitions,
     Map<String, List<Integer>> inputs,
     List<String> streams,
-    List<String> unorderedThresholds) {
+    List<String> unorderedThresholds,
+    Map<String, Map<String, Long>> minVersions) {
   public static final RecordVersions NONE =
-      new RecordVersions(0, 0, Map.of(), Map.of(), List.of(), List.of());
+      new RecordVersions(0, 0, Map.of(), Map.of(), List.of(), List.of(), Map.of());
   public static final Field FIELD = Field.of("$version", FieldType.INT64);
+
+  public RecordVersions {
+    minVersions = Objects.requireNonNullElse(minVersions, Map.of());
+  }
 
   public static Schema appendField(Schema schema) {
     return new Schema(Stream.concat(schema.fields().stream(), Stream.of(FIELD)).toList());
@@ -52,11 +60,18 @@ public record RecordVersions(
 
   /** Returns the earlier definitions of {@code component}, and then itself. */
   public Versioned<Component> getDefinitions(Component component) {
-    List<EarlierDefinition> earlier = getEarlierDefinitions(component.getName());
-    return new Versioned<>(
-        Stream.concat(earlier.stream().map(each -> each.applyTo(component)), Stream.of(component))
-            .toList(),
-        earlier.stream().map(EarlierDefinition::endVersion).toList());
+    return getReplaceableParts(component).mapValues(parts -> parts.applyTo(component));
+  }
+
+  /** As {@link #getDefinitions}, but includes the conditions of the inputs. */
+  public Versioned<EarlierDefinition> getReplaceableParts(Component component) {
+    return EarlierDefinition.appendCurrent(getEarlierDefinitions(component.getName()), component);
+  }
+
+  public long getMinVersion(Component component, int input) {
+    return minVersions
+        .getOrDefault(component.getName(), Map.of())
+        .getOrDefault(component.getInputs().get(input).name(), 0L);
   }
 
   public boolean isInputVersioned(String component, int input) {

@@ -88,7 +88,7 @@ public final class OperatorCatalog {
           classLoader);
     }
     return Operators.isStateless(component)
-        ? new StatelessOperatorFactory(history.recordVersions().getDefinitions(component))
+        ? new StatelessOperatorFactory(component, history.recordVersions())
         : Operators.createFactory(component, classLoader, history);
   }
 
@@ -108,8 +108,7 @@ public final class OperatorCatalog {
   public static boolean canInlineFail(StreamGraph graph, String stream) {
     Component component = graph.findInline(stream);
     if (component != null) {
-      return new StatelessOperatorFactory(graph.getRecordVersions().getDefinitions(component))
-          .canFail();
+      return new StatelessOperatorFactory(component, graph.getRecordVersions()).canFail();
     }
     StatelessOperator operator = createInline(graph, stream);
     return operator != null && operator.canFail();

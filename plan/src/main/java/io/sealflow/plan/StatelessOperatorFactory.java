@@ -4,6 +4,7 @@ import io.sealflow.model.Component;
 import io.sealflow.operators.OperatorFactory;
 import io.sealflow.operators.OperatorOptions;
 import io.sealflow.operators.OperatorOutput;
+import io.sealflow.operators.RecordVersions;
 import io.sealflow.operators.StatefulOperator;
 import io.sealflow.operators.StatelessOperator;
 import io.sealflow.operators.Versioned;
@@ -15,7 +16,8 @@ import java.util.BitSet;
 import java.util.List;
 
 /** Runs a stateless built-in as a task: under {@code force_order}, or to close a cycle. */
-record StatelessOperatorFactory(Versioned<Component> definitions) implements OperatorFactory {
+record StatelessOperatorFactory(Component component, RecordVersions versions)
+    implements OperatorFactory {
   @Override
   public List<String> getGateFields() {
     return List.of();
@@ -24,20 +26,19 @@ record StatelessOperatorFactory(Versioned<Component> definitions) implements Ope
   @Override
   public BitSet getReadColumns(int input) {
     BitSet columns = new BitSet();
-    columns.set(0, definitions.getCurrent().getInputs().get(input).schema().size());
+    columns.set(0, component.getInputs().get(input).schema().size());
     return columns;
   }
 
   @Override
   public boolean canFail() {
-    return definitions.values().stream()
-        .map(Operators::createStateless)
+    return Operators.createStateless(component, versions).values().stream()
         .anyMatch(StatelessOperator::canFail);
   }
 
   @Override
   public StatefulOperator createOperator(OperatorOptions options, OperatorOutput output) {
-    return new Adapter(definitions.mapValues(Operators::createStateless), output);
+    return new Adapter(Operators.createStateless(component, versions), output);
   }
 
   private static final class Adapter implements StatefulOperator {

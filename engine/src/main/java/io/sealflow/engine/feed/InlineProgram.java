@@ -58,7 +58,7 @@ public final class InlineProgram {
                     || versionColumn < 0
                     || versions.getEarlierDefinitions(stream).isEmpty()
                 ? Versioned.of(operator)
-                : versions.getDefinitions(component).mapValues(Operators::createStateless);
+                : Operators.createStateless(component, versions);
         nodes.put(stream, new Node(operators, findInputs(component, origin)));
         if (operators.values().stream().anyMatch(StatelessOperator::canFail)) {
           failingStreams.add(stream);

@@ -5,9 +5,11 @@ import io.sealflow.operators.RecordVersions;
 import io.sealflow.plan.Shuffle;
 import io.sealflow.plan.Task;
 import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.seal.SealMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -89,7 +91,27 @@ final class StageInputs {
       targets.addFirst(
           RemovedFieldMask.createRoute(recordVersions, bufferedInputs.getLast(), layout));
     }
-    return rows -> targets.forEach(target -> target.accept(rows));
+    return raiseVersions(records, rows -> targets.forEach(target -> target.accept(rows)));
+  }
+
+  /** Applies {@link RecordVersions#minVersions}, which is equal for all ports of a shuffle. */
+  private Consumer<Batch> raiseVersions(Shuffle.Records records, Consumer<Batch> route) {
+    Shuffle.Port port = records.ports().getFirst();
+    long minVersion =
+        recordVersions.getMinVersion(runners.get(port.task()).getTask().component(), port.input());
+    int column = records.fields().indexOf(RecordVersions.FIELD.name());
+    if (minVersion == 0 || column < 0) {
+      return route;
+    }
+    return rows -> {
+      long[] versions =
+          Arrays.stream(rows.getColumn(column).values(), 0, rows.rowCount())
+              .map(version -> Math.max(version, minVersion))
+              .toArray();
+      List<Column> columns = new ArrayList<>(rows.columns());
+      columns.set(column, Column.of(RecordVersions.FIELD.type(), versions));
+      route.accept(new Batch(rows.rowCount(), columns));
+    };
   }
 
   void accept(int shuffle, Batch rows) {

@@ -16,6 +16,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Queries on expression trees. */
@@ -135,6 +137,54 @@ public final class Expressions {
           };
       default -> null;
     };
+  }
+
+  /** Returns {@code expression} with {@code function} applied to each of its operands. */
+  public static Expression mapOperands(Expression expression, UnaryOperator<Expression> function) {
+    List<Expression> operands = expression.getOperands().stream().map(function).toList();
+    return operands.isEmpty() ? expression : replaceOperands(expression, operands);
+  }
+
+  private static Expression replaceOperands(Expression expression, List<Expression> operands) {
+    return switch (expression) {
+      case Expression.Arithmetic(var operator, _, _, var type) ->
+          new Expression.Arithmetic(operator, operands.getFirst(), operands.getLast(), type);
+      case Expression.Negate _ -> new Expression.Negate(operands.getFirst());
+      case Expression.Comparison(var operator, _, _) ->
+          new Expression.Comparison(operator, operands.getFirst(), operands.getLast());
+      case Expression.And _ -> new Expression.And(operands);
+      case Expression.Or _ -> new Expression.Or(operands);
+      case Expression.Not _ -> new Expression.Not(operands.getFirst());
+      case Expression.IsNull _ -> new Expression.IsNull(operands.getFirst());
+      case Expression.In _ ->
+          new Expression.In(operands.getFirst(), operands.subList(1, operands.size()));
+      case Expression.Case _ ->
+          new Expression.Case(
+              IntStream.range(0, operands.size() / 2)
+                  .mapToObj(
+                      index ->
+                          new Expression.Branch(
+                              operands.get(2 * index), operands.get(2 * index + 1)))
+                  .toList(),
+              operands.getLast());
+      case Expression.Coalesce _ -> new Expression.Coalesce(operands);
+      case Expression.Cast(_, var type, var hasStrictSyntax) ->
+          new Expression.Cast(operands.getFirst(), type, hasStrictSyntax);
+      case Expression.Window(_, var sizeMillis, var zone) ->
+          new Expression.Window(operands.getFirst(), sizeMillis, zone);
+      case Expression.Call(var name, _, var type) -> new Expression.Call(name, operands, type);
+      case Aggregate aggregate -> replaceAggregateOperands(aggregate, operands);
+      default -> throw new IllegalArgumentException("cannot replace the operands of " + expression);
+    };
+  }
+
+  private static Aggregate replaceAggregateOperands(
+      Aggregate aggregate, List<Expression> operands) {
+    return new Aggregate(
+        aggregate.function(),
+        aggregate.argument() == null ? null : operands.getFirst(),
+        aggregate.filter() == null ? null : operands.getLast(),
+        aggregate.type());
   }
 
   private static boolean hasNullableOperand(Expression expression) {

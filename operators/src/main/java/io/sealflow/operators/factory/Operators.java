@@ -7,6 +7,7 @@ import io.sealflow.model.Source;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.NamedExpression;
 import io.sealflow.operators.OperatorFactory;
+import io.sealflow.operators.RecordVersions;
 import io.sealflow.operators.StateHistory;
 import io.sealflow.operators.StatelessOperator;
 import io.sealflow.operators.Versioned;
@@ -19,6 +20,7 @@ import io.sealflow.operators.relational.JoinLogic;
 import io.sealflow.operators.relational.SequenceLogic;
 import io.sealflow.operators.relational.TopLogic;
 import io.sealflow.operators.stateless.FilterOperator;
+import io.sealflow.operators.stateless.FilteredInputOperator;
 import io.sealflow.operators.stateless.LookupOperator;
 import io.sealflow.operators.stateless.MapOperator;
 import io.sealflow.operators.stateless.UnionOperator;
@@ -49,6 +51,21 @@ public final class Operators {
       case Component.Lookup lookup -> new LookupOperator(lookup);
       default -> throw new IllegalArgumentException("'" + component.getName() + "' is stateful");
     };
+  }
+
+  /** Returns the operators of a stateless built-in for all record versions. */
+  public static Versioned<StatelessOperator> createStateless(
+      Component component, RecordVersions versions) {
+    return versions
+        .getReplaceableParts(component)
+        .mapValues(
+            parts -> {
+              StatelessOperator operator = createStateless(parts.applyTo(component));
+              return parts.inputConditions().isEmpty()
+                  ? operator
+                  : new FilteredInputOperator(
+                      component.signature(), parts.inputConditions(), operator);
+            });
   }
 
   /** Returns the operator from a source's sent fields to its whole schema. */

@@ -3,6 +3,7 @@ package io.sealflow.planner.change;
 import io.sealflow.api.Field;
 import io.sealflow.api.Schema;
 import io.sealflow.model.Component;
+import io.sealflow.model.Signature;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expressions;
 import io.sealflow.model.expression.NamedExpression;
@@ -14,6 +15,7 @@ import io.sealflow.operators.factory.Operators;
 import io.sealflow.plan.StoredExpressions;
 import io.sealflow.planner.change.Definitions.Constants;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +28,7 @@ final class DefinitionAdapter {
   /**
    * An adapted definition.
    *
-   * @param isExact false if a part of the new definition stands in for one that does not fit
+   * @param isExact false if the new definition stands in for one that does not fit
    */
   record Result(EarlierDefinition definition, boolean isExact) {}
 
@@ -47,7 +49,8 @@ final class DefinitionAdapter {
   boolean isCurrent(EarlierDefinition definition) {
     return hasEqualSyntax(definition.condition(), current.condition())
         && hasEqualSyntax(definition.results(), current.results())
-        && definition.parameters().equals(current.parameters());
+        && definition.parameters().equals(current.parameters())
+        && definition.inputConditions().isEmpty();
   }
 
   /** The corrected rules of a later release also apply to waiting records. */
@@ -76,16 +79,41 @@ final class DefinitionAdapter {
               ? adaptHaving(condition, aggregate, unusedResults, results)
               : adaptExpression(condition, Objects.requireNonNull(current.condition()));
       isExact &= adapted != null;
-      condition = adapted == null ? current.condition() : adapted;
+      condition = adapted;
+    }
+    if (!isExact) {
+      return new Result(current.withEndVersion(earlier.endVersion()), false);
     }
     return new Result(
-        new EarlierDefinition(earlier.endVersion(), condition, results, Map.of()), isExact);
+        earlier
+            .withExpressions(condition, results)
+            .withInputConditions(adaptInputConditions(earlier)),
+        true);
+  }
+
+  /** Keeps those of unchanged inputs; {@link DefinitionSynthesizer} derives the others anew. */
+  Map<Integer, Expression> adaptInputConditions(EarlierDefinition earlier) {
+    Map<Integer, Expression> conditions = new HashMap<>();
+    earlier
+        .inputConditions()
+        .forEach(
+            (index, condition) -> {
+              if (index < next.getInputs().size()) {
+                Signature.Input input = next.getInputs().get(index);
+                Expression resolved = StoredExpressions.resolveFields(condition, input.schema());
+                if (resolved != null
+                    && input.stream().equals(previous.getInputs().get(index).stream())) {
+                  conditions.put(index, resolved);
+                }
+              }
+            });
+    return conditions;
   }
 
   /** New code gets all records, with its own parameters. */
   private Result adaptParameters(EarlierDefinition earlier, Component.Custom custom) {
     EarlierDefinition replacement = EarlierDefinition.of(earlier.endVersion(), custom);
-    if (isCurrent(earlier) || before.hasOtherCode(after, custom.getName())) {
+    if (isCurrent(earlier) || before.hasOtherCode(previous.getName(), after, custom.getName())) {
       return new Result(replacement, true);
     }
     if (!CustomFactory.acceptsParameters(
@@ -108,10 +136,14 @@ final class DefinitionAdapter {
     if (adapted == null || adapted.equals(expression)) {
       return adapted;
     }
-    return (Expressions.isNullable(adapted) && !Expressions.isNullable(expression))
-            || isSealUsed(result)
-        ? null
-        : adapted;
+    return canReplaceResult(after, next.getName(), result, adapted) ? adapted : null;
+  }
+
+  /** Returns whether the component {@code name} may evaluate {@code earlier} for {@code result}. */
+  static boolean canReplaceResult(
+      PlannedVersion after, String name, NamedExpression result, Expression earlier) {
+    return (!Expressions.isNullable(earlier) || Expressions.isNullable(result.expression()))
+        && !isSealUsed(after, name, result);
   }
 
   /** Returns whether other maps now do a part of {@code earlier}, which must not be done twice. */
@@ -131,13 +163,12 @@ final class DefinitionAdapter {
   }
 
   /** The seals and the sharding that readers infer for a field hold only for its new expression. */
-  private boolean isSealUsed(NamedExpression result) {
+  private static boolean isSealUsed(PlannedVersion after, String name, NamedExpression result) {
     return Expressions.findLineage(result.expression()) != null
         && after.analysis().components().keySet().stream()
             .anyMatch(
                 reader ->
-                    after.hasState(reader)
-                        && after.findUpstream(reader, _ -> true).contains(next.getName()));
+                    after.hasState(reader) && after.findUpstream(reader, _ -> true).contains(name));
   }
 
   /** Adds to {@code results} those of {@code unusedResults} that {@code having} reads. */

@@ -1,86 +1,168 @@
 package io.sealflow.planner.change;
 
-import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
+import io.sealflow.model.Component;
 import io.sealflow.model.Signature;
 import io.sealflow.model.Sink;
+import io.sealflow.operators.EarlierDefinition;
 import io.sealflow.operators.RecordVersions;
-import io.sealflow.operators.factory.Operators;
+import io.sealflow.planner.change.DelayedValues.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Verifies the {@link RecordVersions} of a new plan: at each reader that both pipelines have, a
- * waiting record must have got the values and conditions that the running plan would give it.
+ * Verifies the earlier definitions of a new plan: at each reader that both pipelines have, a
+ * waiting record must arrive on the same multiset of {@linkplain DelayedValues paths} as in the
+ * running plan.
  */
 final class DelayedValueComparison {
-  /** A sink, or an input of a component that is no stateless built-in, in both pipelines. */
-  record Reader(String component, String oldStream, String newStream, List<String> fields) {}
+  /** A stream with more paths becomes a cut, so that the number of paths is not exponential. */
+  private static final int MAX_PATH_COUNT = 256;
 
-  private record Pair(DelayedValues previous, DelayedValues next) {
-    boolean hasEqualField(Reader reader, String field) {
-      return previous
-          .describeField(reader.oldStream, field)
-          .equals(next.describeField(reader.newStream, field));
-    }
-
-    boolean hasEqualConditions(Reader reader) {
-      return previous
-          .describeConditions(reader.oldStream)
-          .equals(next.describeConditions(reader.newStream));
-    }
-  }
+  /**
+   * A sink, or an input of a component that is no stateless built-in.
+   *
+   * @param input the name of the input; null for a sink
+   * @param oldStream null if only the new pipeline has the input
+   * @param newStream null if only the running pipeline has the input
+   */
+  record Reader(
+      String component,
+      @Nullable String input,
+      @Nullable String oldStream,
+      @Nullable String newStream,
+      List<String> fields) {}
 
   private final PlannedVersion before;
   private final PlannedVersion after;
   private final RecordVersions running;
-  private final RecordVersions planned;
+  private final DelayedValues.Scope oldScope;
+  private final DelayedValues.Scope newScope;
   private final Map<Object, Integer> ids = new HashMap<>();
-  private final List<Reader> readers = new ArrayList<>();
+  private final Map<Long, DelayedValues> runningValues = new HashMap<>();
+  private final Set<String> cuts = new TreeSet<>();
+  private final List<Reader> keptReaders = new ArrayList<>();
+  private final List<Reader> addedReaders = new ArrayList<>();
 
-  DelayedValueComparison(PlannedVersion before, PlannedVersion after, RecordVersions planned) {
+  /**
+   * Prepares the comparison.
+   *
+   * @param predecessors by component of the new pipeline, the running one that it continues
+   * @param isRestored whether a component of the new pipeline keeps its state. The output of any
+   *     other stateful component is not compared, because its start or removal is checked by itself
+   */
+  DelayedValueComparison(
+      PlannedVersion before,
+      PlannedVersion after,
+      DelayedStreams oldStreams,
+      DelayedStreams newStreams,
+      Map<String, String> predecessors,
+      Predicate<String> isRestored) {
     this.before = before;
     this.after = after;
-    this.planned = planned;
     running = before.plan().graph().getRecordVersions();
-    after.analysis().components().keySet().stream()
-        .filter(before::hasComponent)
-        .forEach(this::addReaders);
-  }
-
-  private void addReaders(String name) {
-    var next = after.getComponent(name);
-    for (Signature.Output output : next.getOutputs()) {
-      if (isSink(before, output.stream()) && isSink(after, output.stream())) {
-        addReader(name, output.stream(), output.stream(), output.schema().getNames());
-      }
-    }
-    for (Signature.Input input : next.getInputs()) {
-      for (Signature.Input previous : before.getComponent(name).getInputs()) {
-        if (!Operators.isStateless(next) && previous.name().equals(input.name())) {
-          addReader(name, previous.stream(), input.stream(), after.getReadFields(name, input));
+    addCuts(before);
+    addCuts(after);
+    Map<String, String> oldNames = new HashMap<>();
+    Set<String> checkedOrigins = new HashSet<>();
+    before.analysis().pipeline().components().stream()
+        .filter(previous -> before.hasState(previous.getName()))
+        .flatMap(previous -> previous.getOutputs().stream())
+        .forEach(output -> checkedOrigins.add(output.stream()));
+    for (Component next : after.analysis().pipeline().components()) {
+      String name = next.getName();
+      String oldName = after.isBuiltIn(name) ? name : predecessors.getOrDefault(name, name);
+      for (Signature.Output output : next.getOutputs()) {
+        String oldStream = oldName + output.stream().substring(name.length());
+        if (!after.isBuiltIn(name) || cuts.contains(name)) {
+          checkedOrigins.add(oldStream);
+          boolean isCompared =
+              newStreams.contains(output.stream())
+                  && (!after.hasState(name) || isRestored.test(name));
+          oldNames.put(output.stream(), isCompared ? oldStream : null);
         }
       }
+      addReaders(next, oldName);
     }
+    newScope = new DelayedValues.Scope(after, cuts, oldNames::get);
+    // An origin that waiting records no longer reach is itself a reader with other input.
+    oldScope =
+        new DelayedValues.Scope(
+            before,
+            cuts,
+            stream ->
+                oldNames.containsValue(stream)
+                        || (oldStreams.contains(stream) && !checkedOrigins.contains(stream))
+                    ? stream
+                    : null);
   }
 
-  private void addReader(String name, String oldStream, String newStream, List<String> fields) {
-    Schema previous = before.plan().graph().getSchema(oldStream);
-    Schema next = after.plan().graph().getSchema(newStream);
-    List<String> keptFields =
-        fields.stream()
-            .filter(previous.getNames()::contains)
-            .filter(field -> getFieldType(previous, field) == getFieldType(next, field))
-            .toList();
-    readers.add(new Reader(name, oldStream, newStream, keptFields));
+  /** Cuts each cycle of built-ins, and each stream with too many paths. */
+  private void addCuts(PlannedVersion version) {
+    Map<String, Integer> pathCounts = new HashMap<>();
+    new TreeSet<>(version.analysis().components().keySet())
+        .forEach(name -> countPaths(version, name, pathCounts));
   }
 
-  private static FieldType getFieldType(Schema schema, String field) {
-    return schema.fields().get(schema.requireIndex(field)).type();
+  private int countPaths(PlannedVersion version, String stream, Map<String, Integer> pathCounts) {
+    if (!version.isBuiltIn(stream)) {
+      return 1;
+    }
+    Integer count = pathCounts.putIfAbsent(stream, 0);
+    if (count == null) {
+      count =
+          version.getComponent(stream).getInputs().stream()
+              .mapToInt(input -> countPaths(version, input.stream(), pathCounts))
+              .sum();
+      pathCounts.put(stream, count);
+    }
+    if (count == 0 || count > MAX_PATH_COUNT) {
+      cuts.add(stream);
+    }
+    return cuts.contains(stream) ? 1 : count;
+  }
+
+  private void addReaders(Component next, String oldName) {
+    String name = next.getName();
+    for (Signature.Output output : next.getOutputs()) {
+      String stream = output.stream();
+      if (isSink(after, stream)) {
+        (isSink(before, stream) ? keptReaders : addedReaders)
+            .add(new Reader(name, null, stream, stream, output.schema().getNames()));
+      }
+    }
+    if (after.isBuiltIn(name)) {
+      return;
+    }
+    boolean isKept = before.hasComponent(oldName) && !before.isBuiltIn(oldName);
+    Map<String, Signature.Input> oldInputs = new LinkedHashMap<>();
+    if (isKept) {
+      before.getComponent(oldName).getInputs().forEach(input -> oldInputs.put(input.name(), input));
+    }
+    for (Signature.Input input : next.getInputs()) {
+      Signature.Input previous = oldInputs.remove(input.name());
+      Set<String> fields = new TreeSet<>(after.getReadFields(name, input));
+      fields.addAll(after.getTask(name).inputs().get(next.getInputs().indexOf(input)).fields());
+      if (previous != null) {
+        fields.addAll(before.getReadFields(oldName, previous));
+      }
+      String oldStream = previous == null ? null : previous.stream();
+      (isKept ? keptReaders : addedReaders)
+          .add(new Reader(name, input.name(), oldStream, input.stream(), List.copyOf(fields)));
+    }
+    oldInputs.values().stream()
+        .map(input -> new Reader(name, input.name(), input.stream(), null, List.of()))
+        .forEach(keptReaders::add);
   }
 
   private static boolean isSink(PlannedVersion version, String stream) {
@@ -89,43 +171,144 @@ final class DelayedValueComparison {
         .anyMatch(stream::equals);
   }
 
-  /** Returns, by reader, a value that is not proven equal for the records of {@code origin}. */
-  Map<Reader, String> findDifferences(String origin) {
-    Map<Reader, String> differences = new LinkedHashMap<>();
-    for (long version : findVersions()) {
-      Pair values = createPair(origin, version);
-      for (Reader reader : readers) {
-        if (!values.previous.isReached(reader.oldStream)
-            || !values.next.isReached(reader.newStream)) {
-          continue;
-        }
-        if (!values.hasEqualConditions(reader)) {
-          differences.put(reader, "a filter");
-        }
-        reader.fields.stream()
-            .filter(field -> !values.hasEqualField(reader, field))
-            .forEach(field -> differences.put(reader, "the field '" + field + "'"));
-      }
-    }
-    return differences;
+  /** Returns the readers of both pipelines, and one of all fields for each cut. */
+  List<Reader> getComparedReaders() {
+    return Stream.concat(cuts.stream().map(this::createCutReader), keptReaders.stream()).toList();
   }
 
-  /** Returns one record version of each range in which the running definitions are equal. */
-  private List<Long> findVersions() {
+  private Reader createCutReader(String cut) {
+    return new Reader(
+        cut,
+        null,
+        before.isBuiltIn(cut) ? cut : null,
+        after.isBuiltIn(cut) ? cut : null,
+        after.isBuiltIn(cut) ? after.plan().graph().getSchema(cut).getNames() : List.of());
+  }
+
+  List<Reader> getAddedReaders() {
+    return addedReaders;
+  }
+
+  /** Returns the last record version of each range in which the running definitions are equal. */
+  List<Long> findVersions() {
     return Stream.concat(
             running.definitions().values().stream()
                 .flatMap(List::stream)
                 .map(definition -> definition.endVersion() - 1),
             Stream.of(running.current()))
         .distinct()
+        .sorted()
         .toList();
   }
 
-  private Pair createPair(String origin, long version) {
-    return new Pair(
-        new DelayedValues(
-            before, origin, each -> running.getDefinitions(each).getValue(version), ids),
-        new DelayedValues(
-            after, origin, each -> planned.getDefinitions(each).getValue(version), ids));
+  /** Returns what the new pipeline computes with the earlier definitions {@code planned}. */
+  DelayedValues describeValues(Map<String, List<EarlierDefinition>> planned, long version) {
+    return createValues(newScope, planned, version);
+  }
+
+  private DelayedValues createValues(
+      DelayedValues.Scope scope, Map<String, List<EarlierDefinition>> definitions, long version) {
+    return new DelayedValues(
+        scope,
+        component ->
+            EarlierDefinition.appendCurrent(
+                    definitions.getOrDefault(component.getName(), List.of()), component)
+                .getValue(version),
+        ids);
+  }
+
+  /** Compares {@code values} at {@code reader} with those of the running plan. */
+  PathDifference comparePaths(Reader reader, DelayedValues values, long version) {
+    DelayedValues expected =
+        runningValues.computeIfAbsent(
+            version, _ -> createValues(oldScope, running.definitions(), version));
+    return PathDifference.of(
+        findPaths(expected, reader.oldStream),
+        findPaths(values, reader.newStream),
+        findKeptFields(reader));
+  }
+
+  private static List<Path> findPaths(DelayedValues values, @Nullable String stream) {
+    return stream == null ? List.of() : values.findPaths(stream);
+  }
+
+  /** An added or retyped field has no earlier value. */
+  private List<String> findKeptFields(Reader reader) {
+    if (reader.oldStream == null || reader.newStream == null) {
+      return List.of();
+    }
+    Schema previous = before.plan().graph().getSchema(reader.oldStream);
+    Schema next = after.plan().graph().getSchema(reader.newStream);
+    return reader.fields.stream()
+        .filter(field -> previous.indexOf(field) >= 0 && next.indexOf(field) >= 0)
+        .filter(
+            field ->
+                previous.getField(previous.indexOf(field)).type()
+                    == next.getField(next.indexOf(field)).type())
+        .toList();
+  }
+
+  /** Returns, by kept reader, a value that is not proven equal for the waiting records. */
+  Map<Reader, String> findDifferences(Map<String, List<EarlierDefinition>> planned) {
+    Map<Reader, String> differences = new LinkedHashMap<>();
+    for (long version : findVersions()) {
+      DelayedValues values = describeValues(planned, version);
+      for (Reader reader : keptReaders) {
+        Set<String> builtIns = findBuiltIns(reader);
+        Stream.concat(
+                Stream.of(reader),
+                cuts.stream().filter(builtIns::contains).map(this::createCutReader))
+            .map(each -> comparePaths(each, values, version))
+            .filter(difference -> difference.getDistance() > 0)
+            .findFirst()
+            .ifPresent(difference -> differences.put(reader, difference.describeFirst()));
+      }
+    }
+    return differences;
+  }
+
+  /** Returns the built-ins of both pipelines before {@code reader}. */
+  Set<String> findBuiltIns(Reader reader) {
+    Set<String> names = after.findBuiltIns(reader.newStream);
+    names.addAll(before.findBuiltIns(reader.oldStream));
+    return names;
+  }
+
+  /**
+   * Returns the built-ins that lead to no kept reader, and whose earlier definitions give an added
+   * reader values that no reader of the running pipeline would have got.
+   */
+  Set<String> findUnverifiedBuiltIns(Map<String, List<EarlierDefinition>> planned) {
+    Set<String> names = new HashSet<>();
+    addedReaders.stream()
+        .filter(reader -> findOldReadStreams().noneMatch(old -> isEqual(reader, old, planned)))
+        .forEach(reader -> names.addAll(after.findBuiltIns(reader.newStream)));
+    keptReaders.forEach(reader -> names.removeAll(after.findBuiltIns(reader.newStream)));
+    return names;
+  }
+
+  private Stream<String> findOldReadStreams() {
+    return Stream.concat(
+            before.analysis().pipeline().sinks().stream().map(Sink::stream),
+            before.analysis().pipeline().components().stream()
+                .filter(component -> !before.isBuiltIn(component.getName()))
+                .flatMap(component -> component.getInputs().stream())
+                .map(Signature.Input::stream))
+        .filter(before::isBuiltIn);
+  }
+
+  private boolean isEqual(
+      Reader added, String oldStream, Map<String, List<EarlierDefinition>> planned) {
+    Reader reader =
+        new Reader(
+            added.component,
+            null,
+            oldStream,
+            Objects.requireNonNull(added.newStream),
+            added.fields);
+    return findVersions().stream()
+        .allMatch(
+            version ->
+                comparePaths(reader, describeValues(planned, version), version).getDistance() == 0);
   }
 }

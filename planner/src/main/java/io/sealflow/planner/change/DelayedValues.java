@@ -1,34 +1,75 @@
 package io.sealflow.planner.change;
 
+import io.sealflow.api.Field;
+import io.sealflow.api.FieldType;
 import io.sealflow.model.Component;
 import io.sealflow.model.LookupTable;
-import io.sealflow.model.Signature;
 import io.sealflow.model.expression.Expression;
-import io.sealflow.operators.factory.Operators;
-import io.sealflow.planner.change.Definitions.Constants;
+import io.sealflow.model.expression.Expressions;
+import io.sealflow.operators.EarlierDefinition;
 import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Describes what the stateless built-ins compute from a record of one origin stream and one record
- * version. The descriptions do not depend on how those components are named, split or merged.
+ * Describes what the stateless built-ins compute from the waiting records of one record version. A
+ * stream is a multiset of paths, each of which yields at most one row for a record of its origin.
+ * The ids do not depend on how the components are named, split or merged.
  */
 final class DelayedValues {
-  private final PlannedVersion pipeline;
-  private final String origin;
-  private final UnaryOperator<Component> selectDefinition;
+  static final Expression TRUE = new Expression.Literal(FieldType.BOOL, true);
+
+  /**
+   * A function of the fields of the origin.
+   *
+   * @param id equal only for equal functions
+   * @param expression null for a field of the origin or of a table
+   * @param operands the values of the operands of {@code expression}, or of the key of a table
+   */
+  record Value(int id, FieldType type, @Nullable Expression expression, List<Value> operands) {}
+
+  /** One component of a path, which reads {@code fields} at its input {@code input}. */
+  record Step(
+      Component component, EarlierDefinition definition, int input, Map<String, Value> fields) {}
+
+  /**
+   * The row that one sequence of built-ins computes.
+   *
+   * @param conditions by id, the conjuncts that a record must satisfy
+   * @param failingValues the ids of the values that are computed for each row that arrives, and
+   *     that can fail other than by an overflow
+   */
+  record Path(
+      String origin,
+      List<Step> steps,
+      Map<String, Value> fields,
+      Map<Integer, Value> conditions,
+      Set<Integer> failingValues) {}
+
+  /**
+   * Where the paths of one pipeline start.
+   *
+   * @param cuts the streams of built-ins that are not expanded for their readers
+   * @param findOrigin returns, for a stream that is not expanded, its name in the running pipeline;
+   *     or null if no waiting record reaches it
+   */
+  record Scope(
+      PlannedVersion pipeline, Set<String> cuts, Function<String, @Nullable String> findOrigin) {}
+
+  private final Scope scope;
+  private final Function<Component, EarlierDefinition> selectDefinition;
   private final Map<Object, Integer> ids;
-  private final Map<List<String>, Object> fields = new HashMap<>();
-  private final Map<String, Set<Object>> conditions = new HashMap<>();
-  private final Map<String, Boolean> reachedStreams = new HashMap<>();
+  private final Map<String, List<Path>> paths = new HashMap<>();
 
   /**
    * Creates the descriptions for one pipeline.
@@ -37,78 +78,142 @@ final class DelayedValues {
    * @param ids as for {@link Definitions}
    */
   DelayedValues(
-      PlannedVersion pipeline,
-      String origin,
-      UnaryOperator<Component> selectDefinition,
+      Scope scope,
+      Function<Component, EarlierDefinition> selectDefinition,
       Map<Object, Integer> ids) {
-    this.pipeline = pipeline;
-    this.origin = origin;
+    this.scope = scope;
     this.selectDefinition = selectDefinition;
     this.ids = ids;
   }
 
-  /** Returns whether {@code stream} gets rows of the origin through stateless built-ins alone. */
-  boolean isReached(String stream) {
-    Boolean isReached = reachedStreams.putIfAbsent(stream, false);
-    if (isReached == null) {
-      isReached = stream.equals(origin) || findReachedInputs(stream).findAny().isPresent();
-      reachedStreams.put(stream, isReached);
-    }
-    return isReached;
-  }
-
-  /** Returns the conjuncts of the filters between the origin and {@code stream}. */
-  Set<Object> describeConditions(String stream) {
-    Set<Object> result = new HashSet<>();
-    Set<Object> known = conditions.putIfAbsent(stream, result);
-    if (known != null) {
-      return known;
-    }
-    findReachedInputs(stream).forEach(input -> result.addAll(describeConditions(input)));
-    if (findBuiltIn(stream) instanceof Component.Filter filter) {
-      splitConjunction(filter.where())
-          .forEach(conjunct -> result.add(describeExpression(filter, conjunct)));
+  /** Returns the paths that end in {@code stream}, which is expanded also if it is a cut. */
+  List<Path> findPaths(String stream) {
+    List<Path> result = paths.get(stream);
+    if (result == null) {
+      result = scope.pipeline.isBuiltIn(stream) ? expandStream(stream) : startPath(stream);
+      paths.put(stream, result);
     }
     return result;
   }
 
-  /** Returns the value of {@code field} as a function of the fields of the origin. */
-  Object describeField(String stream, String field) {
-    List<String> key = List.of(stream, field);
-    Object description = fields.putIfAbsent(key, key);
-    if (description == null) {
-      description = computeField(stream, field);
-      if (!(description instanceof Integer)) {
-        description = ids.computeIfAbsent(description, _ -> ids.size());
+  private List<Path> expandStream(String stream) {
+    Component component = scope.pipeline.getComponent(stream);
+    EarlierDefinition definition = selectDefinition.apply(component);
+    List<Path> result = new ArrayList<>();
+    for (int index = 0; index < component.getInputs().size(); index++) {
+      String input = component.getInputs().get(index).stream();
+      for (Path path : scope.cuts.contains(input) ? startPath(input) : findPaths(input)) {
+        result.add(extendPath(path, new Step(component, definition, index, path.fields)));
       }
-      fields.put(key, description);
     }
-    return description;
+    return result;
   }
 
-  private Object computeField(String stream, String field) {
-    return switch (findBuiltIn(stream)) {
-      case null -> List.of(stream, field);
-      case Component.Mapping mapping ->
-          describeExpression(mapping, Definitions.findExpression(mapping.fields(), field));
-      case Component.Lookup lookup when lookup.getInputs().getFirst().schema().indexOf(field) < 0 ->
-          describeTableField(lookup, field);
-      default -> {
-        Set<Object> branches =
-            findReachedInputs(stream)
-                .map(input -> describeField(input, field))
-                .collect(Collectors.toSet());
-        yield branches.size() == 1 ? branches.iterator().next() : branches;
+  private List<Path> startPath(String stream) {
+    String origin = scope.findOrigin.apply(stream);
+    if (origin == null) {
+      return List.of();
+    }
+    Map<String, Value> fields = new HashMap<>();
+    for (Field field : scope.pipeline.plan().graph().getSchema(stream).fields()) {
+      fields.put(
+          field.name(),
+          new Value(
+              getId(List.of(origin, field.name(), field.type())), field.type(), null, List.of()));
+    }
+    return List.of(new Path(origin, List.of(), fields, Map.of(), Set.of()));
+  }
+
+  private Path extendPath(Path path, Step step) {
+    Map<Integer, Value> conditions = new LinkedHashMap<>(path.conditions);
+    Set<Integer> failingValues = new HashSet<>(path.failingValues);
+    Stream.of(step.definition.inputConditions().get(step.input), step.definition.condition())
+        .flatMap(DelayedValues::splitConjunction)
+        .forEach(
+            conjunct -> {
+              Value value = describeExpression(conjunct, path.fields);
+              conditions.putIfAbsent(value.id, value);
+              addFailingValues(conjunct, path.fields, failingValues);
+            });
+    step.definition
+        .results()
+        .forEach(result -> addFailingValues(result.expression(), path.fields, failingValues));
+    Map<String, Value> fields = new HashMap<>(path.fields);
+    Component component = step.definition.applyTo(step.component);
+    if (component instanceof Component.Mapping mapping) {
+      fields.clear();
+      mapping
+          .fields()
+          .forEach(
+              field ->
+                  fields.put(field.name(), describeExpression(field.expression(), path.fields)));
+    } else if (component instanceof Component.Lookup lookup) {
+      List<Value> keys = lookup.on().stream().map(key -> getValue(path.fields, key)).toList();
+      for (Field field : lookup.table().schema().fields()) {
+        if (!lookup.on().contains(field.name())) {
+          int id = getId(List.of(getIds(keys), field.type(), findTableId(lookup, field.name())));
+          fields.put(field.name(), new Value(id, field.type(), null, keys));
+        }
       }
-    };
+    }
+    List<Step> steps = Stream.concat(path.steps.stream(), Stream.of(step)).toList();
+    return new Path(path.origin, steps, fields, conditions, failingValues);
   }
 
-  private Object describeTableField(Component.Lookup lookup, String field) {
-    String input = lookup.getInputs().getFirst().stream();
-    return List.of(
-        field,
-        lookup.on().stream().map(key -> describeField(input, key)).toList(),
-        findTableId(lookup, field));
+  /** An operand that is evaluated only under a condition counts as a part of its parent. */
+  private void addFailingValues(
+      Expression expression, Map<String, Value> fields, Set<Integer> failingValues) {
+    boolean canFail = FailingOperations.hasRestrictedDomain(expression);
+    List<Expression> operands = expression.getOperands();
+    for (int index = 0; index < operands.size(); index++) {
+      Set<Integer> guardedValues = new HashSet<>();
+      boolean isGuarded = !FailingOperations.findConditions(expression, index).isEmpty();
+      addFailingValues(operands.get(index), fields, isGuarded ? guardedValues : failingValues);
+      canFail |= !guardedValues.isEmpty();
+    }
+    if (canFail) {
+      failingValues.add(describeExpression(expression, fields).id);
+    }
+  }
+
+  /** Returns the value of {@code expression}, which reads {@code fields}. */
+  Value describeExpression(Expression expression, Map<String, Value> fields) {
+    if (expression instanceof Expression.FieldReference reference) {
+      return getValue(fields, reference.field().name());
+    }
+    // Since V2, the loader adds such a cast to remove -0.0.
+    if (expression instanceof Expression.Cast cast && cast.type() == cast.operand().type()) {
+      return describeExpression(cast.operand(), fields);
+    }
+    Object operation =
+        Definitions.describeSyntax(
+            Expressions.mapOperands(expression, each -> new Expression.Literal(each.type(), null)));
+    List<Value> operands =
+        expression.getOperands().stream().map(each -> describeExpression(each, fields)).toList();
+    return new Value(
+        getId(List.of(operation, getIds(operands))), expression.type(), expression, operands);
+  }
+
+  private static List<Integer> getIds(List<Value> values) {
+    return values.stream().map(Value::id).toList();
+  }
+
+  static Value getValue(Map<String, Value> fields, String name) {
+    return Objects.requireNonNull(fields.get(name), name);
+  }
+
+  /** Returns the conjuncts other than the literal true; none for null. */
+  static Stream<Expression> splitConjunction(@Nullable Expression condition) {
+    if (condition == null || condition.equals(TRUE)) {
+      return Stream.empty();
+    }
+    return condition instanceof Expression.And(var operands)
+        ? operands.stream().flatMap(DelayedValues::splitConjunction)
+        : Stream.of(condition);
+  }
+
+  private int getId(Object description) {
+    return ids.computeIfAbsent(description, _ -> ids.size());
   }
 
   /**
@@ -122,47 +227,26 @@ final class DelayedValues {
             .toList();
     Integer id = ids.get(columns);
     if (id == null) {
+      // A row with null yields the same as no row.
+      int[] rows =
+          IntStream.range(0, table.rowCount())
+              .filter(row -> columns.getLast().getObject(row) != null)
+              .toArray();
       var cells =
           new AbstractList<@Nullable Object>() {
             @Override
             public @Nullable Object get(int index) {
-              return columns.get(index % columns.size()).getObject(index / columns.size());
+              return columns.get(index % columns.size()).getObject(rows[index / columns.size()]);
             }
 
             @Override
             public int size() {
-              return columns.size() * table.rowCount();
+              return columns.size() * rows.length;
             }
           };
-      id = ids.computeIfAbsent(cells, _ -> ids.size());
+      id = getId(cells);
       ids.put(columns, id);
     }
     return id;
-  }
-
-  private Object describeExpression(Component component, @Nullable Expression expression) {
-    String input = component.getInputs().getFirst().stream();
-    return Definitions.describeValue(
-        expression, Constants.COMPARED, field -> describeField(input, field));
-  }
-
-  private static Stream<Expression> splitConjunction(Expression condition) {
-    return condition instanceof Expression.And(var operands)
-        ? operands.stream().flatMap(DelayedValues::splitConjunction)
-        : Stream.of(condition);
-  }
-
-  private Stream<String> findReachedInputs(String stream) {
-    Component component = findBuiltIn(stream);
-    return component == null
-        ? Stream.empty()
-        : component.getInputs().stream().map(Signature.Input::stream).filter(this::isReached);
-  }
-
-  private @Nullable Component findBuiltIn(String stream) {
-    Component producer = pipeline.plan().graph().findProducer(stream);
-    return producer != null && Operators.isStateless(producer)
-        ? selectDefinition.apply(producer)
-        : null;
   }
 }

@@ -52,11 +52,7 @@ final class FailingOperations {
   private Object describeOperation(Expression operation, List<Guard> guards) {
     List<Expression> restricted = findRestrictedOperands(operation);
     // Another constant in a guard may admit the operands that it has excluded, such as 0 or NaN.
-    boolean needsGuard =
-        operation instanceof Expression.Cast
-            || operation instanceof Expression.Call
-            || !restricted.isEmpty();
-    Constants constants = needsGuard ? Constants.COMPARED : Constants.IGNORED;
+    Constants constants = hasRestrictedDomain(operation) ? Constants.COMPARED : Constants.IGNORED;
     return List.of(
         describeValue.apply(operation, Constants.IGNORED),
         restricted.stream().map(this::describeSign).toList(),
@@ -71,7 +67,15 @@ final class FailingOperations {
             .toList());
   }
 
-  private static List<Expression> findConditions(Expression parent, int index) {
+  /** Returns whether {@code operation} itself can fail other than by an arithmetic overflow. */
+  static boolean hasRestrictedDomain(Expression operation) {
+    return ExpressionProperties.canNodeFail(operation)
+        && (operation instanceof Expression.Cast
+            || operation instanceof Expression.Call
+            || !findRestrictedOperands(operation).isEmpty());
+  }
+
+  static List<Expression> findConditions(Expression parent, int index) {
     List<Expression> operands = parent.getOperands();
     return switch (parent) {
       case Expression.Case _ ->

@@ -4,6 +4,7 @@ import io.sealflow.analyzer.Analysis;
 import io.sealflow.model.Component;
 import io.sealflow.model.Signature;
 import io.sealflow.operators.custom.ComponentJars;
+import io.sealflow.operators.factory.Operators;
 import io.sealflow.plan.Plan;
 import io.sealflow.plan.Shuffle;
 import io.sealflow.plan.StagePlan;
@@ -108,6 +109,21 @@ record PlannedVersion(Bundle bundle, Analysis analysis, Plan plan, Definitions d
 
   boolean hasComponent(String name) {
     return analysis.components().containsKey(name);
+  }
+
+  boolean isBuiltIn(String name) {
+    return hasComponent(name) && Operators.isStateless(getComponent(name));
+  }
+
+  /** Returns the stateless built-ins between {@code stream} and the nearest other producers. */
+  Set<String> findBuiltIns(@Nullable String stream) {
+    Set<String> names = new HashSet<>();
+    if (stream != null && isBuiltIn(stream)) {
+      names.add(stream);
+      names.addAll(findUpstream(stream, this::isBuiltIn));
+      names.removeIf(name -> !isBuiltIn(name));
+    }
+    return names;
   }
 
   boolean hasState(String name) {

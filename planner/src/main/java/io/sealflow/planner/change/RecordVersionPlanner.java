@@ -1,29 +1,28 @@
 package io.sealflow.planner.change;
 
+import static io.sealflow.planner.change.DelayedStreams.isBuffered;
+import static io.sealflow.planner.change.DelayedStreams.isUnordered;
+
+import io.sealflow.api.Schema;
 import io.sealflow.model.Component;
-import io.sealflow.model.ComponentPath;
-import io.sealflow.model.Signature;
-import io.sealflow.model.expression.Expressions;
 import io.sealflow.model.expression.NamedExpression;
 import io.sealflow.operators.EarlierDefinition;
 import io.sealflow.operators.EarlierTable;
 import io.sealflow.operators.RecordVersions;
 import io.sealflow.operators.custom.CustomFactory;
-import io.sealflow.operators.factory.Operators;
-import io.sealflow.plan.Task;
 import io.sealflow.planner.change.ComponentChange.Risk;
 import io.sealflow.protocol.metadata.ComponentStart;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.ObjIntConsumer;
-import java.util.stream.IntStream;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -39,9 +38,8 @@ final class RecordVersionPlanner {
   private final Map<String, ComponentChange> changes;
   private final RecordVersions running;
 
-  /** The streams that may still get rows of records from before the switch. */
-  private final Set<String> delayedStreams = new HashSet<>();
-
+  private final DelayedStreams delayedStreams;
+  private final Map<String, Map<String, Long>> minVersions = new TreeMap<>();
   private final Map<String, List<EarlierDefinition>> definitions = new TreeMap<>();
   private final Map<String, Set<Integer>> versionedInputs = new TreeMap<>();
   private final Set<String> versionedStreams = new TreeSet<>();
@@ -59,63 +57,103 @@ final class RecordVersionPlanner {
     this.changes = changes;
     running = before.plan().graph().getRecordVersions();
     currentVersion = running.current();
-    Set<String> names = after.analysis().components().keySet();
-    for (boolean hasGrown = true; hasGrown; ) {
-      hasGrown =
-          delayedStreams.addAll(
-              names.stream()
-                  .flatMap(
-                      name ->
-                          findDelayedInputs(name).flatMap(input -> findCausedStreams(name, input)))
-                  .toList());
+    delayedStreams = new DelayedStreams(after, this::inheritsWaitingRows);
+    for (String name : after.analysis().components().keySet()) {
+      addPredecessor(name);
+      Map<String, Long> versions = running.minVersions().get(predecessors.getOrDefault(name, name));
+      if (versions != null) {
+        minVersions.put(name, new TreeMap<>(versions));
+      }
     }
-    names.forEach(this::addPredecessor);
     predecessors.forEach(this::addDefinitions);
-    before.analysis().components().keySet().stream()
-        .filter(this::dropsNeededDefinition)
-        .forEach(name -> addRisk(name, "it is removed or renamed"));
     // With an equal file, only corrected rules can change a constant, and those apply to all
     // records.
     if (!before.bundle().pipelineText().equals(after.bundle().pipelineText())) {
-      verifyDelayedValues();
+      var comparison =
+          new DelayedValueComparison(
+              before,
+              after,
+              new DelayedStreams(before, this::inheritsWaitingRows),
+              delayedStreams,
+              predecessors,
+              name -> hasStart(name, ComponentStart.RESTORED));
+      synthesizeDefinitions(comparison);
+      verifyDelayedValues(comparison);
     }
+    // The output of a component that starts anew has no earlier definitions.
+    after.analysis().components().keySet().stream()
+        .filter(name -> after.hasState(name) && !hasStart(name, ComponentStart.RESTORED))
+        .forEach(name -> raiseMinVersions(name, _ -> true));
     definitions
         .keySet()
-        .forEach(name -> visitDelayedInputs(name, versionedStreams, this::addVersionedInput));
+        .forEach(
+            name -> delayedStreams.visitInputs(name, versionedStreams, this::addVersionedInput));
   }
 
   private void addPredecessor(String name) {
     if (appliesToEarlierRecords(name)) {
       predecessors.put(name, name);
-    } else if (findDelayedInputs(name).findAny().isPresent()) {
-      new MapPredecessors(before, after)
-          .findPredecessor(name)
+    } else if (delayedStreams.reachesComponent(name) && !after.hasState(name)) {
+      (after.getComponent(name) instanceof Component.Mapping
+              ? new MapPredecessors(before, after).findPredecessor(name)
+              : findRenamedComponent(name))
           .ifPresent(previous -> predecessors.put(name, previous));
     }
   }
 
+  /** Returns a dropped stateless component of the same shape, preferably an unchanged one. */
+  private Optional<String> findRenamedComponent(String name) {
+    Object shape = describeShape(after.getComponent(name));
+    return before.analysis().components().keySet().stream()
+        .filter(each -> !before.hasState(each) && !isInBothVersions(each))
+        .filter(each -> !predecessors.containsValue(each))
+        .filter(each -> describeShape(before.getComponent(each)).equals(shape))
+        .min(Comparator.comparing(each -> !isUnchanged(each, name)));
+  }
+
+  private void synthesizeDefinitions(DelayedValueComparison comparison) {
+    for (long version : comparison.findVersions()) {
+      var synthesized =
+          new DefinitionSynthesizer(
+                  after, comparison, name -> !hasNewlyConfluentReader(name), definitions, version)
+              .synthesizeDefinitions();
+      definitions.clear();
+      synthesized.forEach(this::putDefinitions);
+    }
+  }
+
+  private void putDefinitions(String name, List<EarlierDefinition> earlier) {
+    definitions.put(name, earlier);
+    currentVersion = Math.max(currentVersion, earlier.getLast().endVersion());
+  }
+
   /**
    * Refuses the change at each reader whose values are not proven equal. The stateless built-ins
-   * before it lose their earlier definitions, so an acceptance applies only the new pipeline's.
-   * That can affect other readers, so the comparison repeats until no definition is removed.
+   * before it lose their earlier definitions, and the records that arrive there get the current
+   * version, so an acceptance applies only the new pipeline's definitions to them. That can affect
+   * other readers, so the comparison repeats until no definition is removed.
    */
-  private void verifyDelayedValues() {
+  private void verifyDelayedValues(DelayedValueComparison comparison) {
     Set<String> refusedNames = Set.copyOf(risks.keySet());
+    Set<String> unprovenNames = new HashSet<>();
     Map<String, String> refusedValues = new TreeMap<>();
     for (boolean hasRemoved = true; hasRemoved; ) {
-      Set<String> removedNames = new HashSet<>();
-      findDifferences()
+      Set<String> removedNames = comparison.findUnverifiedBuiltIns(definitions);
+      comparison
+          .findDifferences(definitions)
           .forEach(
               (reader, value) -> {
-                Set<String> path = findBuiltIns(after, reader.newStream());
-                removedNames.addAll(path);
-                path.addAll(findBuiltIns(before, reader.oldStream()));
-                if (!isRefusedByComponents(path, refusedNames)) {
+                removedNames.addAll(after.findBuiltIns(reader.newStream()));
+                raiseMinVersions(reader.component(), input -> input.equals(reader.input()));
+                Set<String> builtIns = comparison.findBuiltIns(reader);
+                unprovenNames.addAll(builtIns);
+                if (!isRefusedByComponents(builtIns, refusedNames)) {
                   refusedValues.putIfAbsent(reader.component(), value);
                 }
               });
       hasRemoved = definitions.keySet().removeAll(removedNames);
     }
+    risks.keySet().removeIf(name -> after.isBuiltIn(name) && !unprovenNames.contains(name));
     refusedValues.forEach(
         (name, value) ->
             risks.merge(
@@ -127,12 +165,25 @@ final class RecordVersionPlanner {
                     new Risk(first.reason() + "; and " + second.reason(), first.remedy())));
   }
 
+  /**
+   * Gives the current version to the waiting records that arrive at the selected inputs of {@code
+   * name}.
+   */
+  private void raiseMinVersions(String name, Predicate<String> isSelected) {
+    if (currentVersion > 0) {
+      after.getComponent(name).getInputs().stream()
+          .filter(input -> isSelected.test(input.name()) && delayedStreams.contains(input.stream()))
+          .forEach(
+              input ->
+                  minVersions
+                      .computeIfAbsent(name, _ -> new TreeMap<>())
+                      .put(input.name(), currentVersion));
+    }
+  }
+
   /** Returns whether the refusals of {@code refusedNames} cover each change in {@code path}. */
   private boolean isRefusedByComponents(Set<String> path, Set<String> refusedNames) {
     Set<String> otherNames = new HashSet<>(path);
-    refusedNames.stream()
-        .filter(name -> path.contains(name) && !after.hasComponent(name))
-        .forEach(name -> findSuccessors(name).forEach(otherNames::remove));
     return otherNames.removeAll(refusedNames)
         && otherNames.stream()
             .allMatch(
@@ -140,31 +191,6 @@ final class RecordVersionPlanner {
                     isInBothVersions(name)
                         && isUnchanged(name, name)
                         && running.getEarlierDefinitions(name).isEmpty());
-  }
-
-  private Map<DelayedValueComparison.Reader, String> findDifferences() {
-    var comparison = new DelayedValueComparison(before, after, createVersions());
-    Map<DelayedValueComparison.Reader, String> differences = new LinkedHashMap<>();
-    delayedStreams.stream()
-        .filter(stream -> !isBuiltIn(after, stream))
-        .sorted()
-        .forEach(origin -> differences.putAll(comparison.findDifferences(origin)));
-    return differences;
-  }
-
-  /** Returns the stateless built-ins between {@code stream} and the nearest other producers. */
-  private static Set<String> findBuiltIns(PlannedVersion version, String stream) {
-    Set<String> names = new HashSet<>();
-    if (isBuiltIn(version, stream)) {
-      names.add(stream);
-      names.addAll(version.findUpstream(stream, name -> isBuiltIn(version, name)));
-      names.removeIf(name -> !isBuiltIn(version, name));
-    }
-    return names;
-  }
-
-  private static boolean isBuiltIn(PlannedVersion version, String name) {
-    return version.hasComponent(name) && Operators.isStateless(version.getComponent(name));
   }
 
   RecordVersions createVersions() {
@@ -184,7 +210,8 @@ final class RecordVersionPlanner {
                 name ->
                     after.getComponent(name) instanceof Component.Threshold
                         && isUnordered(after, name))
-            .toList());
+            .toList(),
+        minVersions);
   }
 
   /** Returns, by component, the changes that records from before the switch would get. */
@@ -198,11 +225,11 @@ final class RecordVersionPlanner {
    */
   Map<String, Set<String>> findDrainedComponents() {
     Map<String, Set<String>> drained = new TreeMap<>();
-    for (String name : after.analysis().components().keySet()) {
-      if (appliesToEarlierRecords(name)
-          && !Objects.requireNonNull(changes.get(name)).isAccepted()
-          && (before.hasOtherCode(after, name) || hasOtherExpiry(name))) {
-        visitDelayedInputs(
+    for (var entry : predecessors.entrySet()) {
+      String name = entry.getKey();
+      if (!Objects.requireNonNull(changes.get(name)).isAccepted()
+          && (before.hasOtherCode(entry.getValue(), after, name) || hasOtherExpiry(name))) {
+        delayedStreams.visitInputs(
             name,
             new HashSet<>(),
             (upstream, input) -> {
@@ -217,7 +244,8 @@ final class RecordVersionPlanner {
 
   /** The records of all versions share the state, so they cannot have different times to live. */
   private boolean hasOtherExpiry(String name) {
-    return before.getComponent(name) instanceof Component.Custom previous
+    return before.hasState(name)
+        && before.getComponent(name) instanceof Component.Custom previous
         && after.getComponent(name) instanceof Component.Custom next
         && !previous.parameters().equals(next.parameters())
         && getTimeToLiveMillis(before, previous) != getTimeToLiveMillis(after, next);
@@ -242,74 +270,11 @@ final class RecordVersionPlanner {
     return isInBothVersions(name)
         && (!after.hasState(name) || hasStart(name, ComponentStart.RESTORED))
         && !(component instanceof Component.Aggregate aggregate && !aggregate.running())
-        && findDelayedInputs(name).findAny().isPresent();
-  }
-
-  /** Returns the inputs at which the operator may still get records from before the switch. */
-  private Stream<Integer> findDelayedInputs(String name) {
-    List<Signature.Input> inputs = after.getComponent(name).getInputs();
-    return IntStream.range(0, inputs.size())
-        .filter(
-            index ->
-                delayedStreams.contains(inputs.get(index).stream())
-                    || inheritsWaitingRows(name, index))
-        .boxed();
-  }
-
-  private static boolean isBuffered(PlannedVersion version, String name, int index) {
-    return version.getTask(name).inputs().stream()
-        .anyMatch(input -> input.index() == index && input.handling().isBuffered());
-  }
-
-  /** Returns whether the replicas of {@code name} update their state in different orders. */
-  private static boolean isUnordered(PlannedVersion version, String name) {
-    return version.hasState(name)
-        && !version.getStage(name).mode().isOrdered()
-        && !version.getTask(name).inputs().stream()
-            .map(Task.Input::handling)
-            .allMatch(Task.Handling::isBuffered);
-  }
-
-  /** Returns the streams with rows that the same record of {@code input} causes on all replicas. */
-  private Stream<String> findCausedStreams(String name, int input) {
-    if (isUnordered(after, name) && !isBuffered(after, name, input)) {
-      return Stream.empty();
-    }
-    Signature signature = after.getComponent(name).signature();
-    List<String> outputNames =
-        signature.paths().stream()
-            .filter(
-                path ->
-                    path.emits()
-                        && !path.isFinal()
-                        && path.from().equals(signature.inputs().get(input).name()))
-            .map(ComponentPath::to)
-            .toList();
-    return signature.outputs().stream()
-        .filter(output -> outputNames.contains(output.name()))
-        .map(Signature.Output::stream);
+        && delayedStreams.reachesComponent(name);
   }
 
   private void addVersionedInput(String name, int input) {
     versionedInputs.computeIfAbsent(name, _ -> new TreeSet<>()).add(input);
-  }
-
-  /** Visits each component input through which a waiting record can reach {@code name}. */
-  private void visitDelayedInputs(
-      String name, Set<String> visitedStreams, ObjIntConsumer<String> visitor) {
-    findDelayedInputs(name).forEach(input -> visitInput(name, input, visitedStreams, visitor));
-  }
-
-  private void visitInput(
-      String name, int input, Set<String> visitedStreams, ObjIntConsumer<String> visitor) {
-    visitor.accept(name, input);
-    String stream = after.getComponent(name).getInputs().get(input).stream();
-    if (delayedStreams.contains(stream) && visitedStreams.add(stream)) {
-      String producer = Objects.requireNonNull(after.analysis().getStream(stream).component());
-      findDelayedInputs(producer)
-          .filter(index -> findCausedStreams(producer, index).anyMatch(stream::equals))
-          .forEach(index -> visitInput(producer, index, visitedStreams, visitor));
-    }
   }
 
   private void addDefinitions(String name, String previousName) {
@@ -336,8 +301,7 @@ final class RecordVersionPlanner {
       return;
     }
     if (staysConfluent(name, earlier) && !hasNewlyConfluentReader(name)) {
-      definitions.put(name, earlier);
-      currentVersion = Math.max(currentVersion, earlier.getLast().endVersion());
+      putDefinitions(name, earlier);
     } else {
       addRisk(name, "with the previous one a result would depend on the order of arrival");
     }
@@ -345,60 +309,46 @@ final class RecordVersionPlanner {
 
   private void addTables(Component.Lookup previous, Component.Lookup next) {
     String name = next.getName();
-    List<EarlierDefinition> earlier = new ArrayList<>(running.getEarlierDefinitions(name));
-    boolean isChanged = before.hasOtherTable(after, name);
-    if (!isChanged && earlier.isEmpty()) {
+    boolean isChanged =
+        before.hasOtherTable(previous.getName(), after, name)
+            || !previous.table().schema().equals(next.table().schema());
+    var adapter = new DefinitionAdapter(before, after, previous.getName(), name);
+    List<EarlierDefinition> earlier = new ArrayList<>();
+    for (EarlierDefinition definition : running.getEarlierDefinitions(previous.getName())) {
+      earlier.add(definition.withInputConditions(adapter.adaptInputConditions(definition)));
+    }
+    if (isChanged) {
+      earlier.add(EarlierDefinition.of(running.current() + 1, previous));
+    }
+    if (earlier.isEmpty()) {
       return;
     }
-    long heapBytes = isChanged ? previous.table().getHeapBytes() : 0;
-    for (EarlierDefinition definition : earlier) {
-      heapBytes += Objects.requireNonNull(definition.table()).getTable(previous).getHeapBytes();
-    }
-    if (!previous.on().equals(next.on())
-        || !previous.table().schema().equals(next.table().schema())) {
-      addRisk(name, "the previous table has other fields or another key");
+    // Each earlier table gets a copy of the added fields.
+    long addedBytes =
+        previous.table().schema().fields().containsAll(next.table().schema().fields())
+            ? 0
+            : next.table().getHeapBytes();
+    long heapBytes =
+        earlier.stream()
+            .filter(definition -> isChanged || definition.table() != null)
+            .mapToLong(
+                each ->
+                    ((Component.Lookup) each.applyTo(previous)).table().getHeapBytes() + addedBytes)
+            .sum();
+    if (!describeShape(previous).equals(describeShape(next))) {
+      addRisk(name, "the previous table has another key");
     } else if (heapBytes > MAX_EARLIER_TABLE_MEBIBYTES << 20) {
       addRisk(
           name, "its previous tables would need more than " + MAX_EARLIER_TABLE_MEBIBYTES + " MiB");
     } else {
-      if (isChanged) {
-        currentVersion = running.current() + 1;
-        earlier.add(
-            new EarlierDefinition(
-                currentVersion, null, List.of(), Map.of(), new EarlierTable(previous.table())));
-      }
-      definitions.put(name, earlier);
+      earlier.replaceAll(
+          each ->
+              isChanged
+                  ? each.withTable(
+                      new EarlierTable(((Component.Lookup) each.applyTo(previous)).table(), next))
+                  : each);
+      putDefinitions(name, earlier);
     }
-  }
-
-  /** Returns whether no new component continues the definitions of a renamed stateless one. */
-  private boolean dropsNeededDefinition(String name) {
-    if (before.hasState(name) || isInBothVersions(name) || predecessors.containsValue(name)) {
-      return false;
-    }
-    boolean getsWaitingRecords =
-        before.findUpstream(name, upstream -> !isInBothVersions(upstream)).stream()
-            .filter(this::isInBothVersions)
-            .flatMap(upstream -> after.getComponent(upstream).getOutputs().stream())
-            .anyMatch(output -> delayedStreams.contains(output.stream()));
-    if (!getsWaitingRecords) {
-      return false;
-    }
-    List<String> successors = findSuccessors(name);
-    boolean hasEarlierDefinitions = !running.getEarlierDefinitions(name).isEmpty();
-    return successors.isEmpty()
-        ? hasEarlierDefinitions && hasRemainingReader(name)
-        : hasEarlierDefinitions
-            || successors.stream().noneMatch(successor -> isUnchanged(name, successor));
-  }
-
-  private List<String> findSuccessors(String droppedName) {
-    Object shape = describeShape(before.getComponent(droppedName));
-    return after.analysis().components().keySet().stream()
-        .filter(
-            name ->
-                !isInBothVersions(name) && describeShape(after.getComponent(name)).equals(shape))
-        .toList();
   }
 
   private boolean isUnchanged(String name, String successor) {
@@ -414,14 +364,14 @@ final class RecordVersionPlanner {
         && before.getComponent(name).getClass() == after.getComponent(name).getClass();
   }
 
-  private boolean hasRemainingReader(String name) {
-    return after.analysis().components().keySet().stream()
-        .filter(before::hasComponent)
-        .anyMatch(reader -> before.findUpstream(reader, _ -> true).contains(name));
-  }
-
   /** Returns the type and the expressions of {@code component}, without their constants. */
   private static Object describeShape(Component component) {
+    if (component instanceof Component.Lookup lookup) {
+      Schema schema = lookup.table().schema();
+      return lookup.on().stream()
+          .map(key -> List.of(key, schema.getField(schema.requireIndex(key)).type()))
+          .toList();
+    }
     EarlierDefinition definition = EarlierDefinition.of(0, component);
     return List.of(
         component instanceof Component.Custom custom
@@ -443,7 +393,7 @@ final class RecordVersionPlanner {
   /** Only a confluent {@code when} can differ between the records of an unordered component. */
   private boolean staysConfluent(String name, List<EarlierDefinition> earlier) {
     return !isUnordered(after, name)
-        || findDelayedInputs(name).allMatch(input -> isBuffered(after, name, input))
+        || delayedStreams.findInputs(name).allMatch(input -> isBuffered(after, name, input))
         || (after.getComponent(name) instanceof Component.Threshold threshold
             && before.analysis().getComponent(name).thresholdViolation() == null
             && (isUnordered(before, name) || running.getEarlierDefinitions(name).isEmpty())
@@ -461,7 +411,7 @@ final class RecordVersionPlanner {
         .anyMatch(
             reader ->
                 after.getComponent(reader) instanceof Component.Threshold threshold
-                    && !Expressions.getFieldNames(threshold.when()).isEmpty()
+                    && after.analysis().getComponent(reader).dependsOnInputRanges()
                     && !wasConfluent(threshold)
                     && after.findUpstream(reader, _ -> true).contains(name));
   }

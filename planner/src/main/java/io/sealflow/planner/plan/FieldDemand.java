@@ -4,6 +4,7 @@ import io.sealflow.api.Schema;
 import io.sealflow.model.Component;
 import io.sealflow.model.Signature;
 import io.sealflow.operators.RecordVersions;
+import io.sealflow.operators.StatelessOperator;
 import io.sealflow.operators.factory.Operators;
 import io.sealflow.plan.OperatorCatalog;
 import io.sealflow.plan.StreamGraph;
@@ -77,10 +78,9 @@ final class FieldDemand {
       for (int input = 0; input < inputs.size(); input++) {
         if (inputs.get(input).stream().equals(stream)
             && graph.findInline(reader.getName()) != null) {
-          for (Component definition : graph.getRecordVersions().getDefinitions(reader).values()) {
-            columns.or(
-                Operators.createStateless(definition)
-                    .getRequiredColumns(input, findColumns(reader.getName())));
+          for (StatelessOperator operator :
+              Operators.createStateless(reader, graph.getRecordVersions()).values()) {
+            columns.or(operator.getRequiredColumns(input, findColumns(reader.getName())));
           }
         }
       }

@@ -66,7 +66,15 @@ final class ShufflePlanner {
   private boolean canJoin(Port port, List<Port> others) {
     return others.size() < MAX_PORT_COUNT
         && getAncestors(port).contains(getInput(others.getFirst()).stream())
+        && getMinVersion(port) == getMinVersion(others.getFirst())
         && others.stream().noneMatch(other -> other.task() == port.task());
+  }
+
+  private long getMinVersion(Port port) {
+    return graph
+        .getStreams()
+        .getRecordVersions()
+        .getMinVersion(group.tasks().get(port.task()).component(), port.input());
   }
 
   private boolean canCombine(Port port) {

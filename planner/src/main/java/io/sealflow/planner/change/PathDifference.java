@@ -1,0 +1,126 @@
+package io.sealflow.planner.change;
+
+import io.sealflow.planner.change.DelayedValues.Path;
+import io.sealflow.planner.change.DelayedValues.Value;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * How two multisets of paths differ in their conditions and in some fields.
+ *
+ * @param pairs the unequal paths, each with the most similar one of the same origin
+ * @param hasUnpairedPaths whether the numbers of paths from some origin differ
+ */
+record PathDifference(List<Pair> pairs, boolean hasUnpairedPaths) {
+  /**
+   * Two paths of one origin.
+   *
+   * @param fields the compared fields in which they differ
+   * @param addedFailureCount the values that can fail only in {@code actual}, except for those of
+   *     added fields
+   */
+  record Pair(Path expected, Path actual, List<String> fields, int addedFailureCount) {
+    static Pair of(Path expected, Path actual, List<String> comparedFields) {
+      return new Pair(
+          expected,
+          actual,
+          comparedFields.stream()
+              .filter(name -> expected.fields().containsKey(name))
+              .filter(
+                  name ->
+                      DelayedValues.getValue(expected.fields(), name).id()
+                          != DelayedValues.getValue(actual.fields(), name).id())
+              .toList(),
+          countAddedFailures(expected, actual));
+    }
+
+    private static int countAddedFailures(Path expected, Path actual) {
+      Set<Integer> ids = new HashSet<>(actual.failingValues());
+      ids.removeAll(expected.failingValues());
+      Set<Integer> addedFieldIds = new HashSet<>();
+      actual
+          .fields()
+          .forEach(
+              (name, value) -> {
+                Value previous = expected.fields().get(name);
+                if (previous == null || previous.type() != value.type()) {
+                  addIds(value, addedFieldIds);
+                }
+              });
+      ids.removeAll(addedFieldIds);
+      return ids.size();
+    }
+
+    private static void addIds(Value value, Set<Integer> ids) {
+      if (ids.add(value.id())) {
+        value.operands().forEach(operand -> addIds(operand, ids));
+      }
+    }
+
+    List<Value> findMissingConditions() {
+      return subtractConditions(expected, actual);
+    }
+
+    List<Value> findSurplusConditions() {
+      return subtractConditions(actual, expected);
+    }
+
+    int getDistance() {
+      return fields.size()
+          + addedFailureCount
+          + findMissingConditions().size()
+          + findSurplusConditions().size();
+    }
+
+    private static List<Value> subtractConditions(Path first, Path second) {
+      return first.conditions().values().stream()
+          .filter(condition -> !second.conditions().containsKey(condition.id()))
+          .toList();
+    }
+  }
+
+  /** Pairs equal paths first, so the distance is 0 exactly if the multisets are equal. */
+  static PathDifference of(List<Path> expected, List<Path> actual, List<String> fields) {
+    List<Path> unpairedExpected = new ArrayList<>(expected);
+    List<Path> unpairedActual = new ArrayList<>(actual);
+    List<Pair> pairs = new ArrayList<>();
+    for (int maxDistance : new int[] {0, Integer.MAX_VALUE}) {
+      unpairedExpected.removeIf(
+          path -> {
+            Optional<Pair> nearest =
+                unpairedActual.stream()
+                    .filter(other -> other.origin().equals(path.origin()))
+                    .map(other -> Pair.of(path, other, fields))
+                    .min(Comparator.comparingInt(Pair::getDistance))
+                    .filter(pair -> pair.getDistance() <= maxDistance);
+            nearest.ifPresent(pair -> unpairedActual.remove(pair.actual));
+            nearest.filter(pair -> pair.getDistance() > 0).ifPresent(pairs::add);
+            return nearest.isPresent();
+          });
+    }
+    return new PathDifference(pairs, !unpairedExpected.isEmpty() || !unpairedActual.isEmpty());
+  }
+
+  int getDistance() {
+    return hasUnpairedPaths ? Integer.MAX_VALUE : pairs.stream().mapToInt(Pair::getDistance).sum();
+  }
+
+  /** Names one difference; the distance must be positive. */
+  String describeFirst() {
+    if (hasUnpairedPaths) {
+      return "its inputs";
+    }
+    List<String> fields = pairs.getFirst().fields;
+    if (!fields.isEmpty()) {
+      return "the field '" + fields.getFirst() + "'";
+    }
+    Pair pair = pairs.getFirst();
+    return pair.getDistance() == pair.addedFailureCount
+        ? "an expression that can fail"
+        : "a filter";
+  }
+}
