@@ -9,8 +9,8 @@ import java.util.Map;
  * @param addedAggregates by component, the names of the aggregates that lack earlier records
  * @param changedThresholds the confluent thresholds whose state was built under another {@code
  *     when}
- * @param mixedInputs the sorting thresholds whose waiting rows may come from other upstream
- *     definitions
+ * @param mixedInputs the thresholds whose waiting rows, or rows stored upstream, may come from
+ *     other upstream definitions
  * @param foldsWithHeldErrors the folds that cannot fail, but may hold errors of an earlier
  *     definition
  * @param hasNegativeZeroKeys whether the state that this version inherits may have the key -0.0

@@ -112,6 +112,7 @@ public final class ChangeAnalyzer {
     }
     changes.replaceAll(
         (_, change) -> addFiredTimerRisk(addUnknownTimeRisk(addFutureEventRisk(change))));
+    changes.replaceAll((_, change) -> addMonotonicityRisk(change));
     for (String name : before.analysis().components().keySet()) {
       changes.computeIfAbsent(name, this::analyzeDropped);
     }
@@ -216,6 +217,18 @@ public final class ChangeAnalyzer {
                 "a later window would lack the output of the timers of %s that the seals of %s have fired"
                     .formatted(components, sources),
                 "--accept " + change.name() + " emits such windows without that output"));
+  }
+
+  private ComponentChange addMonotonicityRisk(ComponentChange change) {
+    return change.start() == ComponentStart.RESTORED
+            && StateHistories.hasUnprovenMonotonicity(before, after, change.name())
+        ? change.addRisk(
+            new Risk(
+                "it loses its order, but its 'when' may not be monotone for the rows that components upstream have stored under other definitions",
+                "'force_order: true' keeps the order; pass --accept "
+                    + change.name()
+                    + " once no such row remains"))
+        : change;
   }
 
   private boolean hasRunningTimers(String name) {

@@ -59,12 +59,32 @@ final class StateHistories {
         changedThresholds,
         recordVersions,
         restoredNames.stream()
-            .filter(name -> keepsSorting(before, after, name) && hasMixedInput(before, after, name))
+            .filter(
+                name -> keepsSorting(before, after, name) || canGetStoredRows(before, after, name))
+            .filter(name -> hasMixedInput(before, after, name))
             .toList(),
         restoredNames.stream()
             .filter(name -> canHoldErrors(before, name) && !canDefinitionFail(after, name))
             .toList(),
         RuleCorrections.hasNegativeZeroKeys(before.plan()));
+  }
+
+  /**
+   * Returns whether the threshold {@code name} loses its order by a proof that may not hold for the
+   * rows that components upstream have stored.
+   */
+  static boolean hasUnprovenMonotonicity(PlannedVersion before, PlannedVersion after, String name) {
+    return canGetStoredRows(before, after, name)
+        && before.getStage(name).mode().isOrdered()
+        && DelayedStreams.isUnordered(after, name)
+        && after.analysis().getComponent(name).dependsOnInputRanges()
+        && hasMixedInput(before, after, name);
+  }
+
+  private static boolean canGetStoredRows(
+      PlannedVersion before, PlannedVersion after, String name) {
+    return after.getComponent(name) instanceof Component.Threshold
+        && after.findUpstream(name, _ -> true).stream().anyMatch(before::hasState);
   }
 
   private static boolean canHoldErrors(PlannedVersion version, String name) {

@@ -42,6 +42,9 @@ final class StageGrouper {
   /** The key of a stage whose output must not wait for the close of a window. */
   private record PrefixKey(FusionKey key) {}
 
+  /** The key of the tasks with one requested shard count, or with none if that is 0. */
+  private record ShardCountKey(Object key, int shardCount) {}
+
   private final AnalyzedGraph graph;
   private final PlannerOptions options;
   private final StepDemand demand;
@@ -75,7 +78,7 @@ final class StageGrouper {
     tasks.forEach(this::inheritOrder);
     Map<Object, List<Task>> stages = new LinkedHashMap<>();
     for (Task task : tasks) {
-      stages.computeIfAbsent(getStageKey(task, tasks), _ -> new ArrayList<>()).add(task);
+      stages.computeIfAbsent(getShardCountKey(task, tasks), _ -> new ArrayList<>()).add(task);
     }
     List<Group> groups = new ArrayList<>();
     for (List<Task> stage : stages.values()) {
@@ -158,6 +161,23 @@ final class StageGrouper {
   private Task getOrderOwner(Task task) {
     Task upstream = orderSources.get(task);
     return upstream == null ? task : getOrderOwner(upstream);
+  }
+
+  /** Tasks do not fuse if the options request different shard counts for them. */
+  private Object getShardCountKey(Task task, List<Task> tasks) {
+    Object key = getStageKey(task, tasks);
+    Map<String, Integer> requested = options.stageShardCounts();
+    long distinctCount =
+        tasks.stream()
+            .filter(
+                other ->
+                    requested.containsKey(other.getName()) && getStageKey(other, tasks).equals(key))
+            .map(other -> requested.get(other.getName()))
+            .distinct()
+            .count();
+    return distinctCount > 1 && (key instanceof FusionKey || key instanceof PrefixKey)
+        ? new ShardCountKey(key, requested.getOrDefault(task.getName(), 0))
+        : key;
   }
 
   private Object getStageKey(Task task, List<Task> tasks) {
