@@ -19,6 +19,10 @@ A second review confirmed this. After its final report, a replica cannot tell a 
 the new version on other nodes and then died. In the second case its output would be delivered twice. Only a quorum can decide between the two, as in any
 atomic commit. Moving that decision and the opening of logs from the controllers to the ingest nodes would be a new protocol, and was not attempted.
 
+A third review, by reasoning only, rejected two further designs. If replicas presume the activation at the timeout, they contradict a leader that
+committed a cancellation and reopened the old logs. If the activation is committed before the final checkpoints, a failed checkpoint or codec check can no
+longer cancel it, and the new shards still need a leader to open their logs. Each design only moves the interval in which the loss of the majority blocks.
+
 **Cost.** None.
 
 **Test.** `ReplacementTest.confluentOutputResumesAtTheTimeoutWithoutControllers`.

@@ -30,4 +30,4 @@ them all. `deploy` does not count them in its check of the heap. The test of the
 | A seal of some keys fires timers during a switch, beyond a new component's first window | Timers follow the least sealed time of all keys, which the barrier records (`RecordVersionsTest.onlyASealOfAllKeysFiresTimers`) |
 | A constant upstream decides which rows fail in an aggregate's argument | Only for later records, as the manual says, and they go to `errors` (`constantInTheDivisorOfAnAggregateFailsOnlyLaterRecords`) |
 | `ThresholdPrefilter` unites the conditions of all definitions | By reading: it only lets more records reach `when`, so a group that already satisfies a new `when` can cross at an earlier record. No other group crosses. The union did [crash the planner](bug-relevance-filter-of-versions.md) |
-| A replacement that only adds a `retention` goes wrong while the journal is full | On real processes it is cancelled at its timeout, because the shard cannot reach the barrier, and the old version stays active. So it cannot free a full journal; the alarm names the remedies that can |
+| A replacement that only adds a `retention` goes wrong while the journal is full | On real processes it is cancelled at its timeout, because the shard cannot reach the barrier, and the old version stays active. So it cannot free a full journal; the alarm names the remedies that can. [Fixed later](bug-retention-at-full-journal.md) |

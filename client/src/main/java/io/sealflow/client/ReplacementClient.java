@@ -37,6 +37,7 @@ public final class ReplacementClient {
    * @param activeVersion the version against which it was checked
    * @param topology the plan of {@code bundle}
    * @param components by name, the state with which each component starts
+   * @param appliesRetentionAtOnce see {@link StartReplacement}
    * @param jarIncompatibilities by name, why components of the active version cannot run the new
    *     jars; null if the jars are unchanged
    */
@@ -47,6 +48,7 @@ public final class ReplacementClient {
       Map<String, ComponentStart> components,
       List<String> futureDatedSources,
       List<String> sourcesSealedAhead,
+      boolean appliesRetentionAtOnce,
       @Nullable Map<String, String> jarIncompatibilities) {}
 
   private final EventLoop loop;
@@ -98,6 +100,7 @@ public final class ReplacementClient {
                     change.components,
                     change.futureDatedSources,
                     change.sourcesSealedAhead,
+                    change.appliesRetentionAtOnce,
                     timeout.toMillis())));
   }
 
@@ -215,6 +218,9 @@ public final class ReplacementClient {
         "the replacement was cancelled, and the deployed pipeline continues: "
             + (latest != null && isOwn
                 ? latest.cancelReason()
-                : "another replacement has followed it"));
+                : "another replacement has followed it")
+            + (isOwn && request.appliesRetentionAtOnce()
+                ? ". The new retention is in effect; if a journal is full, repeat the command once that has freed it"
+                : ""));
   }
 }

@@ -1,15 +1,18 @@
 package io.sealflow.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
+import io.sealflow.client.ReplacementClient;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.client.SendResult;
 import io.sealflow.client.SinkBatch;
 import io.sealflow.client.SinkConsumer;
 import io.sealflow.engine.PipelineCompiler;
+import io.sealflow.node.pipeline.CheckedChange;
 import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.topology.Bundle;
@@ -77,6 +80,62 @@ class UnreadSinkTest {
     assertThat(await(client.getAdminClient().getStorageAlarms()))
         .isNotEmpty()
         .noneMatch(message -> message.contains(nodeName));
+  }
+
+  @Test
+  void addedRetentionFreesTheJournalsForItsOwnSwitch() {
+    fillJournals();
+
+    replacePipeline(addRetention("1s"));
+
+    simulation.runFor(Duration.ofSeconds(30));
+    assertThat(await(client.getAdminClient().getStorageAlarms())).isEmpty();
+  }
+
+  @Test
+  void retentionThatExceedsTheTimeoutOutlivesTheCancellation() {
+    fillJournals();
+
+    assertThatThrownBy(() -> replacePipeline(addRetention("40s")))
+        .hasMessageContaining("The new retention is in effect");
+    assertThat(await(client.getAdminClient().getStorageAlarms())).isNotEmpty();
+    assertThat(checkChange(PIPELINE).isIdentical()).isFalse();
+    simulation.runFor(Duration.ofMinutes(2));
+
+    assertThat(await(client.getAdminClient().getStorageAlarms())).isEmpty();
+    replacePipeline(addRetention("40s"));
+    assertThat(checkChange(addRetention("40s")).isIdentical()).isTrue();
+  }
+
+  @Test
+  void cancelledChangeOfAComponentAppliesNoRetention() {
+    fillJournals();
+
+    assertThatThrownBy(() -> replacePipeline(addRetention("1s").replace("id / ", "1 / ")))
+        .hasMessageContaining("cancelled");
+
+    assertThat(checkChange(PIPELINE).isIdentical()).isTrue();
+  }
+
+  private void fillJournals() {
+    startCluster(ClusterLayout.DEFAULT);
+    assertThat(sendUntilFailure(deployAndOpenProducer(), 1)).hasMessageContaining("is full");
+  }
+
+  private static String addRetention(String duration) {
+    return PIPELINE.replace("[ratios]", "[{stream: ratios, retention: " + duration + "}]");
+  }
+
+  private void replacePipeline(String text) {
+    await(
+        new ReplacementClient(client).replace(checkChange(text).change(), Duration.ofSeconds(15)));
+  }
+
+  private CheckedChange checkChange(String text) {
+    var status = await(new ReplacementClient(client).getStatus());
+    Bundle active = await(client.getAdminClient().downloadBundle(status.deployment()));
+    return CheckedChange.check(
+        status, active, Bundles.create(text, Map.of()), CheckedChange.Overrides.NONE);
   }
 
   private void startCluster(ClusterLayout layout) {

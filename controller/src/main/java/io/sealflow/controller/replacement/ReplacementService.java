@@ -143,6 +143,10 @@ public final class ReplacementService {
     }
     requireRunningShards();
     requireNoWriterOfRemovedSources(next.version(), transaction);
+    if (request.appliesRetentionAtOnce()) {
+      transaction.put(
+          TopologyLookup.requireDeployment(metadata).withRetentionsOf(planned.topology()));
+    }
     transaction.put(
         new Replacement(
             request.id(),

@@ -140,17 +140,23 @@ public final class RuleUpgrader {
     List<BundleChunk> chunks = BundleEncoding.createChunks(planned.bundle());
     List<Consumer<Transaction>> changes = new ArrayList<>();
     chunks.forEach(chunk -> changes.add(transaction -> service.storeChunk(chunk, transaction)));
-    var request =
-        new StartReplacement(
-            context.getLoop().getRandom().nextLong(),
-            version,
-            new Deployment(planned.topology(), chunks.getFirst().fingerprint(), chunks.size()),
-            planned.components(),
-            List.of(),
-            List.of(),
-            PAUSE_TIMEOUT.toMillis());
-    changes.add(transaction -> service.startReplacement(request, transaction));
+    changes.add(
+        transaction -> service.startReplacement(createRequest(planned, chunks), transaction));
     return changes;
+  }
+
+  /** The retentions in effect may be those of a cancelled replacement, which the bundle lacks. */
+  private StartReplacement createRequest(Outcome.Planned planned, List<BundleChunk> chunks) {
+    return new StartReplacement(
+        context.getLoop().getRandom().nextLong(),
+        version,
+        new Deployment(planned.topology(), chunks.getFirst().fingerprint(), chunks.size())
+            .withRetentionsOf(metadata.getVersions().topology()),
+        planned.components(),
+        List.of(),
+        List.of(),
+        false,
+        PAUSE_TIMEOUT.toMillis());
   }
 
   private void commitChanges(Iterator<Consumer<Transaction>> changes) {

@@ -7,6 +7,7 @@ import io.sealflow.plan.Plan;
 import io.sealflow.plan.StoredPlans;
 import io.sealflow.planner.change.ChangeAnalyzer;
 import io.sealflow.planner.change.ChangeReport;
+import io.sealflow.planner.change.ComponentChange;
 import io.sealflow.protocol.control.ReplacementMessages.VersionStatus;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.metadata.BundleEncoding;
@@ -78,6 +79,12 @@ public record CheckedChange(
       refusals.add(String.valueOf(refusal.getMessage()));
       lines.add("REFUSED: " + refusal.getMessage());
     }
+    boolean hasOtherRetention =
+        !status.deployment().withRetentionsOf(topology).equals(status.deployment());
+    boolean hasEqualStreams = lines.isEmpty() && keepsAllComponents(report);
+    if (hasOtherRetention && hasEqualStreams) {
+      lines.add("The new retention applies at once, also if the switch is cancelled.");
+    }
     Map<String, Long> startTimes = new HashMap<>(status.lastEventTimes());
     startTimes.putAll(status.presentTimes());
     String description =
@@ -91,13 +98,20 @@ public record CheckedChange(
             findStarts(report, pipeline, status),
             List.copyOf(status.presentTimes().keySet()),
             status.sourcesSealedAhead(),
+            hasOtherRetention && hasEqualStreams,
             JarCompatibility.findIncompatibilities(
                 ReleasedBundles.addMissingPlan(activeBundle), report, status.hasCorrectedShards())),
         refusals,
         description,
         !status.hasCorrectedShards()
+            && !hasOtherRetention
             && computeFingerprint(ReleasedBundles.addMissingPlan(activeBundle), active)
                 .equals(computeFingerprint(report.bundle(), active)));
+  }
+
+  private static boolean keepsAllComponents(ChangeReport report) {
+    return report.components().stream()
+        .allMatch(change -> change.kind() == ComponentChange.Kind.KEPT);
   }
 
   /** A corrected shard changes its jars also if the new ones are those of the active version. */

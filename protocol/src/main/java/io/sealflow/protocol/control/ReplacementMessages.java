@@ -36,6 +36,8 @@ public final class ReplacementMessages implements MessageCatalog {
    *
    * @param id a random number; repeating it has no effect
    * @param planned the bundle's own topology
+   * @param appliesRetentionAtOnce whether the retentions of {@code planned} apply from now on, also
+   *     after a cancellation. They may free the space that the shards need to reach the barrier
    */
   @MessageType(id = 291, senders = Role.ADMIN)
   public record StartReplacement(
@@ -45,6 +47,7 @@ public final class ReplacementMessages implements MessageCatalog {
       Map<String, ComponentStart> components,
       List<String> futureDatedSources,
       List<String> sourcesSealedAhead,
+      boolean appliesRetentionAtOnce,
       long timeoutMillis)
       implements ControlRequest<Done> {
     @Override

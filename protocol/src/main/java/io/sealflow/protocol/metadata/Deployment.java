@@ -4,12 +4,15 @@ import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.protocol.topology.Feed;
 import io.sealflow.protocol.topology.Output;
+import io.sealflow.protocol.topology.Sink;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
 import io.sealflow.protocol.wire.SinceRevision;
 import java.util.AbstractList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 
 /**
  * The bundle of the active pipeline version. Its size does not depend on the number of versions.
@@ -52,6 +55,31 @@ public record Deployment(
         padList(PLACEHOLDER_FEED, firstFeed, storedTopology.feeds()),
         padList(PLACEHOLDER_OUTPUT, firstOutput, storedTopology.outputs()),
         storedTopology.sinks());
+  }
+
+  /** Returns this deployment with the retention of each sink that {@code other} has too. */
+  public Deployment withRetentionsOf(Topology other) {
+    Map<String, Long> retentions =
+        other.sinks().stream().collect(Collectors.toMap(Sink::name, Sink::retentionMillis));
+    List<Sink> sinks =
+        storedTopology.sinks().stream()
+            .map(
+                sink ->
+                    new Sink(
+                        sink.name(),
+                        sink.schema(),
+                        sink.outputs(),
+                        retentions.getOrDefault(sink.name(), sink.retentionMillis())))
+            .toList();
+    Topology topology =
+        new Topology(
+            storedTopology.name(),
+            storedTopology.sources(),
+            storedTopology.stages(),
+            storedTopology.feeds(),
+            storedTopology.outputs(),
+            sinks);
+    return new Deployment(topology, fingerprint, chunkCount, firstStage, firstFeed, firstOutput);
   }
 
   @Override
