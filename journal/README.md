@@ -248,6 +248,9 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [A removed source acknowledged events](bug-removed-source.md)
 - [A renamed or split `map` dropped the constants of waiting records](bug-renamed-map.md)
 - [Waiting records got a mixture of two definitions](bug-mixed-definitions.md)
+- [The check of waiting records was unsound, and refused ordinary edits](bug-waiting-record-paths.md)
+- [A threshold that lost its order could not be planned, or was not monotone](bug-removed-order.md)
+- [A full journal cancelled the replacement that added a retention](bug-retention-at-full-journal.md)
 - [Reordered fields changed the results of a kept component](bug-reordered-tie-fields.md)
 - [A repeated `produce --max-lateness` advanced no seal](bug-repeated-file-seal.md)
 - [The report had an empty source name, a wrong warning and an incomplete search](bug-report-details.md)
