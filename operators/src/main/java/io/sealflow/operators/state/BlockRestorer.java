@@ -86,6 +86,10 @@ public final class BlockRestorer {
     if (block.keys().rowCount() == 0) {
       return;
     }
+    if (table.getLoader().hasMoreSharers(copiers.size())) {
+      // Loads the partitions that another stored table has restored, and that have spilled since.
+      table.find(block.keys());
+    }
     Slots slots = table.insertRestoredKeys(block.keys(), expectedWindowSize);
     for (FieldCopier copier : copiers) {
       copier.copyFields(block, slots, arena);

@@ -1,6 +1,5 @@
 package io.sealflow.operators.state;
 
-import io.sealflow.operators.expression.Bitmaps;
 import io.sealflow.operators.expression.CanonicalOrder;
 import io.sealflow.operators.row.PartitionSelector;
 import io.sealflow.protocol.batch.Batch;
@@ -11,6 +10,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -76,18 +77,96 @@ public final class PartitionCloser {
       return;
     }
     boolean isWhole = match == PartitionSelector.Match.ALL;
-    if (finisher != null && isFinishing) {
-      table.accessWindow(window, window.getPartitionCount());
-      planFinalOutput(window, selectSlots(window, StateLayout.FINISHED, isWhole), finisher);
-      window.isFinished = isWhole;
-      // Ends the call even if no partition matches, so that the loaded windows can spill again.
-      if (slices.isEmpty() && isStateRetained) {
-        slices.add(() -> {});
-      }
-    }
-    if (!isStateRetained && isWhole) {
+    if (isWhole && !isFinishing) {
       slices.add(() -> table.removeWindow(window));
-    } else if (!isStateRetained) {
+      return;
+    }
+    table.accessPartitions(window, window.getPartitionCount());
+    boolean isScanNeeded = !window.spills.isEmpty() && (isWhole || findProbedKeys(window) == null);
+    if (finisher == null || !isFinishing) {
+      if (isScanNeeded) {
+        slices.addAll(table.getLoader().planRemoval(window, block -> matchRows(block, false)));
+      }
+      planRemoval(window, false);
+    } else if (isScanNeeded) {
+      planKeyRanges(window, isWhole, finisher);
+    } else {
+      planFinalOutput(window, isWhole, finisher);
+    }
+  }
+
+  /** Finishes the partitions of a window that does not fit the heap, one key range at a time. */
+  private void planKeyRanges(WindowTable window, boolean isWhole, Finisher target) {
+    KeyRangeLoader ranges =
+        new KeyRangeLoader(
+            table,
+            window,
+            block ->
+                isStateRetained
+                    ? matchRows(block, isWhole)
+                        .and(table.getLoader().findFinishedRows(block).negate())
+                    : matchRows(block, isWhole));
+    slices.addAll(ranges.planFirstScan());
+    slices.add(() -> planNextRange(window, isWhole, target, ranges));
+  }
+
+  private void planNextRange(
+      WindowTable window, boolean isWhole, Finisher target, KeyRangeLoader ranges) {
+    slices.addAll(ranges.planNextRange());
+    if (ranges.isLastRange()) {
+      slices.add(() -> planFinalOutput(window, isWhole, target));
+      return;
+    }
+    slices.add(
+        () -> {
+          int[] slots =
+              sortSlots(
+                  filterSlots(
+                      window,
+                      selectSlots(window, StateLayout.FINISHED, isWhole),
+                      keys -> row -> ranges.isWithinBound(keys, row)));
+          // The chunks must be those of a replica that has the whole window in memory.
+          int count = slots.length - slots.length % Slots.CHUNK_ROW_COUNT;
+          planChunks(window, Arrays.copyOf(slots, count), target);
+          slices.add(
+              () -> {
+                Batch remainingKeys =
+                    table.getStore().readKeys(Arrays.copyOfRange(slots, count, slots.length));
+                evictFinishedPartitions(window, isWhole);
+                table.findLiveSlots(window, remainingKeys, 0);
+                planNextRange(window, isWhole, target, ranges);
+              });
+        });
+  }
+
+  private void evictFinishedPartitions(WindowTable window, boolean isWhole) {
+    if (isStateRetained) {
+      table.spillWindow(window);
+    } else {
+      int[] unfinished = selectSlots(window, StateLayout.FINISHED, isWhole);
+      Arrays.sort(unfinished);
+      removeSlots(
+          window,
+          Arrays.stream(selectSlots(window, 0, isWhole))
+              .filter(slot -> Arrays.binarySearch(unfinished, slot) < 0)
+              .toArray());
+    }
+  }
+
+  /** Finishes the matching partitions, which must be in memory or have candidate keys. */
+  private void planFinalOutput(WindowTable window, boolean isWhole, Finisher target) {
+    planChunks(window, sortSlots(selectSlots(window, StateLayout.FINISHED, isWhole)), target);
+    window.isFinished = isWhole;
+    planRemoval(window, isWhole);
+  }
+
+  private void planRemoval(WindowTable window, boolean isWhole) {
+    if (isStateRetained) {
+      // Ends the call even if no partition matches, so that the loaded windows can spill again.
+      slices.add(() -> {});
+    } else if (isWhole) {
+      slices.add(() -> table.removeWindow(window));
+    } else {
       slices.add(() -> removeMatchingPartitions(window));
     }
   }
@@ -103,12 +182,16 @@ public final class PartitionCloser {
     return table.getFields().size() == gateColumns.length;
   }
 
-  private void planFinalOutput(WindowTable window, int[] slots, Finisher target) {
+  private int[] sortSlots(int[] slots) {
     int[] order = CanonicalOrder.sortRows(table.getStore().readKeys(slots));
-    for (int from = 0; from < order.length; from += Slots.CHUNK_ROW_COUNT) {
+    Arrays.setAll(order, index -> slots[order[index]]);
+    return order;
+  }
+
+  private void planChunks(WindowTable window, int[] slots, Finisher target) {
+    for (int from = 0; from < slots.length; from += Slots.CHUNK_ROW_COUNT) {
       int[] chunk =
-          Arrays.copyOfRange(order, from, Math.min(order.length, from + Slots.CHUNK_ROW_COUNT));
-      Arrays.setAll(chunk, index -> slots[chunk[index]]);
+          Arrays.copyOfRange(slots, from, Math.min(slots.length, from + Slots.CHUNK_ROW_COUNT));
       slices.add(
           () -> {
             table.getStore().preserveSlots(chunk, chunk.length);
@@ -122,22 +205,30 @@ public final class PartitionCloser {
   }
 
   private void removeMatchingPartitions(WindowTable window) {
-    table.accessWindow(window, window.getPartitionCount());
-    int[] slots = selectSlots(window, 0, false);
-    table.getStore().preserveSlots(slots, slots.length);
-    for (int slot : slots) {
-      window.removeSlot(slot);
-    }
-    if (window.getLiveCount() == 0) {
+    removeSlots(window, selectSlots(window, 0, false));
+    if (window.getPartitionCount() == 0) {
       table.removeWindow(window);
     } else {
       window.shrinkIfSparse();
     }
   }
 
-  private int[] findCandidates(WindowTable window, long excludedFlags) {
+  private void removeSlots(WindowTable window, int[] slots) {
+    table.getStore().preserveSlots(slots, slots.length);
+    for (int slot : slots) {
+      window.removeSlot(slot);
+    }
+  }
+
+  /** Returns the keys that include all matches, or null if a scan must find the matches. */
+  private @Nullable Batch findProbedKeys(WindowTable window) {
     Batch keys = isKeyedByGate() ? selector.getCandidateKeys() : null;
-    if (keys != null && PartitionTable.isProbeCheaper(window, keys)) {
+    return keys != null && PartitionTable.isProbeCheaper(window, keys) ? keys : null;
+  }
+
+  private int[] findCandidates(WindowTable window, long excludedFlags) {
+    Batch keys = findProbedKeys(window);
+    if (keys != null) {
       return table.findLiveSlots(window, keys, excludedFlags);
     }
     Map<List<Integer>, SealMap> advances =
@@ -170,15 +261,34 @@ public final class PartitionCloser {
   }
 
   private int[] selectSlots(WindowTable window, long excludedFlags, boolean isWhole) {
-    int[] slots =
-        isWhole ? window.getLiveSlots(excludedFlags) : findCandidates(window, excludedFlags);
-    if (isWhole || slots.length == 0) {
-      return slots;
+    return isWhole
+        ? window.getLiveSlots(excludedFlags)
+        : filterSlots(
+            window, findCandidates(window, excludedFlags), keys -> matchRows(keys, false));
+  }
+
+  /** Reads the keys in chunks, because their copy can be larger than the window. */
+  private int[] filterSlots(
+      WindowTable window, int[] slots, Function<Batch, IntPredicate> rowFilter) {
+    IntStream.Builder matches = IntStream.builder();
+    for (int from = 0; from < slots.length; from += PartitionTable.SLOTS_PER_SLICE) {
+      int[] chunk =
+          Arrays.copyOfRange(
+              slots, from, Math.min(slots.length, from + PartitionTable.SLOTS_PER_SLICE));
+      IntStream.range(0, chunk.length)
+          .filter(rowFilter.apply(table.readKeys(window, chunk)))
+          .forEach(row -> matches.add(chunk[row]));
     }
-    boolean[] isMatch = new boolean[slots.length];
-    selector.matchPartitions(table.readKeys(window, slots).project(gateColumns), isMatch);
-    int[] matches = Bitmaps.toIndexes(Bitmaps.fromFlags(isMatch, slots.length), slots.length);
-    Arrays.setAll(matches, index -> slots[matches[index]]);
-    return matches;
+    return matches.build().toArray();
+  }
+
+  /** The first columns of {@code keys} are the gate. */
+  private IntPredicate matchRows(Batch keys, boolean isWhole) {
+    if (isWhole) {
+      return _ -> true;
+    }
+    boolean[] isMatch = new boolean[keys.rowCount()];
+    selector.matchPartitions(keys.project(gateColumns), isMatch);
+    return row -> isMatch[row];
   }
 }

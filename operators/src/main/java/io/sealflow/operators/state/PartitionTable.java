@@ -11,11 +11,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,9 +36,6 @@ public final class PartitionTable {
 
   /** A probe for one key costs about as much as a visit of this many partitions. */
   private static final int VISITS_PER_PROBE = 2;
-
-  /** Input in time order has a current and a previous window. */
-  private static final int PINNED_WINDOW_COUNT = 2;
 
   private final PartitionLoader loader = new PartitionLoader(this);
   private final TreeMap<Batch, WindowTable> windows =
@@ -147,15 +144,18 @@ public final class PartitionTable {
     }
   }
 
+  /** Each part that has been visited is written again, so that the window need not fit. */
   private void visitSpilledWindow(WindowTable window, BiConsumer<Slots, Supplier<Batch>> visitor) {
-    SpilledPartitions previous = window.spills.getFirst();
-    previous.getFile().addReference();
-    accessWindow(window, 0);
-    visitWindow(window, 0, 1, visitor);
-    if (window.getLiveCount() > 0) {
-      spillWindow(window, previous.getSharers(), previous.getFile());
+    accessPartitions(window, 0);
+    for (Runnable load : loader.planLoad(window, _ -> _ -> true)) {
+      if (window.estimateBytes() > loader.getPartBytes()) {
+        visitWindow(window, 0, 1, visitor);
+        spillWindow(window);
+      }
+      load.run();
     }
-    previous.getFile().removeReference();
+    visitWindow(window, 0, 1, visitor);
+    spillWindow(window);
   }
 
   /**
@@ -167,7 +167,8 @@ public final class PartitionTable {
   }
 
   /**
-   * Returns slices of a few milliseconds each, which together visit the partitions of one window.
+   * Returns slices of a few milliseconds each, which together visit the partitions of one window. A
+   * window that does not fit the heap is visited in the first slice.
    */
   public List<Runnable> planVisit(Batch windowValues, BiConsumer<Slots, Supplier<Batch>> visitor) {
     WindowTable window = windows.get(windowValues);
@@ -176,12 +177,18 @@ public final class PartitionTable {
     }
     int count =
         Math.ceilDiv(Math.max(window.getCapacity(), window.getPartitionCount()), SLOTS_PER_SLICE);
+    AtomicBoolean isVisited = new AtomicBoolean();
     return IntStream.range(0, count)
         .<Runnable>mapToObj(
             slice ->
                 () -> {
-                  accessWindow(window, Math.ceilDiv(window.getPartitionCount(), count));
-                  visitWindow(window, (double) slice / count, (slice + 1.0) / count, visitor);
+                  if (slice == 0 && !loader.canLoadWindow(window)) {
+                    visitSpilledWindow(window, visitor);
+                    isVisited.set(true);
+                  } else if (!isVisited.get()) {
+                    accessWindow(window, Math.ceilDiv(window.getPartitionCount(), count));
+                    visitWindow(window, (double) slice / count, (slice + 1.0) / count, visitor);
+                  }
                 })
         .toList();
   }
@@ -198,7 +205,7 @@ public final class PartitionTable {
     }
     return List.of(
         () -> {
-          accessWindow(window, window.getPartitionCount());
+          accessPartitions(window, window.getPartitionCount());
           int[] found = findLiveSlots(window, keys, 0);
           for (int from = 0; from < found.length; from += Slots.CHUNK_ROW_COUNT) {
             int[] chunk =
@@ -214,16 +221,13 @@ public final class PartitionTable {
     return keys.rowCount() <= window.getPartitionCount() / VISITS_PER_PROBE;
   }
 
-  /**
-   * Returns the distinct slots of {@code keys} whose header has none of {@code excludedFlags}.
-   *
-   * @param window must be in memory
-   */
+  /** Loads {@code keys}, and returns their distinct slots that have no {@code excludedFlags}. */
   int[] findLiveSlots(WindowTable window, Batch keys, long excludedFlags) {
     IntStream.Builder found = IntStream.builder();
     for (int from = 0; from < keys.rowCount(); from += Slots.CHUNK_ROW_COUNT) {
       Batch chunk = keys.slice(from, Math.min(keys.rowCount(), from + Slots.CHUNK_ROW_COUNT));
       reserveRows(chunk.rowCount());
+      loader.loadKeys(new WindowTable[] {window}, chunk);
       probeRows(new WindowTable[] {window}, chunk, false);
       for (int row = 0; row < chunk.rowCount(); row++) {
         if (slots[row] != SlotStore.NO_SLOT
@@ -280,23 +284,15 @@ public final class PartitionTable {
 
   /**
    * Returns the windows that have partitions in memory and can spill, least recently used first.
-   * The most recent ones are included only if they are {@link #isIdle idle}.
    */
-  List<WindowTable> findSpillableWindows(long minBytes) {
+  List<WindowTable> findSpillableWindows() {
     if (accessCount < nextScanAccessCount) {
       return List.of();
     }
     nextScanAccessCount = accessCount + windows.size() / SCANNED_WINDOWS_PER_ROW;
-    List<WindowTable> resident =
-        windows.values().stream()
-            .filter(window -> !window.isRetained && window.getLiveCount() > 0)
-            .sorted(Comparator.comparingLong(window -> window.lastAccessCount))
-            .toList();
-    int unpinnedCount = Math.max(0, resident.size() - PINNED_WINDOW_COUNT);
-    return Stream.concat(
-            resident.stream().limit(unpinnedCount),
-            resident.stream().skip(unpinnedCount).filter(this::isIdle))
-        .filter(window -> window.estimateBytes() >= minBytes)
+    return windows.values().stream()
+        .filter(window -> !window.isRetained && window.getLiveCount() > 0)
+        .sorted(Comparator.comparingLong(window -> window.lastAccessCount))
         .toList();
   }
 
@@ -308,11 +304,15 @@ public final class PartitionTable {
     return accessCount - window.lastAccessCount > window.getLiveCount() / 2;
   }
 
-  /** Moves the partitions of {@code window} that are in memory to {@code file}. */
-  void spillWindow(WindowTable window, List<NamedTable> sharers, ScratchFile file) {
+  /** Moves the partitions of {@code window} that are in memory to a new spill. */
+  void spillWindow(WindowTable window) {
+    if (window.getLiveCount() == 0) {
+      return;
+    }
     store.sharesArrays = false;
-    loader.loadSmallSpills(window);
-    SpilledPartitions spilled = new SpillWriter(file).writeWindow(sharers, window);
+    SpillTarget target = loader.getTarget();
+    SpilledPartitions spilled =
+        new SpillWriter(target.files().get()).writeWindow(target.sharers(), window);
     window.spills.add(spilled);
     if (window.isRetained) {
       retainedBytes -= spilled.estimateHeapBytes();
@@ -330,8 +330,16 @@ public final class PartitionTable {
     if (!window.spills.isEmpty()) {
       loader.loadWindow(window);
     }
+    accessPartitions(window, rowCount);
+  }
+
+  /** As {@link #accessWindow}, but a window that does not fit the heap stays on disk. */
+  void accessPartitions(WindowTable window, int rowCount) {
+    if (!window.spills.isEmpty() && loader.canLoadWindow(window)) {
+      loader.loadWindow(window);
+    }
     accessCount += rowCount;
-    window.lastAccessCount = accessCount;
+    window.recordAccess(accessCount);
   }
 
   /**
@@ -347,7 +355,7 @@ public final class PartitionTable {
     countSpills(window, 1);
     window.isFinished = isFinished;
     accessCount = previousAccessCount;
-    window.lastAccessCount = accessCount;
+    window.recordAccess(accessCount);
     retainedBytes += window.isRetained ? store.estimateBytes() - previousBytes : 0;
   }
 
@@ -355,7 +363,11 @@ public final class PartitionTable {
    * Encodes the key fields of {@code keys}, whose first columns are those of {@link #getFields}.
    */
   EncodedKeys encodeKeys(Batch keys) {
-    return EncodedKeys.encode(store.format.keyFields(), keys.project(keyColumns), hashes);
+    return encodeKeyValues(keys.project(keyColumns));
+  }
+
+  EncodedKeys encodeKeyValues(Batch keyValues) {
+    return EncodedKeys.encode(store.format.keyFields(), keyValues, hashes);
   }
 
   private void countSpills(WindowTable window, int sign) {
@@ -382,6 +394,10 @@ public final class PartitionTable {
     return windowColumns.clone();
   }
 
+  PartitionLoader getLoader() {
+    return loader;
+  }
+
   SlotStore getStore() {
     return store;
   }
@@ -403,9 +419,9 @@ public final class PartitionTable {
     WindowTable window = getWindow(windowValues, 0, true);
     window.reservePartitions(expectedWindowSize);
     accessCount += rowCount;
-    window.lastAccessCount = accessCount;
-    EncodedKeys encoded =
-        EncodedKeys.encode(store.format.keyFields(), keys.project(keyColumns), hashes);
+    window.recordAccess(accessCount);
+    window.isBeingRestored = true;
+    EncodedKeys encoded = encodeKeys(keys);
     encoded.computeHashes(rowCount);
     window.prefetchBuckets(hashes, rowCount);
     for (int row = 0; row < rowCount; row++) {
@@ -465,8 +481,8 @@ public final class PartitionTable {
       store.sampleObjects(rowCount);
     }
     WindowTable[] rowWindows = resolveWindows(keys.project(windowColumns), isInserting);
-    loader.loadKeys(rowWindows, keys);
     Batch keyValues = keys.project(keyColumns);
+    loader.loadKeys(rowWindows, keyValues);
     if (rowWindows.length == 1 && hasSmallDictionary(keyValues)) {
       probeDictionary(rowWindows, keyValues, isInserting);
     } else {
@@ -507,8 +523,7 @@ public final class PartitionTable {
   }
 
   private void probeRows(WindowTable[] rowWindows, Batch keys, boolean isInserting) {
-    EncodedKeys encoded = EncodedKeys.encode(store.format.keyFields(), keys, hashes);
-
+    EncodedKeys encoded = encodeKeyValues(keys);
     prober.findSlots(rowWindows, encoded, keys.rowCount(), isInserting, slots, offsets);
   }
 
@@ -552,10 +567,10 @@ public final class PartitionTable {
     WindowTable window = getWindow(values, row, isInserting);
     if (loadDebtBytes == 0) {
       long previousSpilledBytes = spilledBytes;
-      accessWindow(window, 0);
+      accessPartitions(window, 0);
       loadDebtBytes = previousSpilledBytes - spilledBytes;
     }
-    window.lastAccessCount = accessCount;
+    window.recordAccess(accessCount);
     return window;
   }
 

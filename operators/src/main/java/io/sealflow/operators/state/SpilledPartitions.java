@@ -39,8 +39,8 @@ final class SpilledPartitions {
     partitionCount = contents.partitionCount;
   }
 
-  List<NamedTable> getSharers() {
-    return contents.sharers;
+  int getBucketCount() {
+    return contents.bucketCount;
   }
 
   ScratchFile getFile() {
@@ -97,6 +97,19 @@ final class SpilledPartitions {
     SpillBucket bucket = readBucket(reader, nextBucketIndex++);
     removePartitions(reader, bucket, _ -> _ -> true, sink);
     return SpillBucket.ENCODED_BYTES + bucket.endPosition() - bucket.startPosition();
+  }
+
+  /**
+   * Moves the partitions of the bucket {@code index} that {@code rowFilter} selects to {@code
+   * sink}.
+   */
+  void drainBucket(
+      SpillReader reader,
+      int index,
+      Function<Batch, IntPredicate> rowFilter,
+      TableSnapshot.BlockSink sink)
+      throws IOException {
+    removePartitions(reader, readBucket(reader, index), rowFilter, sink);
   }
 
   private SpillBucket readBucket(SpillReader reader, int index) {

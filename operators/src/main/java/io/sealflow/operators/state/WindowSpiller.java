@@ -18,13 +18,19 @@ public final class WindowSpiller implements AutoCloseable {
   /** A file takes no further window from this size on, because one window can retain all of it. */
   private static final long FILE_BYTES = 4 << 20;
 
-  private record Candidate(List<NamedTable> sharers, WindowTable window) {}
+  /** Input in time order has a current and a previous window. */
+  private static final int PINNED_WINDOW_COUNT = 2;
 
-  private final List<List<NamedTable>> sharersByTable;
+  private record Candidate(SpillTarget target, WindowTable window) {}
+
+  private final List<SpillTarget> targets;
   private final Disk directory;
   private final MemoryBudget budget;
   private final List<ScratchFile> files = new ArrayList<>();
   private long nextFileNumber;
+
+  /** Whether the last search found the heap full, so that the shard has had the chance to wait. */
+  private boolean wasHeapFull;
 
   /**
    * Creates the spiller. The owner of {@code directory} deletes the scratch files of an earlier
@@ -35,14 +41,15 @@ public final class WindowSpiller implements AutoCloseable {
   public WindowSpiller(List<NamedTable> tables, Disk directory, MemoryBudget budget) {
     this.directory = directory;
     this.budget = budget;
-    sharersByTable =
-        List.copyOf(
-            tables.stream()
-                .filter(named -> named.table().getWindowColumns().length > 0)
-                .collect(
-                    Collectors.groupingBy(
-                        NamedTable::table, LinkedHashMap::new, Collectors.toList()))
-                .values());
+    targets =
+        tables.stream()
+            .filter(named -> named.table().getWindowColumns().length > 0)
+            .collect(
+                Collectors.groupingBy(NamedTable::table, LinkedHashMap::new, Collectors.toList()))
+            .values()
+            .stream()
+            .map(sharers -> new SpillTarget(sharers, budget, this::selectFile))
+            .toList();
   }
 
   /**
@@ -55,43 +62,60 @@ public final class WindowSpiller implements AutoCloseable {
     if (remainingBytes <= 0) {
       return;
     }
-    files.removeIf(file -> !file.isReferenced());
-    ScratchFile file = null;
     for (Candidate candidate : findCandidates(includesActiveWindows)) {
       WindowTable window = candidate.window;
-      if (remainingBytes <= 0 || !budget.requestSpillSpace(directory, estimateTotalBytes(window))) {
+      if (remainingBytes <= 0
+          || !budget.requestSpillSpace(directory, estimateWrittenBytes(window))) {
         return;
       }
-      if (file == null || file.getSizeBytes() >= FILE_BYTES) {
-        file = new ScratchFile(directory, MemoryBudget.SCRATCH_PREFIX + nextFileNumber++);
-        files.add(file);
-      }
       remainingBytes -= window.estimateBytes();
-      candidate.sharers.getFirst().table().spillWindow(window, candidate.sharers, file);
+      PartitionTable table = candidate.target.getTable();
+      table.getLoader().setTarget(candidate.target);
+      table.getLoader().loadSmallSpills(window);
+      table.spillWindow(window);
     }
+  }
+
+  private ScratchFile selectFile() {
+    ScratchFile last = files.isEmpty() ? null : files.getLast();
+    if (last == null || !last.isReferenced() || last.getSizeBytes() >= FILE_BYTES) {
+      files.removeIf(file -> !file.isReferenced());
+      files.add(new ScratchFile(directory, MemoryBudget.SCRATCH_PREFIX + nextFileNumber++));
+    }
+    return files.getLast();
   }
 
   /** Returns the idle windows of all tables before the active ones. */
   private List<Candidate> findCandidates(boolean includesActiveWindows) {
     List<Candidate> candidates = new ArrayList<>();
     List<Candidate> active = new ArrayList<>();
-    for (List<NamedTable> sharers : sharersByTable) {
-      PartitionTable table = sharers.getFirst().table();
-      for (WindowTable window : table.findSpillableWindows(budget.getMinSpilledWindowBytes())) {
+    for (SpillTarget target : targets) {
+      PartitionTable table = target.getTable();
+      List<WindowTable> windows = table.findSpillableWindows();
+      for (int index = 0; index < windows.size(); index++) {
+        WindowTable window = windows.get(index);
+        if (window.estimateBytes() < budget.getMinSpilledWindowBytes()) {
+          continue;
+        }
         if (table.isIdle(window)) {
-          candidates.add(new Candidate(sharers, window));
-        } else if (includesActiveWindows
-            && budget.allowsActiveWindowSpill(table.estimateBytes(), estimateTotalBytes(window))) {
-          active.add(new Candidate(sharers, window));
+          candidates.add(new Candidate(target, window));
+        } else if ((includesActiveWindows || window.isBeingRestored)
+            && (index < windows.size() - PINNED_WINDOW_COUNT
+                ? budget.allowsActiveWindowSpill(table.estimateBytes())
+                : budget.allowsPinnedWindowSpill(
+                    window.estimateBytes(), !window.spills.isEmpty(), wasHeapFull))) {
+          active.add(new Candidate(target, window));
         }
       }
     }
+    wasHeapFull = budget.isWindowHeapFull();
     candidates.addAll(active);
     return candidates;
   }
 
-  private static long estimateTotalBytes(WindowTable window) {
-    return window.estimateBytes() + window.estimateSpilledBytes();
+  private long estimateWrittenBytes(WindowTable window) {
+    return window.estimateBytes()
+        + Math.min(window.estimateSpilledBytes(), budget.getLoadableWindowBytes());
   }
 
   @Override

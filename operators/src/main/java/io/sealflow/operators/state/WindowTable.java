@@ -40,6 +40,9 @@ final class WindowTable {
   /** The table's count of accessed rows after the last access to this window. */
   long lastAccessCount;
 
+  /** Whether the last access restored a snapshot's block. No task holds slot numbers then. */
+  boolean isBeingRestored;
+
   /** Consumes the loads that only fetch buckets into the cache, so that the compiler keeps them. */
   long prefetchSink;
 
@@ -52,6 +55,11 @@ final class WindowTable {
   WindowTable(Batch windowValues, SlotStore store) {
     this.windowValues = windowValues;
     this.store = store;
+  }
+
+  void recordAccess(long accessCount) {
+    lastAccessCount = accessCount;
+    isBeingRestored = false;
   }
 
   int getLiveCount() {

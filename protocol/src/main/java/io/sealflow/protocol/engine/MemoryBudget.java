@@ -172,6 +172,17 @@ public final class MemoryBudget {
     return excessBytes > limitBytes / 4 ? Math.min(MAX_SPILL_BYTES, excessBytes) : 0;
   }
 
+  /** Returns the size of the parts in which a spilled window is read if it does not fit. */
+  public long getWindowPartBytes() {
+    return limitBytes / 4;
+  }
+
+  /** Returns how much spilled window state may move into memory at once. */
+  public long getLoadableWindowBytes() {
+    long freeBytes = limitBytes - (windowStateBytes - spilledWindowBytes);
+    return Math.max(getWindowPartBytes(), freeBytes + limitBytes / 2);
+  }
+
   /** Returns the size below which a window is not worth a spill. */
   public long getMinSpilledWindowBytes() {
     return Math.min(MIN_SPILLED_WINDOW_BYTES, limitBytes / 1024);
@@ -179,13 +190,28 @@ public final class MemoryBudget {
 
   /**
    * Returns whether a window that still gets rows should spill. A small table would slow down and
-   * free little. A window must not outgrow the heap on disk, because its close loads all of it.
+   * free little.
    *
    * @param tableBytes the state that the window's table has in memory
-   * @param windowBytes the state of the window, in memory and on disk
    */
-  public boolean allowsActiveWindowSpill(long tableBytes, long windowBytes) {
-    return windowBytes <= limitBytes && (tableBytes > limitBytes / 64 || isWindowHeapFull());
+  public boolean allowsActiveWindowSpill(long tableBytes) {
+    return tableBytes > limitBytes / 64 || isWindowHeapFull();
+  }
+
+  /**
+   * Returns whether one of the most recent windows of a table should spill. It should if its rows
+   * already read the disk, or if a step, a cut or a restore has taken the state beyond {@link
+   * #isWindowHeapFull}, at which shards wait if they can.
+   *
+   * @param windowBytes the state that the window has in memory
+   * @param wasHeapFull whether the heap was full before the latest rows
+   */
+  public boolean allowsPinnedWindowSpill(long windowBytes, boolean hasSpills, boolean wasHeapFull) {
+    boolean isHeapExceeded =
+        (windowStateBytes - spilledWindowBytes) / 2 - limitBytes > limitBytes / 16;
+    return (wasHeapFull && isHeapExceeded)
+        ? windowBytes > limitBytes / 32
+        : hasSpills && windowBytes > getWindowPartBytes();
   }
 
   /** Returns whether the window state in memory has reached the last limit that the heap allows. */

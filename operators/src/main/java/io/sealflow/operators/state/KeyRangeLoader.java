@@ -1,0 +1,103 @@
+package io.sealflow.operators.state;
+
+import io.sealflow.api.Schema;
+import io.sealflow.operators.expression.CanonicalOrder;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.BatchBuilder;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Loads selected partitions of a spilled window in ascending key ranges, of which each fits the
+ * heap. The first scan loads as many as one range has, and samples the keys of the rest. Each range
+ * of that rest takes a further scan.
+ */
+final class KeyRangeLoader {
+  private static final int SAMPLES_PER_RANGE = 64;
+
+  private final PartitionLoader loader;
+  private final WindowTable window;
+  private final Function<Batch, IntPredicate> rowFilter;
+  private final int keyFieldCount;
+  private final long rangePartitionCount;
+  private final BatchBuilder sampleBuilder;
+  private long selectedCount;
+
+  /** The sampled keys in canonical order; null until the first scan has ended. */
+  private @Nullable Batch samples;
+
+  /** The row of {@link #samples} that ends the current range. The last range has no such row. */
+  private int boundRow = -1;
+
+  /** {@code rowFilter} takes the keys and words of a block. */
+  KeyRangeLoader(
+      PartitionTable table, WindowTable window, Function<Batch, IntPredicate> rowFilter) {
+    this.window = window;
+    this.rowFilter = rowFilter;
+    loader = table.getLoader();
+    keyFieldCount = table.getFields().size();
+    sampleBuilder = new BatchBuilder(new Schema(table.getFields()));
+    double partitionBytes =
+        (double) window.estimateSpilledBytes()
+            / (window.getPartitionCount() - window.getLiveCount());
+    rangePartitionCount =
+        Math.max(Slots.CHUNK_ROW_COUNT, (long) (loader.getPartBytes() / partitionBytes));
+  }
+
+  /** Returns the slices that must run before the first call of {@link #planNextRange}. */
+  List<Runnable> planFirstScan() {
+    return loader.planLoad(
+        window, block -> rowFilter.apply(block).and(row -> admitOrSampleRow(block, row)));
+  }
+
+  private boolean admitOrSampleRow(Batch block, int row) {
+    long excessCount = selectedCount++ - rangePartitionCount;
+    if (excessCount >= 0 && excessCount % (rangePartitionCount / SAMPLES_PER_RANGE) == 0) {
+      sampleBuilder.addRange(
+          new Batch(block.rowCount(), block.columns().subList(0, keyFieldCount)), row, row + 1);
+    }
+    return excessCount < 0;
+  }
+
+  /** Returns the slices that load the selected partitions of the next range. */
+  List<Runnable> planNextRange() {
+    if (samples == null) {
+      Batch unsorted = sampleBuilder.build();
+      samples = unsorted.gather(CanonicalOrder.sortRows(unsorted), 0, unsorted.rowCount());
+    }
+    boundRow += SAMPLES_PER_RANGE;
+    return samples.rowCount() == 0
+        ? List.of()
+        : loader.planLoad(
+            window, block -> rowFilter.apply(block).and(row -> isInRange(block, row)));
+  }
+
+  boolean isLastRange() {
+    return samples == null || boundRow >= samples.rowCount();
+  }
+
+  /** Returns whether {@code row} of {@code keys} is in the current range or an earlier one. */
+  boolean isWithinBound(Batch keys, int row) {
+    return isLastRange() || compareWithSample(keys, row, boundRow) <= 0;
+  }
+
+  private boolean isInRange(Batch keys, int row) {
+    int previousBoundRow = boundRow - SAMPLES_PER_RANGE;
+    return isWithinBound(keys, row)
+        && (previousBoundRow < 0 || compareWithSample(keys, row, previousBoundRow) > 0);
+  }
+
+  private int compareWithSample(Batch keys, int row, int sampleRow) {
+    Batch sampledKeys = Objects.requireNonNull(samples);
+    int result = 0;
+    for (int index = 0; result == 0 && index < keyFieldCount; index++) {
+      result =
+          CanonicalOrder.compareCells(
+              keys.getColumn(index), row, sampledKeys.getColumn(index), sampleRow);
+    }
+    return result;
+  }
+}
