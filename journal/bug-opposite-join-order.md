@@ -1,6 +1,6 @@
 # A standby that took a join's burst in the opposite order exhausted its heap
 
-**Found by** a review of [an earlier fix](bug-unbounded-arrival-output.md). Partly open.
+**Found by** a review of [an earlier fix](bug-unbounded-arrival-output.md).
 
 **Symptom.** A worker with 512 MiB was paused for 1.6 s, while 4,000 rows of one key arrived on each side of an inner join. It then ran out of memory.
 
@@ -28,16 +28,23 @@ install a checkpoint. The standby copies it, and confirms in the writer's order.
 **A sibling.** After a restart of all workers, the new writer read the whole log ahead of its own output, and ran out of memory, apparently with the same order.
 It now pauses the log as a standby does. That was checked on real processes only: a simulated test passed without the change, and was dropped.
 
-## Still open
-
-The writer has no limit. If it recomputes a mostly committed burst in the opposite order, as after a restart of all workers, it keeps a hash of each committed row.
-No checkpoint has the log's order then. A fix needs the writer's input order in its log, or a difference on disk.
-In the simulator it kept 126,770 hashes for 160,000 pairs. Three restarts of all workers on real processes did not show it.
-
 **Cost.** One copy of a checkpoint. With the third replica down, output pauses while the burst is spilled and copied: 13 s for 16 million pairs on a loaded machine.
 Bursts that exceed the limit but would fit the heap now take that path too.
 
-**Test.** `OppositeJoinOrderTest`.
+## A restarted writer
+
+**Cause.** The writer had no limit. If it recomputed a mostly committed burst in the opposite order, as after a restart of all workers, it kept a hash of each committed row.
+No checkpoint has the log's order then. In the simulator it kept 126,770 hashes for 160,000 pairs.
+
+**Fix.** Hashes beyond the limit go to a hash table in a scratch file (`UnmatchedLogRows`). Two other places copied all of them. A checkpoint now writes them in
+records of 65,536. A standby's stream of confirmations now starts with only those that equal a pending row, and omits later rows that equal an unmatched one.
+A corrupt page makes every row count as logged, until the replica restores from a peer.
+
+**Cost.** A read and a write of 1 KiB for each insertion and removal, on the event loop. Without space for spills the hashes stay in the heap, as pending output does.
+Three workers of 512 MiB were killed after 11 of 16 million pairs, and restarted in the opposite order. On an overloaded machine, each wrote a file of 247 MiB, and the sink had 16 million records after about 250 s,
+against 20 s with the same order. Their event loops paused for more than 5 s at times, and the writer changed about every 6 s while they read the log.
+
+**Tests.** `OppositeJoinOrderTest`, `UnmatchedLogRowsTest`.
 
 ## Failed attempt: matching the log against spilled output
 

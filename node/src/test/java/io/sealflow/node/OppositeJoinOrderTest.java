@@ -17,9 +17,13 @@ import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.Simulation;
 import io.sealflow.storage.journal.JournalSettings;
 import io.sealflow.worker.WorkerSettings;
+import io.sealflow.worker.arrival.ArrivalMessages.OutputDigests;
+import io.sealflow.worker.checkpoint.CheckpointMessages.ManifestRequest;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -33,6 +37,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OppositeJoinOrderTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final int ROW_COUNT = 400;
+  private static final int PAIR_COUNT = ROW_COUNT * ROW_COUNT;
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(20);
   private static final List<String> SOURCES = List.of("payments", "rules");
   private static final String PIPELINE =
       """
@@ -45,7 +51,12 @@ class OppositeJoinOrderTest {
       sinks: [pairs]
       """;
 
+  private final Set<List<?>> pairs = new HashSet<>();
   private Simulation simulation;
+  private SealflowClient client;
+  private SinkConsumer consumer;
+  private List<Producer> producers;
+  private List<SimulatedNode> workers;
   private Consumer<List<SimulatedNode>> beforeBurst = _ -> {};
 
   @Test
@@ -76,32 +87,90 @@ class OppositeJoinOrderTest {
         .containsExactlyInAnyOrder(0.0, 1.0);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void restartedWriterKeepsTheUnmatchedRowsOfTheLogOnDisk(int restartCount) {
+    Set<SimulatedNode> spillingWorkers = new HashSet<>();
+    for (List<String> sources : List.of(SOURCES, SOURCES.reversed())) {
+      startCluster(sources);
+      producers.forEach(this::sendRows);
+      simulation.runUntil(() -> hasReceivedPairs(PAIR_COUNT * 3 / 4), TIMEOUT);
+      workers.forEach(SimulatedNode::crash);
+      workers.subList(0, restartCount).forEach(SimulatedNode::restart);
+
+      for (int round = 0; round < 2500; round++) {
+        simulation.runFor(Duration.ofMillis(10));
+        hasReceivedPairs(PAIR_COUNT);
+        workers.stream()
+            .filter(worker -> hasFile(worker, "scratch-unmatched-.*"))
+            .forEach(spillingWorkers::add);
+      }
+
+      assertThat(pairs.size()).isEqualTo(PAIR_COUNT);
+      assertThat(workers).noneMatch(worker -> hasFile(worker, "scratch-unmatched-.*"));
+      assertThat(await(client.getAdminClient().getStatus()).alarms()).isEmpty();
+    }
+    assertThat(spillingWorkers).hasSize(restartCount);
+  }
+
+  @Test
+  void standbyAtTheLimitContinuesWithoutAPeersCheckpoint() {
+    for (List<String> sources : List.of(SOURCES, SOURCES.reversed())) {
+      startCluster(sources);
+      simulation.getNetwork().setFilter((_, _, message) -> !(message instanceof ManifestRequest));
+      sendRows(producers.getFirst());
+      simulation.runFor(Duration.ofMillis(200));
+      workers.getLast().crash();
+      sendRows(producers.getLast());
+      workers.getLast().restart();
+      simulation.runUntil(() -> hasReceivedPairs(PAIR_COUNT), TIMEOUT);
+      workers.get(1).crash();
+
+      sendRowsOfAnotherKey();
+
+      simulation.runUntil(() -> hasReceivedPairs(PAIR_COUNT + 1), STALL_TIMEOUT);
+    }
+  }
+
+  /** The standbys compare their checkpoints with each other, so the writer lacks their input. */
+  @Test
+  void writerTakesACheckpointWithTheFurtherInputOfStandbysAtTheLimit() {
+    for (List<String> sources : List.of(SOURCES, SOURCES.reversed())) {
+      startCluster(sources);
+      List<SimulatedNode> standbys = workers.subList(1, 3);
+      int writerId = workers.getFirst().getSpec().id();
+      standbys.forEach(SimulatedNode::crash);
+      producers.forEach(this::sendRows);
+      standbys.forEach(SimulatedNode::restart);
+      simulation
+          .getNetwork()
+          .setFilter(
+              (senderId, _, message) ->
+                  !(message instanceof ManifestRequest
+                      || (message instanceof OutputDigests digests
+                          && digests.isRequest()
+                          && senderId != writerId)));
+      simulation.runFor(Duration.ofSeconds(10));
+      standbys.forEach(SimulatedNode::crash);
+      sendRowsOfAnotherKey();
+      standbys.forEach(SimulatedNode::restart);
+      simulation
+          .getNetwork()
+          .setFilter(
+              (_, receiverId, message) ->
+                  !(message instanceof ManifestRequest
+                      || (message instanceof OutputDigests && receiverId == writerId)));
+      simulation.runFor(Duration.ofSeconds(8));
+
+      simulation.getNetwork().setFilter((_, _, _) -> true);
+
+      simulation.runUntil(() -> hasReceivedPairs(PAIR_COUNT + 1), STALL_TIMEOUT);
+    }
+  }
+
   /** Asserts that all pairs are delivered, and returns the standby's number of downloads. */
   private double runBurst(List<String> sources, List<Integer> failingPeers) {
-    simulation = new Simulation(1);
-    SealflowClient client =
-        new AssembledCluster(
-                simulation,
-                ClusterLayout.DEFAULT.createNodes(),
-                new WorkerSettings(1 << 20, Duration.ofSeconds(2), 1 << 20, 1 << 12, 0),
-                JournalSettings.SMALL.withBudgetBytes(1L << 30))
-            .connect(simulation.addClient());
-    Bundle bundle = Bundles.create(PIPELINE, Map.of());
-    await(
-        client
-            .getAdminClient()
-            .deploy(bundle, new PipelineCompiler().compile(bundle).getTopology()));
-    SinkConsumer consumer = await(client.openConsumer(ConsumerOptions.of("pairs")));
-    List<Producer> producers =
-        sources.stream()
-            .map(name -> await(client.openProducer(ProducerOptions.of(name, "0"))))
-            .toList();
-    simulation.runFor(Duration.ofSeconds(3));
-    List<SimulatedNode> workers =
-        simulation.getNodes().stream()
-            .filter(node -> node.getSpec().roles().contains(NodeRole.WORKER))
-            .toList();
-
+    startCluster(sources);
     beforeBurst.accept(workers);
     workers.getLast().crash();
     producers.forEach(this::sendRows);
@@ -119,6 +188,55 @@ class OppositeJoinOrderTest {
     assertThat(pairCount).isEqualTo(ROW_COUNT * ROW_COUNT);
     assertThat(await(client.getAdminClient().getStatus()).alarms()).isEmpty();
     return workers.getLast().getMetric("sealflow_shard_checkpoint_downloads_total");
+  }
+
+  private void startCluster(List<String> sources) {
+    pairs.clear();
+    simulation = new Simulation(1);
+    client =
+        new AssembledCluster(
+                simulation,
+                ClusterLayout.DEFAULT.createNodes(),
+                new WorkerSettings(1 << 20, Duration.ofSeconds(2), 1 << 20, 1 << 12, 0),
+                JournalSettings.SMALL.withBudgetBytes(1L << 30))
+            .connect(simulation.addClient());
+    Bundle bundle = Bundles.create(PIPELINE, Map.of());
+    await(
+        client
+            .getAdminClient()
+            .deploy(bundle, new PipelineCompiler().compile(bundle).getTopology()));
+    consumer = await(client.openConsumer(ConsumerOptions.of("pairs")));
+    producers =
+        sources.stream()
+            .map(name -> await(client.openProducer(ProducerOptions.of(name, "0"))))
+            .toList();
+    simulation.runFor(Duration.ofSeconds(3));
+    workers =
+        simulation.getNodes().stream()
+            .filter(node -> node.getSpec().roles().contains(NodeRole.WORKER))
+            .toList();
+  }
+
+  private boolean hasReceivedPairs(int pairCount) {
+    for (SinkBatch batch; (batch = HourlyTotalsJob.pollBatch(consumer)) != null; ) {
+      for (int row = 0; row < batch.getRowCount(); row++) {
+        assertThat(pairs.add(batch.getRows().getRow(row))).isTrue();
+      }
+    }
+    return pairs.size() >= pairCount;
+  }
+
+  private static boolean hasFile(SimulatedNode worker, String namePattern) {
+    return worker.getDisk().getFileSizes().keySet().stream()
+        .anyMatch(path -> path.matches(".*/" + namePattern));
+  }
+
+  private void sendRowsOfAnotherKey() {
+    for (Producer producer : producers) {
+      BatchBuilder rows = new BatchBuilder(producer.getSchema());
+      rows.addRow(List.of(1L, 0L));
+      await(producer.sendBatch(rows.build()));
+    }
   }
 
   private void sendRows(Producer producer) {

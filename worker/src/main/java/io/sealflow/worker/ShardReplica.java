@@ -17,7 +17,9 @@ import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.worker.arrival.ArrivalLogs;
 import io.sealflow.worker.arrival.OutputComparison;
+import io.sealflow.worker.arrival.OutputDifference;
 import io.sealflow.worker.arrival.SpilledOutput;
+import io.sealflow.worker.arrival.UnmatchedLogRows;
 import io.sealflow.worker.computed.SpilledEntries;
 import io.sealflow.worker.handover.BarrierParticipant;
 import io.sealflow.worker.input.CutDriver;
@@ -64,6 +66,7 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
   private final StepRunner steps;
   private final InputDriver driver;
   private final List<OutputLog> outputs = new ArrayList<>();
+  private final List<UnmatchedLogRows> unmatchedLogRows = new ArrayList<>();
   private final CommittedInput committedInput =
       new CommittedInput(this::getFrontier, () -> joinBarriers(OutputLog::createCommitBarrier));
   private final OutputComparison comparison;
@@ -87,7 +90,10 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
       CallbackPolicy callbackPolicy) {
     this.context = context;
     memoryBudget = resources.memoryBudget();
-    unmatchedRowLimit = resources.settings().memoryBudgetBytes() / BUDGET_BYTES_PER_UNMATCHED_ROW;
+    unmatchedRowLimit =
+        Math.max(
+            resources.settings().memoryBudgetBytes() / BUDGET_BYTES_PER_UNMATCHED_ROW,
+            resources.arrivalLogs().getMinUnmatchedRowLimit());
     this.directory = directory;
     hasSpillSpace = resources.hasSpillSpace();
     holdsOutput = ProcessedInput.isNeeded(context, pipeline);
@@ -128,14 +134,7 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
       OutputPosition position = outputPositions.get(outputs.size());
       outputs.add(
           mode.hasWrittenOutputs()
-              ? arrivalLogs.openLog(
-                  context,
-                  log,
-                  position,
-                  driver,
-                  this::getStartedFrontier,
-                  new SpilledOutput(directory, log, resources.hasSpillSpace()),
-                  holdsOutput)
+              ? openArrivalLog(log, position)
               : resources
                   .computedLogs()
                   .openLog(
@@ -143,6 +142,20 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
     }
     comparison = arrivalLogs.openComparison(context, this);
     cycleCredits = new CycleCreditSender(context, driver, outputs);
+  }
+
+  private OutputLog openArrivalLog(LogId log, OutputPosition position) {
+    UnmatchedLogRows loggedRows =
+        new UnmatchedLogRows(directory, log.group().index(), unmatchedRowLimit, hasSpillSpace);
+    unmatchedLogRows.add(loggedRows);
+    return arrivalLogs.openLog(
+        context,
+        log,
+        new OutputDifference(position, loggedRows),
+        driver,
+        this::getStartedFrontier,
+        new SpilledOutput(directory, log, hasSpillSpace),
+        holdsOutput);
   }
 
   /** Deletes the windows and entries that an earlier run has spilled. */
@@ -154,6 +167,7 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
 
   /** Does a bounded amount of work; returns false if there was none that it could do. */
   boolean processInput() {
+    unmatchedLogRows.forEach(UnmatchedLogRows::throwIfCorrupt);
     boolean isAtBoundary = isAtBoundary();
     if (isAtBoundary) {
       committedInput.onBoundary();
@@ -343,8 +357,12 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
         log -> log.setUnmatchedRowLimit(isLimited ? unmatchedRowLimit : Long.MAX_VALUE));
   }
 
-  /** Returns whether the order of its output differs too much from that of a written log. */
-  boolean isAtUnmatchedRowLimit() {
+  void liftLogRowLimits() {
+    unmatchedLogRows.forEach(UnmatchedLogRows::liftLimit);
+  }
+
+  @Override
+  public boolean isAtUnmatchedRowLimit() {
     return matchesAnyOutput(OutputLog::isAtUnmatchedRowLimit);
   }
 
@@ -474,6 +492,7 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
   void close() {
     stop();
     outputs.forEach(OutputLog::close);
+    unmatchedLogRows.forEach(UnmatchedLogRows::close);
   }
 
   /** Returns the frontier that includes an unfinished chunk or step. */

@@ -34,9 +34,12 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
 
   /**
    * About 30 s. An idle replica that is needed for the quorum waits this long for a checkpoint with
-   * the writer's output order, and then matches rows without a limit.
+   * the writer's output order, and then loads its spilled output without a limit.
    */
   private static final int COPY_TIMEOUT_TICKS = 190;
+
+  /** About 5 s. After this part of that wait, the replica matches the rows of the log on disk. */
+  private static final int LOG_ROW_TIMEOUT_TICKS = 32;
 
   /** The host of the replica. */
   interface Owner {
@@ -117,6 +120,9 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
     lastEmittedRowCount = emittedRowCount;
     copyWaitTickCount = isWaiting ? copyWaitTickCount + 1 : 0;
     running.replica().setUnmatchedRowsLimited(copyWaitTickCount < COPY_TIMEOUT_TICKS);
+    if (copyWaitTickCount >= LOG_ROW_TIMEOUT_TICKS) {
+      running.replica().liftLogRowLimits();
+    }
   }
 
   boolean isNeededForQuorum() {

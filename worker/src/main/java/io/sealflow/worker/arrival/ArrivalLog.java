@@ -51,7 +51,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   private static final long PENDING_BYTES_PER_ROW = 64;
 
   /** The multiple of the limit of pending output beyond which further output spills. */
-  private static final int SPILL_FACTOR = 3;
+  static final int SPILL_FACTOR = 3;
 
   private static final int SPILL_FILES_PER_LIMIT = 4;
 
@@ -109,7 +109,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
       ArrivalLogs owner,
       ShardContext context,
       LogId log,
-      OutputPosition start,
+      OutputDifference difference,
       InputDriver driver,
       Supplier<Frontier> startedFrontier,
       SpilledOutput spilled,
@@ -123,8 +123,8 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
     backlogOrder = new BacklogOrder(context, log, driver, this::hasCredit);
     slowWriter = new SlowWriterDetector(context.node().loop(), owner::getBusyNanos);
     maxPendingRows = owner.getMaxPendingRows();
-    difference = new OutputDifference(start);
-    confirmedRows = new ConfirmedRows(maxPendingRows, start.offset());
+    this.difference = difference;
+    confirmedRows = new ConfirmedRows(maxPendingRows, difference.getOffset());
     hashScan = new LogHashScan(context, log);
     gate = new OutputGate(context, difference, holdsOutput);
     confirmations = new ConfirmationSender(context, log, difference, gate);
@@ -151,9 +151,10 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   }
 
   private void addToDifference(PendingOutput output) {
+    PendingOutput confirmableRows = confirmations.selectConfirmableRows(output);
     difference.addOutput(output);
     if (writerNode != NO_NODE && !output.isMarker()) {
-      confirmations.confirmRows(writerNode, output);
+      confirmations.confirmRows(writerNode, confirmableRows);
     }
     advanceLog();
     if (writer != null && !output.isMarker()) {
@@ -388,10 +389,9 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
 
   @Override
   public void setUnmatchedRowLimit(long rowCount) {
-    boolean wasAtLimit = isAtUnmatchedRowLimit();
-    unmatchedRowLimit = Math.max(rowCount, (long) SPILL_FACTOR * maxPendingRows);
+    unmatchedRowLimit = rowCount;
     isSearchExhausted &= searchRowCount >= unmatchedRowLimit;
-    if (wasAtLimit != isAtUnmatchedRowLimit()) {
+    if (writer == null) {
       advanceLog();
     }
   }
@@ -407,9 +407,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   }
 
   private boolean isAtLogRowLimit() {
-    return writer == null
-        && difference.getHead() != null
-        && difference.getUnmatchedLogRowCount() >= unmatchedRowLimit;
+    return writer == null && difference.isAtLogRowLimit(unmatchedRowLimit);
   }
 
   @Override
@@ -457,7 +455,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
     }
     if (!query.isFromWriter() && isWriterWithCredit() && gate.isHeadHeld()) {
       context.sendMessage(nodeId, new WriterBehind(log, query.queryId()));
-    } else if (difference.getSurplus(query.hash()) > 0) {
+    } else if (difference.mayHaveSurplus(query.hash())) {
       if (query.isFromWriter()) {
         onConfirmationRequest(nodeId);
       }

@@ -19,7 +19,6 @@ import io.sealflow.worker.election.WriterElections;
 import io.sealflow.worker.input.InputDriver;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.OutputLog;
-import io.sealflow.worker.shard.OutputPosition;
 import io.sealflow.worker.shard.ShardContext;
 import io.sealflow.worker.shard.ShardId;
 import java.util.HashMap;
@@ -89,7 +88,7 @@ public final class ArrivalLogs {
   }
 
   /**
-   * Opens an output that has been compared with its log up to {@code offset}.
+   * Opens an output that has been compared with its log up to the offset of {@code difference}.
    *
    * @param driver its frontier is input whose output has all been appended
    * @param startedFrontier returns input that suffices to produce all appended output
@@ -97,13 +96,14 @@ public final class ArrivalLogs {
   public OutputLog openLog(
       ShardContext context,
       LogId log,
-      OutputPosition start,
+      OutputDifference difference,
       InputDriver driver,
       Supplier<Frontier> startedFrontier,
       SpilledOutput spilled,
       boolean holdsOutput) {
     ArrivalLog opened =
-        new ArrivalLog(this, context, log, start, driver, startedFrontier, spilled, holdsOutput);
+        new ArrivalLog(
+            this, context, log, difference, driver, startedFrontier, spilled, holdsOutput);
     logs.put(log, opened);
     return opened;
   }
@@ -146,6 +146,11 @@ public final class ArrivalLogs {
   /** Returns the time for which the shards of this node have run. */
   long getBusyNanos() {
     return busyNanos.getAsLong();
+  }
+
+  /** Returns the unmatched rows that replicas with the same order can reach. */
+  public long getMinUnmatchedRowLimit() {
+    return (long) ArrivalLog.SPILL_FACTOR * maxPendingRows;
   }
 
   int getMaxPendingRows() {

@@ -5,13 +5,23 @@ import io.sealflow.worker.arrival.ArrivalMessages.Confirmation;
 import io.sealflow.worker.arrival.ArrivalMessages.StreamStart;
 import io.sealflow.worker.shard.ShardContext;
 import java.io.ByteArrayOutputStream;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
-/** Tells the writer of each row that this replica produces, once in each stream. */
+/**
+ * Tells the writer of each row that this replica produces, once in each stream. While unmatched
+ * rows of the log are on disk, a stream is partial: its start lists only those that equal a pending
+ * row, and it omits each later row that equals an unmatched one.
+ */
 final class ConfirmationSender {
   private static final int MAX_MESSAGE_BYTES = 1 << 20;
+
+  /** The start of a partial stream reads the disk for each pending row, while queries queue up. */
+  private static final Duration PARTIAL_START_INTERVAL = Duration.ofSeconds(1);
 
   private final ShardContext context;
   private final LogId log;
@@ -20,6 +30,8 @@ final class ConfirmationSender {
   private @Nullable Integer receiverId;
   private long streamId;
   private long nextSequence;
+  private boolean isPartial;
+  private long startNanos;
 
   ConfirmationSender(
       ShardContext context, LogId log, OutputDifference difference, OutputGate gate) {
@@ -32,16 +44,52 @@ final class ConfirmationSender {
   /** Sends the whole difference, which replaces all earlier confirmations. */
   void startStream(int writerId) {
     if (isWritable(writerId)
-        && !(Objects.equals(receiverId, writerId) && gate.hasHeldStreamStart())) {
+        && !(Objects.equals(receiverId, writerId)
+            && (gate.hasHeldStreamStart() || hasRecentPartialStart()))) {
       receiverId = writerId;
       streamId = context.node().loop().getRandom().nextLong();
       nextSequence = 0;
-      OutputDifference.State state = difference.createState();
-      sendHashes(
-          writerId,
-          new StreamStart(difference.getOffset(), state.loggedHashes(), state.counts()),
-          difference.getPending());
+      isPartial = difference.getUnmatchedLogRows().isSpilled();
+      sendHashes(writerId, createStreamStart(), difference.getPending());
+      startNanos = context.node().loop().getMonotonicNanos();
     }
+  }
+
+  private boolean hasRecentPartialStart() {
+    return isPartial
+        && context.node().loop().getMonotonicNanos() - startNanos
+            < PARTIAL_START_INTERVAL.toNanos();
+  }
+
+  private StreamStart createStreamStart() {
+    LongArrayList hashes = new LongArrayList();
+    LongArrayList counts = new LongArrayList();
+    difference
+        .getUnmatchedLogRows()
+        .selectCounts(difference.getPending())
+        .forEach(
+            (hash, count) -> {
+              hashes.addLong(hash);
+              counts.addLong(count);
+            });
+    return new StreamStart(difference.getOffset(), hashes.toLongArray(), counts.toLongArray());
+  }
+
+  /**
+   * Returns the argument for {@link #confirmRows}, of which only the hashes are valid. {@code rows}
+   * must not yet be in the difference.
+   */
+  PendingOutput selectConfirmableRows(PendingOutput rows) {
+    UnmatchedLogRows loggedRows = difference.getUnmatchedLogRows();
+    isPartial = isPartial && loggedRows.getSize() > 0;
+    if (!isPartial) {
+      return rows;
+    }
+    long[] hashes =
+        Arrays.stream(rows.hashes(), rows.from(), rows.to())
+            .filter(hash -> loggedRows.getCount(hash) == 0)
+            .toArray();
+    return new PendingOutput(rows.batch(), hashes, 0, hashes.length, 0, 0);
   }
 
   /** Confirms {@code rows}, which have been added to the difference. */

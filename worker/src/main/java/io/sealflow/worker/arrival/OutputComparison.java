@@ -34,6 +34,9 @@ public final class OutputComparison {
     /** Returns whether the replica leaves some of its input unread. */
     boolean isInputPaused();
 
+    /** Returns whether the order of its output differs too much from that of a written log. */
+    boolean isAtUnmatchedRowLimit();
+
     /** Returns whether no other limit of the input conflicts with {@code target}. */
     boolean allowsTarget(Frontier target);
 
@@ -102,6 +105,10 @@ public final class OutputComparison {
 
   public void onTick() {
     updateRequest();
+    if (replica.isAtUnmatchedRowLimit() && replica.isAtBoundary()) {
+      // It can copy only a checkpoint with its input, which a peer without credit reads on request.
+      context.getPeerNodes().forEach(nodeId -> sendDigests(nodeId, replica.getFrontier(), true));
+    }
     messages.values().removeIf(message -> !message.isRequest() && !isRequesting);
     if (!isRequesting && target == null && messages.isEmpty()) {
       return;

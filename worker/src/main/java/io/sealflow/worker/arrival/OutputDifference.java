@@ -12,7 +12,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
-import org.agrona.collections.Long2LongCounterMap;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +21,12 @@ import org.jspecify.annotations.Nullable;
  * a marker leaves after all output that precedes it. Rows are identified by their 64-bit hash.
  */
 public final class OutputDifference {
-  /** The start of the checkpointed form; {@code pendingCount} log entries follow it. */
+  /** The {@code pendingCount} of a {@link State} that another one follows. */
+  private static final int CONTINUED = -1;
+
+  private static final int MAX_STATE_HASH_COUNT = 1 << 16;
+
+  /** The start of the checkpointed form; {@code pendingCount} log entries follow the last one. */
   public record State(int pendingCount, long[] loggedHashes, long[] counts, long step) {}
 
   private final Deque<PendingOutput> unwritten = new ArrayDeque<>();
@@ -31,7 +35,7 @@ public final class OutputDifference {
   private final Deque<PendingOutput> uncommitted = new ArrayDeque<>();
 
   /** The rows of the log that have not been matched with own output. */
-  private final Long2LongCounterMap loggedCounts = new Long2LongCounterMap(0);
+  private final UnmatchedLogRows loggedRows;
 
   /** For each element of {@link #uncommitted}, the value of {@link #recordEnd} after it. */
   private final Deque<RecordEnd> uncommittedRecordEnds = new ArrayDeque<>();
@@ -45,7 +49,8 @@ public final class OutputDifference {
   private long pendingBytes;
   private long headVersion;
 
-  OutputDifference(OutputPosition start) {
+  public OutputDifference(OutputPosition start, UnmatchedLogRows loggedRows) {
+    this.loggedRows = loggedRows;
     offset = start.offset();
     recordEnd = start.getRecordEndOrDefault();
   }
@@ -84,8 +89,17 @@ public final class OutputDifference {
     return headVersion;
   }
 
-  int getUnmatchedLogRowCount() {
-    return loggedCounts.size();
+  long getUnmatchedLogRowCount() {
+    return loggedRows.getSize();
+  }
+
+  UnmatchedLogRows getUnmatchedLogRows() {
+    return loggedRows;
+  }
+
+  /** Returns whether own output is pending beside {@code rowLimit} unmatched rows of the log. */
+  boolean isAtLogRowLimit(long rowLimit) {
+    return getHead() != null && loggedRows.getSize() >= rowLimit && !loggedRows.isLimitLifted();
   }
 
   /** Returns the oldest output that is neither in the log nor appended to it. */
@@ -98,22 +112,21 @@ public final class OutputDifference {
     return settledCount + uncommittedCount;
   }
 
-  /** Returns the number of own copies of a row, less the number of copies in the log. */
-  long getSurplus(long hash) {
-    long count = -loggedCounts.get(hash);
+  /** Returns false if the log is known to have as many copies of a row as the own output. */
+  boolean mayHaveSurplus(long hash) {
+    long count = -loggedRows.getCount(hash);
     for (PendingOutput output : getPending()) {
       for (int row = output.from(); row < output.to(); row++) {
         count += output.hashes()[row] == hash ? 1 : 0;
       }
     }
-    return count;
+    return count > 0 || loggedRows.isCorrupt();
   }
 
   /** Returns the sum of the hashes of the own rows, less that of the log's. */
   long getHashSum() {
-    long[] sum = {getPending().stream().mapToLong(PendingOutput::getHashSum).sum()};
-    loggedCounts.forEach((hash, count) -> sum[0] -= hash * count);
-    return sum[0];
+    return getPending().stream().mapToLong(PendingOutput::getHashSum).sum()
+        - loggedRows.getHashSum();
   }
 
   void addOutput(PendingOutput output) {
@@ -147,7 +160,7 @@ public final class OutputDifference {
       settleOutput(removeHeadRows(head, head.from() + row));
     }
     for (; row < logged.to(); row++) {
-      loggedCounts.incrementAndGet(logged.hashes()[row]);
+      loggedRows.addRows(logged.hashes()[row], 1);
     }
     offset++;
     removeLoggedHead();
@@ -164,7 +177,7 @@ public final class OutputDifference {
     }
     int end = head.from();
     while (end < head.to()
-        && (loggedCounts.isEmpty() || !loggedCounts.containsKey(head.hashes()[end]))
+        && loggedRows.getCount(head.hashes()[end]) == 0
         && confirmedRows.takeRow(head.hashes()[end])) {
       end++;
     }
@@ -204,40 +217,57 @@ public final class OutputDifference {
     removeLoggedHead();
   }
 
-  State createState() {
+  /** Encodes the hashes and pending entries in parts, so that no copy of all is in memory. */
+  void writeState(DataOutput output) throws IOException {
     LongArrayList hashes = new LongArrayList();
     LongArrayList counts = new LongArrayList();
-    loggedCounts.forEach(
+    loggedRows.visitCounts(
         (hash, count) -> {
+          if (hashes.size() == MAX_STATE_HASH_COUNT) {
+            flushHashes(CONTINUED, hashes, counts, output);
+          }
           hashes.addLong(hash);
           counts.addLong(count);
         });
-    return new State(
-        uncommitted.size() + unwritten.size(),
-        hashes.toLongArray(),
-        counts.toLongArray(),
-        loggedStep);
-  }
-
-  /** Encodes one pending entry at a time, so that no copy of all of them is in memory. */
-  void writeState(DataOutput output) throws IOException {
-    writeRecord(State.class, createState(), output);
+    flushHashes(uncommitted.size() + unwritten.size(), hashes, counts, output);
     for (PendingOutput rows : getPending()) {
       writeRecord(LogEntry.class, rows.toEntry(), output);
     }
   }
 
+  private void flushHashes(
+      int pendingCount, LongArrayList hashes, LongArrayList counts, DataOutput output)
+      throws IOException {
+    writeRecord(
+        State.class,
+        new State(pendingCount, hashes.toLongArray(), counts.toLongArray(), loggedStep),
+        output);
+    hashes.clear();
+    counts.clear();
+  }
+
   /** Reads past the checkpointed form of a difference. */
   public static void skipState(DataInput input) throws IOException {
-    new OutputDifference(OutputPosition.START).readState(input);
+    State state;
+    do {
+      state = readRecord(State.class, input);
+    } while (state.pendingCount() == CONTINUED);
+    for (int index = 0; index < state.pendingCount(); index++) {
+      readRecord(LogEntry.class, input);
+    }
   }
 
   void readState(DataInput input) throws IOException {
-    State state = readRecord(State.class, input);
+    State state;
+    do {
+      state = readRecord(State.class, input);
+      for (int index = 0; index < state.counts().length; index++) {
+        loggedRows.addRows(state.loggedHashes()[index], state.counts()[index]);
+      }
+    } while (state.pendingCount() == CONTINUED);
+    // If this checkpoint exceeds the limit, the next one of its replica would too.
+    loggedRows.liftLimit();
     loggedStep = state.step();
-    for (int index = 0; index < state.counts().length; index++) {
-      loggedCounts.put(state.loggedHashes()[index], state.counts()[index]);
-    }
     for (int index = 0; index < state.pendingCount(); index++) {
       addOutput(PendingOutput.ofEntry(readRecord(LogEntry.class, input)));
     }
@@ -268,8 +298,8 @@ public final class OutputDifference {
   private void removeLoggedHead() {
     for (PendingOutput head = unwritten.peek(); head != null; head = unwritten.peek()) {
       int end = head.from();
-      while (end < head.to() && loggedCounts.containsKey(head.hashes()[end])) {
-        loggedCounts.decrementAndGet(head.hashes()[end++]);
+      while (end < head.to() && loggedRows.removeRow(head.hashes()[end])) {
+        end++;
       }
       if (head.isMarker() ? head.step() > loggedStep : end == head.from()) {
         return;

@@ -1,5 +1,6 @@
 package io.sealflow.worker.checkpoint;
 
+import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.DiskFile;
 import io.sealflow.worker.checkpoint.Manifest.StoredFile;
@@ -39,7 +40,9 @@ final class SpillDirectory implements Disk {
 
   @Override
   public DiskFile openFile(String name) {
-    return new RecordingFile(name, directory.openFile(name));
+    DiskFile file = directory.openFile(name);
+    // No checkpoint lists a scratch file.
+    return name.startsWith(MemoryBudget.SCRATCH_PREFIX) ? file : new RecordingFile(name, file);
   }
 
   @Override
