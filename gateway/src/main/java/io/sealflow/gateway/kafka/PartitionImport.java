@@ -115,7 +115,7 @@ final class PartitionImport {
   }
 
   void sendSlice() {
-    int sliceEnd = findSliceEnd(offsets, sentCount);
+    int sliceEnd = limitToRetries(findSliceEnd(offsets, sentCount));
     for (var record : records.subList(sentCount, sliceEnd)) {
       parser.parseRecord(getJsonText(record.value()), record.offset());
     }
@@ -124,6 +124,19 @@ final class PartitionImport {
     // A restart does not read committed records again, so their seal must precede the commit.
     sliceResult = producer.flushAutoSeal();
     sliceDeadlineNanos = System.nanoTime() + ROUND_TIMEOUT.toNanos();
+  }
+
+  /**
+   * Ends a slice that starts with retries after the last of them. New events would merge the
+   * checksums by which each restart detects that Kafka has replaced those records.
+   */
+  private int limitToRetries(int sliceEnd) {
+    long lastSavedSequence = producer.getLastSavedSequence();
+    int retryEnd = sentCount;
+    while (retryEnd < sliceEnd && offsets[retryEnd] <= lastSavedSequence) {
+      retryEnd++;
+    }
+    return retryEnd > sentCount ? retryEnd : sliceEnd;
   }
 
   /** Returns the end of the longest slice from {@code start} whose refusals are all remembered. */

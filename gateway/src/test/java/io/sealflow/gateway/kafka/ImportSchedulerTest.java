@@ -11,6 +11,7 @@ import io.sealflow.client.SendResult;
 import io.sealflow.protocol.topology.Source;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +41,8 @@ class ImportSchedulerTest {
   private final MockConsumer<byte[], byte[]> reader = new MockConsumer<>("none");
   private final List<ProducerRecord<byte[], byte[]>> deadLetters = new ArrayList<>();
   private final CompletableFuture<Void> done = CompletableFuture.allOf();
+  private final List<Long> sentSequences = new ArrayList<>();
+  private long lastSavedSequence = -1;
 
   @Test
   void partitionWithoutCreditBlocksNoOtherAndCommitsNothing() throws Exception {
@@ -82,6 +85,25 @@ class ImportSchedulerTest {
     assertThat(target.getPosition().offset()).isOne();
   }
 
+  @Test
+  void newRecordsWaitForTheOutcomesOfRetries() throws Exception {
+    lastSavedSequence = 1;
+    CompletableFuture<Void> compared = new CompletableFuture<>();
+    ImportScheduler scheduler = createScheduler(Map.of(LAGGING, createImport(compared, compared)));
+    for (long offset = 0; offset < 4; offset++) {
+      addRecord(LAGGING, offset, VALID);
+    }
+
+    runRound(scheduler);
+    runRound(scheduler);
+    assertThat(sentSequences).containsExactly(0L, 1L);
+
+    compared.complete(null);
+    runRound(scheduler);
+    runRound(scheduler);
+    assertThat(sentSequences).containsExactly(0L, 1L, 2L, 3L);
+  }
+
   private static void runRound(ImportScheduler scheduler) throws Exception {
     scheduler.pollRecords();
     scheduler.sendSlices();
@@ -106,12 +128,14 @@ class ImportSchedulerTest {
             Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {Producer.class},
-                (_, method, _) ->
+                (_, method, arguments) ->
                     switch (method.getName()) {
                       case "getSource" -> SOURCE;
-                      case "getLastSavedSequence" -> -1L;
-                      case "sendParsedBatch" ->
-                          saved.thenApply(_ -> new SendResult(0, 0, List.of()));
+                      case "getLastSavedSequence" -> lastSavedSequence;
+                      case "sendParsedBatch" -> {
+                        Arrays.stream((long[]) arguments[0]).forEach(sentSequences::add);
+                        yield saved.thenApply(_ -> new SendResult(0, 0, List.of()));
+                      }
                       case "flush" -> saved;
                       case "flushAutoSeal" -> sealed;
                       default -> throw new UnsupportedOperationException(method.getName());
