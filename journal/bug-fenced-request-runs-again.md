@@ -40,3 +40,7 @@ The 2 s at first included the upload, so a monitor that sent `GET`s starved a sl
 **Still open:** `delayed-request-survives-get`. A second attempt again made a `GET` an opening. That case passed, and `seal-returns-stale-next-sequence` ended at a 503. Both send a `POST`, a `GET` on another connection, and a `POST` on the first, and
 they demand opposite answers. They differ only in when the client wrote the last request. HTTP/1.1 and TLS carry no such time, and a waiting client answers no challenge, so no gateway satisfies both for existing clients.
 The attempt also lets periodic `GET`s starve a slow upload. It was undone, because it harms clients that follow the manual, while the bug needs one that renumbers an unanswered request, which every release has told it to repeat unchanged.
+
+**A third attempt removed the silent duplicate.** If the renumbered events arrived first, the delayed request saved its last records again, and only its unread answer had the conflict. The gateway now first compares the used numbers of a request that may
+precede a `GET`, and on a conflict saves none of it. That costs a second comparison of such a retry, and one 503 before the 409. If the delayed request arrives first, it is still saved, and the client's next request gets `SEQUENCE_CONFLICT`.
+The test is `DelayedRequestTest.requestThatRenumberedEventsHaveOvertakenSavesNothing`.

@@ -42,6 +42,17 @@ final class ProducerEndpoints {
   private static final String WINDOW_SEALED = ProducerException.Code.WINDOW_SEALED.name();
   private static final String OUTCOME_UNKNOWN = ProducerException.Code.OUTCOME_UNKNOWN.name();
 
+  /**
+   * Of the gateway's 64 concurrent writes. The others are seals and commits, which free a full
+   * journal.
+   */
+  private static final int MAX_EVENT_REQUEST_COUNT = 56;
+
+  private final FailFastSemaphore eventPermits =
+      new FailFastSemaphore(
+          MAX_EVENT_REQUEST_COUNT,
+          "the events of earlier requests are still waiting for the ingest nodes; repeat the request");
+
   private final SealflowClient client;
   private final ProducerSessions sessions;
   private final LeaderProbe leaderProbe;
@@ -149,10 +160,40 @@ final class ProducerEndpoints {
           boolean isLegacyRetry = firstSequence < producer.getLegacySequenceCount();
           sender.allowEmptySurplusCells(producer.getLegacySequenceCount());
           boolean isEarlierRetry = producer.findEarlierDefinition(firstSequence) != null;
-          body.withSchema(RecordInput.getInputSchema(current, isLegacyRetry, isEarlierRetry))
-              .sendRecords(sender);
+          EventsBody records =
+              body.withSchema(RecordInput.getInputSchema(current, isLegacyRetry, isEarlierRetry));
+          try (var _ = eventPermits.acquirePermit()) {
+            if (sessions.mayPrecedeSession(request, sourceName, name)) {
+              refuseSupersededRequest(records, producer, firstSequence);
+            }
+            request.checkCredential();
+            records.sendRecords(sender);
+          }
           sendOutcome(request, producer, sender, List.copyOf(rejections.values()));
         });
+  }
+
+  /**
+   * Throws if other events have taken the first numbers of {@code body} but not its last ones. The
+   * client may have abandoned it, and those events may be its last records. Saves nothing.
+   */
+  private static void refuseSupersededRequest(
+      EventsBody body, Producer producer, long firstSequence) throws IOException {
+    long nextSequence = producer.getLastSavedSequence() + 1;
+    if (firstSequence >= nextSequence) {
+      return;
+    }
+    RecordSender retries = new RecordSender(producer, firstSequence, (_, _) -> {});
+    retries.allowEmptySurplusCells(producer.getLegacySequenceCount());
+    retries.setEndSequence(nextSequence);
+    body.sendRecords(retries);
+    if (retries.hasConflict() && retries.getNextSequence() > nextSequence) {
+      throw new HttpFailure(
+          503,
+          "UNAVAILABLE",
+          "other events have used sequence numbers from first_sequence=%d on, perhaps after the request was sent; repeat the request"
+              .formatted(firstSequence));
+    }
   }
 
   /** An unreadable body opens no session, unless an earlier definition may have saved it. */

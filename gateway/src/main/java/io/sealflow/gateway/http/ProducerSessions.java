@@ -149,6 +149,17 @@ final class ProducerSessions {
     return session != null && session.producer != null;
   }
 
+  /**
+   * Returns whether {@code request} may precede a GET or another gateway's session. Must be called
+   * by the request's {@link Task}.
+   */
+  synchronized boolean mayPrecedeSession(Request request, String source, String name) {
+    Session session = sessions.get(createOptions(source, name));
+    return session == null
+        || session.times == null
+        || !request.isSentAfter(session.times.sessionNanos);
+  }
+
   private synchronized Session acquireSession(ProducerOptions options) {
     Session session = sessions.computeIfAbsent(options, _ -> new Session());
     session.requestCount++;

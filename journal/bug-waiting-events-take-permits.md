@@ -1,0 +1,15 @@
+# Events at a full journal took all write permits of a gateway
+
+It was a model-written lead, which a test on real processes examined.
+
+**Symptom.** With 70 HTTP producers at a full journal, no request was answered before its timeout of 30 s. Seals and subscription commits, which free a journal, need the same 64 permits, and queue behind all retries.
+
+**Cause.** Only the waits for the controllers and for a producer's own earlier request [had a limit](bug-abandoned-requests.md).
+
+**Fix.** At most 56 requests send events. Those behind them get 503 once that queue has not advanced for 5 s.
+
+**Cost.** Eight fewer concurrent requests with events. While 56 are stalled, a producer with credit gets 503 too, where it used to wait behind 64.
+
+**Not fixed.** A seal must follow its own producer's events. It gets 503 until an abandoned request of that name has timed out.
+
+**Test.** `GatewayBackpressureTest`.

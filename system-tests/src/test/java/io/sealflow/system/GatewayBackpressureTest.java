@@ -1,0 +1,81 @@
+package io.sealflow.system;
+
+import static io.sealflow.system.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealflow.node.ClusterLayout;
+import io.sealflow.node.LocalCluster;
+import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.system.GatewayClient.Reply;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Events that wait for a full journal must leave permits to the requests that free it. */
+class GatewayBackpressureTest {
+  private static final String PIPELINE =
+      """
+      pipeline: backpressure
+      sources:
+        events: {fields: {time: timestamp, text: string}, seal: [time]}
+      sinks: [events]
+      """;
+  private static final String PRODUCERS = "/v1/sources/events/producers/";
+  private static final String EVENT =
+      "{\"time\":\"2026-01-01T10:00:00Z\",\"text\":\"" + "x".repeat(200_000) + "\"}";
+  private static final int PRODUCER_COUNT = 70;
+
+  @TempDir Path directory;
+
+  @Test
+  void sealsAndCommitsPassEventsThatWaitForDiskSpace() throws Exception {
+    LocalCluster cluster =
+        LocalCluster.start(
+            directory,
+            new ClusterLayout(1, 3, 3, 1, Map.of("memory", "1GiB", "disk_budget", "64MiB")));
+    var executor = Executors.newVirtualThreadPerTaskExecutor();
+    try (var _ = new DeployedPipeline(cluster, PIPELINE, 1)) {
+      GatewayClient gateway =
+          new GatewayClient(
+              cluster.getNodes(NodeRole.GATEWAY).getFirst(),
+              directory.resolve("credentials/admin.pem"));
+      var firstRefusal = new CountDownLatch(1);
+      for (int index = 0; index < PRODUCER_COUNT; index++) {
+        String name = "stalled-" + index;
+        var _ = executor.submit(() -> postEvents(gateway, name, firstRefusal));
+      }
+
+      assertThat(firstRefusal.await(5, TimeUnit.MINUTES)).isTrue();
+      waitUntil(
+          "the seal is saved",
+          () -> gateway.post(PRODUCERS + "0/seal", "{\"before\":\"end\"}").status() == 200);
+      waitUntil(
+          "the subscription is stored",
+          () -> gateway.send("PUT", "/v1/sinks/events/subscriptions/reader", "").status() == 200);
+    } finally {
+      executor.shutdownNow();
+    }
+  }
+
+  /** Repeats failed requests until the thread is interrupted. */
+  private static int postEvents(GatewayClient gateway, String name, CountDownLatch firstRefusal)
+      throws Exception {
+    int sequence = 0;
+    while (!Thread.currentThread().isInterrupted()) {
+      Reply reply = gateway.post(PRODUCERS + name + "/events?first_sequence=" + sequence, EVENT);
+      if (reply.status() == 200) {
+        sequence++;
+        continue;
+      }
+      if (reply.body().contains("still waiting for the ingest nodes")) {
+        firstRefusal.countDown();
+      }
+      Thread.sleep(1000);
+    }
+    return sequence;
+  }
+}
