@@ -17,3 +17,5 @@
 **Still open,** with an expected failure in `system-tests/known-bugs`: `partition-expires-beside-producers`. No fix keeps both promises. Take `producers: [web, east-0]`, where only `web` has connected after `session_timeout`. If `east-0` is a dead server, failure scenario 3 requires that the windows close. If it is a partition whose import starts later, promise 8 requires that they stay open. Until then the cluster receives the same messages in both runs, and a closed window cannot reopen. Only the pipeline file could tell them apart, as `session_timeout: never` does.
 
 An attempt exempted each declared name that never had a session and ends in a digit, as the name of a partition does. The case passed, and `ProducerSetTest.aProducerThatNeverConnectsIsRemoved` never closed its windows: `producers: 120` gives servers the same names. It was undone.
+
+A narrower rule was considered and not built: exempt such a name only while no name with the same prefix has opened as an ordinary producer. It would spare `producers: 120`, but with the servers `[east-0, west-0]`, one that never connects would hold every window open.

@@ -14,4 +14,9 @@
 
 **Test.** `KafkaTest.nameOfAPartitionIsReservedUntilItsProducerIsRemoved`.
 
-**Still open,** with an expected failure in `system-tests/known-bugs`: `old-prefix-holds-windows`. No fix keeps promise 8. An import that has ended for good, beside one under another prefix, sends the same messages as the documented import of two topics, one of which is down. Removing the silent names would make that topic's backlog late. For a recreated topic of the same name, the new import could know that the old one has ended; that was not built, because a producer's credential may not remove producers.
+**Still open,** with an expected failure in `system-tests/known-bugs`: `old-prefix-holds-windows`. No fix keeps promise 8. An import that has ended for good, beside one under another prefix, sends the same messages as the documented import of two topics, one of which is down. Removing the silent names would make that topic's backlog late.
+
+**Fixed for a recreated topic.** A reservation also stores the topic's location and id. Another id at the same location proves that the old topic is deleted, so the new import removes its producers once it has reserved all of its own.
+The controllers remove only names that the caller may write as. The location includes the bootstrap servers, because clusters from one template can share an id. A truncated topic keeps its id, and an old import that a
+service manager restarts would remove the new one's producers, so that case is left to the operator. The cost is a new call, and a component of `ReserveProducer` and `ProducerInputs`; the start waits for the old logs to close.
+The test is `KafkaRetentionTest.importOfARecreatedTopicRemovesOnlyTheProducersOfTheDeletedOne`.

@@ -34,6 +34,7 @@ import io.sealflow.protocol.log.LogRequests;
 import io.sealflow.protocol.metadata.BundleChunk;
 import io.sealflow.protocol.metadata.BundleEncoding;
 import io.sealflow.protocol.metadata.Deployment;
+import io.sealflow.protocol.metadata.ProducerInputs.ExternalInput;
 import io.sealflow.protocol.metadata.Revocations;
 import io.sealflow.protocol.metadata.ShardPlacement;
 import io.sealflow.protocol.seal.SealKey;
@@ -221,7 +222,22 @@ public final class AdminClient {
    */
   public CompletableFuture<Done> reserveProducer(
       String source, String producer, long sessionId, String owner) {
-    return sendCall(new ProducerRequests.ReserveProducer(source, producer, sessionId, owner));
+    return reserveProducer(source, producer, sessionId, owner, null);
+  }
+
+  /** Also stores which {@code input} the producer reads, for {@link #removeObsoleteProducers}. */
+  public CompletableFuture<Done> reserveProducer(
+      String source, String producer, long sessionId, String owner, @Nullable ExternalInput input) {
+    return sendCall(
+        new ProducerRequests.ReserveProducer(source, producer, sessionId, owner, input));
+  }
+
+  /**
+   * Removes the members that read a deleted predecessor of the input of {@code producer}. All
+   * producers of the present input must be reserved first.
+   */
+  public CompletableFuture<Done> removeObsoleteProducers(String source, String producer) {
+    return sendCall(new ProducerRequests.RemoveObsoleteProducers(source, producer));
   }
 
   /** Adds a member. Nothing more closes until it seals. */

@@ -25,7 +25,8 @@ class KafkaRetentionTest {
         refused: {fields: {id: {type: int64, min: 0}}}
         malformed: {fields: {id: int64}}
         saved: {fields: {id: int64}}
-      sinks: [refused, malformed, saved]
+        recreated: {fields: {id: int64}, producers: [old-0, old-1]}
+      sinks: [refused, malformed, saved, recreated]
       """;
 
   @TempDir static Path directory;
@@ -64,6 +65,45 @@ class KafkaRetentionTest {
   void continuesIfEveryDeletedRecordWasSaved() throws Exception {
     createDeletedSlice("saved", Map.of(0L, 0L, 1L, 1L, 2L, 2L));
     assertThat(runImport("saved")).isEmpty();
+  }
+
+  @Test
+  void importOfARecreatedTopicRemovesOnlyTheProducersOfTheDeletedOne() throws Exception {
+    importNewTopic("cards", 2, "old-", 2);
+    importNewTopic("other", 1, "other-", 3);
+    assertThat(List.of("old-0", "old-1")).allMatch(KafkaRetentionTest::isMember);
+    broker.deleteTopic("cards");
+
+    importNewTopic("cards", 1, "new-", 4);
+
+    assertThat(List.of("old-0", "old-1", "other-0", "new-0"))
+        .filteredOn(KafkaRetentionTest::isMember)
+        .containsExactly("other-0", "new-0");
+  }
+
+  /** Imports one record of each partition, until the sink has {@code totalCount} records. */
+  private static void importNewTopic(
+      String topic, int partitionCount, String prefix, int totalCount) throws Exception {
+    broker.createTopic(topic, partitionCount);
+    for (int partition = 0; partition < partitionCount; partition++) {
+      broker.sendIds(topic, partition, 0, 1);
+    }
+    try (ChildProcess importer =
+            broker.startConnector(
+                directory,
+                "import",
+                "recreated",
+                topic,
+                "--no-seal",
+                "--producer-prefix=" + prefix);
+        SinkRecords records = pipeline.openSink("recreated")) {
+      assertThat(records.readAtLeast(totalCount)).hasSize(totalCount);
+      importer.checkRunning();
+    }
+  }
+
+  private static boolean isMember(String name) {
+    return pipeline.client.getAdminClient().describeProducer("recreated", name).join().isMember();
   }
 
   /** Leaves the committed offset 0, outcomes up to offset 2, and one record at offset 3. */

@@ -11,11 +11,13 @@ import io.sealflow.protocol.call.Done;
 import io.sealflow.protocol.control.AdminRequests.SetMembership;
 import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.control.ControlException.Code;
+import io.sealflow.protocol.control.ProducerRequests.RemoveObsoleteProducers;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.LogAccess;
 import io.sealflow.protocol.metadata.ProducerInputs;
+import io.sealflow.protocol.metadata.ProducerInputs.ExternalInput;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.metadata.ProducerRecord.State;
 import io.sealflow.protocol.metadata.ProducerSet;
@@ -27,9 +29,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +79,7 @@ public final class ProducerMembership implements ProducerAdmission {
     metadata = context.getMetadata();
     throttle = new Throttle(context.getLoop(), Duration.ofMillis(20), this::processRequests);
     context.setCallHandler(SetMembership.class, this::setMembership);
+    context.setCallHandler(RemoveObsoleteProducers.class, this::removeObsoleteProducers);
     context.addMetadataListener(
         change -> {
           if (!requests.isEmpty() && change.affects(RecordKey.Kind.WRITTEN_LOG)) {
@@ -213,6 +218,39 @@ public final class ProducerMembership implements ProducerAdmission {
         new Request(State.REMOVED, _ -> call.reply(new Done())));
   }
 
+  private void removeObsoleteProducers(RemoveObsoleteProducers request, IncomingCall<Done> call) {
+    ProducerAdmission.authorizeProducer(call.getPrincipal(), request.source(), request.producer());
+    SourceProgress source = progress.findSource(request.source());
+    ExternalInput current = findExternalInput(source, request.producer());
+    Set<Name> pendingNames = new LinkedHashSet<>();
+    for (ProducerEntry member : source.getMembers()) {
+      String name = member.record.name();
+      if (current != null
+          && current.replaces(findExternalInput(source, name))
+          && call.getPrincipal().canProduce(request.source(), name)) {
+        pendingNames.add(new Name(source.getIndex(), name));
+      }
+    }
+    if (pendingNames.isEmpty()) {
+      call.reply(new Done());
+    }
+    for (Name name : List.copyOf(pendingNames)) {
+      addRequest(
+          name,
+          new Request(
+              State.REMOVED,
+              _ -> {
+                if (pendingNames.remove(name) && pendingNames.isEmpty()) {
+                  call.reply(new Done());
+                }
+              }));
+    }
+  }
+
+  private @Nullable ExternalInput findExternalInput(SourceProgress source, String producer) {
+    return ProducerInputs.getRecord(metadata, source.getIndex(), producer).externalInput();
+  }
+
   private void addRequest(Name name, Request request) {
     requests.computeIfAbsent(name, _ -> new ArrayDeque<>()).add(request);
     throttle.requestRun();
@@ -332,7 +370,7 @@ public final class ProducerMembership implements ProducerAdmission {
     ProducerInputs inputs = ProducerInputs.getRecord(metadata, name.source(), name.producer());
     transaction.require(inputs.getKey());
     if (inputs.owner() != null) {
-      transaction.put(inputs.withOwner(null));
+      transaction.put(inputs.withOwner(null, null));
     }
   }
 

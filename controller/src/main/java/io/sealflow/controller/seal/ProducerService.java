@@ -16,6 +16,7 @@ import io.sealflow.protocol.log.ProducerState;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.ProducerInputs;
+import io.sealflow.protocol.metadata.ProducerInputs.ExternalInput;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.wire.RecordCodec;
 
@@ -65,6 +66,11 @@ public final class ProducerService {
       throw new ControlException(
           Code.INVALID_REQUEST, "owner has more than " + MAX_OWNER_LENGTH + " characters");
     }
+    ExternalInput input = request.input();
+    if (input != null && input.name().length() + input.id().length() > MAX_OWNER_LENGTH) {
+      throw new ControlException(
+          Code.INVALID_REQUEST, "input has more than " + MAX_OWNER_LENGTH + " characters");
+    }
     WrittenLog log = metadata.getWrittenLog(entry.record.getLog());
     if (!entry.record.isMember() || log.writerId() != request.sessionId()) {
       throw new ControlException(
@@ -75,7 +81,7 @@ public final class ProducerService {
         .require(entry.record.getKey())
         .put(
             ProducerInputs.getRecord(metadata, source.getIndex(), request.producer())
-                .withOwner(request.owner()));
+                .withOwner(request.owner(), input));
     return new Done();
   }
 
@@ -128,7 +134,8 @@ public final class ProducerService {
                   history.isResumable() ? log.writerId() : 0,
                   log.baseState().lastSequence(),
                   history.inputs(),
-                  stored.owner()));
+                  stored.owner(),
+                  stored.externalInput()));
     } else if (history.revision() != stored.revision()
         || !history.inputs().equals(stored.inputs())) {
       throw new ControlException(

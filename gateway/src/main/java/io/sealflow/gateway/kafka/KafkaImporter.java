@@ -67,7 +67,7 @@ public final class KafkaImporter {
     var writer = kafka.createProducer(importId, "import:" + topic.length(), deadLetterTopic);
     try (Admin admin = kafka.createAdmin();
         var reader = kafka.createConsumer(importId)) {
-      importRecords(new TopicIdentity(admin, topic), reader, writer);
+      importRecords(new TopicIdentity(kafka, admin, topic), reader, writer);
     } catch (OffsetOutOfRangeException exception) {
       // The subclass LogTruncationException reports a divergence of leader epochs.
       throw new IllegalStateException(
@@ -103,7 +103,8 @@ public final class KafkaImporter {
   }
 
   /** Opens all producers before any of them seals, so that no partition joins behind a seal. */
-  private void addNewPartitions(TopicIdentity identity, KafkaConsumer<byte[], byte[]> reader) {
+  private void addNewPartitions(TopicIdentity identity, KafkaConsumer<byte[], byte[]> reader)
+      throws InterruptedException, ExecutionException {
     int partitionCount = reader.partitionsFor(topic).size();
     List<TopicPartition> added =
         IntStream.range(imports.size(), partitionCount)
@@ -119,7 +120,7 @@ public final class KafkaImporter {
       if (!starts.hasCommittedOffsets()) {
         // No name has been used. Until they are reserved, the declared names of other topics can
         // expire, so this precedes the next call to Kafka.
-        reserveNames(producers);
+        reserveNames(identity, producers);
       }
       starts.checkNothingLost(producers, kafka);
       producers.forEach(
@@ -132,8 +133,12 @@ public final class KafkaImporter {
           });
       if (starts.hasCommittedOffsets()) {
         // Only now is it known that the sequence numbers of these names are offsets of this topic.
-        reserveNames(producers);
+        reserveNames(identity, producers);
       }
+      // The producers of a deleted topic of this name would hold every window open.
+      identity.checkUnchanged();
+      ProducerOptions first = optionsOfPartition.apply(0);
+      client.getAdminClient().removeObsoleteProducers(first.source(), first.name()).join();
     }
   }
 
@@ -192,19 +197,24 @@ public final class KafkaImporter {
     return "the import of the Kafka topic '" + topic + "'";
   }
 
-  private void reserveNames(Map<TopicPartition, Producer> producers) {
+  private void reserveNames(TopicIdentity identity, Map<TopicPartition, Producer> producers) {
     producers.entrySet().stream()
-        .map(entry -> reserveName(entry.getKey(), entry.getValue()))
+        .map(entry -> reserveName(identity, entry.getKey(), entry.getValue()))
         .toList()
         .forEach(CompletableFuture::join);
   }
 
-  private CompletableFuture<?> reserveName(TopicPartition partition, Producer producer) {
+  private CompletableFuture<?> reserveName(
+      TopicIdentity identity, TopicPartition partition, Producer producer) {
     ProducerOptions options = optionsOfPartition.apply(partition.partition());
     return client
         .getAdminClient()
         .reserveProducer(
-            options.source(), options.name(), producer.getSessionId(), getOwner(topic));
+            options.source(),
+            options.name(),
+            producer.getSessionId(),
+            getOwner(topic),
+            identity.getExternalInput());
   }
 
   private void commitOffsets(

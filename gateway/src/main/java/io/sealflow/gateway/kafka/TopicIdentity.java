@@ -1,8 +1,12 @@
 package io.sealflow.gateway.kafka;
 
+import io.sealflow.protocol.metadata.ProducerInputs.ExternalInput;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -17,11 +21,28 @@ final class TopicIdentity {
   private final Admin admin;
   private final String topic;
   private final Uuid id;
+  private final ExternalInput externalInput;
 
-  TopicIdentity(Admin admin, String topic) throws InterruptedException, ExecutionException {
+  TopicIdentity(KafkaClients kafka, Admin admin, String topic)
+      throws InterruptedException, ExecutionException {
     this.admin = admin;
     this.topic = topic;
     id = findId().orElseThrow(this::createReplacedException);
+    // Clusters from one configuration template may share their id, but not their addresses.
+    String location =
+        String.join(
+            "/",
+            kafka.properties().get(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG),
+            admin.describeCluster().clusterId().get(),
+            topic);
+    externalInput =
+        new ExternalInput(
+            UUID.nameUUIDFromBytes(location.getBytes(StandardCharsets.UTF_8)).toString(),
+            id.toString());
+  }
+
+  ExternalInput getExternalInput() {
+    return externalInput;
   }
 
   /** Throws unless all records that have been fetched so far stem from the original topic. */

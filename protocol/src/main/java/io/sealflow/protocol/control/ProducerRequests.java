@@ -2,11 +2,13 @@ package io.sealflow.protocol.control;
 
 import io.sealflow.protocol.call.ControlRequest;
 import io.sealflow.protocol.call.Done;
+import io.sealflow.protocol.metadata.ProducerInputs.ExternalInput;
 import io.sealflow.protocol.metadata.ProducerInputs.Input;
 import io.sealflow.protocol.wire.MessageCatalog;
 import io.sealflow.protocol.wire.MessageType;
 import io.sealflow.protocol.wire.Principal;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The calls about one producer name that open no session and change no producer set. */
 public final class ProducerRequests implements MessageCatalog {
@@ -59,7 +61,21 @@ public final class ProducerRequests implements MessageCatalog {
    * if the session is fenced.
    */
   @MessageType(id = 297, senders = Principal.Role.PRODUCER)
-  public record ReserveProducer(String source, String producer, long sessionId, String owner)
+  public record ReserveProducer(
+      String source, String producer, long sessionId, String owner, @Nullable ExternalInput input)
+      implements ControlRequest<Done> {
+    @Override
+    public Class<Done> getReplyType() {
+      return Done.class;
+    }
+  }
+
+  /**
+   * Removes the members whose external input that of {@code producer} {@link ExternalInput#replaces
+   * replaces}, if the caller may write under their names.
+   */
+  @MessageType(id = 298, senders = Principal.Role.PRODUCER)
+  public record RemoveObsoleteProducers(String source, String producer)
       implements ControlRequest<Done> {
     @Override
     public Class<Done> getReplyType() {

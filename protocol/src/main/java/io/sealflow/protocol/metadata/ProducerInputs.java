@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *     while no session has used a higher one.
  * @param inputs oldest first
  * @param owner the only opener of a name whose sequence numbers are positions in an external input
+ * @param externalInput that input, if its owner has identified it
  */
 public record ProducerInputs(
     int source,
@@ -23,9 +24,20 @@ public record ProducerInputs(
     long writerId,
     long lastSequence,
     List<Input> inputs,
-    @SinceRevision(3) @Nullable String owner)
+    @SinceRevision(3) @Nullable String owner,
+    @SinceRevision(3) @Nullable ExternalInput externalInput)
     implements MetadataRecord {
   public static final int MAX_INPUT_COUNT = 256;
+
+  /**
+   * An input such as a Kafka topic. A {@code name} has one {@code id} at a time, and a new one once
+   * it is recreated.
+   */
+  public record ExternalInput(String name, String id) {
+    public boolean replaces(@Nullable ExternalInput earlier) {
+      return earlier != null && name.equals(earlier.name) && !id.equals(earlier.id);
+    }
+  }
 
   /**
    * The lines of one command, and of its repetitions.
@@ -93,16 +105,19 @@ public record ProducerInputs(
   public static ProducerInputs getRecord(ClusterMetadata metadata, int source, String producer) {
     ProducerInputs stored = metadata.getRecord(getKey(source, producer), ProducerInputs.class);
     return stored == null
-        ? new ProducerInputs(source, producer, 0, 0, ProducerState.NO_SEQUENCE, List.of(), null)
+        ? new ProducerInputs(
+            source, producer, 0, 0, ProducerState.NO_SEQUENCE, List.of(), null, null)
         : stored;
   }
 
   public ProducerInputs withLastSequence(long sequence) {
-    return new ProducerInputs(source, producer, revision, writerId, sequence, inputs, owner);
+    return new ProducerInputs(
+        source, producer, revision, writerId, sequence, inputs, owner, externalInput);
   }
 
-  public ProducerInputs withOwner(@Nullable String newOwner) {
-    return new ProducerInputs(source, producer, revision, writerId, lastSequence, inputs, newOwner);
+  public ProducerInputs withOwner(@Nullable String newOwner, @Nullable ExternalInput input) {
+    return new ProducerInputs(
+        source, producer, revision, writerId, lastSequence, inputs, newOwner, input);
   }
 
   public static RecordKey getKey(int source, String producer) {
