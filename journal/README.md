@@ -97,6 +97,7 @@ the code of their time; the [manual](../README.md) describes the present.
 The [known issues](../README.md#known-issues) are those that are open.
 
 - [Abandoned requests took all permits of a gateway](bug-abandoned-requests.md)
+- [Events at a full journal took all write permits of a gateway](bug-waiting-events-take-permits.md)
 - [A producer that never connected held every window open](bug-absent-producer-never-expires.md)
 - [An added `avg` used a kept sum](bug-added-average.md)
 - [A node on an added host served a certificate for other hosts](bug-added-host-certificate.md)
@@ -193,6 +194,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [An oversized record stopped an export without `DescribeConfigs`](bug-kafka-export-unknown-limit.md)
 - [An import deadlocked on a skewed backlog](bug-kafka-import-deadlock.md)
 - [A restarted import skipped records](bug-kafka-import-start.md)
+- [A restarted import skipped records that Kafka had replaced](bug-kafka-replaced-records-restart.md)
 - [One `produce` command stopped an import for good](bug-kafka-producer-names.md)
 - [Each key-range seal scanned all panes of a sliding aggregate](bug-key-range-rescan.md)
 - [Losing an ingest replica while another lags](bug-lagging-ingest-replica.md)
