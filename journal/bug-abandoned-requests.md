@@ -27,3 +27,11 @@ After 5 s without an answer, such a request gets 503 as soon as another needs it
 **Rejected.** A timeout on the wait for memory would refuse the large requests of open producers too. Opening the session before the body is parsed would let an unreadable body add a member.
 
 **Cost.** Two more controller calls for a large request that opens a session. If the controllers fail just after the probe, that request still holds its memory for 30 s, once.
+
+## Long polls
+
+**Symptom.** In `abandoned-long-polls-block-reads`, from an independent, model-run test of the clients and connectors, a read took 115 s behind 260 long polls whose clients had disconnected.
+
+**Cause and fix.** `wait_ms` started when a poll got its permit, so each 64 polls added 30 s. It now counts from the request's arrival.
+
+**Test.** `GatewayOutageTest.timeInTheQueueCountsTowardTheWaitOfARead`.

@@ -7,7 +7,10 @@ import io.sealflow.node.LocalCluster;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.system.GatewayClient.Reply;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
@@ -26,6 +29,9 @@ class GatewayOutageTest {
   private static final String EVENT = "{\"id\":1}";
   private static final String LARGE_BODY = (EVENT + "\n").repeat(10_000);
   private static final int REQUEST_COUNT = 80;
+  private static final ClusterLayout LAYOUT =
+      new ClusterLayout(1, 3, 3, 1, Map.of("memory", "512MiB"));
+  private static final int READ_PERMIT_COUNT = 64;
   private static final int MAX_WAITING_COUNT = 32;
 
   @TempDir Path directory;
@@ -51,19 +57,39 @@ class GatewayOutageTest {
     checkOutage((gateway, _) -> gateway.get("/report"));
   }
 
+  @Test
+  void timeInTheQueueCountsTowardTheWaitOfARead() throws Exception {
+    Duration wait = Duration.ofSeconds(30);
+    String path = "/v1/sinks/events?wait_ms=" + wait.toMillis();
+    LocalCluster cluster = LocalCluster.start(directory, LAYOUT);
+    try (var _ = new DeployedPipeline(cluster, PIPELINE, 1);
+        var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      GatewayClient gateway = createClient(cluster);
+      Callable<Reply> read = () -> gateway.get(path);
+      long startNanos = System.nanoTime();
+
+      for (var reply : executor.invokeAll(Collections.nCopies(READ_PERMIT_COUNT + 1, read))) {
+        assertThat(reply.get().status()).isEqualTo(200);
+      }
+
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(wait.multipliedBy(2));
+    }
+  }
+
+  private GatewayClient createClient(LocalCluster cluster) {
+    return new GatewayClient(
+        cluster.getNodes(NodeRole.GATEWAY).getFirst(), directory.resolve("credentials/admin.pem"));
+  }
+
   private interface RequestSender {
     Reply sendRequest(GatewayClient gateway, int index) throws Exception;
   }
 
   private void checkOutage(RequestSender sender) throws Exception {
-    LocalCluster cluster =
-        LocalCluster.start(directory, new ClusterLayout(1, 3, 3, 1, Map.of("memory", "512MiB")));
+    LocalCluster cluster = LocalCluster.start(directory, LAYOUT);
     var executor = Executors.newVirtualThreadPerTaskExecutor();
     try (var pipeline = new DeployedPipeline(cluster, PIPELINE, 1)) {
-      GatewayClient gateway =
-          new GatewayClient(
-              cluster.getNodes(NodeRole.GATEWAY).getFirst(),
-              directory.resolve("credentials/admin.pem"));
+      GatewayClient gateway = createClient(cluster);
       assertThat(gateway.post(getPath("open", 0), EVENT).status()).isEqualTo(200);
       assertThat(gateway.get("/v1/sinks/events?wait_ms=30000").body()).contains(EVENT);
       pipeline.getNodeIds(NodeRole.CONTROLLER).forEach(cluster::kill);

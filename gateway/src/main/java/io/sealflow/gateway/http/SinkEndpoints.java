@@ -51,7 +51,8 @@ final class SinkEndpoints {
     request.requireConsumerRole();
     ConsumerOptions options =
         resolveStart(createOptions(request, sink, request.getParameter("subscription")));
-    long waitEndNanos = System.nanoTime() + wait.toNanos();
+    // Time in the queue counts, so that the waits of abandoned reads do not add up.
+    long waitEndNanos = System.nanoTime() + wait.minus(request.getAge()).toNanos();
     Duration timeSlice = FIRST_TIME_SLICE;
     for (Outcome outcome = Outcome.WAITING; outcome != Outcome.COMPLETE; ) {
       request.reserveMemory(memory, READ_BYTES);
