@@ -13,6 +13,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.TopicConfig;
@@ -60,9 +62,10 @@ record ExportPositions(KafkaClients kafka, String topic, String exportId) {
     return createRecord(getPartitionCountKey(), String.valueOf(partitionCount));
   }
 
-  @Nullable Position readLatest() throws InterruptedException, ExecutionException {
+  @Nullable Position readLatest(Producer<byte[], byte[]> writer)
+      throws InterruptedException, ExecutionException {
     Map<String, @Nullable String> values = new HashMap<>();
-    readRecords(values::put);
+    readRecords(confirmEndOffset(writer), values::put);
     String cursor = values.get(exportId);
     String count = values.get(getPartitionCountKey());
     return cursor == null
@@ -74,6 +77,7 @@ record ExportPositions(KafkaClients kafka, String topic, String exportId) {
   boolean hasStoredCursor(Cursor cursor) throws InterruptedException, ExecutionException {
     AtomicBoolean isStored = new AtomicBoolean();
     readRecords(
+        kafka.sumEndOffsets(topic, 1),
         (key, value) -> {
           if (key.equals(exportId) && value != null && isTextOf(value, cursor)) {
             isStored.set(true);
@@ -104,21 +108,37 @@ record ExportPositions(KafkaClients kafka, String topic, String exportId) {
     return new ProducerRecord<>(topic, 0, key.getBytes(UTF_8), value.getBytes(UTF_8));
   }
 
-  private void readRecords(BiConsumer<String, @Nullable String> consumer)
+  /**
+   * Returns the offset of a new, aborted record. A former leader would answer a query of the end
+   * from its old log, but cannot acknowledge a write.
+   */
+  long confirmEndOffset(Producer<byte[], byte[]> writer)
       throws InterruptedException, ExecutionException {
-    TopicPartition partition = new TopicPartition(topic, 0);
-    // The end includes uncommitted records: a reader's own end stops at any open transaction.
-    long endOffset = kafka.sumEndOffsets(topic, 1);
+    writer.beginTransaction();
+    long offset = writer.send(createRecord(exportId + ":barrier", "")).get().offset();
+    writer.abortTransaction();
+    return offset;
+  }
+
+  private void readRecords(long endOffset, BiConsumer<String, @Nullable String> consumer) {
     try (var reader = kafka.createConsumer(exportId)) {
-      reader.assign(List.of(partition));
-      reader.seekToBeginning(List.of(partition));
-      while (reader.position(partition) < endOffset) {
-        for (var record : reader.poll(Duration.ofMillis(100))) {
-          if (record.key() != null) {
-            consumer.accept(
-                new String(record.key(), UTF_8),
-                record.value() == null ? null : new String(record.value(), UTF_8));
-          }
+      readRecords(reader, endOffset, consumer);
+    }
+  }
+
+  void readRecords(
+      Consumer<byte[], byte[]> reader,
+      long endOffset,
+      BiConsumer<String, @Nullable String> consumer) {
+    TopicPartition partition = new TopicPartition(topic, 0);
+    reader.assign(List.of(partition));
+    reader.seekToBeginning(List.of(partition));
+    while (reader.position(partition) < endOffset) {
+      for (var record : reader.poll(Duration.ofMillis(100))) {
+        if (record.key() != null) {
+          consumer.accept(
+              new String(record.key(), UTF_8),
+              record.value() == null ? null : new String(record.value(), UTF_8));
         }
       }
     }

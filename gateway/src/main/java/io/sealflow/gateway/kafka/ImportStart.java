@@ -10,7 +10,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -30,14 +29,15 @@ final class ImportStart {
 
   private final Consumer<byte[], byte[]> reader;
   private final Map<TopicPartition, OffsetAndMetadata> committedOffsets;
+  private final GroupOffsets groupOffsets;
   private final String deadLetterTopic;
   private @Nullable Set<String> deadLetterOrigins;
 
   ImportStart(TopicIdentity identity, Consumer<byte[], byte[]> reader, String deadLetterTopic) {
     this.deadLetterTopic = deadLetterTopic;
     this.reader = reader;
-    committedOffsets = new LinkedHashMap<>(reader.committed(reader.assignment()));
-    committedOffsets.values().removeIf(Objects::isNull);
+    groupOffsets = new GroupOffsets(reader, new TopicPartition(deadLetterTopic, 0));
+    committedOffsets = groupOffsets.readOffsets();
     committedOffsets.values().forEach(identity::checkLabel);
   }
 
@@ -47,6 +47,7 @@ final class ImportStart {
 
   /** Throws if a producer lacks events that it had saved when its offset was committed. */
   void checkNothingLost(Map<TopicPartition, Producer> producers, KafkaClients kafka) {
+    groupOffsets.deleteNonce(kafka);
     Map<TopicPartition, Long> firstLostOffsets = new LinkedHashMap<>();
     producers.forEach(
         (partition, producer) -> {

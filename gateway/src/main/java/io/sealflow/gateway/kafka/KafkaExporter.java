@@ -75,7 +75,7 @@ public final class KafkaExporter {
       throws IOException, InterruptedException, ExecutionException {
     var subscription =
         new ExportSubscription(client.getAdminClient(), sink, topic, kafka.getClusterId());
-    ExportPositions.Position start = positions.readLatest();
+    ExportPositions.Position start = positions.readLatest(producer);
     Integer storedCount = start == null ? null : start.partitionCount();
     int partitionCount = producer.partitionsFor(topic).size();
     if (kafka.sumEndOffsets(topic, partitionCount) > 0) {
