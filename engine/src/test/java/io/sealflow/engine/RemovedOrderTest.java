@@ -4,6 +4,7 @@ import static io.sealflow.engine.ChangedLogicTest.finishAndRead;
 import static io.sealflow.engine.PipelineFixture.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealflow.model.RuleVersion;
 import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.topology.Stage;
 import java.io.IOException;
@@ -35,6 +36,23 @@ class RemovedOrderTest {
     assertThat(test.getStage("pairs").shardCount()).isEqualTo(2);
     assertThat(finishAndRead(test, "alerts")).containsExactlyInAnyOrder(createRow(1), createRow(2));
     assertThat(test.drainAndRead("pairs")).hasSize(3);
+  }
+
+  @Test
+  void upgradeOfTheSameFileIsNotRefused() {
+    String text =
+        PipelineFixture.getText(
+            """
+            components:
+              amounts: {type: map, input: events, add: {amount: 'greatest(value, 0)', ratio: value * 0.5}}
+              unique: {type: deduplicate, input: amounts, by: [time, hour]}
+              alerts: {type: threshold, input: unique, by: [key], when: sum(amount) >= 100}
+            sinks: [alerts]
+            """);
+    PipelineFixture test = PipelineFixture.load(text, RuleVersion.V1);
+
+    assertThat(test.getStage("alerts").mode()).isEqualTo(Stage.Mode.ORDER);
+    assertThat(test.analyzeChange(Bundles.create(text, Map.of())).getRefusals()).isEmpty();
   }
 
   @Test

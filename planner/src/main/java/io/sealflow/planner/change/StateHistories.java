@@ -74,11 +74,13 @@ final class StateHistories {
    * rows that components upstream have stored.
    */
   static boolean hasUnprovenMonotonicity(PlannedVersion before, PlannedVersion after, String name) {
+    boolean hasEqualFile = before.bundle().pipelineText().equals(after.bundle().pipelineText());
     return canGetStoredRows(before, after, name)
         && before.getStage(name).mode().isOrdered()
         && DelayedStreams.isUnordered(after, name)
         && after.analysis().getComponent(name).dependsOnInputRanges()
-        && hasMixedInput(before, after, name);
+        // With an equal file, the definitions differ only by the rules of a release.
+        && hasMixedInput(before, hasEqualFile ? before : after, name);
   }
 
   private static boolean canGetStoredRows(
