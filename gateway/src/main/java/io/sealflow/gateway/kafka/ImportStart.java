@@ -29,15 +29,19 @@ final class ImportStart {
 
   private final Consumer<byte[], byte[]> reader;
   private final Map<TopicPartition, OffsetAndMetadata> committedOffsets;
-  private final GroupOffsets groupOffsets;
   private final String deadLetterTopic;
   private @Nullable Set<String> deadLetterOrigins;
 
-  ImportStart(TopicIdentity identity, Consumer<byte[], byte[]> reader, String deadLetterTopic) {
+  ImportStart(
+      KafkaClients kafka,
+      TopicIdentity identity,
+      Consumer<byte[], byte[]> reader,
+      String deadLetterTopic) {
     this.deadLetterTopic = deadLetterTopic;
     this.reader = reader;
-    groupOffsets = new GroupOffsets(reader, new TopicPartition(deadLetterTopic, 0));
+    var groupOffsets = new GroupOffsets(reader, new TopicPartition(deadLetterTopic, 0));
     committedOffsets = groupOffsets.readOffsets();
+    groupOffsets.deleteNonce(kafka);
     committedOffsets.values().forEach(identity::checkLabel);
   }
 
@@ -47,7 +51,6 @@ final class ImportStart {
 
   /** Throws if a producer lacks events that it had saved when its offset was committed. */
   void checkNothingLost(Map<TopicPartition, Producer> producers, KafkaClients kafka) {
-    groupOffsets.deleteNonce(kafka);
     Map<TopicPartition, Long> firstLostOffsets = new LinkedHashMap<>();
     producers.forEach(
         (partition, producer) -> {

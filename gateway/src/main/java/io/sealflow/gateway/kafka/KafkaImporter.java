@@ -112,7 +112,7 @@ public final class KafkaImporter {
             .toList();
     if (!added.isEmpty()) {
       reader.assign(Stream.concat(imports.keySet().stream(), added.stream()).toList());
-      ImportStart starts = new ImportStart(identity, reader, deadLetterTopic);
+      ImportStart starts = new ImportStart(kafka, identity, reader, deadLetterTopic);
       Map<TopicPartition, Producer> producers =
           new TreeMap<>(Comparator.comparingInt(TopicPartition::partition));
       groupByMembership(added, starts)
