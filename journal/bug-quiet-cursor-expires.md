@@ -16,9 +16,13 @@ truncation record. A consumer skips deleted entries if its cursor's last rows ma
 **Second fix.** The end of a replaced version's log had no `RecordEnd`, so markers after its last retention sample still expired a cursor. Each `LogEnd`
 now has one. Replicas vote only on the offset and the hash, because after an upgrade one may know the last rows and another not; the most precise value is kept.
 
-**Limit.** No `RecordEnd` exists for rows that an earlier release wrote, so a cursor after them expires as it did in that release. A subscription avoids the error.
+**Third fix.** No `RecordEnd` existed for rows that an earlier release wrote; an upgrade from `b34eadf1` on real processes confirmed the expiry. Before the leader truncates such entries of a sink,
+it now reads them backwards to the last rows (`ReleasedRecordEnds`). A scan by the workers would miss the logs of replaced versions. Rows that the earlier release has already deleted have no
+checksum, so a cursor at or after its truncation offset skips the markers without a comparison. It was accepted without one while they were retained.
 
-**Test.** `QuietCursorTest`.
+Such a truncation waits for the read, about one round of 1 s. If the replicas report the log but do not serve it for 60 rounds, it proceeds, because a full journal may depend on it.
+
+**Test.** `QuietCursorTest`, `ReleasedRecordEndTest`, `LogCursorTest`.
 
 ## Related leads
 

@@ -40,7 +40,7 @@ record LogCursor(long offset, int rowCount, long suffixLength, long suffixChecks
   /**
    * Returns the number of deleted entries of {@code log} after this position, if all are markers.
    * Returns 0 unless the suffix matches the last deleted rows, because the cursor may be from
-   * another history.
+   * another history. Rows that an earlier release has deleted have no checksum to compare.
    */
   long countDeletedMarkers(ClusterMetadata metadata, LogId log) {
     Truncation truncation = metadata.getTruncation(log.group());
@@ -49,7 +49,9 @@ record LogCursor(long offset, int rowCount, long suffixLength, long suffixChecks
         suffixChecksum == 0
             ? getSuffixStart() >= end.offset()
             : end.equals(new RecordEnd(getSuffixStart() + 1, suffixChecksum));
-    return rowCount == 0 && isAfterRecords
+    boolean isAfterUnknownPrefix =
+        end.checksum() == 0 && getSuffixStart() < end.offset() && end.offset() <= offset;
+    return rowCount == 0 && (isAfterRecords || isAfterUnknownPrefix)
         ? Math.max(0, truncation.getOffset(log.index()) - offset)
         : 0;
   }

@@ -27,12 +27,14 @@ import io.sealflow.controller.seal.SessionMonitor;
 import io.sealflow.controller.seal.SourceStalls;
 import io.sealflow.controller.seal.StepCommitter;
 import io.sealflow.controller.shard.PoisonRecordService;
+import io.sealflow.controller.shard.ReleasedRecordEnds;
 import io.sealflow.controller.shard.ShardPlacer;
 import io.sealflow.controller.shard.ShardReports;
 import io.sealflow.controller.shard.StorageAlarmService;
 import io.sealflow.controller.shard.SubscriptionService;
 import io.sealflow.controller.shard.Truncator;
 import io.sealflow.controller.store.MetadataStateMachine;
+import io.sealflow.logclient.feed.Feeds;
 import io.sealflow.protocol.control.CallMessages.Call;
 import io.sealflow.protocol.control.CallMessages.NotLeader;
 import io.sealflow.protocol.env.Metrics;
@@ -46,6 +48,7 @@ import io.sealflow.protocol.metadata.MetadataDelta;
 import io.sealflow.protocol.metadata.MetadataScope;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +68,8 @@ public final class ControllerRole implements AutoCloseable {
   private final MetadataStateMachine stateMachine = new MetadataStateMachine();
   private final LeaderNetwork leaderNetwork;
   private @Nullable LeaderTerm term;
+  private @Nullable Supplier<Feeds> feeds;
+  private @Nullable ReleasedRecordEnds releasedEnds;
 
   /** Starts {@code consensus}. {@code declaredNodes} are the nodes of the cluster file. */
   public ControllerRole(
@@ -101,6 +106,11 @@ public final class ControllerRole implements AutoCloseable {
   /** Takes the declared nodes from {@code source}, which follows the edits of the cluster file. */
   public void setDeclaredNodes(Supplier<List<NodeSpec>> source) {
     declaredNodes = source;
+  }
+
+  /** Lets later terms of leadership read logs through the feeds of {@code source}. */
+  public void setFeeds(Supplier<Feeds> source) {
+    feeds = source;
   }
 
   /** Returns whether this controller votes, so that another one may be restarted. */
@@ -155,7 +165,8 @@ public final class ControllerRole implements AutoCloseable {
     new BarrierCoordinator(leader, progress, membership.getLogCloser(), activator, shardReports);
     RuleUpgrader.startUpgrade(leader, replacements, upgradePlanner, membership);
     new VersionRetirer(leader, shardReports);
-    new Truncator(leader, shardReports, progress);
+    releasedEnds = new ReleasedRecordEnds(leader.getMetadata(), feeds);
+    new Truncator(leader, shardReports, progress, releasedEnds);
     new SubscriptionService(leader);
     new RevocationService(leader);
     new StorageAlarmService(leader);
@@ -241,6 +252,7 @@ public final class ControllerRole implements AutoCloseable {
       if (term != null) {
         LOGGER.info("No longer leading the controllers");
         term.endTerm();
+        Objects.requireNonNull(releasedEnds).cancelScans();
         term = null;
         agent.stopLeading();
       }

@@ -49,6 +49,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.IntToDoubleFunction;
@@ -93,6 +94,8 @@ final class SimulatedControlPlane {
 
   /** By node id, the share of a worker's time that each of its replicas takes. */
   IntToDoubleFunction replicaBusyShare = _ -> 0;
+
+  BiConsumer<NodeContext, ControllerRole> onControllerStart = (_, _) -> {};
 
   LeaderContext leader;
 
@@ -251,8 +254,10 @@ final class SimulatedControlPlane {
     agents.put(nodeId, agent);
     Set<NodeRole> roles = context.node().roles();
     if (roles.contains(NodeRole.CONTROLLER)) {
-      new ControllerRole(
-          context, agent, consensus.createMember(context), this::startLogCoordinator, specs);
+      ControllerRole controller =
+          new ControllerRole(
+              context, agent, consensus.createMember(context), this::startLogCoordinator, specs);
+      onControllerStart.accept(context, controller);
     } else if (roles.contains(NodeRole.WORKER)) {
       startWorker(nodeId, agent, loop);
     } else if (scriptedProgress != null) {

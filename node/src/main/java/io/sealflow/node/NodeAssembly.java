@@ -86,6 +86,7 @@ public final class NodeAssembly {
   private @Nullable WorkerRole worker;
   private @Nullable SequencerRole sequencer;
   private @Nullable ActivePipeline pipeline;
+  private @Nullable Feeds feedClient;
 
   /** Starts the roles of {@code context.node()}; called on the event loop. */
   public NodeAssembly(NodeContext context, Configuration configuration) {
@@ -118,6 +119,7 @@ public final class NodeAssembly {
               LogCoordinator::new,
               configuration.nodes(),
               configuration.upgradePlanner());
+      controller.setFeeds(this::getFeeds);
     }
   }
 
@@ -198,8 +200,7 @@ public final class NodeAssembly {
   /** Starts the sequencer and the worker, as far as declared, and returns the worker. */
   private @Nullable WorkerRole startFeedReaders() {
     ClusterMetadata metadata = getMetadata();
-    LogLocator locator = metadata.createLogLocator(context.node().zone());
-    Feeds feeds = new FeedClient(context.loop(), context.network(), locator);
+    Feeds feeds = getFeeds();
     LogWriters writers =
         new LogWriters(context.loop(), context.network(), agent.getControllerClient());
     if (hasRole(NodeRole.SEQUENCER)) {
@@ -222,6 +223,14 @@ public final class NodeAssembly {
     agent.setWorkerStatusSource(role);
     journal.setCheckpointBytes(role::getMaxStateBytes);
     return role;
+  }
+
+  private Feeds getFeeds() {
+    if (feedClient == null) {
+      LogLocator locator = getMetadata().createLogLocator(context.node().zone());
+      feedClient = new FeedClient(context.loop(), context.network(), locator);
+    }
+    return feedClient;
   }
 
   private @Nullable CompiledPipeline getPipeline() {

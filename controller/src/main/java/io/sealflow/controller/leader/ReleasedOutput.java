@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Bounds the cursors of release c5113af, which name no history. A delivered entry was durable on
@@ -40,12 +42,30 @@ public final class ReleasedOutput {
 
   /** Returns whether earlier releases have stored the entries below each of {@code readEnds}. */
   static boolean containsEntries(ClusterMetadata metadata, List<LogPosition> readEnds) {
+    Map<LogId, Long> storedEnds = getStoredEnds(metadata);
+    return readEnds.stream()
+        .allMatch(end -> end.offset() <= storedEnds.getOrDefault(end.log(), 0L));
+  }
+
+  /** Returns the logs of sinks that may retain an entry of an earlier release. */
+  public static Set<LogId> findRetainedLogs(ClusterMetadata metadata) {
+    Map<LogId, Long> storedEnds = getStoredEnds(metadata);
+    boolean areEndsKnown = findPendingNodes(metadata).isEmpty();
+    return metadata.getVersions().topology().sinks().stream()
+        .flatMap(sink -> metadata.getVersions().getSinkLogs(sink.name()).stream())
+        .filter(
+            log ->
+                !areEndsKnown
+                    || metadata.getTruncationOffset(log) < storedEnds.getOrDefault(log, 0L))
+        .collect(Collectors.toSet());
+  }
+
+  private static Map<LogId, Long> getStoredEnds(ClusterMetadata metadata) {
     Map<LogId, Long> storedEnds = new HashMap<>();
     for (ReleasedLogEnds record : getRecords(metadata)) {
       record.ends().forEach(end -> storedEnds.merge(end.log(), end.offset(), Math::max));
     }
-    return readEnds.stream()
-        .allMatch(end -> end.offset() <= storedEnds.getOrDefault(end.log(), 0L));
+    return storedEnds;
   }
 
   /**

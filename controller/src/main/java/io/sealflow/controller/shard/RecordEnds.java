@@ -30,6 +30,12 @@ final class RecordEnds {
 
   /** Returns where the records below {@code endOffset} end. */
   RecordEnd getRecordEnd(LogId log, long endOffset) {
+    RecordEnd end = findPrefixEnd(log, endOffset);
+    // A shorter prefix may be known more precisely.
+    return end.checksum() == 0 && end.offset() < endOffset ? getRecordEnd(log, end.offset()) : end;
+  }
+
+  private RecordEnd findPrefixEnd(LogId log, long endOffset) {
     return prefixesByLog.getOrDefault(log, List.of()).stream()
         .filter(prefix -> prefix.recordEnd.offset() <= endOffset && endOffset <= prefix.endOffset)
         .map(Prefix::recordEnd)

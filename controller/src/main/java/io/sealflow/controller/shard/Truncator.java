@@ -46,11 +46,17 @@ public final class Truncator {
   private final ShardReports reports;
   private final SealProgress progress;
   private final SinkRetention retention;
+  private final ReleasedRecordEnds releasedEnds;
   private final Map<RecordKey, ShardTruncation> shards = new HashMap<>();
   private long excessOffsetCount;
   private boolean isCommitting;
 
-  public Truncator(LeaderContext context, ShardReports reports, SealProgress progress) {
+  public Truncator(
+      LeaderContext context,
+      ShardReports reports,
+      SealProgress progress,
+      ReleasedRecordEnds releasedEnds) {
+    this.releasedEnds = releasedEnds;
     this.context = context;
     this.reports = reports;
     this.progress = progress;
@@ -94,6 +100,7 @@ public final class Truncator {
     Map<LogId, Long> committedEnds = getEndsOfEarlierVersions();
     Map<LogGroup, Long> appliedOffsets = new HashMap<>();
     RecordEnds recordEnds = new RecordEnds();
+    releasedEnds.beginRound();
     metadata.getVersions().versions().stream()
         .flatMap(version -> version.outputEnds().stream())
         .forEach(end -> recordEnds.addPrefix(end.log(), end.offset(), end.getRecordEndOrDefault()));
@@ -216,11 +223,14 @@ public final class Truncator {
           Math.max(
               previous.getOffset(index),
               Math.min(limits.getOffset(log, committedEnd), getBarrierLimit(log)));
-      hasAdvanced |= offsets[index] > previous.getOffset(index);
       if (group.kind() == LogGroup.Kind.OUTPUT) {
         recordEnds.addPrefix(log, previous.getOffset(index), previous.getRecordEnd(index));
+        offsets[index] =
+            releasedEnds.limitTruncation(
+                log, offsets[index], committedEnds.containsKey(log), recordEnds);
         deletedRecordEnds.add(recordEnds.getRecordEnd(log, offsets[index]));
       }
+      hasAdvanced |= offsets[index] > previous.getOffset(index);
     }
     if (hasAdvanced || appliedOffset > previous.appliedOffset()) {
       transaction.put(
