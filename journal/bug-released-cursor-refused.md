@@ -10,6 +10,17 @@ Found by an independent, model-run test of the [check of such cursors](bug-relea
 
 **Cost.** If a registered node never starts with this release, a cursor of an abandoned history gets `UNAVAILABLE` for ever. The message names the node and the restore.
 
-**Not fixed.** If every disk with the entry is lost before it is reported, the cursor is refused, although the output is recomputed. This follows from the code; no fix was tried.
-
 **Test.** `ReleasedCursorTest`
+
+## Still open: both copies are lost before they are reported
+
+Case: `released-cursor-refused-after-disk-losses`. Two workers deliver a record under 0.1.0 while the third is down, and all nodes end before its input is truncated.
+Each of the two first starts this release with an empty disk. The record is computed again, but its cursor gets `INVALID_CURSOR`. Nothing is skipped.
+
+No fix was implemented, and one is possible. These designs were examined:
+
+| Design | Why it was not built |
+|---|---|
+| Accept any cursor of a log whose workers have registered empty disks | After a restore, an abandoned cursor would skip records silently, which is worse than this error |
+| Raise the ends from the reports of idle replicas that have applied no step after the upgrade | The first new seal defeats it, so it would fix little but the case |
+| Each replica reports its output offsets when it passes the last step or cut of the earlier release | It needs that step and the recovered end of each cut log on the workers before they run, and a stored result. Behind an `order`, the same step can also give other output after a restore, so the bounds must follow the graph. There was no time for it |
