@@ -134,12 +134,14 @@ sinks: [results]
     PipelineFixture fixture =
         new PipelineFixture(
 """
-components: {results: {type: threshold, input: local, by: [key, time], when: count(*) >= 1}}
+components: {results: {type: threshold, input: events, by: [key, hour], when: count(*) >= 1}}
 sinks: [results]
 """);
     fixture.append(
-        "local",
-        LongStream.range(0, KEY_COUNT).flatMap(key -> LongStream.of(key, key, key)).toArray());
+        "events",
+        LongStream.range(0, KEY_COUNT)
+            .flatMap(key -> LongStream.of(key * PipelineFixture.HOUR, key, key))
+            .toArray());
     assertThat(fixture.drainAndRead("results")).hasSize(KEY_COUNT);
     assertThat(fixture.pipeline.getWindowStateBytes()).isGreaterThan(500L * KEY_COUNT);
   }

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * What the placement of a component means for its operator.
  *
  * @param windowFields the gate fields that are time fields of a seal; state is grouped by them
+ * @param coalescesWindows whether adjacent windows may share a hash table. Each selector must then
+ *     match a lesser window value at least as completely as a greater one.
  * @param heldInputs the indexes of the inputs whose output and errors are held in memory until
  *     their partition closes. They are then emitted by partition: output in the order in which it
  *     was caused, errors in canonical order. An input that is folded before its partition closes
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record OperatorOptions(
     List<String> windowFields,
+    boolean coalescesWindows,
     Set<Integer> heldInputs,
     @Nullable String timeField,
     TimerRules timerRules,
@@ -48,6 +51,7 @@ public record OperatorOptions(
       @Nullable SharedTable sharedTable) {
     this(
         windowFields,
+        false,
         heldInputs,
         timeField,
         timerRules,
@@ -61,6 +65,7 @@ public record OperatorOptions(
   public OperatorOptions withTimerRules(TimerRules newTimerRules) {
     return new OperatorOptions(
         windowFields,
+        coalescesWindows,
         heldInputs,
         timeField,
         newTimerRules,
@@ -74,6 +79,7 @@ public record OperatorOptions(
   public OperatorOptions withWindowFields(List<String> newWindowFields) {
     return new OperatorOptions(
         newWindowFields,
+        false,
         heldInputs,
         timeField,
         timerRules,

@@ -50,6 +50,9 @@ final class TaskRunner {
   /** Whether a task speculates, and the table that it shares. */
   record Sharing(boolean isSpeculative, @Nullable SharedTable table, List<String> ownerFields) {}
 
+  /** Shorter windows are coalesced, which costs each partition a word for each window field. */
+  private static final long MIN_SEPARATE_WINDOW_MILLIS = 60_000;
+
   private final Task task;
   private final Component component;
   private final OperatorFactory factory;
@@ -128,6 +131,7 @@ final class TaskRunner {
         factory.createOperator(
             new OperatorOptions(
                 windowFields,
+                hasShortWindows(task, windowFields),
                 heldInputs,
                 task.timeField(),
                 task.timerRules(),
@@ -255,8 +259,18 @@ final class TaskRunner {
   }
 
   private static boolean isWindow(Task task, String field) {
-    Stream<SealTerm> terms = Stream.concat(task.finishTerms().stream(), task.freeTerms().stream());
-    return terms.anyMatch(term -> term.findTimeField(field) != null);
+    return findTimeFields(task, field).findAny().isPresent();
+  }
+
+  private static boolean hasShortWindows(Task task, List<String> windowFields) {
+    return windowFields.stream()
+        .flatMap(field -> findTimeFields(task, field))
+        .anyMatch(field -> field.window().getGranularityMillis() < MIN_SEPARATE_WINDOW_MILLIS);
+  }
+
+  private static Stream<SealTerm.TimeField> findTimeFields(Task task, String field) {
+    return Stream.concat(task.finishTerms().stream(), task.freeTerms().stream())
+        .flatMap(term -> Stream.ofNullable(term.findTimeField(field)));
   }
 
   Task getTask() {

@@ -111,7 +111,8 @@ public final class OperatorContext {
                     ? IntStream.range(gate.fields().size(), fields.size())
                     : IntStream.empty())
             .toArray();
-    PartitionTable table = new PartitionTable(fields, windowColumns, layout);
+    PartitionTable table =
+        new PartitionTable(fields, windowColumns, options.coalescesWindows(), layout);
     tables.add(new RegisteredTable(new NamedTable(name, table, layout), finisher));
     return table;
   }

@@ -21,7 +21,7 @@ final class KeyRangeLoader {
   private final PartitionLoader loader;
   private final WindowTable window;
   private final Function<Batch, IntPredicate> rowFilter;
-  private final int keyFieldCount;
+  private final int[] keyColumns;
   private final long rangePartitionCount;
   private final BatchBuilder sampleBuilder;
   private long selectedCount;
@@ -38,8 +38,8 @@ final class KeyRangeLoader {
     this.window = window;
     this.rowFilter = rowFilter;
     loader = table.getLoader();
-    keyFieldCount = table.getFields().size();
-    sampleBuilder = new BatchBuilder(new Schema(table.getFields()));
+    keyColumns = table.getKeyColumns();
+    sampleBuilder = new BatchBuilder(new Schema(table.getStore().format.keyFields()));
     double partitionBytes =
         (double) window.estimateSpilledBytes()
             / (window.getPartitionCount() - window.getLiveCount());
@@ -56,8 +56,7 @@ final class KeyRangeLoader {
   private boolean admitOrSampleRow(Batch block, int row) {
     long excessCount = selectedCount++ - rangePartitionCount;
     if (excessCount >= 0 && excessCount % (rangePartitionCount / SAMPLES_PER_RANGE) == 0) {
-      sampleBuilder.addRange(
-          new Batch(block.rowCount(), block.columns().subList(0, keyFieldCount)), row, row + 1);
+      sampleBuilder.addRange(block.project(keyColumns), row, row + 1);
     }
     return excessCount < 0;
   }
@@ -93,10 +92,10 @@ final class KeyRangeLoader {
   private int compareWithSample(Batch keys, int row, int sampleRow) {
     Batch sampledKeys = Objects.requireNonNull(samples);
     int result = 0;
-    for (int index = 0; result == 0 && index < keyFieldCount; index++) {
+    for (int index = 0; result == 0 && index < keyColumns.length; index++) {
       result =
           CanonicalOrder.compareCells(
-              keys.getColumn(index), row, sampledKeys.getColumn(index), sampleRow);
+              keys.getColumn(keyColumns[index]), row, sampledKeys.getColumn(index), sampleRow);
     }
     return result;
   }

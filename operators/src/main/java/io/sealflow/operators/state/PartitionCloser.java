@@ -5,6 +5,7 @@ import io.sealflow.operators.row.PartitionSelector;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.seal.SealMap;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -72,7 +73,7 @@ public final class PartitionCloser {
     if (isStateRetained && !isFinishing) {
       return;
     }
-    PartitionSelector.Match match = selector.matchWindow(window.windowValues);
+    PartitionSelector.Match match = window.getRange().matchSelector(selector);
     if (match == PartitionSelector.Match.NONE || isDeferred(match)) {
       return;
     }
@@ -126,7 +127,9 @@ public final class PartitionCloser {
                       selectSlots(window, StateLayout.FINISHED, isWhole),
                       keys -> row -> ranges.isWithinBound(keys, row)));
           // The chunks must be those of a replica that has the whole window in memory.
-          int count = slots.length - slots.length % Slots.CHUNK_ROW_COUNT;
+          List<int[]> chunks = splitIntoChunks(window, slots);
+          int count =
+              chunks.isEmpty() ? 0 : slots.length - chunks.getLast().length % Slots.CHUNK_ROW_COUNT;
           planChunks(window, Arrays.copyOf(slots, count), target);
           slices.add(
               () -> {
@@ -188,10 +191,30 @@ public final class PartitionCloser {
     return order;
   }
 
+  /**
+   * Divides sorted {@code slots}. No chunk spans two windows, so that the output does not depend on
+   * which windows a replica has coalesced.
+   */
+  private List<int[]> splitIntoChunks(WindowTable window, int[] slots) {
+    boolean isSingleWindow = window.getRange().isSingleWindow();
+    int wordCount =
+        EncodedKeys.countWords(
+            Arrays.stream(table.getWindowColumns()).mapToObj(table.getFields()::get).toList());
+    List<int[]> chunks = new ArrayList<>();
+    for (int from = 0, to = 1; from < slots.length; to++) {
+      if (to == slots.length
+          || to - from == Slots.CHUNK_ROW_COUNT
+          || !(isSingleWindow
+              || table.getStore().haveEqualPrefix(slots[from], slots[to], wordCount))) {
+        chunks.add(Arrays.copyOfRange(slots, from, to));
+        from = to;
+      }
+    }
+    return chunks;
+  }
+
   private void planChunks(WindowTable window, int[] slots, Finisher target) {
-    for (int from = 0; from < slots.length; from += Slots.CHUNK_ROW_COUNT) {
-      int[] chunk =
-          Arrays.copyOfRange(slots, from, Math.min(slots.length, from + Slots.CHUNK_ROW_COUNT));
+    for (int[] chunk : splitIntoChunks(window, slots)) {
       slices.add(
           () -> {
             table.getStore().preserveSlots(chunk, chunk.length);
@@ -232,7 +255,7 @@ public final class PartitionCloser {
       return table.findLiveSlots(window, keys, excludedFlags);
     }
     Map<List<Integer>, SealMap> advances =
-        window.getLiveCount() < MIN_INDEXED_PARTITION_COUNT
+        window.getLiveCount() < MIN_INDEXED_PARTITION_COUNT || !window.getRange().isSingleWindow()
             ? Map.of()
             : selector.findAdvancedKeys(window.windowValues);
     if (advances.isEmpty() || advances.containsValue(SealMap.FULL)) {

@@ -2,15 +2,12 @@ package io.sealflow.operators.state;
 
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
-import io.sealflow.operators.expression.CanonicalOrder;
 import io.sealflow.operators.row.PartitionSelector;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
@@ -20,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * State by key, in one hash table per value of the window fields. The window is therefore not
- * stored with each key, and closing it frees its state without inspecting keys.
+ * stored with each key, and closing it frees its state without inspecting keys. Short windows can
+ * be coalesced instead; see {@link WindowIndex}.
  */
 public final class PartitionTable {
   /** The slots that one slice of a longer visit covers. */
@@ -38,8 +36,7 @@ public final class PartitionTable {
   private static final int VISITS_PER_PROBE = 2;
 
   private final PartitionLoader loader = new PartitionLoader(this);
-  private final TreeMap<Batch, WindowTable> windows =
-      new TreeMap<>(CanonicalOrder::compareFirstRows);
+  private final WindowIndex windows;
   private final List<Field> fields;
   private final int[] windowColumns;
   private final int[] keyColumns;
@@ -73,11 +70,19 @@ public final class PartitionTable {
    * @param layout must be complete
    */
   public PartitionTable(List<Field> fields, int[] windowColumns, StateLayout layout) {
+    this(fields, windowColumns, false, layout);
+  }
+
+  /** If {@code coalescesWindows}, the key in each slot starts with the window fields. */
+  public PartitionTable(
+      List<Field> fields, int[] windowColumns, boolean coalescesWindows, StateLayout layout) {
     this.fields = fields;
     this.windowColumns = windowColumns;
+    windows = new WindowIndex(coalescesWindows);
     keyColumns =
-        IntStream.range(0, fields.size())
-            .filter(index -> Arrays.stream(windowColumns).noneMatch(column -> column == index))
+        IntStream.concat(Arrays.stream(windowColumns), IntStream.range(0, fields.size()))
+            .distinct()
+            .skip(coalescesWindows ? 0 : windowColumns.length)
             .toArray();
     windowFields = Arrays.stream(windowColumns).mapToObj(fields::get).toList();
     applyLayout(layout);
@@ -107,7 +112,7 @@ public final class PartitionTable {
   }
 
   public long getPartitionCount() {
-    return windows.values().stream().mapToLong(WindowTable::getPartitionCount).sum();
+    return windows.getTables().stream().mapToLong(WindowTable::getPartitionCount).sum();
   }
 
   /** Calls {@code visitor} with the slots and keys of all partitions, in chunks, in any order. */
@@ -128,7 +133,7 @@ public final class PartitionTable {
       Predicate<Batch> windowFilter,
       BiConsumer<Slots, Supplier<Batch>> visitor) {
     for (WindowTable window : getWindows()) {
-      if (!windowFilter.test(window.windowValues)) {
+      if (!windowFilter.test(window.getRange().minimums())) {
         continue;
       }
       if (window.spills.isEmpty()) {
@@ -163,7 +168,7 @@ public final class PartitionTable {
    * none.
    */
   public @Nullable Batch findWindowFrom(Batch values) {
-    return windows.ceilingKey(values);
+    return windows.findWindowFrom(values);
   }
 
   /**
@@ -171,7 +176,7 @@ public final class PartitionTable {
    * window that does not fit the heap is visited in the first slice.
    */
   public List<Runnable> planVisit(Batch windowValues, BiConsumer<Slots, Supplier<Batch>> visitor) {
-    WindowTable window = windows.get(windowValues);
+    WindowTable window = windows.findTable(windowValues);
     if (window == null) {
       return List.of();
     }
@@ -199,7 +204,7 @@ public final class PartitionTable {
    */
   public List<Runnable> planVisit(
       Batch windowValues, Batch keys, BiConsumer<Slots, Supplier<Batch>> visitor) {
-    WindowTable window = windows.get(windowValues);
+    WindowTable window = windows.findTable(windowValues);
     if (window == null || !isProbeCheaper(window, keys)) {
       return planVisit(windowValues, visitor);
     }
@@ -261,7 +266,8 @@ public final class PartitionTable {
 
   /** Returns an estimate of the heap of the partitions, except those of {@link #retainWindows}. */
   public long estimateBytes() {
-    return Math.max(0, store.estimateBytes() + WINDOW_BYTES * windows.size() - retainedBytes);
+    return Math.max(
+        0, store.estimateBytes() + WINDOW_BYTES * windows.getTableCount() - retainedBytes);
   }
 
   /** Returns what {@link #estimateBytes} would add if the spilled windows were loaded. */
@@ -272,9 +278,9 @@ public final class PartitionTable {
   /** Declares that the windows which {@code selector} matches completely will never be freed. */
   public void retainWindows(PartitionSelector selector) {
     retainedBytes = 0;
-    for (WindowTable window : windows.values()) {
+    for (WindowTable window : windows.getTables()) {
       if (!window.isRetained
-          && selector.matchWindow(window.windowValues) == PartitionSelector.Match.ALL) {
+          && window.getRange().matchSelector(selector) == PartitionSelector.Match.ALL) {
         countSpills(window, -1);
         window.isRetained = true;
       }
@@ -289,8 +295,8 @@ public final class PartitionTable {
     if (accessCount < nextScanAccessCount) {
       return List.of();
     }
-    nextScanAccessCount = accessCount + windows.size() / SCANNED_WINDOWS_PER_ROW;
-    return windows.values().stream()
+    nextScanAccessCount = accessCount + windows.getTableCount() / SCANNED_WINDOWS_PER_ROW;
+    return windows.getTables().stream()
         .filter(window -> !window.isRetained && window.getLiveCount() > 0)
         .sorted(Comparator.comparingLong(window -> window.lastAccessCount))
         .toList();
@@ -366,6 +372,11 @@ public final class PartitionTable {
     return encodeKeyValues(keys.project(keyColumns));
   }
 
+  /** Returns the indexes of the fields that a slot stores, in the sort order of a close. */
+  int[] getKeyColumns() {
+    return keyColumns.clone();
+  }
+
   EncodedKeys encodeKeyValues(Batch keyValues) {
     return EncodedKeys.encode(store.format.keyFields(), keyValues, hashes);
   }
@@ -378,10 +389,13 @@ public final class PartitionTable {
 
   /**
    * Returns the window fields of up to {@code count} first windows in canonical order, as one row
-   * each.
+   * each. Coalesced windows count as one, with their greatest values.
    */
   public List<Batch> getFirstWindows(int count) {
-    return windows.keySet().stream().limit(count).toList();
+    return windows.getTables().stream()
+        .limit(count)
+        .map(window -> window.getRange().maximums())
+        .toList();
   }
 
   /** Returns the fields of a key, those of the window included. */
@@ -412,19 +426,23 @@ public final class PartitionTable {
     int rowCount = keys.rowCount();
     reserveRows(rowCount);
     Batch windowValues = keys.project(windowColumns);
-    if (!EncodedKeys.encode(windowFields, windowValues, hashes).isConstant(rowCount)) {
-      // The stored table had fewer window fields.
+    EncodedKeys windowWords = EncodedKeys.encode(windowFields, windowValues, hashes);
+    if (!windows.isCoalescing() && !windowWords.isConstant(rowCount)) {
+      // The stored table had fewer window fields, or coalesced its windows.
       return new Slots(store, Arrays.copyOf(findOrInsert(keys).slots, rowCount));
     }
     WindowTable window = getWindow(windowValues, 0, true);
-    window.reservePartitions(expectedWindowSize);
+    window.reservePartitions(windows.isCoalescing() ? 0 : expectedWindowSize);
     accessCount += rowCount;
-    window.recordAccess(accessCount);
-    window.isBeingRestored = true;
     EncodedKeys encoded = encodeKeys(keys);
     encoded.computeHashes(rowCount);
     window.prefetchBuckets(hashes, rowCount);
     for (int row = 0; row < rowCount; row++) {
+      if (windows.isCoalescing() && row > 0 && !windowWords.haveEqualWords(row - 1, row)) {
+        window = getWindow(windowValues, row, true);
+      }
+      window.recordAccess(accessCount);
+      window.isBeingRestored = true;
       slots[row] = window.findSlot(encoded, row, hashes[row], true);
     }
     return new Slots(store, Arrays.copyOf(slots, rowCount));
@@ -436,12 +454,12 @@ public final class PartitionTable {
 
   /** Returns a copy of the list of windows, in canonical order. */
   List<WindowTable> getWindows() {
-    return List.copyOf(windows.values());
+    return List.copyOf(windows.getTables());
   }
 
   /** Removes a window. Its pages are kept for the next new window, in place of an earlier one's. */
   void removeWindow(WindowTable window) {
-    windows.remove(window.windowValues);
+    windows.removeTable(window);
     countSpills(window, -1);
     window.spills.forEach(spilled -> spilled.getFile().removeReference());
     store.dropSparePages();
@@ -450,7 +468,7 @@ public final class PartitionTable {
 
   /** Returns all key columns of {@code windowSlots}, in the order of the table's fields. */
   Batch readKeys(WindowTable window, int[] windowSlots) {
-    Column[] columns = new Column[windowColumns.length + keyColumns.length];
+    Column[] columns = new Column[fields.size()];
     Batch windowValues =
         window.windowValues.gather(new int[windowSlots.length], 0, windowSlots.length);
     for (int index = 0; index < windowColumns.length; index++) {
@@ -555,14 +573,6 @@ public final class PartitionTable {
     return rowWindows;
   }
 
-  /** A newest window probably gets as many keys as the one before it. */
-  private void predictSize(WindowTable window) {
-    Map.Entry<Batch, WindowTable> previous = windows.lowerEntry(window.windowValues);
-    if (previous != null && windows.higherKey(window.windowValues) == null) {
-      window.expectPartitions(previous.getValue().getPartitionCount());
-    }
-  }
-
   private WindowTable loadWindow(Batch values, int row, boolean isInserting) {
     WindowTable window = getWindow(values, row, isInserting);
     if (loadDebtBytes == 0) {
@@ -576,12 +586,10 @@ public final class PartitionTable {
 
   private WindowTable getWindow(Batch values, int row, boolean isInserting) {
     Batch windowValues = values.gather(new int[] {row}, 0, 1);
-    WindowTable window = windows.get(windowValues);
-    if (window == null && isInserting) {
-      window = new WindowTable(windowValues, store);
-      windows.put(windowValues, window);
-      predictSize(window);
-    }
+    WindowTable window =
+        isInserting
+            ? windows.findOrCreateTable(windowValues, store)
+            : windows.findTable(windowValues);
     return window == null ? absentWindow : window;
   }
 }

@@ -106,6 +106,14 @@ final class SlotStore {
     return pageStarts[slot >>> pageShift] + (slot & slotMask) * stride;
   }
 
+  /** Returns whether two slots agree in their first {@code wordCount} words. */
+  boolean haveEqualPrefix(int leftSlot, int rightSlot, int wordCount) {
+    int left = getOffset(leftSlot);
+    int right = getOffset(rightSlot);
+    return Arrays.equals(
+        getPage(leftSlot), left, left + wordCount, getPage(rightSlot), right, right + wordCount);
+  }
+
   /** Returns a number above that of every slot. */
   int getSlotNumberLimit() {
     return pageCount << pageShift;

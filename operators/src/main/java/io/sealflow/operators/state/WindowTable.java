@@ -12,14 +12,15 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The partitions of one window. A small window has one {@link KeyIndex}. A large one has an index
- * and pages for each lane, so that the rows of one lane touch little memory, and an index grows in
- * a short time.
+ * The partitions of one window, or of adjacent ones that {@link WindowIndex} has coalesced. A small
+ * window has one {@link KeyIndex}. A large one has an index and pages for each lane, so that the
+ * rows of one lane touch little memory, and an index grows in a short time.
  */
 final class WindowTable {
   /** Beyond this many pages, the window is divided into lanes. */
   private static final int MAX_UNDIVIDED_PAGE_COUNT = Lanes.COUNT / 2;
 
+  /** The window for which the table was created. */
   final Batch windowValues;
 
   /** The length is 1 or {@link Lanes#COUNT}. */
@@ -47,6 +48,7 @@ final class WindowTable {
   long prefetchSink;
 
   private final SlotStore store;
+  private WindowRange range;
   private int[] pages = new int[1];
   private int pageCount;
   private int liveCount;
@@ -55,6 +57,20 @@ final class WindowTable {
   WindowTable(Batch windowValues, SlotStore store) {
     this.windowValues = windowValues;
     this.store = store;
+    range = WindowRange.of(windowValues);
+  }
+
+  WindowRange getRange() {
+    return range;
+  }
+
+  void extendRange(Batch values) {
+    WindowRange extended = range.includeValues(values);
+    if (!extended.isSingleWindow()) {
+      range = extended;
+      // An index follows the seals of a single window.
+      sealKeyIndexes = null;
+    }
   }
 
   void recordAccess(long accessCount) {

@@ -1,0 +1,126 @@
+package io.sealflow.operators.state;
+
+import io.sealflow.operators.expression.CanonicalOrder;
+import io.sealflow.protocol.batch.Batch;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Maps the values of the window fields to {@link WindowTable}s, whose ranges are disjoint.
+ *
+ * <p>A table has a fixed cost that cannot spill. A coalescing index therefore adds a new window to
+ * an adjacent table, unless that is full or its span would exceed a limit. The limit grows
+ * exponentially with the number of tables that it has caused, so there are at most about 1,000 of
+ * those, and an outlier does not make one table cover all later rows. The ranges depend on the
+ * order of insertion, and so differ between replicas.
+ */
+final class WindowIndex {
+  private static final int FULL_PARTITION_COUNT = 4096;
+  private static final double TABLES_PER_SPAN_DOUBLING = 16;
+
+  private final TreeMap<Batch, WindowTable> tables =
+      new TreeMap<>(CanonicalOrder::compareFirstRows);
+
+  /** The tables that were created only because of the span limit. */
+  private final Set<WindowTable> spanLimitedTables = new HashSet<>();
+
+  private final boolean isCoalescing;
+
+  WindowIndex(boolean isCoalescing) {
+    this.isCoalescing = isCoalescing;
+  }
+
+  boolean isCoalescing() {
+    return isCoalescing;
+  }
+
+  /** Returns a view in canonical order. */
+  Collection<WindowTable> getTables() {
+    return tables.values();
+  }
+
+  int getTableCount() {
+    return tables.size();
+  }
+
+  /** Returns the first window from {@code values} on. The index must not be coalescing. */
+  @Nullable Batch findWindowFrom(Batch values) {
+    return tables.ceilingKey(values);
+  }
+
+  @Nullable WindowTable findTable(Batch values) {
+    if (!isCoalescing) {
+      return tables.get(values);
+    }
+    for (WindowTable table : findNeighbors(values)) {
+      if (table.getRange().containsValues(values)) {
+        return table;
+      }
+    }
+    return null;
+  }
+
+  WindowTable findOrCreateTable(Batch values, SlotStore store) {
+    WindowTable table = findTable(values);
+    if (!isCoalescing) {
+      return table == null ? createTable(values, store) : table;
+    }
+    WindowTable target = table == null ? selectOrCreateTable(values, store) : table;
+    target.extendRange(values);
+    return target;
+  }
+
+  void removeTable(WindowTable table) {
+    tables.remove(table.windowValues);
+    spanLimitedTables.remove(table);
+  }
+
+  private List<WindowTable> findNeighbors(Batch values) {
+    List<WindowTable> neighbors = new ArrayList<>(2);
+    Map.Entry<Batch, WindowTable> lower = tables.floorEntry(values);
+    if (lower != null) {
+      neighbors.add(lower.getValue());
+    }
+    Map.Entry<Batch, WindowTable> higher = tables.higherEntry(values);
+    if (higher != null) {
+      neighbors.add(higher.getValue());
+    }
+    return neighbors;
+  }
+
+  /** Returns the table for {@code values}, which are in no table's range. */
+  private WindowTable selectOrCreateTable(Batch values, SlotStore store) {
+    double spanLimit = Math.pow(2, spanLimitedTables.size() / TABLES_PER_SPAN_DOUBLING);
+    boolean isSpanLimited = false;
+    for (WindowTable table : findNeighbors(values)) {
+      if (!table.isRetained && table.getPartitionCount() < FULL_PARTITION_COUNT) {
+        if (table.getRange().includeValues(values).computeSpan() < spanLimit) {
+          return table;
+        }
+        isSpanLimited = true;
+      }
+    }
+    WindowTable created = createTable(values, store);
+    if (isSpanLimited) {
+      spanLimitedTables.add(created);
+    }
+    return created;
+  }
+
+  private WindowTable createTable(Batch values, SlotStore store) {
+    WindowTable table = new WindowTable(values, store);
+    // A newest window probably gets as many keys as the one before it.
+    Map.Entry<Batch, WindowTable> previous = tables.lowerEntry(values);
+    if (previous != null && tables.higherKey(values) == null) {
+      table.expectPartitions(previous.getValue().getPartitionCount());
+    }
+    tables.put(values, table);
+    return table;
+  }
+}
