@@ -162,6 +162,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [A fenced session answered requests that append nothing](bug-fenced-session-answers.md)
 - [The first complete window missed some earlier input](bug-first-complete-window.md)
 - [A new component's first window ignored the timers of an ended source](bug-first-window-after-timers.md)
+- [A new component's first window lacked the output of rounded timers](bug-first-window-rounded-timers.md)
 - [One flapping node blocked all moves in its zone](bug-flapping-node.md)
 - [The size limit of the object rollback made a fold's replicas diverge](bug-fold-object-rollback.md)
 - [A command that skipped all its files forgot them](bug-forgotten-skipped-files.md)

@@ -170,6 +170,7 @@ public final class StreamGraph {
       for (SealTerm term : start.terms()) {
         time = Math.max(time, lastEventTimes.getOrDefault(term.source(), WindowStart.NONE));
       }
+      time = start.getLastInputTime(time);
       for (WindowStart earlier : starts) {
         if (upstream.contains(earlier.component())) {
           time = Math.max(time, earlier.findLastIgnoredTime());

@@ -1,6 +1,7 @@
 package io.sealflow.plan;
 
 import io.sealflow.model.SealTerm;
+import io.sealflow.protocol.time.TimeMapping;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongPredicate;
@@ -14,17 +15,34 @@ import org.jspecify.annotations.Nullable;
  * @param terms the terms that close the windows; each has {@code field}
  * @param lastPartialValue the greatest ignored value of {@code field}; null until the barrier is
  *     known
+ * @param followsRoundedTimers whether timers upstream may have fired before the barrier with their
+ *     times rounded up to a window
  */
 public record WindowStart(
-    String component, String field, List<SealTerm> terms, @Nullable Long lastPartialValue) {
+    String component,
+    String field,
+    List<SealTerm> terms,
+    @Nullable Long lastPartialValue,
+    boolean followsRoundedTimers) {
   /** The {@code lastPartialValue} if the sources had no event before the barrier. */
   public static final long NONE = Long.MIN_VALUE;
+
+  /**
+   * Returns a time that no input before the barrier exceeds. A source may be sealed before {@code
+   * lastEventTime + 1}, and a timer that this seal has fired may be rounded up to that time.
+   */
+  long getLastInputTime(long lastEventTime) {
+    return followsRoundedTimers
+        ? TimeMapping.IDENTITY.appendShift(1).apply(lastEventTime)
+        : lastEventTime;
+  }
 
   /** Returns this start with the window of {@code lastEventTime} as its last partial one. */
   WindowStart startAfter(long lastEventTime) {
     long value =
         terms.stream().mapToLong(term -> getWindow(term, lastEventTime)).max().orElseThrow();
-    return new WindowStart(component, field, terms, lastEventTime == NONE ? NONE : value);
+    return new WindowStart(
+        component, field, terms, lastEventTime == NONE ? NONE : value, followsRoundedTimers);
   }
 
   /** Returns the greatest event time that lies in an ignored window, or {@link #NONE}. */

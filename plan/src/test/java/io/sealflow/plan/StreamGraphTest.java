@@ -86,7 +86,7 @@ class StreamGraphTest {
     TimeMapping window = TimeMapping.IDENTITY.appendWindow(sizeMillis);
     SealTerm term =
         new SealTerm("sales", List.of(), List.of(new SealTerm.TimeField(field, window, window)));
-    return new WindowStart(component, field, List.of(term), null);
+    return new WindowStart(component, field, List.of(term), null, false);
   }
 
   private static StreamGraph createGraph(WindowStart... starts) {

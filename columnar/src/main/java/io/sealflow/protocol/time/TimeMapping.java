@@ -233,6 +233,15 @@ public record TimeMapping(List<Step> steps) {
     return time;
   }
 
+  /** Returns whether any step rounds up. */
+  public boolean hasUpwardRounding() {
+    return steps.stream()
+        .anyMatch(
+            step ->
+                (step instanceof Rounding utc && utc.up())
+                    || (step instanceof ZonedRounding zoned && zoned.up()));
+  }
+
   /** Returns the size of each rounding. */
   public LongStream getWindowSizes() {
     return steps.stream()

@@ -16,6 +16,7 @@ import io.sealflow.planner.change.ComponentChange.Risk;
 import io.sealflow.planner.plan.Planner;
 import io.sealflow.planner.plan.PlannerOptions;
 import io.sealflow.protocol.metadata.ComponentStart;
+import io.sealflow.protocol.time.TimeMapping;
 import io.sealflow.protocol.topology.Bundle;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -238,6 +239,13 @@ public final class ChangeAnalyzer {
         && factory.describeState().hasTimers();
   }
 
+  private boolean hasRoundedTimers(String name) {
+    return hasRunningTimers(name)
+        && before.analysis().getComponent(name).timerRules().outputTimes().values().stream()
+            .flatMap(times -> times.values().stream())
+            .anyMatch(TimeMapping::hasUpwardRounding);
+  }
+
   private boolean keepsSharding(ComponentChange change) {
     Set<List<String>> fields = before.findShardFields(change.name());
     return change.start() == ComponentStart.RESTORED
@@ -403,7 +411,12 @@ public final class ChangeAnalyzer {
     String name = change.name();
     if (change.start() == ComponentStart.COMPLETE_WINDOWS) {
       List<SealTerm> terms = findWindowTerms(name);
-      return new WindowStart(name, Objects.requireNonNull(findWindowField(name)), terms, null);
+      return new WindowStart(
+          name,
+          Objects.requireNonNull(findWindowField(name)),
+          terms,
+          null,
+          after.findUpstream(name, _ -> true).stream().anyMatch(this::hasRoundedTimers));
     }
     return change.start() == ComponentStart.RESTORED ? runningGraph.findWindowStart(name) : null;
   }
