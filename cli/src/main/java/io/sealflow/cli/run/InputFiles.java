@@ -1,8 +1,11 @@
 package io.sealflow.cli.run;
 
 import java.io.ByteArrayOutputStream;
+import java.io.FileInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.URLDecoder;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
@@ -51,6 +54,13 @@ public final class InputFiles {
     }
   }
 
+  /** Only a Path keeps the bytes of every name, and only a FileInputStream can poll a pipe. */
+  static InputStream openFile(Path file) throws IOException {
+    return Files.isRegularFile(file)
+        ? Files.newInputStream(file)
+        : new FileInputStream(file.toFile());
+  }
+
   /** Throws if a stream in {@code paths} would keep its regular files from being recognized. */
   public static void checkFilesWithoutStreams(List<Path> paths) {
     List<Path> streams = paths.stream().filter(path -> !Files.isRegularFile(path)).toList();
@@ -96,9 +106,9 @@ public final class InputFiles {
     for (Path file : files) {
       summaries.add(new FileSummary(file.toRealPath(), summarizeFile(file)));
     }
-    // Unlike Path.toString, a URI decodes the bytes of a path as UTF-8 in every locale.
-    Fingerprints current = hashSummaries(summaries, path -> path.toUri().getPath());
-    Fingerprints legacy = hashSummaries(summaries, Path::toString);
+    Fingerprints current = hashSummaries(summaries, InputFiles::getPathBytes);
+    Fingerprints legacy =
+        hashSummaries(summaries, path -> path.toString().getBytes(StandardCharsets.UTF_8));
     Map<Long, Long> aliases = new HashMap<>(Map.of(legacy.combined(), current.combined()));
     for (int index = 0; index < files.size(); index++) {
       aliases.putIfAbsent(legacy.files().get(index), current.files().get(index));
@@ -106,12 +116,19 @@ public final class InputFiles {
     return new Fingerprints(current.combined(), current.files(), aliases);
   }
 
+  /** Unlike Path.toString, a URI keeps the bytes of {@code path} in every locale. */
+  private static byte[] getPathBytes(Path path) {
+    String encoded = path.toUri().getRawPath().replace("+", "%2B");
+    return URLDecoder.decode(encoded, StandardCharsets.ISO_8859_1)
+        .getBytes(StandardCharsets.ISO_8859_1);
+  }
+
   private static Fingerprints hashSummaries(
-      List<FileSummary> summaries, Function<Path, String> pathDecoder) {
+      List<FileSummary> summaries, Function<Path, byte[]> pathEncoder) {
     MessageDigest digest = createDigest();
     List<Long> fingerprints = new ArrayList<>();
     for (FileSummary summary : summaries) {
-      byte[] path = pathDecoder.apply(summary.realPath()).getBytes(StandardCharsets.UTF_8);
+      byte[] path = pathEncoder.apply(summary.realPath());
       digest.update(path);
       digest.update(summary.contents());
       MessageDigest fileDigest = createDigest();

@@ -6,7 +6,6 @@ import io.sealflow.gateway.format.InputFormatException;
 import io.sealflow.gateway.format.RecordInput;
 import io.sealflow.model.text.InputSchema;
 import io.sealflow.protocol.topology.Source;
-import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
@@ -100,7 +99,7 @@ public final class InputSender {
         sendRecords(
             name,
             new IdlePollingStream(
-                new FileInputStream(name),
+                InputFiles.openFile(files.get(index)),
                 () -> sender.collectOutcomes() || precedesRetry.getAsBoolean()),
             getInputSchema(producer, sequence),
             CompletableFuture.completedFuture(sender),
@@ -129,7 +128,7 @@ public final class InputSender {
             opened -> createSender(name, opened, limitBytes(opened::sendParsedBatch), 0));
     sendRecords(
         name,
-        new FileInputStream(file.toFile()),
+        InputFiles.openFile(file),
         RecordInput.getInputSchema(source),
         sender,
         readAheadCount);

@@ -13,21 +13,27 @@ import org.junit.jupiter.api.io.TempDir;
 class InputLocaleTest {
   @TempDir Path directory;
 
-  /** Prints the fingerprints of the files below the directory in {@code arguments}. */
+  /** Opens the files below the directory in {@code arguments}, and prints their fingerprints. */
   public static void main(String[] arguments) throws IOException {
-    var fingerprints = InputFiles.computeFingerprints(InputFiles.listFiles(Path.of(arguments[0])));
+    List<Path> files = InputFiles.listFiles(Path.of(arguments[0]));
+    for (Path file : files) {
+      InputFiles.openFile(file).close();
+    }
+    var fingerprints = InputFiles.computeFingerprints(files);
     System.out.println(fingerprints.combined());
     fingerprints.files().forEach(System.out::println);
   }
 
   @Test
   void fingerprintsDoNotDependOnTheLocale() throws Exception {
-    for (String name : List.of("M%C3%BCller.csv", "M%C3%B6ller.csv")) {
+    for (String name :
+        List.of(
+            "M%C3%BCller.csv", "M%C3%B6ller.csv", "M%FCller.csv", "M%F6ller.csv", "a+b", "a%20b")) {
       Files.writeString(Path.of(URI.create(directory.toUri() + name)), "id\n1\n");
     }
 
     assertThat(computeFingerprints("C"))
-        .hasSize(3)
+        .hasSize(7)
         .doesNotHaveDuplicates()
         .isEqualTo(computeFingerprints("C.UTF-8"));
   }
