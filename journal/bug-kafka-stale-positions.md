@@ -11,7 +11,7 @@ The import commits a nonce as its group's offset of the dead-letter topic, accep
 
 **Rejected.** Comparing the cursor with the subscription: that commit is asynchronous, and may be as old. A nonce in the imported topic's offsets: writing it needs the offset that is in doubt.
 
-**Limit.** Kafka requires the permission `Read` on the dead-letter topic for the nonce. Earlier releases did not need it, so without it the import warns and reads as before.
+**Permission.** Kafka requires the permission `Read` on the dead-letter topic for the nonce. Earlier releases did not need it, so the first version warned and read as before. That kept the bug, so the import now stops and names the permission.
 
 **Cost.** One transaction at each start of an export, and two calls for an import. A start through a former leader waits or fails until it reaches the new one.
 

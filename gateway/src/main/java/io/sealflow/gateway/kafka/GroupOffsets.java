@@ -29,12 +29,13 @@ record GroupOffsets(Consumer<byte[], byte[]> reader, TopicPartition noncePartiti
   Map<TopicPartition, OffsetAndMetadata> readOffsets() {
     Set<TopicPartition> partitions = new HashSet<>(reader.assignment());
     // A nonce must not overwrite the offset of an imported partition.
-    boolean isUnassigned = partitions.add(noncePartition);
+    boolean hasNonce = partitions.add(noncePartition);
     while (true) {
       String nonce = UUID.randomUUID().toString();
-      boolean hasNonce = isUnassigned && commitNonce(nonce);
-      var offsets =
-          new LinkedHashMap<>(reader.committed(hasNonce ? partitions : reader.assignment()));
+      if (hasNonce) {
+        commitNonce(nonce);
+      }
+      var offsets = new LinkedHashMap<>(reader.committed(partitions));
       OffsetAndMetadata stored = hasNonce ? offsets.remove(noncePartition) : null;
       if (!hasNonce || (stored != null && stored.metadata().equals(nonce))) {
         offsets.values().removeIf(Objects::isNull);
@@ -63,16 +64,13 @@ record GroupOffsets(Consumer<byte[], byte[]> reader, TopicPartition noncePartiti
     }
   }
 
-  /** Returns false without the permission, which earlier releases did not need. */
-  private boolean commitNonce(String nonce) {
+  private void commitNonce(String nonce) {
     try {
       reader.commitSync(Map.of(noncePartition, new OffsetAndMetadata(0, nonce)));
-      return true;
     } catch (TopicAuthorizationException _) {
-      LOGGER.warn(
-          "Without the permission Read on the topic '{}', a start during a network partition of Kafka can repeat dead letters",
-          noncePartition.topic());
-      return false;
+      throw new IllegalStateException(
+          "the import needs the permission Read on the topic '%s' to confirm its start position"
+              .formatted(noncePartition.topic()));
     }
   }
 }

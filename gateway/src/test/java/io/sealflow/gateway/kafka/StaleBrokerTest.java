@@ -2,6 +2,7 @@ package io.sealflow.gateway.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -53,7 +54,7 @@ class StaleBrokerTest {
   }
 
   @Test
-  void importStartsWithoutPermissionToReadItsDeadLetters() {
+  void importRefusesOffsetsThatItCannotConfirm() {
     var reader =
         new MockConsumer<byte[], byte[]>("none") {
           @Override
@@ -67,7 +68,8 @@ class StaleBrokerTest {
     reader.assign(Set.of(PARTITION));
     reader.commitSync(OFFSETS);
 
-    assertThat(new GroupOffsets(reader, NONCE_PARTITION).readOffsets()).isEqualTo(OFFSETS);
+    assertThatThrownBy(new GroupOffsets(reader, NONCE_PARTITION)::readOffsets)
+        .hasMessageContainingAll("permission Read", NONCE_PARTITION.topic());
   }
 
   @Test
