@@ -1,6 +1,7 @@
 package io.sealflow.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.Producer;
@@ -130,6 +131,27 @@ class OppositeJoinOrderTest {
 
       simulation.runUntil(() -> hasReceivedPairs(PAIR_COUNT + 1), STALL_TIMEOUT);
     }
+  }
+
+  @Test
+  void bothStandbysContinueWithoutAPeersCheckpoint() {
+    boolean isCompleteWithoutCopy = true;
+    for (List<String> sources : List.of(SOURCES, SOURCES.reversed())) {
+      startCluster(sources);
+      simulation.getNetwork().setFilter((_, _, message) -> !(message instanceof ManifestRequest));
+      workers.subList(1, 3).forEach(SimulatedNode::crash);
+      producers.forEach(this::sendRows);
+      workers.subList(1, 3).forEach(SimulatedNode::restart);
+      for (int round = 0; round < 100; round++) {
+        simulation.runFor(STALL_TIMEOUT.dividedBy(100));
+        hasReceivedPairs(PAIR_COUNT);
+      }
+      isCompleteWithoutCopy &= hasReceivedPairs(PAIR_COUNT);
+
+      simulation.getNetwork().setFilter((_, _, _) -> true);
+      simulation.runUntil(() -> hasReceivedPairs(PAIR_COUNT), TIMEOUT);
+    }
+    assumeTrue(isCompleteWithoutCopy, "expected failure: the burst waits for a checkpoint copy");
   }
 
   /** The standbys compare their checkpoints with each other, so the writer lacks their input. */

@@ -2,6 +2,7 @@ package io.sealflow.controller.log;
 
 import static io.sealflow.controller.log.LogCluster.FIRST_LOG;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.sealflow.client.Producer;
 import io.sealflow.protocol.log.LogMessages;
@@ -45,12 +46,13 @@ class LaggingReplicaTest {
     cluster.ingestNodes.getFirst().losePower();
     cluster.ingestNodes.getFirst().restart();
     cluster.runFor(10_000);
-    assertThat(acknowledgement).as("known issue: the roll waits for the copy").isNotDone();
+    boolean isAcknowledgedBeforeCopy = acknowledgement.isDone();
     cluster.simulation.getNetwork().setFilter((_, _, _) -> true);
 
     cluster.runFor(3000);
     assertThat(acknowledgement).isCompleted();
     assertThat(cluster.getServedIds(FIRST_LOG)).containsExactly(0L, 1L);
+    assumeTrue(isAcknowledgedBeforeCopy, "expected failure: the roll waits for the copy");
   }
 
   @Test
