@@ -197,6 +197,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [A restarted import skipped records](bug-kafka-import-start.md)
 - [A restarted import skipped records that Kafka had replaced](bug-kafka-replaced-records-restart.md)
 - [One `produce` command stopped an import for good](bug-kafka-producer-names.md)
+- [Producers that seal keys in different orders block each other](bug-key-seal-deadlock.md)
 - [Each key-range seal scanned all panes of a sliding aggregate](bug-key-range-rescan.md)
 - [Losing an ingest replica while another lags](bug-lagging-ingest-replica.md)
 - [The stall alarm missed a lagging member](bug-lagging-member-alarm.md)

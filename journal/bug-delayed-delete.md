@@ -13,6 +13,6 @@ Its call carries a token of that deletion, so a later deletion or another leader
 
 **Cost.** One round trip, and a new call. A connection that was idle during a deletion of that name, or an election, gets one 503.
 
-**Not fixed.** A delayed `PUT` or read creates a deleted subscription again. That loses nothing, and the same check would add a round trip to each of them.
+**Not fixed.** A delayed `PUT` or read creates a deleted subscription again. That loses nothing, and the same check would add a round trip to each of them. `delayed-commit-recreates-subscription` is expected to fail.
 
 **Test.** `DelayedRequestTest.deletionThatItsRetryHasOvertakenKeepsARecreatedSubscription`.

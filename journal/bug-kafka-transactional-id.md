@@ -12,7 +12,7 @@ before the position is read. Cursor keys and consumer groups are unchanged. If K
 **Rejected.** A new id only for hyphenated names: fencing their earlier id would stop the connector that still uses it.
 
 **Limit.** Two imports of one topic still fence each other if their source and prefix join to the same text, as `a-b` without a prefix and `a` with `b-`.
-They share a consumer group, whose offsets neither can claim.
+They share a consumer group, whose offsets neither can claim. `joined-import-names-collide` is expected to fail.
 
 **Cost.** One more producer initialization at each start.
 

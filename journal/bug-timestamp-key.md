@@ -29,3 +29,5 @@ Each partition of a short window has one more word for each window field. A sing
 ## Test
 
 `CoalescedWindowsTest`. `WindowStateLimitTest.windowOfOnePartitionCountsWithItsOverhead` now uses windows of an hour, because timestamps no longer have that overhead.
+
+`open-windows-exhaust-heap` reproduces the remaining cost of longer windows, and is expected to fail.

@@ -13,3 +13,5 @@ It was a model-written lead, which a test on real processes examined.
 **Not fixed.** A seal must follow its own producer's events. It gets 503 until an abandoned request of that name has timed out.
 
 **Test.** `GatewayBackpressureTest`.
+
+**Open.** An independent, model-run test of this fix found that 119 producers without credit hold all 56 permits, so a lagging one saved 10 to 15 requests in 100 s. No fix has been tried. `leading-http-producers-starve-lagging-one` is expected to fail.
