@@ -72,6 +72,28 @@ class EditedBuiltInsTest {
         .contains(difference);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          last: {type: filter, input: valid, where: 900 / (value - 10) > 1} | valid: {type: filter, input: unique, where: value <> 10}; last: {type: map, input: valid, select: {value: value}}
+          last: {type: filter, input: valid, where: 900 / (value - 10) > 1} | last: {type: filter, input: unique, where: value <> 10}
+          last: {type: filter, input: valid, where: 900 / (value - 10) > 1} | large: {type: filter, input: unique, where: 900 / (value - 10) > 1}; last: {type: filter, input: large, where: value <> 10}
+          ratios: {type: map, input: valid, add: {ratio: 900 / (value - 10)}}; large: {type: filter, input: ratios, where: ratio > 1}; last: {type: map, input: large, select: {fee: value}} | valid: {type: filter, input: unique, where: value <> 10}; last: {type: map, input: valid, select: {fee: value}}
+          """)
+  void conditionThatCanFailStaysBehindItsGuard(String previous, String next) throws IOException {
+    PipelineFixture test =
+        startWithRecords(
+            "valid: {type: filter, input: unique, where: value <> 10}; " + previous, 1);
+
+    test.applyChange(createBundle(next));
+    test.applyChange(createBundle(next + "; other: {type: filter, input: events, where: key > 0}"));
+
+    assertThat(finishAndRead(test, "last")).hasSize(1);
+    assertThat(test.drainAndRead("errors")).isEmpty();
+  }
+
   @Test
   void acceptedReaderAppliesOnlyTheNewDefinitions() throws IOException {
     String text =

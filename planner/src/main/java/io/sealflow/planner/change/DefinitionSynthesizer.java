@@ -119,7 +119,10 @@ final class DefinitionSynthesizer {
         .toList();
   }
 
-  /** A condition goes to the earliest step, because it may guard an expression that can fail. */
+  /**
+   * A condition goes to the earliest step after its guards, because it may itself guard an
+   * expression that can fail.
+   */
   private Stream<Map<String, EarlierDefinition>> findEdits(PathDifference.Pair pair) {
     List<Step> steps = pair.actual().steps();
     List<Map<String, EarlierDefinition>> edits = new ArrayList<>();
@@ -129,7 +132,10 @@ final class DefinitionSynthesizer {
     }
     pair.findSurplusConditions().forEach(value -> edits.add(removeCondition(steps, value)));
     for (Value value : pair.findMissingConditions()) {
-      steps.forEach(step -> addCondition(step, value).ifPresent(edits::add));
+      for (Step step : steps) {
+        addCondition(step, value).ifPresent(edits::add);
+        appendToFilter(step, value).ifPresent(edits::add);
+      }
     }
     return edits.stream();
   }
@@ -188,12 +194,28 @@ final class DefinitionSynthesizer {
 
   private Optional<Map<String, EarlierDefinition>> addCondition(Step step, Value value) {
     Expression known = step.definition().inputConditions().get(step.input());
+    return appendConjunct(known, step, value)
+        .map(condition -> Map.of(step.component().getName(), setInputCondition(step, condition)));
+  }
+
+  private Optional<Map<String, EarlierDefinition>> appendToFilter(Step step, Value value) {
+    EarlierDefinition definition = step.definition();
+    return step.component() instanceof Component.Filter filter
+        ? appendConjunct(definition.condition(), step, value)
+            .map(
+                where ->
+                    Map.of(
+                        filter.getName(), definition.withExpressions(where, definition.results())))
+        : Optional.empty();
+  }
+
+  private Optional<Expression> appendConjunct(
+      @Nullable Expression condition, Step step, Value value) {
     return Optional.ofNullable(rewriteValue(value, step))
         .map(
             added ->
                 joinConjuncts(
-                    Stream.concat(DelayedValues.splitConjunction(known), Stream.of(added))))
-        .map(condition -> Map.of(step.component().getName(), setInputCondition(step, condition)));
+                    Stream.concat(DelayedValues.splitConjunction(condition), Stream.of(added))));
   }
 
   private static EarlierDefinition setInputCondition(Step step, @Nullable Expression condition) {

@@ -46,15 +46,30 @@ final class DelayedValues {
    * The row that one sequence of built-ins computes.
    *
    * @param conditions by id, the conjuncts that a record must satisfy
-   * @param failingValues the ids of the values that are computed for each row that arrives, and
-   *     that can fail other than by an overflow
+   * @param failingValues by id, the first evaluation of each value that is computed for each row
+   *     that arrives, and that can fail other than by an overflow
    */
   record Path(
       String origin,
       List<Step> steps,
       Map<String, Value> fields,
       Map<Integer, Value> conditions,
-      Set<Integer> failingValues) {}
+      Map<Integer, Evaluation> failingValues) {}
+
+  /**
+   * The rows for which a value is computed, by the ids of conditions.
+   *
+   * @param trueConditions those of the preceding filters
+   * @param nonFalseConditions those, and the preceding conjuncts that can be null
+   * @param conditionId the condition that contains the value; null for a field
+   */
+  record Evaluation(
+      Set<Integer> trueConditions, Set<Integer> nonFalseConditions, @Nullable Integer conditionId) {
+    boolean hasGuardsOf(Evaluation other) {
+      return trueConditions.containsAll(other.trueConditions)
+          && nonFalseConditions.containsAll(other.nonFalseConditions);
+    }
+  }
 
   /**
    * Where the paths of one pipeline start.
@@ -121,23 +136,20 @@ final class DelayedValues {
           new Value(
               getId(List.of(origin, field.name(), field.type())), field.type(), null, List.of()));
     }
-    return List.of(new Path(origin, List.of(), fields, Map.of(), Set.of()));
+    return List.of(new Path(origin, List.of(), fields, Map.of(), Map.of()));
   }
 
   private Path extendPath(Path path, Step step) {
     Map<Integer, Value> conditions = new LinkedHashMap<>(path.conditions);
-    Set<Integer> failingValues = new HashSet<>(path.failingValues);
-    Stream.of(step.definition.inputConditions().get(step.input), step.definition.condition())
-        .flatMap(DelayedValues::splitConjunction)
-        .forEach(
-            conjunct -> {
-              Value value = describeExpression(conjunct, path.fields);
-              conditions.putIfAbsent(value.id, value);
-              addFailingValues(conjunct, path.fields, failingValues);
-            });
+    Map<Integer, Evaluation> failingValues = new HashMap<>(path.failingValues);
+    addConditions(
+        step.definition.inputConditions().get(step.input), step, conditions, failingValues);
+    addConditions(step.definition.condition(), step, conditions, failingValues);
+    Set<Integer> guards = Set.copyOf(conditions.keySet());
+    Evaluation evaluation = new Evaluation(guards, guards, null);
     step.definition
         .results()
-        .forEach(result -> addFailingValues(result.expression(), path.fields, failingValues));
+        .forEach(result -> addEvaluation(result.expression(), step, evaluation, failingValues));
     Map<String, Value> fields = new HashMap<>(path.fields);
     Component component = step.definition.applyTo(step.component);
     if (component instanceof Component.Mapping mapping) {
@@ -158,6 +170,34 @@ final class DelayedValues {
     }
     List<Step> steps = Stream.concat(path.steps.stream(), Stream.of(step)).toList();
     return new Path(path.origin, steps, fields, conditions, failingValues);
+  }
+
+  private void addConditions(
+      @Nullable Expression condition,
+      Step step,
+      Map<Integer, Value> conditions,
+      Map<Integer, Evaluation> failingValues) {
+    Set<Integer> trueConditions = new HashSet<>(conditions.keySet());
+    for (Expression conjunct : splitConjunction(condition).toList()) {
+      Value value = describeExpression(conjunct, step.fields);
+      var evaluation =
+          new Evaluation(Set.copyOf(trueConditions), Set.copyOf(conditions.keySet()), value.id);
+      addEvaluation(conjunct, step, evaluation, failingValues);
+      conditions.putIfAbsent(value.id, value);
+      if (!Expressions.isNullable(conjunct)) {
+        trueConditions.add(value.id);
+      }
+    }
+  }
+
+  private void addEvaluation(
+      Expression expression,
+      Step step,
+      Evaluation evaluation,
+      Map<Integer, Evaluation> failingValues) {
+    Set<Integer> failingIds = new HashSet<>();
+    addFailingValues(expression, step.fields, failingIds);
+    failingIds.forEach(id -> failingValues.putIfAbsent(id, evaluation));
   }
 
   /** An operand that is evaluated only under a condition counts as a part of its parent. */

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 
@@ -39,8 +40,8 @@ record PathDifference(List<Pair> pairs, boolean hasUnpairedPaths) {
     }
 
     private static int countAddedFailures(Path expected, Path actual) {
-      Set<Integer> ids = new HashSet<>(actual.failingValues());
-      ids.removeAll(expected.failingValues());
+      Set<Integer> ids = new HashSet<>(actual.failingValues().keySet());
+      ids.removeAll(expected.failingValues().keySet());
       Set<Integer> addedFieldIds = new HashSet<>();
       actual
           .fields()
@@ -76,10 +77,25 @@ record PathDifference(List<Pair> pairs, boolean hasUnpairedPaths) {
           + findSurplusConditions().size();
     }
 
-    private static List<Value> subtractConditions(Path first, Path second) {
+    /** A condition that precedes its guards counts as both surplus and missing. */
+    private List<Value> subtractConditions(Path first, Path second) {
       return first.conditions().values().stream()
-          .filter(condition -> !second.conditions().containsKey(condition.id()))
+          .filter(
+              condition ->
+                  !second.conditions().containsKey(condition.id()) || precedesGuards(condition))
           .toList();
+    }
+
+    /** Returns whether {@code condition} can fail for a row that {@code expected} drops first. */
+    private boolean precedesGuards(Value condition) {
+      return actual.failingValues().entrySet().stream()
+          .filter(entry -> Objects.equals(entry.getValue().conditionId(), condition.id()))
+          .anyMatch(
+              entry ->
+                  !entry
+                      .getValue()
+                      .hasGuardsOf(
+                          expected.failingValues().getOrDefault(entry.getKey(), entry.getValue())));
     }
   }
 
