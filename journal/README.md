@@ -254,6 +254,8 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [Waiting records got a mixture of two definitions](bug-mixed-definitions.md)
 - [The check of waiting records was unsound, and refused ordinary edits](bug-waiting-record-paths.md)
 - [A threshold that lost its order could not be planned, or was not monotone](bug-removed-order.md)
+- [A removed filter ran before its guard](bug-removed-filter-guard.md)
+- [A threshold was not monotone for rows stored upstream](bug-stored-ranges.md)
 - [A full journal cancelled the replacement that added a retention](bug-retention-at-full-journal.md)
 - [Reordered fields changed the results of a kept component](bug-reordered-tie-fields.md)
 - [A repeated `produce --max-lateness` advanced no seal](bug-repeated-file-seal.md)

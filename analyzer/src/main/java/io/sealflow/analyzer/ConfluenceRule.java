@@ -65,10 +65,7 @@ final class ConfluenceRule {
 
   private StreamRanges getRanges() {
     if (ranges == null) {
-      StreamRanges fixedPoint = new StreamRanges(pipeline);
-      graph.iterateToFixedPoint(
-          origin -> fixedPoint.updateOutput(origin.component(), origin.output()));
-      ranges = fixedPoint;
+      ranges = RangeRule.deriveRanges(pipeline, graph, Map.of());
     }
     return ranges;
   }

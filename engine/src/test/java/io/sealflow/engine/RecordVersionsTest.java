@@ -489,7 +489,8 @@ class RecordVersionsTest {
     StatefulOperator operator =
         plan.catalog()
             .withHistory(
-                new StateHistory(Map.of(), List.of(), versions, List.of(), List.of(), false))
+                new StateHistory(
+                    Map.of(), List.of(), versions, List.of(), List.of(), false, List.of()))
             .withJars(List.of())
             .createFactory(plan.graph().getPipeline().components().getFirst())
             .createOperator(

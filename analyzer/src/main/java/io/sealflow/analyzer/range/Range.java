@@ -52,7 +52,7 @@ public record Range(BigInteger min, BigInteger max) {
   }
 
   /** Returns the least range that contains both. */
-  Range span(Range other) {
+  public Range span(Range other) {
     if (isEmpty() || other.isEmpty()) {
       return isEmpty() ? other : this;
     }

@@ -47,6 +47,12 @@ public final class StreamRanges {
     return new ExpressionRanges(Objects.requireNonNull(rangesByStream.get(stream)));
   }
 
+  /** Widens the fields of {@code stream} so that they include those of {@code ranges}. */
+  public void includeRanges(String stream, Map<String, Range> ranges) {
+    Objects.requireNonNull(rangesByStream.get(stream))
+        .replaceAll((name, range) -> range.span(ranges.getOrDefault(name, Range.EMPTY)));
+  }
+
   /**
    * Widens the ranges of {@code output} by what its inputs now give; returns whether they changed.
    */

@@ -113,13 +113,14 @@ public final class ChangeAnalyzer {
     }
     changes.replaceAll(
         (_, change) -> addFiredTimerRisk(addUnknownTimeRisk(addFutureEventRisk(change))));
-    changes.replaceAll((_, change) -> addMonotonicityRisk(change));
+    List<String> restoredNames =
+        comparisons.keySet().stream().filter(name -> !losesState(name)).sorted().toList();
+    StoredRanges storedRanges = StoredRanges.inheritRanges(before, after, restoredNames);
+    changes.replaceAll((_, change) -> addMonotonicityRisk(change, storedRanges));
     for (String name : before.analysis().components().keySet()) {
       changes.computeIfAbsent(name, this::analyzeDropped);
     }
 
-    List<String> restoredNames =
-        comparisons.keySet().stream().filter(name -> !losesState(name)).sorted().toList();
     var versionPlanner = new RecordVersionPlanner(before, after, changes);
     versionPlanner
         .getRisks()
@@ -133,7 +134,11 @@ public final class ChangeAnalyzer {
                     .catalog()
                     .withHistory(
                         StateHistories.extendHistory(
-                            before, after, restoredNames, versionPlanner.createVersions())),
+                            before,
+                            after,
+                            restoredNames,
+                            versionPlanner.createVersions(),
+                            storedRanges)),
                 PlannerOptions.parse(after.bundle().options()),
                 findWindowStarts(changes))
             .withKeptShardings(
@@ -220,7 +225,7 @@ public final class ChangeAnalyzer {
                 "--accept " + change.name() + " emits such windows without that output"));
   }
 
-  private ComponentChange addMonotonicityRisk(ComponentChange change) {
+  private ComponentChange addMonotonicityRisk(ComponentChange change, StoredRanges storedRanges) {
     return change.start() == ComponentStart.RESTORED
             && StateHistories.hasUnprovenMonotonicity(before, after, change.name())
         ? change.addRisk(
@@ -229,7 +234,28 @@ public final class ChangeAnalyzer {
                 "'force_order: true' keeps the order; pass --accept "
                     + change.name()
                     + " once no such row remains"))
-        : change;
+        : addStoredRangeRisk(change, storedRanges);
+  }
+
+  /** A reset of the threshold leaves the rows upstream, so it does not accept this risk. */
+  private ComponentChange addStoredRangeRisk(ComponentChange change, StoredRanges storedRanges) {
+    String name = change.name();
+    if (!storedRanges.breaksMonotonicity(name) || wasStoredRangeAccepted(name)) {
+      return change;
+    }
+    return change
+        .addRisk(
+            new Risk(
+                "it is placed none, but its 'when' may not be monotone for the rows that components upstream have stored under other definitions",
+                "'force_order: true' orders its input; pass --accept "
+                    + name
+                    + " once no such row remains"))
+        .withAccepted(acceptedNames.contains(name));
+  }
+
+  private boolean wasStoredRangeAccepted(String name) {
+    return StoredRanges.readRanges(before).breaksMonotonicity(name)
+        && StateHistories.hasEqualUpstream(before, after, name);
   }
 
   private boolean hasRunningTimers(String name) {

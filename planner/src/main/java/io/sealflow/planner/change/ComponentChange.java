@@ -43,6 +43,10 @@ public record ComponentChange(
     return new ComponentChange(name, kind, start, details, combined, isAccepted);
   }
 
+  ComponentChange withAccepted(boolean newIsAccepted) {
+    return new ComponentChange(name, kind, start, details, risk, newIsAccepted);
+  }
+
   public boolean isRefused() {
     return risk != null && !isAccepted;
   }

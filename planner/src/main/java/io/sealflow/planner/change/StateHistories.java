@@ -20,7 +20,8 @@ final class StateHistories {
       PlannedVersion before,
       PlannedVersion after,
       List<String> restoredNames,
-      RecordVersions recordVersions) {
+      RecordVersions recordVersions,
+      StoredRanges storedRanges) {
     StateHistory history = before.plan().catalog().getHistory();
     Map<String, List<String>> addedAggregates = new TreeMap<>();
     List<String> changedThresholds = new ArrayList<>();
@@ -66,7 +67,8 @@ final class StateHistories {
         restoredNames.stream()
             .filter(name -> canHoldErrors(before, name) && !canDefinitionFail(after, name))
             .toList(),
-        RuleCorrections.hasNegativeZeroKeys(before.plan()));
+        RuleCorrections.hasNegativeZeroKeys(before.plan()),
+        storedRanges.ranges());
   }
 
   /**
@@ -108,7 +110,11 @@ final class StateHistories {
    */
   static boolean hasMixedInput(PlannedVersion before, PlannedVersion after, String name) {
     return before.plan().catalog().getHistory().mixedInputs().contains(name)
-        || !describeUpstream(before, name).equals(describeUpstream(after, name));
+        || !hasEqualUpstream(before, after, name);
+  }
+
+  static boolean hasEqualUpstream(PlannedVersion before, PlannedVersion after, String name) {
+    return describeUpstream(before, name).equals(describeUpstream(after, name));
   }
 
   private static List<Object> describeUpstream(PlannedVersion version, String name) {
