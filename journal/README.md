@@ -285,6 +285,10 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [A simplified filter dropped a waiting record](bug-simplified-filter.md)
 - [Copies of different times made workers skip new events](bug-skewed-backups.md)
 - [Restored cuts named entries that their source had lost](bug-skewed-cuts.md)
+- [A delivered record could be skipped after a replica was replaced](bug-skip-after-replica-replacement.md)
+- [A skip in an ordered stage took delivered equal records](bug-skip-in-ordered-stage.md)
+- [A skip dropped all equal records of a component whose only path is `OR`](bug-skip-of-or-writer.md)
+- [After a restart, a poison record that had only waited counted as processed](bug-waiting-poison-record.md)
 - [A record could be skipped in only one component of a stage](bug-skip-in-second-component.md)
 - [A delivered record could be skipped](bug-skip-of-delivered-record.md)
 - [A skip also applied to equal records that the component could process](bug-skip-of-equal-records.md)

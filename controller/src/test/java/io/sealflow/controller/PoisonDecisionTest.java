@@ -20,6 +20,7 @@ class PoisonDecisionTest {
 
   private List<PoisonRecord> records = List.of(MINORITY_RECORD, MAJORITY_RECORD, MAJORITY_RECORD);
 
+  private List<Integer> cutOffsets = List.of(0, 0, 0);
   private int decisionCount;
 
   @BeforeEach
@@ -28,9 +29,10 @@ class PoisonDecisionTest {
     cluster.shardScript =
         (nodeId, placement) -> {
           PoisonRecord record = records.get(placement.nodes().indexOf(nodeId));
+          int cutOffset = cutOffsets.get(placement.nodes().indexOf(nodeId));
           ShardStatus.PoisonStop stop =
               new ShardStatus.PoisonStop(
-                  record, decisionCount, new PoisonDecisions.InputPoint(List.of(), 0, 0));
+                  record, decisionCount, new PoisonDecisions.InputPoint(List.of(), cutOffset, 0));
           return new ShardStatus(
               0, 0, List.of(), 0, List.of(), null, true, null, 0, 0, stop, record.getId());
         };
@@ -53,6 +55,15 @@ class PoisonDecisionTest {
     cluster.runForSeconds(3);
 
     assertThatThrownBy(() -> cluster.waitFor(cluster.admin.skipRecord(MINORITY_RECORD.getId())))
+        .hasMessageContaining("only one replica has stopped");
+  }
+
+  @Test
+  void equalRecordsInDifferentCutsAreDifferentStops() {
+    cutOffsets = List.of(0, 1, 2);
+    cluster.runForSeconds(3);
+
+    assertThatThrownBy(() -> cluster.waitFor(cluster.admin.skipRecord(MAJORITY_RECORD.getId())))
         .hasMessageContaining("only one replica has stopped");
   }
 

@@ -114,6 +114,28 @@ class PoisonRecordTest extends PoisonFixture {
     assertThat(readColumn("errors", "code")).containsExactly("POISON_RECORD");
   }
 
+  /** The component is stateless, so all four records have the same identity. */
+  @Test
+  void skipInAnOrderedStageKeepsDeliveredEqualRecords() {
+    pipelineTemplate = PIPELINE.replace("type: custom", "type: custom\n    force_order: true");
+    startProducer(Placement.NONE, 1);
+    sendHour(0);
+    // The first of these records may begin a checkpoint.
+    for (long id : List.of(10L, 11L, POISON_ID, POISON_ID, POISON_ID)) {
+      await(producer.send(List.of(HOUR, id)));
+      simulation.runFor(Duration.ofMillis(100));
+    }
+    REMAINING_FAILURES.set(3);
+    await(producer.send(List.of(HOUR, POISON_ID)));
+    simulation.runFor(Duration.ofSeconds(20));
+
+    skipRecord();
+
+    assertThat(getAlarms()).isEmpty();
+    assertThat(readColumn("errors", "code")).containsExactly("POISON_RECORD");
+    assertThat(readColumn("subject.out", "id")).hasSize(15);
+  }
+
   /** A checkpoint falls between the record and the seal unless {@code sealDelaySeconds} is 0. */
   @ParameterizedTest
   @ValueSource(ints = {0, 30})

@@ -12,11 +12,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides how far a running replica may read. In order of precedence, it stops at a boundary until
- * it has a checkpoint there, where it is while its replay is suspended, or at a barrier.
+ * it has a checkpoint there, at the {@link ProcessedInput} of earlier runs until it has reached
+ * that, where it is while its replay is suspended, or at a barrier.
  */
 final class InputLimit {
   /** About 5 s. Peers that stop at an earlier boundary never let the output commit. */
   private static final int TIMEOUT_TICKS = 32;
+
+  /**
+   * About 30 s without input, after which the other feeds no longer wait for an unavailable one.
+   */
+  private static final int REPLAY_TIMEOUT_TICKS = 190;
 
   private final ShardContext context;
   private final ShardReplica replica;
@@ -28,6 +34,13 @@ final class InputLimit {
   private boolean awaitsCheckpoint;
   private @Nullable InputPosition lastPosition;
   private int idleTickCount;
+
+  /**
+   * The {@link ProcessedInput} of earlier runs, until this run has reached it. A run that passed it
+   * in only some feeds, or only in its step, would store a frontier that no run has reached, and
+   * that can include callbacks which have never run.
+   */
+  private @Nullable Frontier replayEnd;
 
   /**
    * Applies the first limit.
@@ -63,17 +76,31 @@ final class InputLimit {
     awaitsCheckpoint = isSwitchPoint || poisonBoundary != null;
     if (awaitsCheckpoint) {
       replica.setInputLimit(isSwitchPoint ? program.switchPoint() : poisonBoundary);
+    } else if (processedInput != null
+        && !context.metadata().isSwitching()
+        && !context.hasReached(replica.getFrontier(), processedInput.getFrontier())) {
+      replayEnd = processedInput.getFrontier();
+      replica.setInputLimit(replayEnd);
     }
   }
 
-  /** Returns null while the replica has another limit. */
+  /**
+   * Returns null while the replica has another limit. A switch lifts {@link #replayEnd}, which may
+   * lie beyond its barrier.
+   */
   @Nullable BarrierParticipant getBarrier() {
+    if (replayEnd != null && context.metadata().isSwitching()) {
+      liftLimit();
+    }
     return replica.hasInputLimit() ? null : barrier;
   }
 
   void recordProcessedInput() {
     if (processedInput != null) {
       processedInput.releaseOutput(replica);
+    }
+    if (replayEnd != null && replica.isAtInputLimit()) {
+      liftLimit();
     }
   }
 
@@ -95,7 +122,12 @@ final class InputLimit {
     if (awaitsCheckpoint) {
       return advanceCheckpoint();
     }
-    if (!isSuspended || context.metadata().isSwitching()) {
+    if (replayEnd != null) {
+      // Without credit, the replica may have to follow the writer beyond replayEnd.
+      if (countIdleTicks() > (replica.isInputPaused() ? TIMEOUT_TICKS : REPLAY_TIMEOUT_TICKS)) {
+        liftLimit();
+      }
+    } else if (!isSuspended || context.metadata().isSwitching()) {
       liftLimit();
     } else if (!replica.hasInputLimit()) {
       replica.setInputLimit(replica.getFrontier());
@@ -103,16 +135,21 @@ final class InputLimit {
     return false;
   }
 
-  private boolean advanceCheckpoint() {
+  private int countIdleTicks() {
     InputPosition position = InputPosition.of(replica.getFrontier());
     idleTickCount = position.equals(lastPosition) ? idleTickCount + 1 : 0;
     lastPosition = position;
+    return idleTickCount;
+  }
+
+  private boolean advanceCheckpoint() {
+    boolean hasTimedOut = countIdleTicks() > TIMEOUT_TICKS;
     if (replica.isAtInputLimit()) {
       checkpointer.expediteCheckpoint(settledComponents);
     }
     boolean hasCheckpoint =
         replica.isAtInputLimit() && checkpointer.isCheckpointCurrent(settledComponents);
-    if (!isSwitchPoint && (hasCheckpoint || idleTickCount > TIMEOUT_TICKS)) {
+    if (!isSwitchPoint && (hasCheckpoint || hasTimedOut)) {
       awaitsCheckpoint = false;
       liftLimit();
     }
@@ -121,6 +158,7 @@ final class InputLimit {
 
   /** The barrier may have changed meanwhile, and its limits replace the lifted one. */
   private void liftLimit() {
+    replayEnd = null;
     if (replica.hasInputLimit()) {
       replica.setInputLimit(null);
       barrier.onReplacementChange();

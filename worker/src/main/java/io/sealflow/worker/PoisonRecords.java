@@ -39,9 +39,9 @@ final class PoisonRecords {
       long heapBytes) {}
 
   /**
-   * A run without a known record, up to a checkpoint at the {@link ProcessedInput}. An unordered
-   * write is identified by its values alone, so a skip would otherwise apply to an equal record
-   * whose output has been released.
+   * A run without a known record, up to a checkpoint at the {@link ProcessedInput} or, in an
+   * ordered mode, at the marker's point. A skip would otherwise apply to an equal record whose
+   * output has been released.
    */
   private enum EqualRecordReplay {
     NOT_STARTED,
@@ -159,7 +159,10 @@ final class PoisonRecords {
         known == null
             || (known.isFirstAttempt && equalRecordReplay == EqualRecordReplay.NOT_STARTED);
     if (replayEnd == null && mayReplay && !context.hasCorrection()) {
-      Frontier processed = ProcessedInput.readFrontier(context, store);
+      Frontier processed =
+          known != null && isEarlierEqualRecord(known, replica)
+              ? context.toFrontier(known.stop.point())
+              : ProcessedInput.readFrontier(context, store);
       if (!context.hasReached(replica.getCompletedFrontier(), processed)) {
         replayEnd = processed;
         equalRecordReplay = known == null ? equalRecordReplay : EqualRecordReplay.RUNNING;
@@ -167,6 +170,13 @@ final class PoisonRecords {
       }
     }
     return storeFailure(failure, program, replica);
+  }
+
+  /** All runs of an ordered shard meet the record of {@code known} at the same point. */
+  private boolean isEarlierEqualRecord(Marker known, ShardReplica replica) {
+    return context.getStage().mode().isOrdered()
+        && !context.hasReached(
+            replica.getCompletedFrontier(), context.toFrontier(known.stop.point()));
   }
 
   /** Ends a running {@link EqualRecordReplay}; returns true if another run must follow. */
@@ -211,7 +221,9 @@ final class PoisonRecords {
                 decisions.size(),
                 marker == null ? point : point.merge(marker.stop.point())),
             known == null ? String.valueOf(failure.getMessage()) : known.message,
-            known == null ? !isRecomputing : known.isFirstAttempt,
+            known == null
+                ? !isRecomputing
+                : known.isFirstAttempt && !(isRecomputing && isEarlierEqualRecord(known, replica)),
             timeout.toMillis(),
             Runtime.getRuntime().maxMemory());
     store.writeMarker(CODEC.encode(marker));

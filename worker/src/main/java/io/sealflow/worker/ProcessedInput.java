@@ -47,6 +47,10 @@ final class ProcessedInput {
     return bytes == null ? context.getInitialFrontier().toInputPoint() : CODEC.decode(bytes);
   }
 
+  Frontier getFrontier() {
+    return frontier;
+  }
+
   /** Makes the started frontier of {@code replica} durable, and then releases its held output. */
   void releaseOutput(ShardReplica replica) {
     List<Runnable> releases = isSyncing ? List.of() : replica.pollHeldOutput();

@@ -470,7 +470,8 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
             cause == null ? poisonRecords.getStop(isPoisoned) : poisonRecords.getFailureStop());
     // The engine may be on the call stack.
     if (replica != null) {
-      context.node().loop().execute(() -> runGuarded(replica::stop));
+      Runnable stopAction = isPoisoned ? replica::stopAtPoisonRecord : replica::stop;
+      context.node().loop().execute(() -> runGuarded(stopAction));
     }
   }
 }

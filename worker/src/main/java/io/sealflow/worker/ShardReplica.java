@@ -2,6 +2,7 @@ package io.sealflow.worker;
 
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchSizes;
+import io.sealflow.protocol.control.ShardStatus.ComputedPrefix;
 import io.sealflow.protocol.control.ShardStatus.GroupOffsets;
 import io.sealflow.protocol.engine.CallbackPolicy;
 import io.sealflow.protocol.engine.CompiledPipeline;
@@ -16,6 +17,7 @@ import io.sealflow.protocol.id.GroupPosition;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.worker.arrival.ArrivalLogs;
+import io.sealflow.worker.arrival.MissingRowScan;
 import io.sealflow.worker.arrival.OutputComparison;
 import io.sealflow.worker.arrival.OutputDifference;
 import io.sealflow.worker.arrival.SpilledOutput;
@@ -67,6 +69,7 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
   private final InputDriver driver;
   private final List<OutputLog> outputs = new ArrayList<>();
   private final List<UnmatchedLogRows> unmatchedLogRows = new ArrayList<>();
+  private final List<MissingRowScan> missingRowScans = new ArrayList<>();
   private final CommittedInput committedInput =
       new CommittedInput(this::getFrontier, () -> joinBarriers(OutputLog::createCommitBarrier));
   private final OutputComparison comparison;
@@ -148,10 +151,12 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
     UnmatchedLogRows loggedRows =
         new UnmatchedLogRows(directory, log.group().index(), unmatchedRowLimit, hasSpillSpace);
     unmatchedLogRows.add(loggedRows);
+    OutputDifference difference = new OutputDifference(position, loggedRows);
+    missingRowScans.add(new MissingRowScan(context, log, difference));
     return arrivalLogs.openLog(
         context,
         log,
-        new OutputDifference(position, loggedRows),
+        difference,
         driver,
         this::getStartedFrontier,
         new SpilledOutput(directory, log, hasSpillSpace),
@@ -489,8 +494,23 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
     }
   }
 
+  /** Stops, and starts the scans for {@link #getComputedPrefixes}. */
+  void stopAtPoisonRecord() {
+    if (!isStopped) {
+      stop();
+      missingRowScans.forEach(MissingRowScan::startScan);
+    }
+  }
+
+  List<ComputedPrefix> getComputedPrefixes() {
+    return context.getStage().mode().hasWrittenOutputs()
+        ? missingRowScans.stream().map(MissingRowScan::getPrefix).toList()
+        : getOutputPositions().stream().map(end -> ComputedPrefix.ofOffset(end.offset())).toList();
+  }
+
   void close() {
     stop();
+    missingRowScans.forEach(MissingRowScan::close);
     outputs.forEach(OutputLog::close);
     unmatchedLogRows.forEach(UnmatchedLogRows::close);
   }

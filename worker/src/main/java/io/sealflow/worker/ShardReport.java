@@ -161,6 +161,9 @@ final class ShardReport {
             ? running.replica().getOutputPositions().stream()
                 .map(OutputPosition::getRecordEndOrDefault)
                 .toList()
+            : List.of(),
+        state instanceof Stopped stopped && stopped.isPoisoned() && stopped.replica() != null
+            ? stopped.replica().getComputedPrefixes()
             : List.of());
   }
 

@@ -12,6 +12,7 @@ import io.sealflow.protocol.control.AdminRequests.CorrectShards;
 import io.sealflow.protocol.control.AdminRequests.SkipRecord;
 import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.control.ControlException.Code;
+import io.sealflow.protocol.control.ShardStatus;
 import io.sealflow.protocol.control.ShardStatus.PoisonStop;
 import io.sealflow.protocol.id.PoisonRecord;
 import io.sealflow.protocol.metadata.ClusterMetadata;
@@ -26,11 +27,13 @@ import io.sealflow.protocol.topology.Stage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
  * Commits an operator's decision about a poison record. Two replicas must have stopped before it,
- * which proves that none of its output is committed or can be.
+ * which proves that none of its output can be committed. None is committed yet if the third has
+ * stopped there too, or if those two have computed all committed output.
  */
 public final class PoisonRecordService {
   private final ClusterMetadata metadata;
@@ -67,9 +70,10 @@ public final class PoisonRecordService {
               .filter(candidate -> candidate.getId().equals(id))
               .findFirst()
               .orElse(null);
-      List<Integer> nodes = record == null ? List.of() : findNodesAtRecord(record, stops);
+      List<Integer> nodes = record == null ? List.of() : findNodesAtLastOccurrence(record, stops);
       isReported |= record != null;
       if (record != null && nodes.size() >= QUORUM) {
+        requireComputedOutput(placement, nodes, id);
         addDecision(placement, new Decision(record, nodes, null), transaction);
         isSkipped = true;
       }
@@ -87,6 +91,23 @@ public final class PoisonRecordService {
             ("no shard has stopped at a record '%s' that can be skipped; see the alarms in"
                     + " 'sealflow cluster status'")
                 .formatted(id));
+  }
+
+  /** One of {@code stoppedNodes} may have replaced a replica that voted for the record's output. */
+  private void requireComputedOutput(
+      ShardPlacement placement, List<Integer> stoppedNodes, String id) {
+    List<ShardStatus> stopped =
+        reports.getReports(placement).stream()
+            .filter(report -> stoppedNodes.contains(report.nodeId()))
+            .map(ShardReports.Report::status)
+            .toList();
+    if (stoppedNodes.size() < placement.nodes().size()
+        && !CommittedOutputCheck.isOutputComputed(stopped, reports.getLastStatuses(placement))) {
+      throw new ControlException(
+          Code.CONFLICT,
+          "the record '%s' may have been delivered: the stopped replicas on the nodes %s have not reproduced all committed output of the shard. Retry when the third replica has stopped at it, deploy a corrected jar, or raise the setting callback_timeout or memory and restart the workers"
+              .formatted(id, stoppedNodes));
+    }
   }
 
   /**
@@ -165,6 +186,21 @@ public final class PoisonRecordService {
             && stops.values().stream().map(PoisonStop::record).distinct().count()
                 == placement.nodes().size();
     return areAllDifferent ? List.copyOf(stops.keySet()) : findNodesAtRecord(record, stops);
+  }
+
+  /** The other replicas may have delivered an equal record of an earlier cut. */
+  private static List<Integer> findNodesAtLastOccurrence(
+      PoisonRecord record, Map<Integer, PoisonStop> stops) {
+    NavigableMap<Long, List<Integer>> nodesByCutOffset = new TreeMap<>();
+    stops.forEach(
+        (nodeId, stop) -> {
+          if (record.equals(stop.record())) {
+            nodesByCutOffset
+                .computeIfAbsent(stop.point().cutOffset(), _ -> new ArrayList<>())
+                .add(nodeId);
+          }
+        });
+    return nodesByCutOffset.lastEntry().getValue();
   }
 
   private static List<Integer> findNodesAtRecord(

@@ -157,12 +157,10 @@ final class CallbackGuard implements GuardedCode {
   }
 
   private boolean isUnorderedWrite() {
-    String input = signature.inputs().get(invocation.input).name();
     return rules.isAtLeast(RuleVersion.V3)
         && stateHash == null
         && invocation.callback == Invocation.Callback.RECORD
-        && signature.paths().stream()
-            .anyMatch(path -> path.from().equals(input) && path.label().isWriting());
+        && signature.getWriters().contains(signature.inputs().get(invocation.input));
   }
 
   Map<Long, EqualRecordCounts> getEqualRecordCounts() {

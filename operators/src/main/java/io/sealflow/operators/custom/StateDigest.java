@@ -45,7 +45,7 @@ final class StateDigest {
   /** Replicas agree on the state at a callback only if they agree on the order of the writes. */
   static boolean isApplicable(Signature signature, RuleVersion rules, boolean isWriteOrderFixed) {
     return rules.isAtLeast(RuleVersion.V3)
-        && signature.paths().stream().anyMatch(path -> path.label().isWriting())
+        && !signature.getWriters().isEmpty()
         && (isWriteOrderFixed
             || signature.paths().stream()
                 .noneMatch(path -> path.commutative() || path.label() == PathLabel.CW));

@@ -27,7 +27,7 @@ import java.util.Objects;
 import java.util.function.ObjLongConsumer;
 import java.util.function.ToLongFunction;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 public class StateDigestTest {
   /** Sums amounts in the kind of slot that its parameter names, and overflows the stack at 3. */
@@ -70,13 +70,14 @@ public class StateDigestTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"words", "array", "string", "object"})
-  void equalRecordsAreSkippedOnlyInTheFailingState(String slotKind) {
+  @CsvSource({"words, OW", "array, OW", "string, OW", "object, OW", "words, OR", "object, OR"})
+  void equalRecordsAreSkippedOnlyInTheFailingState(String slotKind, String label) {
     PoisonRecord record =
-        catchThrowableOfType(PoisonRecordException.class, () -> sendAmounts(slotKind, List.of()))
+        catchThrowableOfType(
+                PoisonRecordException.class, () -> sendAmounts(slotKind, label, List.of()))
             .getRecord();
 
-    ComponentHarness harness = sendAmounts(slotKind, List.of(record));
+    ComponentHarness harness = sendAmounts(slotKind, label, List.of(record));
 
     assertThat(harness.getOutput("out"))
         .map(row -> row.get("total"))
@@ -84,14 +85,15 @@ public class StateDigestTest {
     assertThat(harness.getErrors()).hasSize(2);
   }
 
-  private static ComponentHarness sendAmounts(String slotKind, List<PoisonRecord> skippedRecords) {
+  private static ComponentHarness sendAmounts(
+      String slotKind, String label, List<PoisonRecord> skippedRecords) {
     Custom definition =
         (Custom)
             Fixtures.loadComponent(
                 """
                 {type: custom, class: %s, parameters: {slot: %s}, inputs: {events: events},
-                outputs: {out: {total: int64}}, paths: [{from: events, to: out, label: OW, gate: [key]}]}"""
-                    .formatted(Summer.class.getName(), slotKind));
+                outputs: {out: {total: int64}}, paths: [{from: events, to: out, label: %s, gate: [key]}]}"""
+                    .formatted(Summer.class.getName(), slotKind, label));
     OperatorFactory factory =
         CustomFactory.load(definition, Summer.class.getClassLoader())
             .withCallbackPolicy(new CallbackPolicy(null, skippedRecords, null, _ -> {}));

@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * @param cuts in an ordered mode, cuts that include those from which {@code outputs} derive
  * @param recordEnds for each of {@code outputs}, that of a prefix which includes the committed
  *     entries; empty if unknown
+ * @param computedPrefixes for each of {@code outputs} if it has stopped at a poison record;
+ *     otherwise empty
  */
 public record ShardStatus(
     int stage,
@@ -45,7 +47,8 @@ public record ShardStatus(
     @Nullable PoisonStop poisonStop,
     @Nullable String alarm,
     @Nullable LogDependency cuts,
-    List<RecordEnd> recordEnds) {
+    List<RecordEnd> recordEnds,
+    List<ComputedPrefix> computedPrefixes) {
   /** Creates a status whose outputs depend on no cuts. */
   public ShardStatus(
       int stage,
@@ -74,6 +77,7 @@ public record ShardStatus(
         poisonStop,
         alarm,
         null,
+        List.of(),
         List.of());
   }
 
@@ -84,6 +88,19 @@ public record ShardStatus(
    * @param point the input that it has processed
    */
   public record PoisonStop(PoisonRecord record, int decisionCount, InputPoint point) {}
+
+  /**
+   * A stopped replica has computed the entries of an output log below {@code endOffset}, except for
+   * the rows with {@code missingRowHashes}.
+   *
+   * @param committedOffset the end of the entries that it has read from the log since its stop, or
+   *     0
+   */
+  public record ComputedPrefix(long endOffset, long[] missingRowHashes, long committedOffset) {
+    public static ComputedPrefix ofOffset(long endOffset) {
+      return new ComputedPrefix(endOffset, new long[0], 0);
+    }
+  }
 
   /** Entries and steps that a replica has processed. */
   public record Progress(List<GroupOffsets> inputs, long appliedStep) {}

@@ -1,0 +1,70 @@
+package io.sealflow.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sealflow.client.ConsumerOptions;
+import io.sealflow.client.ReplacementClient;
+import io.sealflow.client.SinkConsumer;
+import io.sealflow.model.load.PipelineFiles;
+import io.sealflow.node.pipeline.CheckedChange;
+import io.sealflow.planner.Bundles;
+import io.sealflow.protocol.topology.Bundle;
+import io.sealflow.simulator.SimulatedNode;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Two replicas stop at a delivered record: one was down, and the other has lost its disk. */
+class ReplacedReplicaSkipTest extends PoisonFixture {
+  @ParameterizedTest
+  @CsvSource({"NONE, false", "NONE, true", "SEAL, false", "SEAL, true", "ORDER, false"})
+  void deliveredRecordCannotBeSkipped(Placement placement, boolean isThirdReplicaDown) {
+    startProducer(placement, 1);
+    simulation.runFor(Duration.ofSeconds(3));
+    List<SimulatedNode> workers = getWorkers();
+    workers.get(1).crash();
+    simulation.runFor(Duration.ofSeconds(3));
+    SinkConsumer consumer = await(client.openConsumer(ConsumerOptions.of("subject.out")));
+    await(producer.send(List.of(0L, POISON_ID)));
+    await(producer.seal(HOUR));
+    simulation.runUntil(() -> HourlyTotalsJob.pollBatch(consumer) != null, Duration.ofSeconds(30));
+    workers.get(2).crash();
+    workers.get(2).getDisk().wipe();
+    REMAINING_FAILURES.set(Integer.MAX_VALUE);
+    workers.subList(1, 3).forEach(SimulatedNode::restart);
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(getAlarms()).hasSize(2).allMatch(alarm -> alarm.contains("skip-record"));
+    if (isThirdReplicaDown) {
+      workers.getFirst().crash();
+      simulation.runFor(Duration.ofSeconds(10));
+    }
+
+    assertThatThrownBy(this::skipRecord).hasMessageContaining("may have been delivered");
+
+    REMAINING_FAILURES.set(0);
+    workers.getFirst().restart();
+    simulation.runFor(Duration.ofSeconds(10));
+    deployEquivalentJar(placement);
+    assertThat(getAlarms()).isEmpty();
+    assertThat(readColumn("subject.out", "id")).containsExactly(POISON_ID);
+    assertThat(readColumn("errors", "code")).isEmpty();
+  }
+
+  /** A trailing byte makes the jar a correction that reproduces the delivered output. */
+  private void deployEquivalentJar(Placement placement) {
+    Bundle bundle = createBundle(placement, 1);
+    byte[] jar = bundle.jars().getFirst();
+    CheckedChange checked =
+        checkChange(
+            Bundles.create(
+                new PipelineFiles("pipeline.yaml", bundle.pipelineText(), Map.of()),
+                List.of(Arrays.copyOf(jar, jar.length + 1)),
+                options));
+    await(
+        new ReplacementClient(client).replace(checked.change(), ReplacementClient.DEFAULT_TIMEOUT));
+  }
+}
