@@ -10,6 +10,6 @@
 
 **Cost.** The change is refused if no such position exists. A guard that can be null does not guard the later operands of the same `AND`.
 
-**Not covered.** The paths do not describe arithmetic overflows, so a moved condition can still report one for a record that its guard drops.
+**Still open.** The paths do not describe arithmetic overflows, so a moved condition can still report one for a record that its guard drops (`removed-filter-overflows-before-its-guard`). Treating overflows like divisions was rejected without a trial: nearly all arithmetic can overflow, so merging two ordinary filters would be refused whenever the first can be null.
 
 **Test.** `EditedBuiltInsTest.conditionThatCanFailStaysBehindItsGuard`.
