@@ -215,6 +215,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [A seal term mixed the windows of two streams](bug-mixed-windows.md)
 - [Monotone thresholds got a sequencer](bug-monotone-forms.md)
 - [An upgrade from 0.1.0 split the key -0.0](bug-negative-zero-key.md)
+- [A barrier right after a restart missed acknowledged events](bug-barrier-misses-log-tail.md)
 - [Held output got a replacement's new code](bug-new-code-for-held-output.md)
 - [Records that waited for a seal got a replacement's new code](bug-new-code-for-waiting-records.md)
 - [A new leader reported punctual producers as stalled](bug-new-leader-stall-alarms.md)

@@ -85,6 +85,7 @@ abstract class PoisonFixture {
 
   Simulation simulation;
   final List<NodeSpec> nodes = ClusterLayout.DEFAULT.createNodes();
+  AssembledCluster cluster;
   SealflowClient client;
   AdminClient admin;
   String pipelineTemplate = PIPELINE;
@@ -125,7 +126,8 @@ abstract class PoisonFixture {
 
   void deployPipeline(Placement placement, int failureCount, long seed, int release) {
     simulation = new Simulation(seed);
-    client = new AssembledCluster(simulation, nodes).connect(simulation.addClient());
+    cluster = new AssembledCluster(simulation, nodes);
+    client = cluster.connect(simulation.addClient());
     admin = client.getAdminClient();
     REMAINING_FAILURES.set(failureCount);
     Bundle bundle = createBundle(placement, release);

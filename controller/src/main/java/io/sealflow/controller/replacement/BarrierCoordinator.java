@@ -163,7 +163,7 @@ public final class BarrierCoordinator {
   // null.
 
   private @Nullable String advanceCompilation(Replacement replacement, Transaction transaction) {
-    String awaited = null;
+    String awaited = selector.findUnrecoveredLog();
     for (NodeRecord node : metadata.getNodes()) {
       BarrierReport report = reports.findReport(node.spec().id());
       if (report != null && report.compileError() != null) {

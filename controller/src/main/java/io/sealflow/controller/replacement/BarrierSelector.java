@@ -8,8 +8,10 @@ import io.sealflow.protocol.control.ReplacementMessages.BarrierReport;
 import io.sealflow.protocol.control.ReplacementMessages.PausedCuts;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.Barrier;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.NodeRecord;
 import io.sealflow.protocol.metadata.ShardPlacement;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
@@ -37,7 +39,7 @@ final class BarrierSelector {
   }
 
   /**
-   * Returns what has yet to pause, or null.
+   * Returns what has yet to pause or to be recovered, or null.
    *
    * @param awaitsAllReplicas whether every live replica is needed, and not only a quorum
    */
@@ -55,7 +57,28 @@ final class BarrierSelector {
         return "no sequencer paused the cuts of stage '" + stage.name() + "'";
       }
     }
+    return findUnrecoveredLog();
+  }
+
+  /**
+   * Describes a source log whose committed offset may be unknown, or returns null. Restarted
+   * replicas learn that their last entries were acknowledged only when the segment gets its end.
+   */
+  @Nullable String findUnrecoveredLog() {
+    for (WrittenLog log : metadata.getWrittenLogs()) {
+      WrittenLog.Segment segment = log.getOpenSegment();
+      if (log.id().group().kind() == LogGroup.Kind.SOURCE
+          && segment != null
+          && segment.replicas().stream().filter(this::isRunning).count() < QUORUM) {
+        return "the ingest nodes did not recover the log " + log.id();
+      }
+    }
     return null;
+  }
+
+  private boolean isRunning(WrittenLog.Replica replica) {
+    NodeRecord node = metadata.getNode(replica.nodeId());
+    return node != null && node.live() && node.incarnation() == replica.incarnation();
   }
 
   Barrier selectBarrier() {
