@@ -292,6 +292,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [After a restart, a poison record that had only waited counted as processed](bug-waiting-poison-record.md)
 - [A record could be skipped in only one component of a stage](bug-skip-in-second-component.md)
 - [A delivered record could be skipped](bug-skip-of-delivered-record.md)
+- [A burst of a custom component filled the workers' disks](bug-custom-burst-fills-disks.md)
 - [A skip also applied to equal records that the component could process](bug-skip-of-equal-records.md)
 - [A key-range seal released no sliding window or interval join](bug-sliding-key-seal.md)
 - [A record with an extreme time appeared in `errors` once for each sliding window](bug-sliding-overflow-errors.md)

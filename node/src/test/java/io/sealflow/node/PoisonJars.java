@@ -58,6 +58,11 @@ final class PoisonJars {
 
   private static final int BURST_ROW_COUNT = 10;
 
+  /** Emits each id {@link #LARGE_BURST_ROW_COUNT} times. */
+  static final int LARGE_BURST_RELEASE = 30;
+
+  static final int LARGE_BURST_ROW_COUNT = 2000;
+
   static final long FIRST_BULK_ID = -100_000;
 
   private PoisonJars() {}
@@ -104,9 +109,17 @@ final class PoisonJars {
       if (release == ORDER_DEPENDENT_RELEASE && isEvenAfterOdd(row, state)) {
         throw new OutOfMemoryError("Requested array size exceeds VM limit");
       }
-      for (int index = 0; index < (release == BURST_RELEASE ? BURST_ROW_COUNT : 1); index++) {
+      for (int index = 0; index < getRowsPerRecord(); index++) {
         countRecord(row, state);
       }
+    }
+
+    private int getRowsPerRecord() {
+      return switch (release) {
+        case BURST_RELEASE -> BURST_ROW_COUNT;
+        case LARGE_BURST_RELEASE -> LARGE_BURST_ROW_COUNT;
+        default -> 1;
+      };
     }
 
     private boolean isEvenAfterOdd(Row row, State state) {

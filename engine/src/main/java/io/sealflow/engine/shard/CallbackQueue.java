@@ -4,19 +4,26 @@ import io.sealflow.engine.batch.Batches;
 import io.sealflow.operators.row.Rows;
 import io.sealflow.operators.state.ScratchStore;
 import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.BatchSizes;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.engine.StageEngine;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
 
 /**
- * Bounds the bytes that one call of an engine decodes to undo failed callbacks. Beyond that, the
- * rows of custom components wait here, in order, for a later call.
+ * Bounds the bytes that one call of an engine decodes to undo failed callbacks, and in mode ARRIVAL
+ * the bytes that it emits. Beyond that, the rows of custom components wait here, in order, for a
+ * later call.
  *
  * <p>That changes no output: each component has its own logs, and {@link StageOutputs} rebatches.
  */
 final class CallbackQueue {
   private static final long DECODED_BYTES_PER_CALL = 2 << 20;
+  private static final long EMITTED_BYTES_PER_CALL = 2 << 20;
+
+  /** Earlier rows do not predict the output of a row, so it is checked after this many. */
+  private static final int OUTPUT_CHECK_ROW_COUNT = 32;
 
   private static final class Entry {
     final Consumer<Rows> consumer;
@@ -32,6 +39,8 @@ final class CallbackQueue {
   private final ScratchStore store;
   private final Queue<Entry> entries = new ArrayDeque<>();
   private boolean isEnabled;
+  private int maxPartRowCount = Integer.MAX_VALUE;
+  private long sliceEmittedBytes;
   private long decodedBytesLimit = DECODED_BYTES_PER_CALL;
 
   /** Parts start small, because the size of an object is unknown before its second callback. */
@@ -39,6 +48,15 @@ final class CallbackQueue {
 
   CallbackQueue(ScratchStore store) {
     this.store = store;
+  }
+
+  /** Returns {@code emitter} such that its output counts toward the limit of a call. */
+  StageEngine.Emitter limitOutput(StageEngine.Emitter emitter) {
+    maxPartRowCount = OUTPUT_CHECK_ROW_COUNT;
+    return (output, batch) -> {
+      sliceEmittedBytes += BatchSizes.getBytes(batch, 0, batch.rowCount());
+      emitter.emit(output, batch);
+    };
   }
 
   /** Lets rows wait from now on. Those of a restore are applied at once. */
@@ -60,6 +78,7 @@ final class CallbackQueue {
 
   /** Applies a slice of the queued rows; returns true if none remains. */
   boolean applySlice() {
+    sliceEmittedBytes = 0;
     if (entries.isEmpty()) {
       return true;
     }
@@ -88,10 +107,13 @@ final class CallbackQueue {
   /** Returns the index of the first row that has to wait. */
   private int applyParts(Rows rows, int start, Consumer<Rows> consumer) {
     int position = start;
-    while (position < rows.getRowCount() && store.getDecodedBytes() < decodedBytesLimit) {
+    while (position < rows.getRowCount()
+        && store.getDecodedBytes() < decodedBytesLimit
+        && sliceEmittedBytes < EMITTED_BYTES_PER_CALL) {
       long maxRowCount =
           Math.min(appliedRowCount, DECODED_BYTES_PER_CALL / (store.getMaxSnapshotBytes() + 1));
-      int rowCount = Math.clamp(maxRowCount, 1, rows.getRowCount() - position);
+      int rowCount =
+          Math.clamp(maxRowCount, 1, Math.min(maxPartRowCount, rows.getRowCount() - position));
       consumer.accept(rows.slice(position, position + rowCount));
       position += rowCount;
       appliedRowCount += rowCount;

@@ -81,9 +81,13 @@ public final class ShardEngine implements StageEngine {
     stage = plan.topology().stages().get(stageIndex);
     StagePlan stagePlan = plan.stages().get(stageIndex);
     stage.stepSources().forEach(source -> sources.put(getSourceName(source), SealMap.EMPTY));
-    outputs = new StageOutputs(plan.graph(), stagePlan, context.emitter());
     scratchStore = new ScratchStore(context.spillDirectory(), budget);
     callbackQueue = new CallbackQueue(scratchStore);
+    Emitter emitter =
+        stage.mode().hasWrittenOutputs()
+            ? callbackQueue.limitOutput(context.emitter())
+            : context.emitter();
+    outputs = new StageOutputs(plan.graph(), stagePlan, emitter);
     runners = createRunners(stagePlan, context);
     spiller =
         new WindowSpiller(
