@@ -7,8 +7,10 @@
 **Cause.** The engine passed a whole chunk to a custom component in one call. A replica checks its credit and its disk only between calls.
 
 **Fix.** In mode `ARRIVAL`, `CallbackQueue` ends a call after 2 MiB of output, which it checks every 32 records, in chunks and in steps. A replica whose disk is
-short then releases its output, and continues as that is committed.
+short then releases its output, and continues as that is committed. If a single call would still leave less than 64 MiB free, `SpilledOutput` stops that shard instead of the node.
+
+**Limit.** Timers and closes keep their own, larger slices. If the disk is already short when a call begins, its output stays in the heap, as that of a join does.
 
 **Cost.** Such components get their records in parts of 32, which was not measured.
 
-**Test.** `CustomBurstTest`.
+**Test.** `CustomBurstTest`, `SpilledOutputTest`.

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * is stored in numbered, immutable files, which a checkpoint lists as spill files.
  */
 public final class SpilledOutput {
+  /** One engine call can emit any amount, and a full disk would end the node. */
+  private static final long MIN_FREE_BYTES = 64 << 20;
+
   private final Disk directory;
   private final String prefix;
   private final BooleanSupplier hasSpillSpace;
@@ -48,13 +51,22 @@ public final class SpilledOutput {
     return hasSpillSpace.getAsBoolean();
   }
 
-  /** Appends {@code output}, and ends a file at {@code fileRowCount} rows or {@code fileBytes}. */
+  /**
+   * Appends {@code output}, and ends a file at {@code fileRowCount} rows or {@code fileBytes}.
+   * Throws, which stops only this shard, if that file would leave less than {@link
+   * #MIN_FREE_BYTES}.
+   */
   void addOutput(PendingOutput output, long fileRowCount, long fileBytes) {
     tail.add(output);
     hashSum += output.getHashSum();
     tailRowCount += output.getCount();
     tailBytes += output.getBytes();
     if (tailRowCount >= fileRowCount || tailBytes >= fileBytes) {
+      if (directory.getFreeBytes() - tailBytes < MIN_FREE_BYTES) {
+        throw new IllegalStateException(
+            "its output would leave less than %d bytes of free disk space; enlarge the disk and restart the worker"
+                .formatted(MIN_FREE_BYTES));
+      }
       writeTail();
     }
   }
