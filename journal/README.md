@@ -97,6 +97,7 @@ the code of their time; the [manual](../README.md) describes the present.
 The [known issues](../README.md#known-issues) are those that are open.
 
 - [Abandoned requests took all permits of a gateway](bug-abandoned-requests.md)
+- [Reads of an unavailable sink blocked a gateway's other reads](bug-reads-of-an-unavailable-sink.md)
 - [Events at a full journal took all write permits of a gateway](bug-waiting-events-take-permits.md)
 - [A producer that never connected held every window open](bug-absent-producer-never-expires.md)
 - [An added `avg` used a kept sum](bug-added-average.md)
@@ -140,6 +141,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [The default order took a window instead of the event time](bug-default-order.md)
 - [The default order ignored a window that overlaps the gate's](bug-overlapping-windows.md)
 - [Names that send one HTTP request hold every window open](bug-single-http-requests.md)
+- [Names that repeat their only HTTP request held every window open](bug-retried-http-requests.md)
 - [A disk alarm outlived the full disk](bug-stale-disk-alarm.md)
 - [Two standbys copied one checkpoint from each other forever](bug-checkpoint-copy-loop.md)
 - [A delayed copy of a call took effect again](bug-delayed-calls.md)
@@ -197,6 +199,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [A restarted import skipped records](bug-kafka-import-start.md)
 - [A restarted import skipped records that Kafka had replaced](bug-kafka-replaced-records-restart.md)
 - [One `produce` command stopped an import for good](bug-kafka-producer-names.md)
+- [The restarted import of a deleted topic joined its removed producers again](bug-import-rejoins-after-removal.md)
 - [Producers that seal keys in different orders block each other](bug-key-seal-deadlock.md)
 - [Each key-range seal scanned all panes of a sliding aggregate](bug-key-range-rescan.md)
 - [Losing an ingest replica while another lags](bug-lagging-ingest-replica.md)

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasCreditTimeout whether {@code timeout} also limits a wait for disk space
  * @param continuationCheck see {@link #withContinuationCheck}
  * @param isProxied see {@link #withProxiedSession}
+ * @param requiresMembership see {@link #withRequiredMembership}
  */
 public record ProducerOptions(
     String source,
@@ -31,7 +32,8 @@ public record ProducerOptions(
     @Nullable String owner,
     boolean hasCreditTimeout,
     @Nullable BiPredicate<Duration, Duration> continuationCheck,
-    boolean isProxied) {
+    boolean isProxied,
+    boolean requiresMembership) {
 
   /** What drives automatic seals. */
   public enum AutoSeal {
@@ -71,6 +73,7 @@ public record ProducerOptions(
         null,
         true,
         null,
+        false,
         false);
   }
 
@@ -87,7 +90,8 @@ public record ProducerOptions(
         owner,
         hasCreditTimeout,
         continuationCheck,
-        isProxied);
+        isProxied,
+        requiresMembership);
   }
 
   public ProducerOptions withMaxBufferedEvents(int eventCount) {
@@ -103,7 +107,8 @@ public record ProducerOptions(
         owner,
         hasCreditTimeout,
         continuationCheck,
-        isProxied);
+        isProxied,
+        requiresMembership);
   }
 
   public ProducerOptions withTimeout(Duration newTimeout) {
@@ -119,7 +124,8 @@ public record ProducerOptions(
         owner,
         hasCreditTimeout,
         continuationCheck,
-        isProxied);
+        isProxied,
+        requiresMembership);
   }
 
   public ProducerOptions withOwner(String newOwner) {
@@ -135,7 +141,8 @@ public record ProducerOptions(
         newOwner,
         hasCreditTimeout,
         continuationCheck,
-        isProxied);
+        isProxied,
+        requiresMembership);
   }
 
   /** Keeps windows open for a successor however long it takes; for input that can be replayed. */
@@ -152,7 +159,8 @@ public record ProducerOptions(
         owner,
         hasCreditTimeout,
         continuationCheck,
-        isProxied);
+        isProxied,
+        requiresMembership);
   }
 
   /**
@@ -173,7 +181,8 @@ public record ProducerOptions(
         owner,
         hasCreditTimeout,
         continuationCheck,
-        isProxied);
+        isProxied,
+        requiresMembership);
   }
 
   /** Lets events wait for disk space however long it takes. */
@@ -190,7 +199,8 @@ public record ProducerOptions(
         owner,
         false,
         continuationCheck,
-        isProxied);
+        isProxied,
+        requiresMembership);
   }
 
   /**
@@ -212,7 +222,8 @@ public record ProducerOptions(
         owner,
         hasCreditTimeout,
         check,
-        isProxied);
+        isProxied,
+        requiresMembership);
   }
 
   /**
@@ -232,6 +243,25 @@ public record ProducerOptions(
         owner,
         hasCreditTimeout,
         continuationCheck,
+        true,
+        requiresMembership);
+  }
+
+  /** Makes the opening fail, instead of joining, if the name is no member or is being removed. */
+  public ProducerOptions withRequiredMembership() {
+    return new ProducerOptions(
+        source,
+        name,
+        autoSeal,
+        allowedLateness,
+        maxBufferedEvents,
+        timeout,
+        hasSessionTimeout,
+        isInputImmutable,
+        owner,
+        hasCreditTimeout,
+        continuationCheck,
+        isProxied,
         true);
   }
 }

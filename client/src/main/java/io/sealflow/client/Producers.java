@@ -159,7 +159,8 @@ public final class Producers {
                   options.hasSessionTimeout(),
                   options.owner(),
                   options.continuationCheck() != null,
-                  options.isProxied()),
+                  options.isProxied(),
+                  options.requiresMembership()),
               this);
       String reason =
           "timed out after %d ms; it needs a controller leader, three registered ingest nodes, and the replicas of any earlier session"

@@ -46,7 +46,8 @@ class BacklogStepTest {
               1,
               ProducerProgress.NEVER_HEARD,
               EventTimeBound.EMPTY,
-              ProducerProgress.NO_SEGMENT));
+              ProducerProgress.NO_SEGMENT,
+              -1));
     }
 
     cluster.runForSeconds(1);

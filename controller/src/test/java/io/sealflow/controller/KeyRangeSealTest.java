@@ -106,7 +106,8 @@ class KeyRangeSealTest {
             1,
             ProducerProgress.NEVER_HEARD,
             EventTimeBound.EMPTY,
-            ProducerProgress.NO_SEGMENT);
+            ProducerProgress.NO_SEGMENT,
+            -1);
   }
 
   private boolean countReport(int senderAddress, int receiverAddress, Message message) {

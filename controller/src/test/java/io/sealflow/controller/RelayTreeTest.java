@@ -183,7 +183,8 @@ class RelayTreeTest {
               1,
               nowNanos,
               EventTimeBound.EMPTY,
-              ProducerProgress.NO_SEGMENT));
+              ProducerProgress.NO_SEGMENT,
+              -1));
     }
     return logs;
   }

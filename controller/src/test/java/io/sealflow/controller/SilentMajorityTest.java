@@ -119,6 +119,48 @@ class SilentMajorityTest {
         .containsExactly("0");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retriesDoNotEstablishTheClientsOfAGateway(boolean reopensSessions) {
+    cluster.deploy(1, 10_000);
+    cluster.openProducer("0");
+    List<Producer> jobs = openProxiedProducers();
+    for (int attempt = 0; attempt < 2; attempt++) {
+      if (attempt > 0 && reopensSessions) {
+        jobs = openGatewaySessions();
+      }
+      for (Producer job : jobs) {
+        cluster.waitFor(job.send(0, List.of(1L, 1L)));
+        cluster.waitFor(job.seal(1000));
+      }
+      cluster.runForSeconds(15);
+    }
+
+    jobs.forEach(Producer::abort);
+    cluster.runForSeconds(15);
+
+    assertThat(cluster.getMetadata().getProducers(0))
+        .filteredOn(ProducerRecord::isMember)
+        .extracting(ProducerRecord::name)
+        .containsExactly("0");
+  }
+
+  @Test
+  void advancingSealsEstablishTheClientsOfAGateway() {
+    cluster.deploy(1, 10_000);
+    cluster.openProducer("0");
+    List<Producer> services = openProxiedProducers();
+    for (long time : List.of(1000L, 2000L)) {
+      services.forEach(service -> cluster.waitFor(service.seal(time)));
+      cluster.runForSeconds(12);
+    }
+
+    services.forEach(Producer::abort);
+    cluster.runForSeconds(30);
+
+    assertThat(cluster.getMetadata().getProducers(0)).hasSize(4).allMatch(ProducerRecord::isMember);
+  }
+
   @Test
   void repeatedRequestsEstablishTheClientsOfAGateway() {
     cluster.deploy(1, 10_000);
@@ -167,6 +209,10 @@ class SilentMajorityTest {
   private List<Producer> openProxiedProducers() {
     cluster.openProducer("http-1").abort();
     cluster.openProducer("http-2").abort();
+    return openGatewaySessions();
+  }
+
+  private List<Producer> openGatewaySessions() {
     var gateway = cluster.connect(cluster.simulation.addClient());
     return Stream.of("http-1", "http-2", "http-3")
         .map(name -> ProducerOptions.of(SimulatedControlPlane.SOURCE, name).withProxiedSession())

@@ -76,6 +76,27 @@ class GatewayOutageTest {
     }
   }
 
+  @Test
+  void refusesTheReadsBehindOneOfAnUnavailableSink() throws Exception {
+    LocalCluster cluster = LocalCluster.start(directory, LAYOUT);
+    var executor = Executors.newVirtualThreadPerTaskExecutor();
+    try (var pipeline = new DeployedPipeline(cluster, PIPELINE, 1)) {
+      GatewayClient gateway = createClient(cluster);
+      assertThat(gateway.post(getPath("open", 0), EVENT).status()).isEqualTo(200);
+      assertThat(gateway.get("/v1/sinks/events?wait_ms=30000").body()).contains(EVENT);
+      pipeline.getNodeIds(NodeRole.INGEST).forEach(cluster::kill);
+
+      var replies = new ExecutorCompletionService<Reply>(executor);
+      for (int index = 0; index < 4; index++) {
+        replies.submit(() -> gateway.get("/v1/sinks/events"));
+      }
+
+      assertThat(replies.take().get().body()).contains("UNAVAILABLE", "still waiting");
+    } finally {
+      executor.shutdownNow();
+    }
+  }
+
   private GatewayClient createClient(LocalCluster cluster) {
     return new GatewayClient(
         cluster.getNodes(NodeRole.GATEWAY).getFirst(), directory.resolve("credentials/admin.pem"));

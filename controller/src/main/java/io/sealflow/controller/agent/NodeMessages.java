@@ -72,6 +72,7 @@ public final class NodeMessages implements MessageCatalog {
    *     steps
    * @param idleMillis the time since the writer's last message, or {@link #NO_CONTACT}
    * @param eventTimes covers the committed entries below {@code eventTimesOffset}
+   * @param lastSequence the last sequence number that the node stores, or -1
    */
   public record LogReport(
       int source,
@@ -83,7 +84,8 @@ public final class NodeMessages implements MessageCatalog {
       long committedOffset,
       long idleMillis,
       EventTimeBound eventTimes,
-      long eventTimesOffset) {
+      long eventTimesOffset,
+      long lastSequence) {
     public static final long NO_CONTACT = -1;
   }
 

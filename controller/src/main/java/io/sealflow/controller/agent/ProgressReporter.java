@@ -159,6 +159,7 @@ final class ProgressReporter {
         progress.committedOffset(),
         idleMillis,
         progress.eventTimes(),
-        Math.min(progress.committedOffset(), progress.storedOffset()));
+        Math.min(progress.committedOffset(), progress.storedOffset()),
+        progress.lastSequence());
   }
 }

@@ -22,6 +22,9 @@ public interface ProducerAdmission {
       boolean isProxied,
       Consumer<ProducerRecord> onMember);
 
+  /** Throws a {@link ControlException} if {@code producer} is no member or is being removed. */
+  void requireMembership(String source, String producer);
+
   /** Returns whether the producer of {@code log} leaves its set as soon as the log is closed. */
   boolean isRemovalPending(LogId log);
 

@@ -180,6 +180,9 @@ public final class LogCoordinator implements LogCloser {
   private void handleJoin(LogRequests.JoinSource request, IncomingCall<LogDescription> call) {
     ProducerAdmission.authorizeProducer(call.getPrincipal(), request.source(), request.producer());
     checkOwner(request);
+    if (request.requiresMembership()) {
+      admission.requireMembership(request.source(), request.producer());
+    }
     admission.admitProducer(
         request.source(),
         request.producer(),

@@ -1,5 +1,6 @@
 package io.sealflow.controller.seal;
 
+import io.sealflow.controller.agent.NodeMessages.LogReport;
 import io.sealflow.protocol.log.EventTimeBound;
 import io.sealflow.protocol.log.MarkPosition;
 import io.sealflow.protocol.metadata.ProducerRecord;
@@ -49,10 +50,11 @@ final class ProducerEntry {
   /** When the name joined or this term began, or {@link #NEVER} if the pipeline declares it. */
   long joinNanos = NEVER;
 
-  /** When its log first advanced since {@link #joinNanos}, or {@link #NEVER}. */
+  /** When it first appended a new event or seal since {@link #joinNanos}, or {@link #NEVER}. */
   long firstAppendNanos = NEVER;
 
   long lastAppendNanos = NEVER;
+  private long lastSequence = -1;
 
   /** Covers the entries below {@link #eventTimesOffset}. */
   EventTimeBound eventTimes = EventTimeBound.EMPTY;
@@ -112,9 +114,16 @@ final class ProducerEntry {
     return marks.getMinTime() > record.floor().getMinTime();
   }
 
-  void advanceCommittedOffset(long offset, long nowNanos) {
-    if (offset > committedOffset) {
-      committedOffset = offset;
+  /**
+   * Must precede {@link #addMarks} for {@code report}. The committed offset is no evidence of a new
+   * event or seal, because a retry appends an acknowledgement.
+   */
+  void recordAppends(LogReport report, long nowNanos) {
+    committedOffset = Math.max(committedOffset, report.committedOffset());
+    boolean hasNewSeal =
+        record.isProxied() && report.marksOffset() > marksOffset && !marks.covers(report.marks());
+    if (report.lastSequence() > lastSequence || hasNewSeal) {
+      lastSequence = Math.max(lastSequence, report.lastSequence());
       firstAppendNanos = firstAppendNanos == NEVER ? nowNanos : firstAppendNanos;
       lastAppendNanos = nowNanos;
     }

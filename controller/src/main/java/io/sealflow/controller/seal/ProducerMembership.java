@@ -130,6 +130,20 @@ public final class ProducerMembership implements ProducerAdmission {
   }
 
   @Override
+  public void requireMembership(String source, String producer) {
+    SourceProgress sourceProgress = progress.findSource(source);
+    ProducerEntry entry = sourceProgress.findProducer(producer);
+    Deque<Request> queue = requests.get(new Name(sourceProgress.getIndex(), producer));
+    if (entry == null
+        || !entry.record.isMember()
+        || (queue != null && queue.stream().anyMatch(each -> each.state() == State.REMOVED))) {
+      throw new ControlException(
+          Code.INVALID_REQUEST,
+          "the name has been removed from the members of source '" + source + "'");
+    }
+  }
+
+  @Override
   public long getCommittedOffset(LogId log) {
     return progress.getCommittedOffset(log);
   }

@@ -115,7 +115,7 @@ public final class SealProgress {
         long contactNanos = nowNanos - TimeUnit.MILLISECONDS.toNanos(log.idleMillis());
         producer.lastContactNanos = Math.max(producer.lastContactNanos, contactNanos);
       }
-      producer.advanceCommittedOffset(log.committedOffset(), nowNanos);
+      producer.recordAppends(log, nowNanos);
       producer.addEventTimes(log.eventTimes(), log.eventTimesOffset());
       if (log.baseOffset() <= producer.marksOffset) {
         for (MarkPosition mark : log.newMarks()) {

@@ -34,6 +34,7 @@ final class SinkEndpoints {
     TIMED_OUT
   }
 
+  private final SinkOutages outages = new SinkOutages(READ_TIMEOUT);
   private final SealflowClient client;
   private final MemoryPool memory;
   private final FailFastSemaphore controllerPermits;
@@ -47,30 +48,20 @@ final class SinkEndpoints {
   void readRecords(Request request, String sink) throws IOException, InterruptedException {
     long limit = request.getNumber("limit", DEFAULT_LIMIT, MAX_LIMIT);
     Duration wait = Duration.ofMillis(request.getNumber("wait_ms", 0, MAX_WAIT_MILLIS));
-    ByteArrayOutputStream body = new ByteArrayOutputStream();
     request.requireConsumerRole();
     ConsumerOptions options =
         resolveStart(createOptions(request, sink, request.getParameter("subscription")));
     // Time in the queue counts, so that the waits of abandoned reads do not add up.
     long waitEndNanos = System.nanoTime() + wait.minus(request.getAge()).toNanos();
-    Duration timeSlice = FIRST_TIME_SLICE;
+    SinkRead read = new SinkRead(request, options, limit, waitEndNanos);
     for (Outcome outcome = Outcome.WAITING; outcome != Outcome.COMPLETE; ) {
-      request.reserveMemory(memory, READ_BYTES);
-      try (SinkConsumer consumer = client.openConsumer(options).join()) {
-        SinkCopier copier = new SinkCopier(consumer, body, limit, false);
-        outcome = copyRecords(consumer, copier, body, waitEndNanos, timeSlice);
-        request.setHeader("Sealflow-Cursor", copier.getCursor().toString());
-      }
-      if (outcome == Outcome.TIMED_OUT) {
-        throw new HttpFailure(
-            503, "UNAVAILABLE", "the replicas of the sink '" + sink + "' do not answer");
-      } else if (outcome != Outcome.COMPLETE) {
-        timeSlice = outcome == Outcome.UNANSWERED ? timeSlice.multipliedBy(2) : timeSlice;
-        request.releaseMemory();
-        Thread.sleep(YIELD_PERIOD);
+      try (var probePermit = outages.acquireProbePermit(sink)) {
+        do {
+          outcome = read.runTimeSlice(probePermit != null);
+        } while (probePermit != null && outcome == Outcome.UNANSWERED);
       }
     }
-    request.sendBytes(200, "application/jsonl", body.toByteArray());
+    request.sendBytes(200, "application/jsonl", read.body.toByteArray());
   }
 
   /** Does the part of an opening that may wait for the controllers, which needs no memory. */
@@ -91,36 +82,84 @@ final class SinkEndpoints {
     }
   }
 
-  /**
-   * Without a record, ends early if other reads wait: once caught up, or after {@code timeSlice}.
-   */
-  private Outcome copyRecords(
-      SinkConsumer consumer,
-      SinkCopier copier,
-      ByteArrayOutputStream body,
-      long waitEndNanos,
-      Duration timeSlice)
-      throws IOException, InterruptedException {
-    long startNanos = System.nanoTime();
-    Duration wait = Duration.ofNanos(Math.max(0, waitEndNanos - startNanos));
-    while (!copier.isAtLimit() && body.size() < Request.MAX_BODY_BYTES) {
-      copier.copyBatches();
-      long elapsedNanos = System.nanoTime() - startNanos;
-      boolean hasRecords = copier.getRecordCount() > 0;
-      boolean hasCaughtUp = consumer.hasCaughtUp();
-      if (hasCaughtUp && (hasRecords || elapsedNanos > wait.toNanos())) {
-        return Outcome.COMPLETE;
-      }
-      if (elapsedNanos > wait.plus(READ_TIMEOUT).toNanos()) {
-        return hasRecords ? Outcome.COMPLETE : Outcome.TIMED_OUT;
-      }
-      if (!hasRecords
-          && (hasCaughtUp || elapsedNanos > timeSlice.toNanos())
-          && memory.hasWaitingRequests()) {
-        return hasCaughtUp ? Outcome.WAITING : Outcome.UNANSWERED;
-      }
+  /** One request's read, which releases its memory between time slices. */
+  private final class SinkRead {
+    private final ByteArrayOutputStream body = new ByteArrayOutputStream();
+    private final Request request;
+    private final ConsumerOptions options;
+    private final long limit;
+    private final long waitEndNanos;
+    private Duration timeSlice = FIRST_TIME_SLICE;
+
+    SinkRead(Request request, ConsumerOptions options, long limit, long waitEndNanos) {
+      this.request = request;
+      this.options = options;
+      this.limit = limit;
+      this.waitEndNanos = waitEndNanos;
     }
-    return Outcome.COMPLETE;
+
+    Outcome runTimeSlice(boolean isProbe) throws IOException, InterruptedException {
+      request.reserveMemory(memory, READ_BYTES);
+      Outcome outcome;
+      try (SinkConsumer consumer = client.openConsumer(options).join()) {
+        long startNanos = System.nanoTime();
+        SinkCopier copier = new SinkCopier(consumer, body, limit, false);
+        outcome = copyRecords(consumer, copier, isProbe);
+        request.setHeader("Sealflow-Cursor", copier.getCursor().toString());
+        if (consumer.hasCaughtUp() || isFull(copier)) {
+          outages.recordAnswer(options.sink());
+        } else {
+          outages.recordUnansweredRead(options.sink(), startNanos);
+        }
+      }
+      if (outcome == Outcome.TIMED_OUT) {
+        throw new HttpFailure(
+            503, "UNAVAILABLE", "the replicas of the sink '" + options.sink() + "' do not answer");
+      } else if (outcome != Outcome.COMPLETE) {
+        timeSlice = outcome == Outcome.UNANSWERED ? timeSlice.multipliedBy(2) : timeSlice;
+        request.releaseMemory();
+        Thread.sleep(YIELD_PERIOD);
+      }
+      return outcome;
+    }
+
+    private boolean isFull(SinkCopier copier) {
+      return copier.isAtLimit() || body.size() >= Request.MAX_BODY_BYTES;
+    }
+
+    /**
+     * Without a record, ends early if other reads wait: once caught up, or after {@code timeSlice}.
+     * A probe also ends there if it has caught up or has records, to release its permit.
+     */
+    private Outcome copyRecords(SinkConsumer consumer, SinkCopier copier, boolean isProbe)
+        throws IOException, InterruptedException {
+      long startNanos = System.nanoTime();
+      Duration wait = Duration.ofNanos(Math.max(0, waitEndNanos - startNanos));
+      while (!isFull(copier)) {
+        copier.copyBatches();
+        long elapsedNanos = System.nanoTime() - startNanos;
+        boolean hasRecords = copier.getRecordCount() > 0;
+        if (consumer.hasCaughtUp()) {
+          outages.recordAnswer(options.sink());
+          if (hasRecords || elapsedNanos > wait.toNanos()) {
+            return Outcome.COMPLETE;
+          } else if (isProbe || memory.hasWaitingRequests()) {
+            return Outcome.WAITING;
+          }
+        } else if (elapsedNanos > getTimeout(wait, isProbe && hasRecords).toNanos()) {
+          return hasRecords ? Outcome.COMPLETE : Outcome.TIMED_OUT;
+        } else if (!hasRecords
+            && elapsedNanos > timeSlice.toNanos()
+            && memory.hasWaitingRequests()) {
+          return Outcome.UNANSWERED;
+        }
+      }
+      return Outcome.COMPLETE;
+    }
+
+    private Duration getTimeout(Duration wait, boolean isProbeWithRecords) {
+      return isProbeWithRecords ? timeSlice : wait.plus(READ_TIMEOUT);
+    }
   }
 
   void commitSubscription(Request request, String sink, String name) throws IOException {

@@ -33,6 +33,8 @@ import org.apache.kafka.common.TopicPartition;
 public final class KafkaImporter {
   private static final Duration COMMIT_PERIOD = Duration.ofSeconds(1);
 
+  private record OpeningGroup(List<TopicPartition> partitions, boolean requiresMembership) {}
+
   private final SealflowClient client;
   private final KafkaClients kafka;
   private final String topic;
@@ -146,7 +148,7 @@ public final class KafkaImporter {
    * An opened name stays a member without a timeout, even if another one is refused. So the names
    * that an opening changes least come first, and those that cannot be refused come last.
    */
-  private List<List<TopicPartition>> groupByMembership(
+  private List<OpeningGroup> groupByMembership(
       List<TopicPartition> partitions, ImportStart starts) {
     Map<TopicPartition, CompletableFuture<ProducerDescription>> descriptions =
         new LinkedHashMap<>();
@@ -168,21 +170,26 @@ public final class KafkaImporter {
             (description.isMember() ? otherMembers : nonMembers).add(partition);
           }
         });
-    return List.of(membersWithoutTimeout, otherMembers, nonMembers);
+    // The import of a recreated topic may remove these members between description and opening.
+    return List.of(
+        new OpeningGroup(membersWithoutTimeout, true),
+        new OpeningGroup(otherMembers, false),
+        new OpeningGroup(nonMembers, false));
   }
 
-  private Map<TopicPartition, Producer> openProducers(
-      List<TopicPartition> partitions, ImportStart starts) {
+  private Map<TopicPartition, Producer> openProducers(OpeningGroup group, ImportStart starts) {
     Map<TopicPartition, CompletableFuture<Producer>> opened = new LinkedHashMap<>();
-    for (TopicPartition partition : partitions) {
+    for (TopicPartition partition : group.partitions()) {
+      ProducerOptions options =
+          optionsOfPartition
+              .apply(partition.partition())
+              .withImmutableInput()
+              .withoutCreditTimeout()
+              .withOwner(getOwner(topic));
       opened.put(
           partition,
           client.openProducer(
-              optionsOfPartition
-                  .apply(partition.partition())
-                  .withImmutableInput()
-                  .withoutCreditTimeout()
-                  .withOwner(getOwner(topic))));
+              group.requiresMembership() ? options.withRequiredMembership() : options));
     }
     Map<TopicPartition, Producer> producers = new LinkedHashMap<>();
     opened.forEach((partition, producer) -> producers.put(partition, producer.join()));

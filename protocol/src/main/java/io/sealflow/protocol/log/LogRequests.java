@@ -21,6 +21,7 @@ public final class LogRequests implements MessageCatalog {
    *
    * @param isContinuation whether the call leaves {@link LogDescription#openingAgeNanos} as it is
    * @param isProxied see {@link io.sealflow.protocol.metadata.ProducerRecord#isProxied}
+   * @param requiresMembership whether the call fails if the name is no member or is being removed
    */
   @MessageType(id = 120, senders = Principal.Role.PRODUCER)
   public record JoinSource(
@@ -29,10 +30,11 @@ public final class LogRequests implements MessageCatalog {
       boolean hasSessionTimeout,
       @Nullable String owner,
       boolean isContinuation,
-      boolean isProxied)
+      boolean isProxied,
+      boolean requiresMembership)
       implements ControlRequest<LogDescription> {
     public JoinSource(String source, String producer, boolean hasSessionTimeout) {
-      this(source, producer, hasSessionTimeout, null, false, false);
+      this(source, producer, hasSessionTimeout, null, false, false, false);
     }
 
     @Override

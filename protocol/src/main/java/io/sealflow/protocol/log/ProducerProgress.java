@@ -19,6 +19,7 @@ import java.util.List;
  * @param eventTimes covers the entries below {@code storedOffset}
  * @param intactSegment the number of the open segment if this node is sure to hold all that it has
  *     acknowledged in it, or else {@link #NO_SEGMENT}
+ * @param lastSequence the last sequence number below {@code storedOffset}, or -1
  */
 public record ProducerProgress(
     LogId log,
@@ -30,7 +31,8 @@ public record ProducerProgress(
     long epoch,
     long lastContactNanos,
     EventTimeBound eventTimes,
-    long intactSegment) {
+    long intactSegment,
+    long lastSequence) {
   public static final long NO_SEGMENT = -1;
   public static final long NEVER_HEARD = Long.MIN_VALUE;
 

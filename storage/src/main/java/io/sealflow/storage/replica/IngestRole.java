@@ -141,7 +141,8 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
               (tail == null ? record.baseState() : tail.getState()).eventTimes(),
               tail != null && replica.hasIntactTail(context.incarnation())
                   ? tail.segmentNumber
-                  : ProducerProgress.NO_SEGMENT));
+                  : ProducerProgress.NO_SEGMENT,
+              (tail == null ? record.baseState() : tail.getState()).lastSequence()));
     }
     return progress;
   }
