@@ -14,4 +14,14 @@ It was a model-written lead, which a test on real processes examined.
 
 **Test.** `GatewayBackpressureTest`.
 
-**Open.** An independent, model-run test of this fix found that 119 producers without credit hold all 56 permits, so a lagging one saved 10 to 15 requests in 100 s. No fix has been tried. `leading-http-producers-starve-lagging-one` is expected to fail.
+## Producers without credit starved one with credit
+
+**Symptom.** In `leading-http-producers-starve-lagging-one`, from an independent, model-run test of the client fixes, 119 producers were an hour ahead and filled the journals. The lagging one saved 10 to 15 requests in 100 s.
+
+**Cause.** Each request without credit held its permits for 30 s, and so did its retry.
+
+**Fix.** A request whose session waits for disk space exchanges both permits for a memory reservation (`EventPermits`). Ending such sessions early was rejected, because each retry would open a new one.
+
+**Cost.** Another 16th of the heap. Requests beyond it keep their permits, and large ones keep their share of the memory for decoded records, so a large enough backlog still delays others.
+
+**Test.** `GatewayBackpressureTest.eventsThatWaitForDiskSpaceLeavePermitsToOtherProducers`. The earlier test now needs 177 producers, not 70, to exhaust the permits.

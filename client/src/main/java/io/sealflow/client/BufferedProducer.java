@@ -50,6 +50,11 @@ final class BufferedProducer implements Producer {
   }
 
   @Override
+  public boolean isWaitingForDiskSpace() {
+    return session.isWaitingForDiskSpace();
+  }
+
+  @Override
   public long getLastSavedSequence() {
     return session.getCommittedState().lastSequence();
   }

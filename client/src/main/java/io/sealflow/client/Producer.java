@@ -35,6 +35,11 @@ public interface Producer extends AutoCloseable {
   /** Returns the random id under which the controllers know this session. */
   long getSessionId();
 
+  /**
+   * Returns whether events waited for disk space on the ingest nodes at the last periodic check.
+   */
+  boolean isWaitingForDiskSpace();
+
   /** Returns the highest sequence number whose outcome is durable, or -1 if there is none. */
   long getLastSavedSequence();
 

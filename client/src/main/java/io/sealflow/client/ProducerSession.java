@@ -50,6 +50,7 @@ final class ProducerSession {
   private boolean isWaitingForCommit;
   private boolean isAutomaticSealRefused;
   private boolean ended;
+  private volatile boolean isWaitingForDiskSpace;
   private volatile ProducerState committedState;
 
   ProducerSession(
@@ -103,6 +104,11 @@ final class ProducerSession {
   /** Returns whether every request that has been taken from the buffer has its outcome. */
   boolean isAcknowledged() {
     return appendedRequests.isEmpty() && waitingRequests.isEmpty();
+  }
+
+  /** May be called from any thread. */
+  boolean isWaitingForDiskSpace() {
+    return isWaitingForDiskSpace;
   }
 
   boolean isEnded() {
@@ -177,6 +183,8 @@ final class ProducerSession {
 
   /** Seals automatically, and ends a session that has waited too long. */
   void handleTick(List<String> storageAlarms) {
+    isWaitingForDiskSpace =
+        waitingRequests.peek() instanceof EventsRequest && writer.isJournalFull();
     if (!ended
         && loop.getMonotonicNanos() - lastEventsNanos
             > Math.min(IDLE_NANOS, options.timeout().toNanos() / 2)) {
@@ -207,6 +215,7 @@ final class ProducerSession {
       return;
     }
     ended = true;
+    isWaitingForDiskSpace = false;
     writer.close();
     ProducerException error =
         new ProducerException(

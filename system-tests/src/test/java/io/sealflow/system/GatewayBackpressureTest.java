@@ -9,6 +9,8 @@ import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.system.GatewayClient.Reply;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -27,12 +29,25 @@ class GatewayBackpressureTest {
   private static final String PRODUCERS = "/v1/sources/events/producers/";
   private static final String EVENT =
       "{\"time\":\"2026-01-01T10:00:00Z\",\"text\":\"" + "x".repeat(200_000) + "\"}";
-  private static final int PRODUCER_COUNT = 70;
+  private static final String PERMIT_REFUSAL = "still waiting for the ingest nodes";
 
   @TempDir Path directory;
+  private final Set<String> refusals = ConcurrentHashMap.newKeySet();
 
+  /** About 107 of these requests fit in the memory for those that wait without permits. */
   @Test
   void sealsAndCommitsPassEventsThatWaitForDiskSpace() throws Exception {
+    checkBackpressure(177, PERMIT_REFUSAL);
+  }
+
+  @Test
+  void eventsThatWaitForDiskSpaceLeavePermitsToOtherProducers() throws Exception {
+    checkBackpressure(70, "no disk space");
+
+    assertThat(refusals).noneMatch(refusal -> refusal.contains(PERMIT_REFUSAL));
+  }
+
+  private void checkBackpressure(int producerCount, String expectedRefusal) throws Exception {
     LocalCluster cluster =
         LocalCluster.start(
             directory,
@@ -44,9 +59,9 @@ class GatewayBackpressureTest {
               cluster.getNodes(NodeRole.GATEWAY).getFirst(),
               directory.resolve("credentials/admin.pem"));
       var firstRefusal = new CountDownLatch(1);
-      for (int index = 0; index < PRODUCER_COUNT; index++) {
+      for (int index = 0; index < producerCount; index++) {
         String name = "stalled-" + index;
-        var _ = executor.submit(() -> postEvents(gateway, name, firstRefusal));
+        var _ = executor.submit(() -> postEvents(gateway, name, expectedRefusal, firstRefusal));
       }
 
       assertThat(firstRefusal.await(5, TimeUnit.MINUTES)).isTrue();
@@ -62,7 +77,8 @@ class GatewayBackpressureTest {
   }
 
   /** Repeats failed requests until the thread is interrupted. */
-  private static int postEvents(GatewayClient gateway, String name, CountDownLatch firstRefusal)
+  private int postEvents(
+      GatewayClient gateway, String name, String expectedRefusal, CountDownLatch firstRefusal)
       throws Exception {
     int sequence = 0;
     while (!Thread.currentThread().isInterrupted()) {
@@ -71,7 +87,8 @@ class GatewayBackpressureTest {
         sequence++;
         continue;
       }
-      if (reply.body().contains("still waiting for the ingest nodes")) {
+      refusals.add(reply.body());
+      if (reply.body().contains(expectedRefusal)) {
         firstRefusal.countDown();
       }
       Thread.sleep(1000);

@@ -165,7 +165,10 @@ public final class GatewayHandler implements HttpHandler {
       SealflowClient client = connector.get();
       ProducerEndpoints producers =
           new ProducerEndpoints(
-              client, new MemoryPool(HEAP_BYTES / 5, SMALL_REQUEST_BYTES), controllerPermits);
+              client,
+              new MemoryPool(HEAP_BYTES / 5, SMALL_REQUEST_BYTES),
+              controllerPermits,
+              new EventPermits(new MemoryPool(HEAP_BYTES / 16, 0)));
       SinkEndpoints sinks =
           new SinkEndpoints(
               client, new MemoryPool(HEAP_BYTES / 3, SMALL_REQUEST_BYTES), subscriptionReadPermits);

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 
 /** A share of the heap, for which large requests wait in the order of their arrival. */
 final class MemoryPool {
@@ -39,6 +40,12 @@ final class MemoryPool {
       waitStartNanos.remove(startNanos);
     }
     return new Reservation(count);
+  }
+
+  /** As {@link #reserveBytes}, but returns null instead of waiting. */
+  @Nullable Reservation tryReserveBytes(long byteCount) {
+    int count = countUnits(byteCount);
+    return units.tryAcquire(count) ? new Reservation(count) : null;
   }
 
   boolean isExempt(long byteCount) {

@@ -42,24 +42,19 @@ final class ProducerEndpoints {
   private static final String WINDOW_SEALED = ProducerException.Code.WINDOW_SEALED.name();
   private static final String OUTCOME_UNKNOWN = ProducerException.Code.OUTCOME_UNKNOWN.name();
 
-  /**
-   * Of the gateway's 64 concurrent writes. The others are seals and commits, which free a full
-   * journal.
-   */
-  private static final int MAX_EVENT_REQUEST_COUNT = 56;
-
-  private final FailFastSemaphore eventPermits =
-      new FailFastSemaphore(
-          MAX_EVENT_REQUEST_COUNT,
-          "the events of earlier requests are still waiting for the ingest nodes; repeat the request");
-
+  private final EventPermits eventPermits;
   private final SealflowClient client;
   private final ProducerSessions sessions;
   private final LeaderProbe leaderProbe;
   private final MemoryPool memory;
   private final FailFastSemaphore controllerPermits;
 
-  ProducerEndpoints(SealflowClient client, MemoryPool memory, FailFastSemaphore controllerPermits) {
+  ProducerEndpoints(
+      SealflowClient client,
+      MemoryPool memory,
+      FailFastSemaphore controllerPermits,
+      EventPermits eventPermits) {
+    this.eventPermits = eventPermits;
     this.controllerPermits = controllerPermits;
     this.memory = memory;
     this.client = client;
@@ -138,7 +133,9 @@ final class ProducerEndpoints {
           "first_sequence is required, so that a repeated request saves nothing twice;"
               + " pass next_sequence of the previous response, or of a GET of the producer");
     }
-    request.reserveMemoryWithoutPermit(memory, EventsBody.estimateBytes(request, source));
+    long byteCount = EventsBody.estimateBytes(request, source);
+    request.reserveMemoryWithoutPermit(memory, byteCount);
+    long unreservedBytes = memory.isExempt(byteCount) ? byteCount : 0;
     EventsBody body = parseBody(request, source, name, firstSequence);
     sessions.endOutdatedSession(request, source, name);
     sessions.runTask(
@@ -162,7 +159,7 @@ final class ProducerEndpoints {
           boolean isEarlierRetry = producer.findEarlierDefinition(firstSequence) != null;
           EventsBody records =
               body.withSchema(RecordInput.getInputSchema(current, isLegacyRetry, isEarlierRetry));
-          try (var _ = eventPermits.acquirePermit()) {
+          try (var _ = eventPermits.acquirePermit(request, producer, unreservedBytes)) {
             if (sessions.mayPrecedeSession(request, sourceName, name)) {
               refuseSupersededRequest(records, producer, firstSequence);
             }
