@@ -2,6 +2,7 @@ package io.sealflow.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealflow.api.Codec;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
@@ -47,15 +48,20 @@ class OversizedWindowTest {
   /** A table whose resident bytes are reported and spilled as by an engine. */
   private static final class TableFixture {
     final Disk directory = TestDisks.createDisk();
-    final StateLayout layout = new StateLayout();
-    final PartitionTable table = new PartitionTable(SCHEMA.fields(), new int[] {2}, layout);
-    final NamedTable named = new NamedTable("state", table, layout);
+    final PartitionTable table;
+    final NamedTable named;
     final MemoryBudget budget;
     final WindowSpiller spiller;
     long reportedBytes;
     long maxBytes;
 
     TableFixture(long limitBytes) {
+      this(limitBytes, new StateLayout());
+    }
+
+    TableFixture(long limitBytes, StateLayout layout) {
+      table = new PartitionTable(SCHEMA.fields(), new int[] {2}, layout);
+      named = new NamedTable("state", table, layout);
       budget = new MemoryBudget(limitBytes);
       spiller = new WindowSpiller(List.of(named), directory, budget);
     }
@@ -156,6 +162,50 @@ class OversizedWindowTest {
     }
 
     assertThat(limited.maxBytes).isLessThan(3L * LIMIT_BYTES);
+  }
+
+  /** The 300 adjacent large partitions cross the end of a chunk. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void closeOfLargePartitionsNeedsBoundedMemory(boolean isStateRetained) {
+    StateLayout layout = new StateLayout();
+    int object = layout.addObject("text", Codec.STRING);
+    TableFixture fixture = new TableFixture(LIMIT_BYTES, layout);
+    for (long merchant = 0; merchant < 2500; merchant++) {
+      BatchBuilder key = new BatchBuilder(SCHEMA);
+      key.addRow(List.of("card", merchant, 0L));
+      String text = merchant + " ".repeat(merchant >= 900 && merchant < 1200 ? 20_000 : 0);
+      fixture.table.findOrInsert(key.build()).setObject(0, object, text);
+      fixture.spillExcess(true);
+    }
+    List<Long> merchants = new ArrayList<>();
+    List<Integer> chunkEnds = new ArrayList<>();
+    PartitionCloser.Finisher finisher =
+        new PartitionCloser.DivisibleFinisher() {
+          @Override
+          public void finishPartitions(Slots slots, Batch keys) {
+            finishPart(slots);
+            chunkEnds.add(merchants.size());
+          }
+
+          @Override
+          public void finishPart(Slots slots) {
+            for (int row = 0; row < slots.getCount(); row++) {
+              merchants.add(Long.valueOf(String.valueOf(slots.getObject(row, object)).strip()));
+            }
+          }
+        };
+
+    PartitionCloser closer =
+        new PartitionCloser(
+            fixture.table, SCHEMA.size(), finisher, PartitionSelector.ALL, isStateRetained);
+    while (!closer.continueClose()) {
+      fixture.spillExcess(false);
+    }
+
+    assertThat(merchants).isEqualTo(LongStream.range(0, 2500).boxed().toList());
+    assertThat(chunkEnds).containsExactly(1024, 2048, 2500);
+    assertThat(fixture.maxBytes).isLessThan(3L * LIMIT_BYTES);
   }
 
   @Test

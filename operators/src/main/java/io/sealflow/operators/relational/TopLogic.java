@@ -6,6 +6,7 @@ import io.sealflow.model.SortKey;
 import io.sealflow.operators.keyed.OperatorContext;
 import io.sealflow.operators.keyed.OperatorLogic;
 import io.sealflow.operators.row.Rows;
+import io.sealflow.operators.state.PartitionCloser;
 import io.sealflow.operators.state.PartitionTable;
 import io.sealflow.operators.state.RowList;
 import io.sealflow.operators.state.Slots;
@@ -55,7 +56,7 @@ public final class TopLogic implements OperatorLogic {
     rowsObject = layout.addRowList("candidates", schema.fields());
     hasCutoff = layout.addFlag("cut to " + limit + " rows");
     layout.setMerger((target, source, _) -> mergeCandidates(target, source));
-    table = context.createTable(layout, (slots, _) -> emitRanks(slots));
+    table = context.createTable(layout, new RankEmitter());
   }
 
   @Override
@@ -144,20 +145,31 @@ public final class TopLogic implements OperatorLogic {
     return result;
   }
 
-  private void emitRanks(Slots slots) {
-    BatchBuilder output = new BatchBuilder(context.getSignature().outputs().getFirst().schema());
-    slots.prefetchRowLists(rowsObject);
-    for (int row = 0; row < slots.getCount(); row++) {
-      RowList candidates = getRows(slots, row);
-      int[] order = sortRows(candidates);
-      for (int index = 0; index < Math.min(limit, order.length); index++) {
-        output.getColumn(schema.size()).addLong(index + 1L);
-        candidates.copyRow(order[index], output);
-        if (output.getRowCount() == Slots.CHUNK_ROW_COUNT) {
-          context.emitFinalRows(0, output.build());
+  private final class RankEmitter implements PartitionCloser.DivisibleFinisher {
+    /** Empty between chunks. */
+    private final BatchBuilder output =
+        new BatchBuilder(context.getSignature().outputs().getFirst().schema());
+
+    @Override
+    public void finishPartitions(Slots slots, Batch keys) {
+      finishPart(slots);
+      context.emitFinalRows(0, output.build());
+    }
+
+    @Override
+    public void finishPart(Slots slots) {
+      slots.prefetchRowLists(rowsObject);
+      for (int row = 0; row < slots.getCount(); row++) {
+        RowList candidates = getRows(slots, row);
+        int[] order = sortRows(candidates);
+        for (int index = 0; index < Math.min(limit, order.length); index++) {
+          output.getColumn(schema.size()).addLong(index + 1L);
+          candidates.copyRow(order[index], output);
+          if (output.getRowCount() == Slots.CHUNK_ROW_COUNT) {
+            context.emitFinalRows(0, output.build());
+          }
         }
       }
     }
-    context.emitFinalRows(0, output.build());
   }
 }

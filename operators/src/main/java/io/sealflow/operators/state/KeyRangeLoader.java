@@ -1,9 +1,11 @@
 package io.sealflow.operators.state;
 
+import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.operators.expression.CanonicalOrder;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
+import io.sealflow.protocol.batch.Column;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -13,18 +15,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * Loads selected partitions of a spilled window in ascending key ranges, of which each fits the
  * heap. The first scan loads as many as one range has, and samples the keys of the rest. Each range
- * of that rest takes a further scan.
+ * of that rest takes a further scan. A key is sampled in proportion to the size of its partition.
  */
 final class KeyRangeLoader {
   private static final int SAMPLES_PER_RANGE = 64;
+  private static final int MIN_RANGE_BYTES = 64 << 10;
 
   private final PartitionLoader loader;
   private final WindowTable window;
   private final Function<Batch, IntPredicate> rowFilter;
   private final int[] keyColumns;
-  private final long rangePartitionCount;
+  private final long rangeBytes;
+  private final long slotBytes;
   private final BatchBuilder sampleBuilder;
-  private long selectedCount;
+  private long selectedBytes;
 
   /** The sampled keys in canonical order; null until the first scan has ended. */
   private @Nullable Batch samples;
@@ -40,11 +44,9 @@ final class KeyRangeLoader {
     loader = table.getLoader();
     keyColumns = table.getKeyColumns();
     sampleBuilder = new BatchBuilder(new Schema(table.getStore().format.keyFields()));
-    double partitionBytes =
-        (double) window.estimateSpilledBytes()
-            / (window.getPartitionCount() - window.getLiveCount());
-    rangePartitionCount =
-        Math.max(Slots.CHUNK_ROW_COUNT, (long) (loader.getPartBytes() / partitionBytes));
+    rangeBytes = Math.max(MIN_RANGE_BYTES, loader.getPartBytes());
+    // The factor covers the index and the free slots.
+    slotBytes = 2L * Long.BYTES * table.getStore().stride;
   }
 
   /** Returns the slices that must run before the first call of {@link #planNextRange}. */
@@ -54,11 +56,24 @@ final class KeyRangeLoader {
   }
 
   private boolean admitOrSampleRow(Batch block, int row) {
-    long excessCount = selectedCount++ - rangePartitionCount;
-    if (excessCount >= 0 && excessCount % (rangePartitionCount / SAMPLES_PER_RANGE) == 0) {
+    selectedBytes += estimatePartitionBytes(block, row);
+    long excessBytes = selectedBytes - rangeBytes;
+    while (sampleBuilder.getRowCount() * (rangeBytes / SAMPLES_PER_RANGE) < excessBytes) {
       sampleBuilder.addRange(block.project(keyColumns), row, row + 1);
     }
-    return excessCount < 0;
+    return excessBytes <= 0;
+  }
+
+  private long estimatePartitionBytes(Batch block, int row) {
+    long objectBytes = block.columns().getLast().values()[row];
+    long byteCount = slotBytes + ObjectSizes.HEAP_BYTES_PER_ENCODED_BYTE * objectBytes;
+    for (int index : keyColumns) {
+      Column column = block.getColumn(index);
+      if (column.type() == FieldType.STRING && !column.isNull(row)) {
+        byteCount += ObjectSizes.estimateBytes(column.getString(row));
+      }
+    }
+    return byteCount;
   }
 
   /** Returns the slices that load the selected partitions of the next range. */

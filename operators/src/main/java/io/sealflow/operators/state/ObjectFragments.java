@@ -19,7 +19,7 @@ final class ObjectFragments extends OutputStream {
   /** Starts a fragment, where a block has its window's partition count. */
   private static final int MARKER = -1;
 
-  private static final int FRAGMENT_BYTES = 1 << 20;
+  static final int FRAGMENT_BYTES = 1 << 20;
 
   private final ByteArrayOutputStream remainder = new ByteArrayOutputStream();
   private final TableSnapshot.BlockSink sink;

@@ -15,11 +15,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class ObjectSizes {
   static final long OPAQUE = -1;
+  static final int HEAP_BYTES_PER_ENCODED_BYTE = 2;
 
   private static final int HEADER_BYTES = 16;
   private static final int STRING_HEADER_BYTES = 40;
   private static final int OPAQUE_HEADER_BYTES = 64;
-  private static final int HEAP_BYTES_PER_ENCODED_BYTE = 2;
   private static final int MAX_SAMPLE_COUNT = 256;
 
   // Each probed row pays for some encoded bytes, so sampling has a bounded cost for each row.

@@ -11,6 +11,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -31,9 +32,21 @@ public final class PartitionCloser {
   /** The last window whose indexes have begun this step. */
   private @Nullable WindowTable indexedWindow;
 
+  /** The partitions of the current chunk that {@link DivisibleFinisher#finishPart} has taken. */
+  private int chunkOffset;
+
   /** Emits the final output of partitions. */
   public interface Finisher {
     void finishPartitions(Slots slots, Batch keys);
+  }
+
+  /** A finisher that does not need all partitions of a chunk in memory at once. */
+  public interface DivisibleFinisher extends Finisher {
+    /**
+     * Takes leading partitions of a chunk, which the next {@link #finishPartitions} ends. The
+     * emitted batches must not depend on the division.
+     */
+    void finishPart(Slots slots);
   }
 
   /**
@@ -126,11 +139,7 @@ public final class PartitionCloser {
                       window,
                       selectSlots(window, StateLayout.FINISHED, isWhole),
                       keys -> row -> ranges.isWithinBound(keys, row)));
-          // The chunks must be those of a replica that has the whole window in memory.
-          List<int[]> chunks = splitIntoChunks(window, slots);
-          int count =
-              chunks.isEmpty() ? 0 : slots.length - chunks.getLast().length % Slots.CHUNK_ROW_COUNT;
-          planChunks(window, Arrays.copyOf(slots, count), target);
+          int count = planLeadingSlots(window, slots, target);
           slices.add(
               () -> {
                 Batch remainingKeys =
@@ -140,6 +149,27 @@ public final class PartitionCloser {
                 planNextRange(window, isWhole, target, ranges);
               });
         });
+  }
+
+  /**
+   * Plans the output of as many of the sorted {@code slots} as is independent of later keys, and
+   * returns their number. The chunks must be those of a replica that has the window in memory.
+   */
+  private int planLeadingSlots(WindowTable window, int[] slots, Finisher target) {
+    if (slots.length == 0) {
+      return 0;
+    }
+    int[] lastChunk = splitIntoChunks(window, slots).getLast();
+    int count = slots.length - lastChunk.length;
+    planChunks(window, Arrays.copyOf(slots, count), target);
+    if (target instanceof DivisibleFinisher divisible && lastChunk.length > 1) {
+      // One partition remains to end the chunk, in case no later key belongs to it.
+      int[] part = Arrays.copyOf(lastChunk, lastChunk.length - 1);
+      slices.add(() -> finishSlots(part, divisible::finishPart));
+      chunkOffset += part.length;
+      count += part.length;
+    }
+    return count;
   }
 
   private void evictFinishedPartitions(WindowTable window, boolean isWhole) {
@@ -203,7 +233,7 @@ public final class PartitionCloser {
     List<int[]> chunks = new ArrayList<>();
     for (int from = 0, to = 1; from < slots.length; to++) {
       if (to == slots.length
-          || to - from == Slots.CHUNK_ROW_COUNT
+          || to - from + (from == 0 ? chunkOffset : 0) == Slots.CHUNK_ROW_COUNT
           || !(isSingleWindow
               || table.getStore().haveEqualPrefix(slots[from], slots[to], wordCount))) {
         chunks.add(Arrays.copyOfRange(slots, from, to));
@@ -215,15 +245,20 @@ public final class PartitionCloser {
 
   private void planChunks(WindowTable window, int[] slots, Finisher target) {
     for (int[] chunk : splitIntoChunks(window, slots)) {
+      chunkOffset = 0;
       slices.add(
-          () -> {
-            table.getStore().preserveSlots(chunk, chunk.length);
-            Slots finished = new Slots(table.getStore(), chunk);
-            target.finishPartitions(finished, table.readKeys(window, chunk));
-            for (int row = 0; row < chunk.length; row++) {
-              finished.getWords(row)[finished.getOffset(row)] |= StateLayout.FINISHED;
-            }
-          });
+          () ->
+              finishSlots(
+                  chunk, each -> target.finishPartitions(each, table.readKeys(window, chunk))));
+    }
+  }
+
+  private void finishSlots(int[] slots, Consumer<Slots> emitter) {
+    table.getStore().preserveSlots(slots, slots.length);
+    Slots finished = new Slots(table.getStore(), slots);
+    emitter.accept(finished);
+    for (int row = 0; row < slots.length; row++) {
+      finished.getWords(row)[finished.getOffset(row)] |= StateLayout.FINISHED;
     }
   }
 

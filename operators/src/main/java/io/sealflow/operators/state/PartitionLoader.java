@@ -80,7 +80,7 @@ final class PartitionLoader {
 
   /**
    * Returns slices that load those partitions of the current spills that {@code rowFilter} selects.
-   * It takes the keys and words of a block.
+   * It takes the result of {@link BlockFilter#appendObjectSizes}.
    */
   List<Runnable> planLoad(WindowTable window, Function<Batch, IntPredicate> rowFilter) {
     return planScan(

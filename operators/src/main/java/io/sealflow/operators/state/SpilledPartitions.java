@@ -141,7 +141,7 @@ final class SpilledPartitions {
       int[] rows =
           IntStream.range(0, nextOrdinal - firstOrdinal)
               .filter(row -> !removedOrdinals.get(firstOrdinal + row))
-              .filter(rowFilter.apply(block.getKeysAndWords()))
+              .filter(rowFilter.apply(block.appendObjectSizes()))
               .toArray();
       Arrays.stream(rows).forEach(row -> removedOrdinals.set(firstOrdinal + row));
       partitionCount -= rows.length;
