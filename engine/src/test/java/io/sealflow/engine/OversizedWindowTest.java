@@ -56,13 +56,13 @@ class OversizedWindowTest {
     long maxBytes;
 
     TableFixture(long limitBytes) {
-      this(limitBytes, new StateLayout());
+      this(new MemoryBudget(limitBytes), new StateLayout());
     }
 
-    TableFixture(long limitBytes, StateLayout layout) {
+    TableFixture(MemoryBudget budget, StateLayout layout) {
       table = new PartitionTable(SCHEMA.fields(), new int[] {2}, layout);
       named = new NamedTable("state", table, layout);
-      budget = new MemoryBudget(limitBytes);
+      this.budget = budget;
       spiller = new WindowSpiller(List.of(named), directory, budget);
     }
 
@@ -170,7 +170,7 @@ class OversizedWindowTest {
   void closeOfLargePartitionsNeedsBoundedMemory(boolean isStateRetained) {
     StateLayout layout = new StateLayout();
     int object = layout.addObject("text", Codec.STRING);
-    TableFixture fixture = new TableFixture(LIMIT_BYTES, layout);
+    TableFixture fixture = new TableFixture(new MemoryBudget(LIMIT_BYTES), layout);
     for (long merchant = 0; merchant < 2500; merchant++) {
       BatchBuilder key = new BatchBuilder(SCHEMA);
       key.addRow(List.of("card", merchant, 0L));
@@ -206,6 +206,50 @@ class OversizedWindowTest {
     assertThat(merchants).isEqualTo(LongStream.range(0, 2500).boxed().toList());
     assertThat(chunkEnds).containsExactly(1024, 2048, 2500);
     assertThat(fixture.maxBytes).isLessThan(3L * LIMIT_BYTES);
+  }
+
+  @Test
+  void concurrentClosesShareTheMemoryLimit() {
+    MemoryBudget budget = new MemoryBudget(LIMIT_BYTES);
+    List<TableFixture> fixtures =
+        LongStream.range(0, 20).mapToObj(_ -> new TableFixture(budget, new StateLayout())).toList();
+    for (long merchant = 0; merchant < 100; merchant++) {
+      BatchBuilder builder = new BatchBuilder(SCHEMA);
+      for (int card = 0; card < 50; card++) {
+        builder.addRow(List.of("card with a long name " + card, merchant, 0L));
+      }
+      Batch keys = builder.build();
+      for (TableFixture fixture : fixtures) {
+        fixture.table.findOrInsert(keys);
+        fixture.spillExcess(true);
+      }
+    }
+    long[] finishedCount = {0};
+    PartitionCloser.Finisher finisher =
+        new PartitionCloser.DivisibleFinisher() {
+          @Override
+          public void finishPartitions(Slots slots, Batch keys) {
+            finishPart(slots);
+          }
+
+          @Override
+          public void finishPart(Slots slots) {
+            finishedCount[0] += slots.getCount();
+          }
+        };
+    List<PartitionCloser> closers = new ArrayList<>();
+    for (TableFixture each : fixtures) {
+      closers.add(new PartitionCloser(each.table, 3, finisher, PartitionSelector.ALL, false));
+    }
+
+    while (!closers.isEmpty()) {
+      closers.removeIf(PartitionCloser::continueClose);
+      fixtures.forEach(fixture -> fixture.spillExcess(false));
+      assertThat(fixtures.stream().mapToLong(fixture -> fixture.reportedBytes).sum())
+          .isLessThan(3L * LIMIT_BYTES);
+    }
+
+    assertThat(finishedCount[0]).isEqualTo(20 * 100 * 50);
   }
 
   @Test

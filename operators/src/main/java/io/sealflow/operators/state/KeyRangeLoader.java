@@ -6,6 +6,7 @@ import io.sealflow.operators.expression.CanonicalOrder;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.engine.MemoryBudget;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -22,13 +23,15 @@ final class KeyRangeLoader {
   private static final int MIN_RANGE_BYTES = 64 << 10;
 
   private final PartitionLoader loader;
+  private final MemoryBudget budget;
   private final WindowTable window;
   private final Function<Batch, IntPredicate> rowFilter;
   private final int[] keyColumns;
   private final long rangeBytes;
   private final long slotBytes;
   private final BatchBuilder sampleBuilder;
-  private long selectedBytes;
+  private long admittedBytes;
+  private long excessBytes;
 
   /** The sampled keys in canonical order; null until the first scan has ended. */
   private @Nullable Batch samples;
@@ -36,12 +39,15 @@ final class KeyRangeLoader {
   /** The row of {@link #samples} that ends the current range. The last range has no such row. */
   private int boundRow = -1;
 
+  private int previousBoundRow = -1;
+
   /** {@code rowFilter} takes the keys and words of a block. */
   KeyRangeLoader(
       PartitionTable table, WindowTable window, Function<Batch, IntPredicate> rowFilter) {
     this.window = window;
     this.rowFilter = rowFilter;
     loader = table.getLoader();
+    budget = loader.getTarget().budget();
     keyColumns = table.getKeyColumns();
     sampleBuilder = new BatchBuilder(new Schema(table.getStore().format.keyFields()));
     rangeBytes = Math.max(MIN_RANGE_BYTES, loader.getPartBytes());
@@ -56,12 +62,22 @@ final class KeyRangeLoader {
   }
 
   private boolean admitOrSampleRow(Batch block, int row) {
-    selectedBytes += estimatePartitionBytes(block, row);
-    long excessBytes = selectedBytes - rangeBytes;
-    while (sampleBuilder.getRowCount() * (rangeBytes / SAMPLES_PER_RANGE) < excessBytes) {
+    long partitionBytes = estimatePartitionBytes(block, row);
+    long bytesPerSample = rangeBytes / SAMPLES_PER_RANGE;
+    if (admittedBytes + partitionBytes <= getRangeSampleCount() * bytesPerSample) {
+      admittedBytes += partitionBytes;
+      return true;
+    }
+    excessBytes += partitionBytes;
+    while (sampleBuilder.getRowCount() * bytesPerSample < excessBytes) {
       sampleBuilder.addRange(block.project(keyColumns), row, row + 1);
     }
-    return excessBytes <= 0;
+    return false;
+  }
+
+  /** The concurrent closes of a node share the size of one range. */
+  private int getRangeSampleCount() {
+    return Math.max(1, SAMPLES_PER_RANGE / Math.max(1, budget.getWindowCloseCount()));
   }
 
   private long estimatePartitionBytes(Batch block, int row) {
@@ -82,7 +98,8 @@ final class KeyRangeLoader {
       Batch unsorted = sampleBuilder.build();
       samples = unsorted.gather(CanonicalOrder.sortRows(unsorted), 0, unsorted.rowCount());
     }
-    boundRow += SAMPLES_PER_RANGE;
+    previousBoundRow = boundRow;
+    boundRow += getRangeSampleCount();
     return samples.rowCount() == 0
         ? List.of()
         : loader.planLoad(
@@ -99,7 +116,6 @@ final class KeyRangeLoader {
   }
 
   private boolean isInRange(Batch keys, int row) {
-    int previousBoundRow = boundRow - SAMPLES_PER_RANGE;
     return isWithinBound(keys, row)
         && (previousBoundRow < 0 || compareWithSample(keys, row, previousBoundRow) > 0);
   }

@@ -120,6 +120,7 @@ public final class PartitionCloser {
                     ? matchRows(block, isWhole)
                         .and(table.getLoader().findFinishedRows(block).negate())
                     : matchRows(block, isWhole));
+    table.getLoader().getTarget().budget().beginWindowClose(table);
     slices.addAll(ranges.planFirstScan());
     slices.add(() -> planNextRange(window, isWhole, target, ranges));
   }
@@ -128,7 +129,11 @@ public final class PartitionCloser {
       WindowTable window, boolean isWhole, Finisher target, KeyRangeLoader ranges) {
     slices.addAll(ranges.planNextRange());
     if (ranges.isLastRange()) {
-      slices.add(() -> planFinalOutput(window, isWhole, target));
+      slices.add(
+          () -> {
+            planFinalOutput(window, isWhole, target);
+            slices.add(() -> table.getLoader().getTarget().budget().endWindowClose(table));
+          });
       return;
     }
     slices.add(

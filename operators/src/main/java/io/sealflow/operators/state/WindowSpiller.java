@@ -123,5 +123,6 @@ public final class WindowSpiller implements AutoCloseable {
     files.stream().filter(ScratchFile::isReferenced).forEach(ScratchFile::delete);
     files.clear();
     budget.cancelSpillRequest(directory);
+    targets.forEach(target -> budget.endWindowClose(target.getTable()));
   }
 }

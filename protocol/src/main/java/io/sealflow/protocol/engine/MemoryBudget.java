@@ -5,8 +5,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
 
 /**
@@ -79,6 +81,9 @@ public final class MemoryBudget {
 
   /** By spill directory, the disk space for which a window waits. */
   private final Map<Disk, Long> spillRequests = new HashMap<>();
+
+  /** The tables that are closing a spilled window in key ranges. */
+  private final Set<Object> closingTables = new HashSet<>();
 
   // The state of open windows, and the part of it that is on disk.
   private long windowStateBytes;
@@ -177,10 +182,26 @@ public final class MemoryBudget {
     return limitBytes / 4;
   }
 
+  public void beginWindowClose(Object table) {
+    closingTables.add(table);
+  }
+
+  /** Has no effect if {@code table} has no close in progress. */
+  public void endWindowClose(Object table) {
+    closingTables.remove(table);
+  }
+
+  /** Returns the number of closes that share {@link #getWindowPartBytes}. */
+  public int getWindowCloseCount() {
+    return closingTables.size();
+  }
+
   /** Returns how much spilled window state may move into memory at once. */
   public long getLoadableWindowBytes() {
     long freeBytes = limitBytes - (windowStateBytes - spilledWindowBytes);
-    return Math.max(getWindowPartBytes(), freeBytes + limitBytes / 2);
+    // Each table may load the minimum, so it ends where the sum would fill the heap.
+    long minBytes = Math.min(getWindowPartBytes(), Math.min(0, freeBytes) + limitBytes);
+    return Math.max(Math.max(0, minBytes), freeBytes + limitBytes / 2);
   }
 
   /** Returns the size below which a window is not worth a spill. */
@@ -209,9 +230,7 @@ public final class MemoryBudget {
   public boolean allowsPinnedWindowSpill(long windowBytes, boolean hasSpills, boolean wasHeapFull) {
     boolean isHeapExceeded =
         (windowStateBytes - spilledWindowBytes) / 2 - limitBytes > limitBytes / 16;
-    return (wasHeapFull && isHeapExceeded)
-        ? windowBytes > limitBytes / 32
-        : hasSpills && windowBytes > getWindowPartBytes();
+    return (hasSpills || (wasHeapFull && isHeapExceeded)) && windowBytes > limitBytes / 32;
   }
 
   /** Returns whether the window state in memory has reached the last limit that the heap allows. */
