@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -70,13 +69,15 @@ class LargeEventTest {
         .isEqualTo(LongStream.range(0, 60).boxed().toList());
   }
 
-  @Test
-  void pendingOutputOfAnUnreadSinkIsBoundedInBytesAndSurvivesRestarts() {
+  /** With the larger {@code configuredRows}, the output's share of the budget is the limit. */
+  @ParameterizedTest
+  @ValueSource(ints = {4096, 1 << 18})
+  void pendingOutputOfAnUnreadSinkIsBoundedInBytesAndSurvivesRestarts(int configuredRows) {
     int suffixLength = 20_000;
     int eventCount = 400;
     int maxPendingRows = 4096;
     WorkerSettings settings =
-        new WorkerSettings(1 << 20, Duration.ofSeconds(1), 1 << 20, maxPendingRows, 0);
+        new WorkerSettings(1 << 20, Duration.ofSeconds(1), 1 << 20, configuredRows, 0);
     SealflowClient client =
         new AssembledCluster(
                 simulation, nodes, settings, JournalSettings.SMALL.withBudgetBytes(1 << 20))

@@ -15,6 +15,7 @@ import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.id.GroupPosition;
 import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.metadata.IdRange;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.worker.arrival.ArrivalLogs;
 import io.sealflow.worker.arrival.MissingRowScan;
@@ -54,10 +55,11 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
   private static final double INPUT_MEMORY_FACTOR = 1.5;
   private static final double STEP_MEMORY_FACTOR = 2;
 
-  /** Lets the hashes of an output's unmatched rows take about a quarter of the memory budget. */
+  /** Lets the hashes of all outputs' unmatched rows take about a quarter of the memory budget. */
   private static final int BUDGET_BYTES_PER_UNMATCHED_ROW = 128;
 
   private final ShardContext context;
+  private final int maxPendingRows;
   private final long unmatchedRowLimit;
   private final MemoryBudget memoryBudget;
   private final Disk directory;
@@ -93,10 +95,13 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
       CallbackPolicy callbackPolicy) {
     this.context = context;
     memoryBudget = resources.memoryBudget();
+    long outputBudgetBytes =
+        resources.settings().memoryBudgetBytes() / countWrittenOutputs(context);
+    maxPendingRows = resources.arrivalLogs().getMaxPendingRows(outputBudgetBytes);
     unmatchedRowLimit =
         Math.max(
-            resources.settings().memoryBudgetBytes() / BUDGET_BYTES_PER_UNMATCHED_ROW,
-            resources.arrivalLogs().getMinUnmatchedRowLimit());
+            outputBudgetBytes / BUDGET_BYTES_PER_UNMATCHED_ROW,
+            ArrivalLogs.getMinUnmatchedRowLimit(maxPendingRows));
     this.directory = directory;
     hasSpillSpace = resources.hasSpillSpace();
     holdsOutput = ProcessedInput.isNeeded(context, pipeline);
@@ -160,7 +165,19 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
         driver,
         this::getStartedFrontier,
         new SpilledOutput(directory, log, hasSpillSpace),
-        holdsOutput);
+        holdsOutput,
+        maxPendingRows);
+  }
+
+  /** Returns the written outputs of all shards of the version; at least 1. */
+  private static int countWrittenOutputs(ShardContext context) {
+    IdRange stages = context.getVersion().stages();
+    return Math.max(
+        1,
+        context.topology().stages().subList(stages.start(), stages.end()).stream()
+            .filter(stage -> stage.mode().hasWrittenOutputs())
+            .mapToInt(stage -> stage.shardCount() * stage.outputs().size())
+            .sum());
   }
 
   /** Deletes the windows and entries that an earlier run has spilled. */

@@ -11,8 +11,9 @@ import java.time.Duration;
  * @param checkpointInterval the time between checkpoints of a busy shard whose state is small
  * @param orderBufferBytes for each feed of an ordered shard, twice the rows that may wait for their
  *     cut before it stops reading ahead
- * @param maxPendingRows for each output in mode ARRIVAL, the rows that wait to be committed. They
- *     also take at most 64 bytes of memory for each row of this limit.
+ * @param maxPendingRows for each output in mode ARRIVAL, the most rows that wait to be committed;
+ *     fewer if many outputs share the budget. They also take at most 64 bytes of memory for each
+ *     row of this limit.
  * @param diskReserveBytes the free space that spill files leave, besides room for a checkpoint. The
  *     default keeps the journal of an ingest role on the same disk open for marks.
  * @param callbackTimeout after which a callback of a custom component stops its replica

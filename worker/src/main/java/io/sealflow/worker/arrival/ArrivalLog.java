@@ -113,7 +113,8 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
       InputDriver driver,
       Supplier<Frontier> startedFrontier,
       SpilledOutput spilled,
-      boolean holdsOutput) {
+      boolean holdsOutput,
+      int maxPendingRows) {
     this.spilled = spilled;
     isOnCycle = Cycles.containsOutput(context.topology(), log.group());
     this.owner = owner;
@@ -122,7 +123,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
     this.driver = driver;
     backlogOrder = new BacklogOrder(context, log, driver, this::hasCredit);
     slowWriter = new SlowWriterDetector(context.node().loop(), owner::getBusyNanos);
-    maxPendingRows = owner.getMaxPendingRows();
+    this.maxPendingRows = maxPendingRows;
     this.difference = difference;
     confirmedRows = new ConfirmedRows(maxPendingRows, difference.getOffset());
     hashScan = new LogHashScan(context, log);

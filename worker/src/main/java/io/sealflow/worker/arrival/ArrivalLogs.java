@@ -33,6 +33,9 @@ import java.util.function.Supplier;
 
 /** The outputs of mode ARRIVAL on one node. */
 public final class ArrivalLogs {
+  private static final int MIN_PENDING_ROW_LIMIT = 1 << 12;
+  private static final int BUDGET_BYTES_PER_PENDING_ROW = 128;
+
   private final Network network;
   private final WriterElections elections;
   private final int maxPendingRows;
@@ -100,10 +103,19 @@ public final class ArrivalLogs {
       InputDriver driver,
       Supplier<Frontier> startedFrontier,
       SpilledOutput spilled,
-      boolean holdsOutput) {
+      boolean holdsOutput,
+      int pendingRowLimit) {
     ArrivalLog opened =
         new ArrivalLog(
-            this, context, log, difference, driver, startedFrontier, spilled, holdsOutput);
+            this,
+            context,
+            log,
+            difference,
+            driver,
+            startedFrontier,
+            spilled,
+            holdsOutput,
+            pendingRowLimit);
     logs.put(log, opened);
     return opened;
   }
@@ -149,12 +161,16 @@ public final class ArrivalLogs {
   }
 
   /** Returns the unmatched rows that replicas with the same order can reach. */
-  public long getMinUnmatchedRowLimit() {
+  public static long getMinUnmatchedRowLimit(int maxPendingRows) {
     return (long) ArrivalLog.SPILL_FACTOR * maxPendingRows;
   }
 
-  int getMaxPendingRows() {
-    return maxPendingRows;
+  /** Returns the limit of an output whose share of the budget is {@code outputBudgetBytes}. */
+  public int getMaxPendingRows(long outputBudgetBytes) {
+    return (int)
+        Math.min(
+            maxPendingRows,
+            Math.max(MIN_PENDING_ROW_LIMIT, outputBudgetBytes / BUDGET_BYTES_PER_PENDING_ROW));
   }
 
   /** Returns whether this node sets the order of the input for any output of a shard. */
