@@ -97,10 +97,13 @@ the code of their time; the [manual](../README.md) describes the present.
 The [known issues](../README.md#known-issues) are those that are open.
 
 - [Abandoned requests took all permits of a gateway](bug-abandoned-requests.md)
+- [Concurrent closes of spilled windows end all workers](bug-concurrent-closes.md)
 - [Restarted Kafka connectors read stale positions](bug-kafka-stale-positions.md)
 - [Two Kafka connectors shared a transactional id](bug-kafka-transactional-id.md)
+- [The close of a spilled window with large partitions ended all workers](bug-large-partitions-close.md)
 - [Reads of an unavailable sink blocked a gateway's other reads](bug-reads-of-an-unavailable-sink.md)
 - [A key with the event time exhausted all workers' heaps](bug-timestamp-key.md)
+- [Unmatched rows of many shards ended all workers](bug-unmatched-rows-of-many-shards.md)
 - [Events at a full journal took all write permits of a gateway](bug-waiting-events-take-permits.md)
 - [A producer that never connected held every window open](bug-absent-producer-never-expires.md)
 - [An added `avg` used a kept sum](bug-added-average.md)
