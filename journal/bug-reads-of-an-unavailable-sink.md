@@ -14,3 +14,5 @@ The first read that catches up or fills its answer ends that state.
 **Cost.** While one shard of a sink is unavailable, a read of its other shards can get 503 behind a read that finds no record.
 
 **Test.** `GatewayOutageTest.refusesTheReadsBehindOneOfAnUnavailableSink`.
+
+**Open.** An independent, model-run test of this fix found that a sink with one live shard still blocks other reads: its records count as progress, and end the outage. `one-unavailable-shard-blocks-gateway-reads` is expected to fail. No further fix has been tried.

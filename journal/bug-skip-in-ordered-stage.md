@@ -14,3 +14,5 @@ The controllers count only the stops in the last cut, because two replicas may t
 **Limit.** No checkpoint lies within a cut or step, so all records in it with the same values and state are skipped. If a large one has delivered some of them, the replicas cannot reproduce that output.
 
 **Test.** `PoisonRecordTest.skipInAnOrderedStageKeepsDeliveredEqualRecords`, `PoisonDecisionTest.equalRecordsInDifferentCutsAreDifferentStops`.
+
+**Open.** An independent, model-run test of this fix found the same in mode `ARRIVAL`, where no cut separates the stops at two equal records. `arrival-skip-takes-delivered-equal-records` is expected to fail, as is `skip-takes-delivered-record-of-step` for a large step. No further fix has been tried.

@@ -11,3 +11,6 @@
 **Cost.** The ranges stay until the component that stored the rows starts anew, so the refusal also occurs if no such row remains, or if waiting rows would keep earlier definitions that make them harmless. Edits that an earlier release made are not recorded.
 
 **Test.** `StoredRangesTest`.
+
+**Open.** An independent, model-run test of this fix found three more ways to diverge, whose cases are expected to fail. In `waiting-record-joins-row-of-new-range` and `new-join-stores-rows-of-earlier-range`, `StoredRanges` ignores the earlier definitions of maps.
+In `threshold-diverges-on-own-aggregates`, it ignores the threshold's own negative sums as factors of a product. No further fix has been tried.

@@ -25,3 +25,5 @@ It was a model-written lead, which a test on real processes examined.
 **Cost.** Another 16th of the heap. Requests beyond it keep their permits, and large ones keep their share of the memory for decoded records, so a large enough backlog still delays others.
 
 **Test.** `GatewayBackpressureTest.eventsThatWaitForDiskSpaceLeavePermitsToOtherProducers`. The earlier test now needs 177 producers, not 70, to exhaust the permits.
+
+**Open.** An independent, model-run test of this fix found that requests of 2,000 records keep their memory for decoded records, behind which the lagging producer waits. `large-http-requests-starve-lagging-producer` is expected to fail. No further fix has been tried.
