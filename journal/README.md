@@ -103,6 +103,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [The close of a spilled window with large partitions ended all workers](bug-large-partitions-close.md)
 - [Reads of an unavailable sink blocked a gateway's other reads](bug-reads-of-an-unavailable-sink.md)
 - [A key with the event time exhausted all workers' heaps](bug-timestamp-key.md)
+- [After sparse events, each step scanned all open state](bug-sparse-times.md)
 - [Unmatched rows of many shards ended all workers](bug-unmatched-rows-of-many-shards.md)
 - [Events at a full journal took all write permits of a gateway](bug-waiting-events-take-permits.md)
 - [A producer that never connected held every window open](bug-absent-producer-never-expires.md)

@@ -32,8 +32,6 @@ Each partition of a short window has one more word for each window field. A sing
 
 `open-windows-exhaust-heap` reproduces the remaining cost of longer windows, and is expected to fail.
 
-## An open regression
+## A regression
 
-An independent, model-run test of this fix sent 1,020 events ten minutes apart, and then 6 million for 50 minutes of that period. Each step then took about 2 s, where the parent commit kept up. In a second run, the workers ran out of heap.
-The sparse events create ranges of hours, and nothing splits a range that fills later. The fix stays, because the bug that it removes ended all workers for any large backfill by event time.
-`sparse-times-make-steps-scan-range` is expected to fail.
+A range that sparse events had created [could fill without limit](bug-sparse-times.md). Such a range is now split.

@@ -2,6 +2,7 @@ package io.sealflow.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealflow.api.Codec;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
@@ -19,6 +20,7 @@ import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.engine.StageEngine;
+import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.seal.SealStep;
 import java.io.IOException;
@@ -30,6 +32,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -49,8 +52,10 @@ class CoalescedWindowsTest {
   private static final class TableFixture {
     final StateLayout layout = new StateLayout();
     final int countWord = layout.addWord("count");
+    final int payloadObject = layout.addObject("payload", Codec.STRING);
     final PartitionTable table;
     final NamedTable named;
+    final Disk disk = TestDisks.createDisk();
     final MemoryBudget budget;
     final WindowSpiller spiller;
     long reportedBytes;
@@ -59,7 +64,7 @@ class CoalescedWindowsTest {
       table = new PartitionTable(SCHEMA.fields(), new int[] {1, 2}, coalescesWindows, layout);
       named = new NamedTable("state", table, layout);
       budget = new MemoryBudget(limitBytes);
-      spiller = new WindowSpiller(List.of(named), TestDisks.createDisk(), budget);
+      spiller = new WindowSpiller(List.of(named), disk, budget);
     }
 
     void countRows(Batch keys) {
@@ -67,7 +72,25 @@ class CoalescedWindowsTest {
       for (int row = 0; row < keys.rowCount(); row++) {
         slots.getWords(row)[slots.getOffset(row) + countWord]++;
       }
+      spiller.splitOversizedRanges();
       spillExcess(true);
+    }
+
+    /** Inserts one partition for each of {@code times}. */
+    void countTimes(LongStream times) {
+      long[] values = times.toArray();
+      Column column = Column.of(FieldType.INT64, values);
+      Batch keys = Batch.of(values.length, column, column, column);
+      for (int from = 0; from < values.length; from += BATCH_ROW_COUNT) {
+        countRows(keys.slice(from, Math.min(values.length, from + BATCH_ROW_COUNT)));
+      }
+    }
+
+    /** Closes the times before {@code time}; returns the number of keys that were inspected. */
+    int countInspectedKeys(long time) {
+      TimeSelector selector = new TimeSelector(time, time);
+      closePartitions(selector, false);
+      return selector.inspectedCount.get();
     }
 
     void measureBytes() {
@@ -113,7 +136,12 @@ class CoalescedWindowsTest {
   }
 
   /** Closes the partitions whose times are both null or below the time for their key's parity. */
-  private record TimeSelector(long evenKeyTime, long oddKeyTime) implements PartitionSelector {
+  private record TimeSelector(long evenKeyTime, long oddKeyTime, AtomicInteger inspectedCount)
+      implements PartitionSelector {
+    TimeSelector(long evenKeyTime, long oddKeyTime) {
+      this(evenKeyTime, oddKeyTime, new AtomicInteger());
+    }
+
     @Override
     public Match matchWindow(Batch window) {
       if (areBelow(window.columns(), 0, Math.min(evenKeyTime, oddKeyTime))) {
@@ -126,6 +154,7 @@ class CoalescedWindowsTest {
 
     @Override
     public void matchPartitions(Batch keys, boolean[] isMatch) {
+      inspectedCount.addAndGet(keys.rowCount());
       for (int row = 0; row < keys.rowCount(); row++) {
         long time = keys.getColumn(0).values()[row] % 2 == 0 ? evenKeyTime : oddKeyTime;
         isMatch[row] = areBelow(keys.columns().subList(1, 3), row, time);
@@ -269,5 +298,126 @@ class CoalescedWindowsTest {
       }
     }
     assertThat(emittedCount).hasValue(rowCount);
+  }
+
+  /** Returns times that create one range around the times from 0 to 200,000. */
+  private static LongStream createSparseTimes() {
+    return LongStream.range(-1000, 20).map(index -> 600_000 * index - 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, -1, 7919})
+  void partialCloseInspectsFewKeysOfARangeThatFilledLater(long stride) {
+    int rowCount = 100_000;
+    TableFixture fixture = new TableFixture(true, LIMIT_BYTES);
+    fixture.countTimes(createSparseTimes());
+    fixture.countTimes(
+        LongStream.range(0, rowCount).map(index -> Math.floorMod(index * stride, rowCount)));
+    assertThat(fixture.table.getSpilledBytes()).isPositive();
+
+    assertThat(fixture.countInspectedKeys(1000)).isLessThan(rowCount / 2);
+    assertThat(fixture.table.getPartitionCount()).isEqualTo(rowCount - 1000 + 19);
+    fixture.table.clear();
+    assertThat(fixture.table.getSpilledBytes()).isZero();
+    assertThat(fixture.disk.listNames()).isEmpty();
+  }
+
+  @Test
+  void rangeOfFewLargePartitionsIsSplit() {
+    int rowCount = 2000;
+    String payload = "x".repeat(50_000);
+    TableFixture fixture = new TableFixture(true, Long.MAX_VALUE);
+    fixture.countTimes(createSparseTimes());
+    for (long time = 0; time < rowCount; time++) {
+      Batch key = new BatchBuilder(SCHEMA).addRow(List.of(0L, time, time)).build();
+      fixture.table.findOrInsert(key).setObject(0, fixture.payloadObject, payload);
+      fixture.spiller.splitOversizedRanges();
+    }
+    assertThat(fixture.countInspectedKeys(1000)).isLessThan(rowCount / 4);
+  }
+
+  @Test
+  void restoreSplitsARangeThatFills() throws IOException {
+    int rowCount = 100_000;
+    TableFixture dense = new TableFixture(true, LIMIT_BYTES);
+    dense.countTimes(LongStream.range(0, rowCount));
+    TableFixture restored = new TableFixture(true, LIMIT_BYTES);
+    restored.countTimes(createSparseTimes());
+
+    assertThat(restored.restoreFrom(dense).countInspectedKeys(1000)).isLessThan(rowCount / 2);
+  }
+
+  @Test
+  void splitsChangeNeitherTheStateNorAnOpenSnapshot() throws IOException {
+    TableFixture separate = new TableFixture(false, Long.MAX_VALUE);
+    TableFixture coalesced = new TableFixture(true, LIMIT_BYTES / 4);
+    List<TableFixture> restored = new ArrayList<>();
+    for (TableFixture fixture : List.of(separate, coalesced)) {
+      Random random = new Random(1);
+      fixture.countTimes(createSparseTimes());
+      fixture.countTimes(random.longs(15_000, 0, 60_000));
+      TableFixture target = new TableFixture(true, Long.MAX_VALUE);
+      restored.add(target);
+      try (TableSnapshot snapshot =
+          fixture.named.startSnapshot(
+              target.named.createRestorer(fixture.named.describe())::restoreBlock)) {
+        fixture.countTimes(random.longs(45_000, 0, 60_000));
+        while (!snapshot.writeNextBlock()) {
+          fixture.spillExcess(false);
+        }
+      }
+    }
+    assertThat(coalesced.table.getSpilledBytes()).isPositive();
+    assertThat(restored.getLast().closePartitions(PartitionSelector.ALL, false))
+        .isEqualTo(restored.getFirst().closePartitions(PartitionSelector.ALL, false));
+    assertThat(coalesced.closePartitions(PartitionSelector.ALL, false))
+        .isEqualTo(separate.closePartitions(PartitionSelector.ALL, false));
+    assertThat(coalesced.disk.listNames()).isEmpty();
+  }
+
+  /** A scan of spilled state takes one slice for about 1,000 partitions. */
+  @Test
+  void stepAfterSparseAndDenseRowsTakesFewSlices() {
+    String text =
+        """
+        pipeline: visitors
+        sources:
+          events: {fields: {time: timestamp, key: int64}, seal: [time]}
+        components:
+          results: {type: distinct, input: events, by: [key, time]}
+        sinks: [results]
+        """;
+    long[] times = LongStream.concat(createSparseTimes(), LongStream.range(0, 198_980)).toArray();
+    Batch rows =
+        Batch.of(
+            times.length, Column.of(FieldType.TIMESTAMP, times), Column.of(FieldType.INT64, times));
+    StageEngine.Context context =
+        new StageEngine.Context(
+            (_, _) -> {}, TestDisks.createDisk(), new MemoryBudget(LIMIT_BYTES));
+    try (StageEngine engine =
+        new PipelineCompiler()
+            .compile(Bundles.create(text, Map.of("combine", "false")))
+            .createEngine(0, 0, context)) {
+      for (int from = 0; from < times.length; from += BATCH_ROW_COUNT) {
+        engine.acceptRows(0, rows.slice(from, from + BATCH_ROW_COUNT));
+      }
+      engine.beginStep(
+          new SealStep(
+              1, List.of(new SealStep.SourceAdvance(0, SealMap.ofAllKeys(1000), 0, List.of()))));
+      countSlices(engine);
+      engine.beginStep(
+          new SealStep(
+              2, List.of(new SealStep.SourceAdvance(0, SealMap.ofAllKeys(1001), 0, List.of()))));
+      assertThat(countSlices(engine)).isLessThan(40);
+      assertThat(engine.getPartitionCount()).isEqualTo(times.length - 2002);
+    }
+  }
+
+  private static int countSlices(StageEngine engine) {
+    int sliceCount = 1;
+    while (!engine.continueStep()) {
+      sliceCount++;
+    }
+    return sliceCount;
   }
 }

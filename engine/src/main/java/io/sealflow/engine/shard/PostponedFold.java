@@ -137,6 +137,7 @@ final class PostponedFold {
 
   /** Folds some rows before their close. The buffer must not be empty. */
   void foldBatch() {
+    table.splitOversizedRanges();
     member.runner().applyRows(member.input(), port.selectRows(buffer.removeBatch()));
   }
 

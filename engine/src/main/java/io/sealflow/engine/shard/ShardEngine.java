@@ -422,6 +422,9 @@ public final class ShardEngine implements StageEngine {
   }
 
   private void spillWindows(boolean includesActiveWindows) {
+    if (includesActiveWindows) {
+      spiller.splitOversizedRanges();
+    }
     measureWindowState();
     if (budget.getExcessWindowBytes() > 0) {
       spiller.spillExcess(includesActiveWindows);

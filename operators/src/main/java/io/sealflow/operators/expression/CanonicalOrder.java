@@ -44,9 +44,14 @@ public final class CanonicalOrder {
 
   /** Compares the first rows of two batches with the same column types. */
   public static int compareFirstRows(Batch left, Batch right) {
+    return compareRows(left, 0, right, 0);
+  }
+
+  /** Compares rows of two batches with the same column types. */
+  public static int compareRows(Batch left, int leftRow, Batch right, int rightRow) {
     int result = 0;
     for (int index = 0; result == 0 && index < left.columns().size(); index++) {
-      result = compareCells(left.getColumn(index), 0, right.getColumn(index), 0);
+      result = compareCells(left.getColumn(index), leftRow, right.getColumn(index), rightRow);
     }
     return result;
   }

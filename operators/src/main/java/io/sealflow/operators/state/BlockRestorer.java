@@ -52,6 +52,7 @@ public final class BlockRestorer {
   /** Restores a block of a {@link TableSnapshot}. */
   public void restoreBlock(byte[] bytes) throws IOException {
     restoreBlock(bytes, ARENA.get());
+    table.splitOversizedRanges();
   }
 
   /** Resets {@code arena}, and decodes {@code bytes} into it. */
@@ -78,6 +79,7 @@ public final class BlockRestorer {
 
   public void restoreBlock(StateBlock block) {
     restoreRows(block, 0, ArrayArena.HEAP);
+    table.splitOversizedRanges();
   }
 
   private void restoreRows(StateBlock stored, int expectedWindowSize, ArrayArena arena) {

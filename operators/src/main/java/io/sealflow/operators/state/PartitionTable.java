@@ -381,7 +381,7 @@ public final class PartitionTable {
     return EncodedKeys.encode(store.format.keyFields(), keyValues, hashes);
   }
 
-  private void countSpills(WindowTable window, int sign) {
+  void countSpills(WindowTable window, int sign) {
     if (!window.isRetained) {
       spilledBytes += sign * window.estimateSpilledBytes();
     }
@@ -446,6 +446,11 @@ public final class PartitionTable {
       slots[row] = window.findSlot(encoded, row, hashes[row], true);
     }
     return new Slots(store, Arrays.copyOf(slots, rowCount));
+  }
+
+  /** Replaces windows and renumbers slots: no close, visit or {@link Slots} may be in use. */
+  public void splitOversizedRanges() {
+    new RangeSplitter(this, windows).splitOversizedRanges();
   }
 
   public void clear() {

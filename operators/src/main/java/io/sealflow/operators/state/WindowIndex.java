@@ -5,8 +5,10 @@ import io.sealflow.protocol.batch.Batch;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -18,10 +20,13 @@ import org.jspecify.annotations.Nullable;
  * an adjacent table, unless that is full or its span would exceed a limit. The limit grows
  * exponentially with the number of tables that it has caused, so there are at most about 1,000 of
  * those, and an outlier does not make one table cover all later rows. The ranges depend on the
- * order of insertion, and so differ between replicas.
+ * order of insertion, and so differ between replicas. {@link RangeSplitter} divides a range that
+ * grows to more than twice the size of a full one.
  */
 final class WindowIndex {
   private static final int FULL_PARTITION_COUNT = 4096;
+  private static final long FULL_BYTES = 2 << 20;
+  private static final double MAX_FILL_RATIO = 2;
   private static final double TABLES_PER_SPAN_DOUBLING = 16;
 
   private final TreeMap<Batch, WindowTable> tables =
@@ -29,6 +34,9 @@ final class WindowIndex {
 
   /** The tables that were created only because of the span limit. */
   private final Set<WindowTable> spanLimitedTables = new HashSet<>();
+
+  /** The tables that may have grown since {@link #pollOversizedTable} checked their size. */
+  private final SequencedSet<WindowTable> uncheckedTables = new LinkedHashSet<>();
 
   private final boolean isCoalescing;
 
@@ -73,12 +81,40 @@ final class WindowIndex {
     }
     WindowTable target = table == null ? selectOrCreateTable(values, store) : table;
     target.extendRange(values);
+    uncheckedTables.add(target);
     return target;
   }
 
   void removeTable(WindowTable table) {
     tables.remove(table.windowValues);
     spanLimitedTables.remove(table);
+    uncheckedTables.remove(table);
+  }
+
+  /** The range of {@code table} must overlap no other. */
+  void addTable(WindowTable table) {
+    tables.put(table.windowValues, table);
+    uncheckedTables.add(table);
+  }
+
+  /** Returns a table that must be split, or null if there is none. No step scans a retained one. */
+  @Nullable WindowTable pollOversizedTable() {
+    while (!uncheckedTables.isEmpty()) {
+      WindowTable table = uncheckedTables.removeFirst();
+      if (!table.isRetained
+          && !table.getRange().isSingleWindow()
+          && computeFillRatio(table) > MAX_FILL_RATIO) {
+        return table;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the size of {@code table}, including its spills, relative to that of a full one. */
+  private static double computeFillRatio(WindowTable table) {
+    return Math.max(
+        (double) table.getPartitionCount() / FULL_PARTITION_COUNT,
+        (double) (table.estimateBytes() + table.estimateSpilledBytes()) / FULL_BYTES);
   }
 
   private List<WindowTable> findNeighbors(Batch values) {
@@ -99,7 +135,7 @@ final class WindowIndex {
     double spanLimit = Math.pow(2, spanLimitedTables.size() / TABLES_PER_SPAN_DOUBLING);
     boolean isSpanLimited = false;
     for (WindowTable table : findNeighbors(values)) {
-      if (!table.isRetained && table.getPartitionCount() < FULL_PARTITION_COUNT) {
+      if (!table.isRetained && computeFillRatio(table) < 1) {
         if (table.getRange().includeValues(values).computeSpan() < spanLimit) {
           return table;
         }

@@ -24,8 +24,12 @@ record WindowRange(Batch first, Batch last, Batch minimums, Batch maximums) {
   }
 
   boolean containsValues(Batch values) {
-    return CanonicalOrder.compareFirstRows(first, values) <= 0
-        && CanonicalOrder.compareFirstRows(values, last) <= 0;
+    return containsRow(values, 0);
+  }
+
+  boolean containsRow(Batch values, int row) {
+    return CanonicalOrder.compareRows(first, 0, values, row) <= 0
+        && CanonicalOrder.compareRows(values, row, last, 0) <= 0;
   }
 
   WindowRange includeValues(Batch values) {

@@ -52,6 +52,11 @@ public final class WindowSpiller implements AutoCloseable {
             .toList();
   }
 
+  /** Calls {@link PartitionTable#splitOversizedRanges} for each table, with its precondition. */
+  public void splitOversizedRanges() {
+    targets.forEach(target -> target.getTable().splitOversizedRanges());
+  }
+
   /**
    * Spills what the budget asks for. No {@link Slots} of the tables may be in use.
    *

@@ -171,12 +171,17 @@ final class WindowTable {
     int[] oldSlots = getLiveSlots(0);
     int[] oldPages = Arrays.copyOf(pages, pageCount);
     resetIndexes();
+    copySlots(oldSlots);
+    Arrays.stream(oldPages).forEach(store::freePage);
+    store.dropSparePages();
+  }
+
+  /** Inserts copies of {@code oldSlots}, whose keys must be absent. */
+  void copySlots(int[] oldSlots) {
     for (int oldSlot : oldSlots) {
       denseKeys.includeKey(store.getPage(oldSlot)[store.getOffset(oldSlot)]);
       store.copySlot(oldSlot, addSlot(store.computeHash(oldSlot)));
     }
-    Arrays.stream(oldPages).forEach(store::freePage);
-    store.dropSparePages();
   }
 
   private void resetIndexes() {
