@@ -90,6 +90,7 @@ the code of their time; the [manual](../README.md) describes the present.
 - [The whole-cluster simulation](cluster-simulation.md)
 - [The power of the worker's fault tests](worker-fault-tests.md)
 - [The independent audit](audit.md)
+- [The caveats of release `b34eadf1`](caveats.md)
 - [What the code assumes about its libraries and the file system](library-assumptions.md)
 
 ## Bugs
