@@ -16,4 +16,4 @@ short then releases its output, and continues as that is committed. If a single 
 **Test.** `CustomBurstTest`, `SpilledOutputTest`.
 
 **Open.** An independent, model-run test of this fix found that replicas which wait inside different chunks cannot finish either without spill space, and then keep unmatched rows in the heap. `bursts-in-different-orders-end-worker` is expected to fail.
-In one run, a confirmation also exceeded the frame limit of 64 MiB and ended the node. No further fix has been tried.
+In one run, a confirmation also [exceeded the frame limit](bug-oversized-confirmation.md).

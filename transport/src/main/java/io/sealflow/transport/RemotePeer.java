@@ -59,6 +59,7 @@ final class RemotePeer implements Peer {
     if (isFull || (connection == null && nodeId == CLIENT_NODE_ID)) {
       return;
     }
+    int previousSize = pending.size();
     MessageCodec.encode(message, pending);
     if (pending.size() > FrameDecoder.MAX_FRAME_BYTES) {
       String reason =
@@ -66,6 +67,7 @@ final class RemotePeer implements Peer {
               .formatted(
                   message.getClass().getName(), pending.size(), FrameDecoder.MAX_FRAME_BYTES);
       if (connection == null || nodeId != CLIENT_NODE_ID) {
+        pending.truncate(previousSize);
         throw new IllegalArgumentException(reason);
       }
 

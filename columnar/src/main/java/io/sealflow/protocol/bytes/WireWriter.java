@@ -84,6 +84,11 @@ public final class WireWriter {
     size = 0;
   }
 
+  /** Discards the output from {@code newSize} on. */
+  public void truncate(int newSize) {
+    size = Math.min(size, newSize);
+  }
+
   public byte[] toByteArray() {
     return Arrays.copyOf(buffer, size);
   }

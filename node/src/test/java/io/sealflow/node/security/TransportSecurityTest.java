@@ -73,6 +73,26 @@ class TransportSecurityTest {
   }
 
   @Test
+  void oversizedMessageDoesNotAffectOtherMessages() throws Exception {
+    ClusterFile cluster = createCluster("a", false);
+    NettyNetwork server = listen(serverLoop, cluster, 0);
+    NettyNetwork other = listen(clientLoop, cluster, 1);
+    serverLoop.execute(() -> server.setHandler(Poll.class, (_, poll) -> received.add(poll)));
+    FeedChunk chunk = new FeedChunk(List.of(), new byte[64 << 20], List.of());
+
+    clientLoop.execute(
+        () -> {
+          other.getPeer(0).send(POLL);
+          assertThatThrownBy(() -> other.getPeer(0).send(new Data(0, 0, chunk, TimelineId.NONE)))
+              .hasMessageContaining("needs a frame of");
+          other.getPeer(0).send(POLL);
+        });
+
+    assertThat(received.poll(60, SECONDS)).isEqualTo(POLL);
+    assertThat(received.poll(60, SECONDS)).isEqualTo(POLL);
+  }
+
+  @Test
   void deliversOnlyMessagesThatTheRolePermits() throws Exception {
     ClusterFile cluster = createCluster("a", false);
     NettyNetwork server = listen(serverLoop, cluster, 0);

@@ -30,7 +30,8 @@ public final class ArrivalMessages implements MessageCatalog {
   /**
    * States that a stream omits the sender's rows that it has matched below {@code logOffset}.
    *
-   * @param loggedHashes the other rows below {@code logOffset}, with their {@code counts}
+   * @param loggedHashes the other rows below {@code logOffset}, with their {@code counts}; empty if
+   *     the stream omits those too
    */
   public record StreamStart(long logOffset, long[] loggedHashes, long[] counts) {}
 

@@ -9,16 +9,21 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongPredicate;
+import org.agrona.collections.Long2LongCounterMap;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells the writer of each row that this replica produces, once in each stream. While unmatched
- * rows of the log are on disk, a stream is partial: its start lists only those that equal a pending
- * row, and it omits each later row that equals an unmatched one.
+ * Tells the writer of each row that this replica produces, once in each stream. If the unmatched
+ * rows of the log are on disk or too many for a message, a stream is partial: it does not list
+ * them, but omits their copies among the pending rows, and each later row that equals one of them.
  */
 final class ConfirmationSender {
   private static final int MAX_MESSAGE_BYTES = 1 << 20;
+
+  /** Limits a {@link StreamStart} to about 6 MiB. */
+  private static final int MAX_START_HASH_COUNT = 1 << 19;
 
   /** The start of a partial stream reads the disk for each pending row, while queries queue up. */
   private static final Duration PARTIAL_START_INTERVAL = Duration.ofSeconds(1);
@@ -49,8 +54,10 @@ final class ConfirmationSender {
       receiverId = writerId;
       streamId = context.node().loop().getRandom().nextLong();
       nextSequence = 0;
-      isPartial = difference.getUnmatchedLogRows().isSpilled();
-      sendHashes(writerId, createStreamStart(), difference.getPending());
+      UnmatchedLogRows loggedRows = difference.getUnmatchedLogRows();
+      isPartial = loggedRows.isSpilled() || loggedRows.getSize() > MAX_START_HASH_COUNT;
+      sendHashes(
+          writerId, createStreamStart(), isPartial ? selectSurplusRows() : difference.getPending());
       startNanos = context.node().loop().getMonotonicNanos();
     }
   }
@@ -64,15 +71,28 @@ final class ConfirmationSender {
   private StreamStart createStreamStart() {
     LongArrayList hashes = new LongArrayList();
     LongArrayList counts = new LongArrayList();
-    difference
-        .getUnmatchedLogRows()
-        .selectCounts(difference.getPending())
-        .forEach(
-            (hash, count) -> {
-              hashes.addLong(hash);
-              counts.addLong(count);
-            });
+    if (!isPartial) {
+      difference
+          .getUnmatchedLogRows()
+          .selectCounts(difference.getPending())
+          .forEach(
+              (hash, count) -> {
+                hashes.addLong(hash);
+                counts.addLong(count);
+              });
+    }
     return new StreamStart(difference.getOffset(), hashes.toLongArray(), counts.toLongArray());
+  }
+
+  /** Returns the pending rows less the unmatched rows of the log, as multisets. */
+  private List<PendingOutput> selectSurplusRows() {
+    Long2LongCounterMap pendingCounts = new Long2LongCounterMap(0);
+    LongPredicate isSurplus =
+        hash -> {
+          long loggedCount = difference.getUnmatchedLogRows().getCount(hash);
+          return loggedCount == 0 || pendingCounts.incrementAndGet(hash) > loggedCount;
+        };
+    return difference.getPending().stream().map(rows -> filterHashes(rows, isSurplus)).toList();
   }
 
   /**
@@ -82,13 +102,12 @@ final class ConfirmationSender {
   PendingOutput selectConfirmableRows(PendingOutput rows) {
     UnmatchedLogRows loggedRows = difference.getUnmatchedLogRows();
     isPartial = isPartial && loggedRows.getSize() > 0;
-    if (!isPartial) {
-      return rows;
-    }
+    return isPartial ? filterHashes(rows, hash -> loggedRows.getCount(hash) == 0) : rows;
+  }
+
+  private static PendingOutput filterHashes(PendingOutput rows, LongPredicate predicate) {
     long[] hashes =
-        Arrays.stream(rows.hashes(), rows.from(), rows.to())
-            .filter(hash -> loggedRows.getCount(hash) == 0)
-            .toArray();
+        Arrays.stream(rows.hashes(), rows.from(), rows.to()).filter(predicate).toArray();
     return new PendingOutput(rows.batch(), hashes, 0, hashes.length, 0, 0);
   }
 
