@@ -15,4 +15,17 @@ The first read that catches up or fills its answer ends that state.
 
 **Test.** `GatewayOutageTest.refusesTheReadsBehindOneOfAnUnavailableSink`.
 
-**Open.** An independent, model-run test of this fix found that a sink with one live shard still blocks other reads: its records count as progress, and end the outage. `one-unavailable-shard-blocks-gateway-reads` is expected to fail. No further fix has been tried.
+## A sink with one live shard
+
+**Case.** `one-unavailable-shard-blocks-gateway-reads`, from an independent, model-run test of that fix.
+
+**Symptom.** With twelve pollers, reads of a healthy sink and the status timed out again.
+
+**Cause.** The live shard's records counted as progress, so no waiter was refused, and each held a read permit. A read that reached its `limit` ended the outage. Reads that were already queued for memory each held it for 10 s.
+
+**Fix.** A read waits for its turn without a permit, and for at most 5 s whether or not the queue advances. One that gets its memory during an outage returns it and joins that queue.
+A full response ends the outage only if every shard has reported its end. While others wait for memory, `wait_ms` does not extend a read that has records.
+
+**Cost.** More reads of the live shards get 503. Other reads can still wait about 10 s while the outage is detected, and behind the one admitted read if the heap has room for only one.
+
+**Test.** `GatewayShardOutageTest`.

@@ -26,4 +26,18 @@ It was a model-written lead, which a test on real processes examined.
 
 **Test.** `GatewayBackpressureTest.eventsThatWaitForDiskSpaceLeavePermitsToOtherProducers`. The earlier test now needs 177 producers, not 70, to exhaust the permits.
 
-**Open.** An independent, model-run test of this fix found that requests of 2,000 records keep their memory for decoded records, behind which the lagging producer waits. `large-http-requests-starve-lagging-producer` is expected to fail. No further fix has been tried.
+## Large requests without credit
+
+**Symptom.** In `large-http-requests-starve-lagging-producer`, from an independent, model-run test of that fix, the leading requests had 2,000 records. The lagging producer saved 5 to 9 requests in 100 s.
+
+**Cause.** A request without credit kept its memory for 30 s, whoever needed it. So did the bodies, and the permits of requests beyond the 16th.
+
+**Fix.** Once a session has had no credit for 5 s, its request gets 503 if it holds permits, or memory for which another request waits. A request now waits for credit before it passes events to the session, so the refusal keeps the session,
+and the retry is refused at once. Only a request that loses its credit while it sends has to end its session.
+
+**Rejected.** Ending the session at each refusal: a new session may append before its first acknowledgement withdraws the credit, so frequent retries would consume the disks' reserve.
+
+**Cost.** Clients without credit upload their requests more often. A request can resume 150 ms after the credit returns.
+
+**Test.** `GatewayBackpressureTest.largeRequestsThatWaitForDiskSpaceLeaveMemoryToOtherProducers`. `.sealsAndCommitsPassEventsThatWaitForDiskSpace` used to wait for the permits to be exhausted, which is no longer certain.
+With the same load it now waits for a refusal for disk space, and also requires that a producer with credit saves its events.

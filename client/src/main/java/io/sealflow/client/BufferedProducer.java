@@ -50,8 +50,8 @@ final class BufferedProducer implements Producer {
   }
 
   @Override
-  public boolean isWaitingForDiskSpace() {
-    return session.isWaitingForDiskSpace();
+  public @Nullable Backpressure findBackpressure() {
+    return session.findBackpressure();
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.seal.KeyRange;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.Source;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * OUTCOME_UNKNOWN} if it can no longer be compared.
  */
 public interface Producer extends AutoCloseable {
+  /** For how long the ingest nodes have given a session no credit for events, and why. */
+  record Backpressure(Duration duration, String reason) {}
+
   /** Returns the fields of the source, in the order in which values and columns are passed. */
   Schema getSchema();
 
@@ -35,10 +39,8 @@ public interface Producer extends AutoCloseable {
   /** Returns the random id under which the controllers know this session. */
   long getSessionId();
 
-  /**
-   * Returns whether events waited for disk space on the ingest nodes at the last periodic check.
-   */
-  boolean isWaitingForDiskSpace();
+  /** Returns null unless the ingest nodes gave no credit at the last commit or periodic check. */
+  @Nullable Backpressure findBackpressure();
 
   /** Returns the highest sequence number whose outcome is durable, or -1 if there is none. */
   long getLastSavedSequence();

@@ -1,5 +1,6 @@
 package io.sealflow.client;
 
+import io.sealflow.client.Producer.Backpressure;
 import io.sealflow.client.ProducerException.Code;
 import io.sealflow.logclient.writer.QuorumWriter;
 import io.sealflow.protocol.batch.Column;
@@ -50,7 +51,9 @@ final class ProducerSession {
   private boolean isWaitingForCommit;
   private boolean isAutomaticSealRefused;
   private boolean ended;
-  private volatile boolean isWaitingForDiskSpace;
+  private List<String> storageAlarms = List.of();
+  private long backpressureStartNanos;
+  private volatile @Nullable Backpressure backpressure;
   private volatile ProducerState committedState;
 
   ProducerSession(
@@ -107,8 +110,8 @@ final class ProducerSession {
   }
 
   /** May be called from any thread. */
-  boolean isWaitingForDiskSpace() {
-    return isWaitingForDiskSpace;
+  @Nullable Backpressure findBackpressure() {
+    return backpressure;
   }
 
   boolean isEnded() {
@@ -144,6 +147,7 @@ final class ProducerSession {
   }
 
   void handleCommit() {
+    updateBackpressure();
     completeRequests();
     if (isWaitingForCommit) {
       appendRequests();
@@ -158,6 +162,11 @@ final class ProducerSession {
 
   /** Returns how long the oldest request that is not appended has waited, or 0 if there is none. */
   long getCreditWaitNanos() {
+    Backpressure current = backpressure;
+    if (options.isProxied() && current != null) {
+      // A gateway's requests wait for credit outside the session.
+      return current.duration().toNanos();
+    }
     ProducerRequest oldest = waitingRequests.peek();
     return oldest == null ? 0 : loop.getMonotonicNanos() - oldest.receivedNanos;
   }
@@ -183,14 +192,14 @@ final class ProducerSession {
 
   /** Seals automatically, and ends a session that has waited too long. */
   void handleTick(List<String> storageAlarms) {
-    isWaitingForDiskSpace =
-        waitingRequests.peek() instanceof EventsRequest && writer.isJournalFull();
+    this.storageAlarms = storageAlarms;
+    updateBackpressure();
     if (!ended
         && loop.getMonotonicNanos() - lastEventsNanos
             > Math.min(IDLE_NANOS, options.timeout().toNanos() / 2)) {
       handleIdlePeriod();
     }
-    if (endIfTimedOut(storageAlarms)) {
+    if (endIfTimedOut()) {
       return;
     }
     if (waitingRequests.peek() instanceof SealRequest) {
@@ -215,7 +224,7 @@ final class ProducerSession {
       return;
     }
     ended = true;
-    isWaitingForDiskSpace = false;
+    backpressure = null;
     writer.close();
     ProducerException error =
         new ProducerException(
@@ -235,7 +244,26 @@ final class ProducerSession {
     }
   }
 
-  private boolean endIfTimedOut(List<String> storageAlarms) {
+  private void updateBackpressure() {
+    if (ended || !writer.isJournalFull()) {
+      backpressure = null;
+      return;
+    }
+    long nowNanos = loop.getMonotonicNanos();
+    if (backpressure == null) {
+      backpressureStartNanos = nowNanos;
+    }
+    backpressure =
+        new Backpressure(
+            Duration.ofNanos(nowNanos - backpressureStartNanos), describeBackpressure());
+  }
+
+  private String describeBackpressure() {
+    return "the ingest nodes have no disk space"
+        + (storageAlarms.isEmpty() ? "" : ". " + storageAlarms.get(0));
+  }
+
+  private boolean endIfTimedOut() {
     ProducerRequest oldest =
         appendedRequests.isEmpty() ? waitingRequests.peek() : appendedRequests.peek();
     boolean lacksCredit = appendedRequests.isEmpty() && !(isWaitingForCommit && writer.hasCredit());
@@ -250,10 +278,7 @@ final class ProducerSession {
           "no acknowledgement within %d ms, because %s"
               .formatted(
                   options.timeout().toMillis(),
-                  lacksCredit
-                      ? "the ingest nodes have no disk space"
-                          + (storageAlarms.isEmpty() ? "" : ". " + storageAlarms.get(0))
-                      : "two ingest replicas are unreachable"));
+                  lacksCredit ? describeBackpressure() : "two ingest replicas are unreachable"));
       return true;
     }
     return false;

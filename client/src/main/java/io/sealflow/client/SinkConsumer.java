@@ -87,6 +87,11 @@ public final class SinkConsumer implements AutoCloseable {
     return fetcher.hasReachedOpeningEnd(cursor);
   }
 
+  /** Returns whether the replicas of every shard have reported its end since the opening. */
+  public boolean isOpeningEndKnown() {
+    return fetcher.isOpeningEndKnown();
+  }
+
   /** Returns whether all records before {@code ends} have been returned; ignores other logs. */
   public boolean hasReached(Collection<LogPosition> ends) {
     return ends.stream().allMatch(end -> sinkLogs.hasReached(cursor, end));

@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches the entries of a sink into a bounded queue, one pipeline version after the other. It runs
- * on the event loop, apart from {@link #takeItem}, {@link #hasReachedOpeningEnd} and {@link
- * #close}.
+ * on the event loop, apart from {@link #takeItem}, {@link #hasReachedOpeningEnd}, {@link
+ * #isOpeningEndKnown} and {@link #close}.
  */
 final class SinkFetcher {
   private static final long MAX_QUEUED_BYTES = 16 << 20;
@@ -129,6 +129,10 @@ final class SinkFetcher {
   boolean hasReachedOpeningEnd(Cursor cursor) {
     Cursor end = endQuery.getEnd();
     return end != null && !cursor.isBehind(end);
+  }
+
+  boolean isOpeningEndKnown() {
+    return endQuery.getEnd() != null;
   }
 
   void close() {

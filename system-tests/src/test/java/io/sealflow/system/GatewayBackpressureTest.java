@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -29,6 +30,10 @@ class GatewayBackpressureTest {
   private static final String PRODUCERS = "/v1/sources/events/producers/";
   private static final String EVENT =
       "{\"time\":\"2026-01-01T10:00:00Z\",\"text\":\"" + "x".repeat(200_000) + "\"}";
+
+  /** Blank lines count toward the estimated size of a request, and take no disk space. */
+  private static final String PADDING = "\n".repeat(25_000);
+
   private static final String PERMIT_REFUSAL = "still waiting for the ingest nodes";
 
   @TempDir Path directory;
@@ -37,17 +42,23 @@ class GatewayBackpressureTest {
   /** About 107 of these requests fit in the memory for those that wait without permits. */
   @Test
   void sealsAndCommitsPassEventsThatWaitForDiskSpace() throws Exception {
-    checkBackpressure(177, PERMIT_REFUSAL);
+    checkBackpressure(177, EVENT);
   }
 
   @Test
   void eventsThatWaitForDiskSpaceLeavePermitsToOtherProducers() throws Exception {
-    checkBackpressure(70, "no disk space");
+    checkBackpressure(70, EVENT);
 
     assertThat(refusals).noneMatch(refusal -> refusal.contains(PERMIT_REFUSAL));
   }
 
-  private void checkBackpressure(int producerCount, String expectedRefusal) throws Exception {
+  /** About 12 of these requests fit in the memory for decoded records. */
+  @Test
+  void largeRequestsThatWaitForDiskSpaceLeaveMemoryToOtherProducers() throws Exception {
+    checkBackpressure(40, EVENT + PADDING);
+  }
+
+  private void checkBackpressure(int producerCount, String body) throws Exception {
     LocalCluster cluster =
         LocalCluster.start(
             directory,
@@ -61,10 +72,20 @@ class GatewayBackpressureTest {
       var firstRefusal = new CountDownLatch(1);
       for (int index = 0; index < producerCount; index++) {
         String name = "stalled-" + index;
-        var _ = executor.submit(() -> postEvents(gateway, name, expectedRefusal, firstRefusal));
+        var _ = executor.submit(() -> postEvents(gateway, name, body, firstRefusal));
       }
 
       assertThat(firstRefusal.await(5, TimeUnit.MINUTES)).isTrue();
+      String laggingBody = body.replace("xx", "").replace("T10", "T09");
+      AtomicInteger savedCount = new AtomicInteger();
+      waitUntil(
+          "a producer with credit has saved 20 requests",
+          () ->
+              gateway
+                          .post(PRODUCERS + "0/events?first_sequence=" + savedCount, laggingBody)
+                          .status()
+                      == 200
+                  && savedCount.incrementAndGet() == 20);
       waitUntil(
           "the seal is saved",
           () -> gateway.post(PRODUCERS + "0/seal", "{\"before\":\"end\"}").status() == 200);
@@ -78,17 +99,17 @@ class GatewayBackpressureTest {
 
   /** Repeats failed requests until the thread is interrupted. */
   private int postEvents(
-      GatewayClient gateway, String name, String expectedRefusal, CountDownLatch firstRefusal)
+      GatewayClient gateway, String name, String body, CountDownLatch firstRefusal)
       throws Exception {
     int sequence = 0;
     while (!Thread.currentThread().isInterrupted()) {
-      Reply reply = gateway.post(PRODUCERS + name + "/events?first_sequence=" + sequence, EVENT);
+      Reply reply = gateway.post(PRODUCERS + name + "/events?first_sequence=" + sequence, body);
       if (reply.status() == 200) {
         sequence++;
         continue;
       }
       refusals.add(reply.body());
-      if (reply.body().contains(expectedRefusal)) {
+      if (reply.body().contains("no disk space")) {
         firstRefusal.countDown();
       }
       Thread.sleep(1000);

@@ -159,13 +159,17 @@ final class ProducerEndpoints {
           boolean isEarlierRetry = producer.findEarlierDefinition(firstSequence) != null;
           EventsBody records =
               body.withSchema(RecordInput.getInputSchema(current, isLegacyRetry, isEarlierRetry));
-          try (var _ = eventPermits.acquirePermit(request, producer, unreservedBytes)) {
-            if (sessions.mayPrecedeSession(request, sourceName, name)) {
-              refuseSupersededRequest(records, producer, firstSequence);
-            }
-            request.checkCredential();
-            records.sendRecords(sender);
-          }
+          eventPermits.runWithPermit(
+              request,
+              producer,
+              unreservedBytes,
+              _ -> {
+                if (sessions.mayPrecedeSession(request, sourceName, name)) {
+                  refuseSupersededRequest(records, producer, firstSequence);
+                }
+                request.checkCredential();
+                records.sendRecords(sender);
+              });
           sendOutcome(request, producer, sender, List.copyOf(rejections.values()));
         });
   }

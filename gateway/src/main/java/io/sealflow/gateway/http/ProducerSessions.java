@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ProducerSessions {
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
-  private static final Duration OUTCOME_TIMEOUT = Duration.ofSeconds(30);
+  static final Duration OUTCOME_TIMEOUT = Duration.ofSeconds(30);
 
   /**
    * A session that turns out to be fenced within this time counts as fenced before the request.

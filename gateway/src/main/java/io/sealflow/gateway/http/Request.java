@@ -131,11 +131,15 @@ final class Request {
   /** As {@link #reserveMemory}, but other requests use this one's permit while it waits. */
   void reserveMemoryWithoutPermit(MemoryPool pool, long byteCount) {
     if (!pool.isExempt(byteCount)) {
-      Semaphore permits = Objects.requireNonNull(heldPermits);
+      Semaphore permits = getHeldPermits();
       releasePermit();
       reserveMemory(pool, byteCount);
       acquirePermit(permits);
     }
+  }
+
+  Semaphore getHeldPermits() {
+    return Objects.requireNonNull(heldPermits);
   }
 
   void acquirePermit(Semaphore permits) {

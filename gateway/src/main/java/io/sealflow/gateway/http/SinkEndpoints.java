@@ -55,7 +55,7 @@ final class SinkEndpoints {
     long waitEndNanos = System.nanoTime() + wait.minus(request.getAge()).toNanos();
     SinkRead read = new SinkRead(request, options, limit, waitEndNanos);
     for (Outcome outcome = Outcome.WAITING; outcome != Outcome.COMPLETE; ) {
-      try (var probePermit = outages.acquireProbePermit(sink)) {
+      try (var probePermit = outages.acquireProbePermit(request, sink)) {
         do {
           outcome = read.runTimeSlice(probePermit != null);
         } while (probePermit != null && outcome == Outcome.UNANSWERED);
@@ -100,15 +100,21 @@ final class SinkEndpoints {
 
     Outcome runTimeSlice(boolean isProbe) throws IOException, InterruptedException {
       request.reserveMemory(memory, READ_BYTES);
+      if (!isProbe && outages.hasOutage(options.sink())) {
+        // The outage was detected during the wait for memory.
+        request.releaseMemory();
+        return Outcome.WAITING;
+      }
       Outcome outcome;
       try (SinkConsumer consumer = client.openConsumer(options).join()) {
         long startNanos = System.nanoTime();
         SinkCopier copier = new SinkCopier(consumer, body, limit, false);
         outcome = copyRecords(consumer, copier, isProbe);
         request.setHeader("Sealflow-Cursor", copier.getCursor().toString());
-        if (consumer.hasCaughtUp() || isFull(copier)) {
+        // One shard can fill the response before the others answer, or although they never do.
+        if (consumer.hasCaughtUp() || (isFull(copier) && consumer.isOpeningEndKnown())) {
           outages.recordAnswer(options.sink());
-        } else {
+        } else if (System.nanoTime() - startNanos > FIRST_TIME_SLICE.toNanos()) {
           outages.recordUnansweredRead(options.sink(), startNanos);
         }
       }
@@ -146,7 +152,7 @@ final class SinkEndpoints {
           } else if (isProbe || memory.hasWaitingRequests()) {
             return Outcome.WAITING;
           }
-        } else if (elapsedNanos > getTimeout(wait, isProbe && hasRecords).toNanos()) {
+        } else if (elapsedNanos > getTimeout(wait, isProbe, hasRecords).toNanos()) {
           return hasRecords ? Outcome.COMPLETE : Outcome.TIMED_OUT;
         } else if (!hasRecords
             && elapsedNanos > timeSlice.toNanos()
@@ -157,8 +163,11 @@ final class SinkEndpoints {
       return Outcome.COMPLETE;
     }
 
-    private Duration getTimeout(Duration wait, boolean isProbeWithRecords) {
-      return isProbeWithRecords ? timeSlice : wait.plus(READ_TIMEOUT);
+    private Duration getTimeout(Duration wait, boolean isProbe, boolean hasRecords) {
+      if (hasRecords && isProbe) {
+        return timeSlice;
+      }
+      return hasRecords && memory.hasWaitingRequests() ? READ_TIMEOUT : wait.plus(READ_TIMEOUT);
     }
   }
 
