@@ -268,6 +268,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [A threshold that lost its order could not be planned, or was not monotone](bug-removed-order.md)
 - [A removed filter ran before its guard](bug-removed-filter-guard.md)
 - [A threshold was not monotone for rows stored upstream](bug-stored-ranges.md)
+- [Values of earlier versions reached a threshold placed `none`](bug-earlier-value-ranges.md)
 - [A full journal cancelled the replacement that added a retention](bug-retention-at-full-journal.md)
 - [Reordered fields changed the results of a kept component](bug-reordered-tie-fields.md)
 - [A repeated `produce --max-lateness` advanced no seal](bug-repeated-file-seal.md)

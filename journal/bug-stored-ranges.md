@@ -12,5 +12,4 @@
 
 **Test.** `StoredRangesTest`.
 
-**Open.** An independent, model-run test of this fix found three more ways to diverge, whose cases are expected to fail. In `waiting-record-joins-row-of-new-range` and `new-join-stores-rows-of-earlier-range`, `StoredRanges` ignores the earlier definitions of maps.
-In `threshold-diverges-on-own-aggregates`, it ignores the threshold's own negative sums as factors of a product. No further fix has been tried.
+An independent, model-run test of this fix found [four gaps](bug-earlier-value-ranges.md).

@@ -65,7 +65,7 @@ final class ConfluenceRule {
 
   private StreamRanges getRanges() {
     if (ranges == null) {
-      ranges = RangeRule.deriveRanges(pipeline, graph, Map.of());
+      ranges = RangeRule.deriveRanges(pipeline, graph, Map.of(), _ -> List.of());
     }
     return ranges;
   }

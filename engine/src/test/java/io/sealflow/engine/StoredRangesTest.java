@@ -2,11 +2,15 @@ package io.sealflow.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealflow.model.RuleVersion;
+import io.sealflow.model.load.PipelineFiles;
 import io.sealflow.plan.StoredPlans;
 import io.sealflow.planner.Bundles;
 import io.sealflow.planner.change.ChangeAnalyzer;
 import io.sealflow.planner.change.ChangeReport;
 import io.sealflow.protocol.topology.Bundle;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -28,6 +32,138 @@ class StoredRangesTest {
   private static final String WITHOUT_THRESHOLD = "sinks: [fees]\n";
   private static final String ORDERED = THRESHOLD.formatted(true);
   private static final String UNORDERED = THRESHOLD.formatted(false);
+  private static final String WAITING_RATINGS =
+      """
+      components:
+        unique: {type: deduplicate, input: local, by: [key], order_by: [time]}
+        rated: {type: map, input: unique, add: {points: 'greatest(value, %d)'}}
+      """;
+  private static final String JOIN =
+      "  joined: {type: join, kind: latest, inputs: {left: local, right: ratings}, on: [key]}\n"
+          + "  ratings: {type: map, input: rated, select: {time: time, key: key, points: points}}\n";
+
+  @Test
+  void waitingRecordCanJoinARowOfTheNewRange() {
+    String text =
+        """
+        components:
+          rated: {type: map, input: local, add: {points: 'greatest(value, %d)'}}
+          scored: {type: map, input: joined, add: {score: 'greatest(points, %d)'}}
+          alerts: {type: threshold, input: scored, by: [key, day], when: sum(score) >= 100}
+        %ssinks: [alerts]
+        """;
+    Bundle next = createBundle(text.formatted(-1000, 0, JOIN));
+
+    assertRefused(analyzeChange(createBundle(text.formatted(0, -1000, JOIN)), next));
+    applyChange(createBundle(text.formatted(0, 1, JOIN)), next);
+  }
+
+  @Test
+  void newJoinStoresTheResultsOfAnEarlierMap() {
+    Bundle first = createBundle(WAITING_RATINGS.formatted(-1000) + "sinks: [rated]\n");
+    String joined = WAITING_RATINGS.formatted(0) + JOIN;
+    Bundle second = createBundle(joined + "sinks: [rated, joined]\n");
+    Bundle running = applyChange(first, second, "joined");
+
+    assertRefused(analyzeChange(running, createBundle(joined + formatThreshold("joined"))));
+    assertThat(StoredPlans.read(applyChange(running, second)).catalog().getHistory())
+        .isEqualTo(StoredPlans.read(running).catalog().getHistory());
+  }
+
+  @Test
+  void newThresholdIgnoresTheWindowsOfWaitingRecords() {
+    Bundle first = createBundle(WAITING_RATINGS.formatted(-1000) + "sinks: [rated]\n");
+    Bundle running =
+        applyChange(first, createBundle(WAITING_RATINGS.formatted(0) + formatThreshold("rated")));
+
+    applyChange(running, createBundle(WAITING_RATINGS.formatted(1) + formatThreshold("rated")));
+  }
+
+  @Test
+  void storedAggregateCountsOnlyWhereItsValueDecidesTheDirection() {
+    String text =
+        """
+        components:
+          rated: {type: map, input: unsealed, add: {points: 'least(greatest(value, %d), 1000)'}}
+          alerts: {type: threshold, input: rated, by: [key], when: %s >= 100, force_order: %s}
+        sinks: [alerts]
+        """;
+    String product = "sum(points) * count(*)";
+    Bundle first = createBundle(text.formatted(-1000, product, false));
+    Bundle ordered = applyChange(first, createBundle(text.formatted(0, product, true)));
+    Bundle unordered = createBundle(text.formatted(0, product, false));
+
+    assertRefused(analyzeChange(first, unordered));
+    assertRefused(analyzeChange(ordered, unordered));
+    assertThat(
+            ChangeAnalyzer.analyze(
+                    new ChangeAnalyzer.Running(first, Map.of(), Map.of()),
+                    unordered,
+                    Set.of(),
+                    Set.of("alerts"))
+                .getRefusals())
+        .isEmpty();
+    applyChange(
+        createBundle(text.formatted(-1000, "sum(points)", false)),
+        createBundle(text.formatted(0, "sum(points)", false)));
+  }
+
+  @Test
+  void newJoinStoresTheValuesOfAnEarlierTable() {
+    String text =
+        """
+        components:
+          unique: {type: deduplicate, input: local, by: [key], order_by: [time]}
+          rated: {type: lookup, input: unique, table: points.csv, on: [key], fields: {key: int64, points: {type: int64, min: %d}}}
+        """;
+    String joined = text.formatted(0) + JOIN;
+    Bundle second = createLookupBundle(joined + "sinks: [rated, joined]\n", 5);
+    Bundle third = createLookupBundle(joined + formatThreshold("joined"), 5);
+    String first = text.formatted(-5) + "sinks: [rated]\n";
+
+    assertRefused(
+        analyzeChange(applyChange(createLookupBundle(first, -5), second, "joined"), third));
+    applyChange(applyChange(createLookupBundle(first, 4), second, "joined"), third);
+  }
+
+  @Test
+  void stateThatAnEarlierReleaseHasReplacedMayHoldAnyValue() {
+    Bundle released = Bundles.planBundle(createBundle(50, 50, WITHOUT_THRESHOLD), RuleVersion.V2);
+    Bundle upgraded =
+        analyzeReplacedVersion(released, createBundle(50, 50, WITHOUT_THRESHOLD)).bundle();
+    Bundle next = createBundle(50, 50, UNORDERED);
+
+    assertRefused(analyzeReplacedVersion(released, next));
+    assertRefused(analyzeReplacedVersion(upgraded, next));
+    applyChange(released, next);
+  }
+
+  @Test
+  void thresholdOfAnEarlierReleaseIsRefusedOnlyIfItsOperandsChange() {
+    String text = COMPONENTS.formatted(50, 10) + UNORDERED;
+    Bundle running = Bundles.planBundle(createBundle(text), RuleVersion.V2);
+    for (String next :
+        List.of(text, text.replace(">= 100", "> 200"), text.replace("{fee:", "{copy: key, fee:"))) {
+      ChangeReport report = analyzeReplacedVersion(running, createBundle(next));
+      assertThat(report.getRefusals()).isEmpty();
+      running = report.bundle();
+    }
+
+    assertRefused(analyzeReplacedVersion(running, createBundle(50, 50, UNORDERED)));
+  }
+
+  @Test
+  void acceptanceDoesNotCoverAnotherAggregate() {
+    Bundle running =
+        applyChange(createBundle(10, 10, UNORDERED), createBundle(60, 50, UNORDERED), "alerts");
+
+    assertRefused(
+        ChangeAnalyzer.analyze(
+            new ChangeAnalyzer.Running(running, Map.of(), Map.of()),
+            createBundle(60, 50, UNORDERED.replace("sum(fee)", "sum(fee - 10)")),
+            Set.of(),
+            Set.of("alerts")));
+  }
 
   @Test
   void newThresholdIsRefusedAfterAnEarlierEdit() {
@@ -90,7 +226,35 @@ class StoredRangesTest {
   }
 
   private static Bundle createBundle(int minAmount, int discount, String suffix) {
+    return createBundle(COMPONENTS.formatted(minAmount, discount) + suffix);
+  }
+
+  private static Bundle createBundle(String componentsAndSinks) {
+    return Bundles.create(PipelineFixture.getText(componentsAndSinks), Map.of());
+  }
+
+  private static Bundle createLookupBundle(String componentsAndSinks, int points) {
+    byte[] table = ("key,points\n1," + points + "\n").getBytes(StandardCharsets.UTF_8);
     return Bundles.create(
-        PipelineFixture.getText(COMPONENTS.formatted(minAmount, discount) + suffix), Map.of());
+        new PipelineFiles(
+            "pipeline.yaml",
+            PipelineFixture.getText(componentsAndSinks),
+            Map.of("points.csv", table)),
+        List.of(),
+        Map.of());
+  }
+
+  private static String formatThreshold(String input) {
+    return "  alerts: {type: threshold, input: %s, by: [key, day], when: sum(points) >= 100}\nsinks: [rated, alerts]\n"
+        .formatted(input);
+  }
+
+  private static ChangeReport analyzeReplacedVersion(Bundle running, Bundle next) {
+    return ChangeAnalyzer.analyze(
+        new ChangeAnalyzer.Running(
+            running, Map.of(), Map.of(), List.of(), List.of(), List.of(), true),
+        next,
+        Set.of(),
+        Set.of());
   }
 }

@@ -21,16 +21,26 @@ import java.util.stream.Stream;
  * Interval arithmetic over expressions of type int64, timestamp or bool.
  *
  * @param fields the range of each integer field of the input
+ * @param aggregatedFields the ranges in all records that the aggregates hold; contains {@code
+ *     fields}
  * @param assumptions narrower ranges of fields and aggregates, where a condition holds
  */
-public record ExpressionRanges(Map<String, Range> fields, Map<Expression, Range> assumptions) {
+public record ExpressionRanges(
+    Map<String, Range> fields,
+    Map<String, Range> aggregatedFields,
+    Map<Expression, Range> assumptions) {
   /** One group would need 140 years at two million records a second to exceed it. */
   private static final long MAX_COUNT = 1L << 53;
 
   private static final Range ZERO = Range.of(0, 0);
 
   public ExpressionRanges(Map<String, Range> fields) {
-    this(fields, Map.of());
+    this(fields, fields, Map.of());
+  }
+
+  /** Returns these ranges for aggregates that may already hold records within {@code stored}. */
+  public ExpressionRanges withAggregatedFields(ExpressionRanges stored) {
+    return new ExpressionRanges(fields, stored.fields, assumptions);
   }
 
   /** Returns the values of {@code expression} where it neither is null nor fails. */
@@ -67,7 +77,7 @@ public record ExpressionRanges(Map<String, Range> fields, Map<Expression, Range>
   public ExpressionRanges assume(Expression subject, Range range) {
     Map<Expression, Range> narrowed = new HashMap<>(assumptions);
     narrowed.merge(subject, range, Range::intersect);
-    return new ExpressionRanges(fields, narrowed);
+    return new ExpressionRanges(fields, aggregatedFields, narrowed);
   }
 
   /** Returns false only if {@code condition} is never true. */
@@ -160,10 +170,14 @@ public record ExpressionRanges(Map<String, Range> fields, Map<Expression, Range>
   }
 
   private Range computeAggregate(Aggregate aggregate) {
+    ExpressionRanges aggregated = new ExpressionRanges(aggregatedFields);
     return switch (aggregate.function()) {
       case COUNT, COUNT_DISTINCT -> Range.of(0, MAX_COUNT);
-      case SUM -> getArgumentRange(aggregate).combine(Range.of(1, MAX_COUNT), BigInteger::multiply);
-      case MIN, MAX, AVG -> getArgumentRange(aggregate);
+      case SUM ->
+          aggregated
+              .getArgumentRange(aggregate)
+              .combine(Range.of(1, MAX_COUNT), BigInteger::multiply);
+      case MIN, MAX, AVG -> aggregated.getArgumentRange(aggregate);
     };
   }
 
@@ -255,7 +269,7 @@ public record ExpressionRanges(Map<String, Range> fields, Map<Expression, Range>
     common.keySet().retainAll(other.assumptions.keySet());
     common.replaceAll(
         (subject, range) -> range.span(Objects.requireNonNull(other.assumptions.get(subject))));
-    return new ExpressionRanges(fields, common);
+    return new ExpressionRanges(fields, aggregatedFields, common);
   }
 
   private static Expression expandCandidates(Expression.In in) {

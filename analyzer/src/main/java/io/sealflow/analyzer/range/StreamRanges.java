@@ -8,6 +8,7 @@ import io.sealflow.model.Signature;
 import io.sealflow.model.Source;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.NamedExpression;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,17 +50,27 @@ public final class StreamRanges {
 
   /** Widens the fields of {@code stream} so that they include those of {@code ranges}. */
   public void includeRanges(String stream, Map<String, Range> ranges) {
-    Objects.requireNonNull(rangesByStream.get(stream))
-        .replaceAll((name, range) -> range.span(ranges.getOrDefault(name, Range.EMPTY)));
+    includeRanges(Objects.requireNonNull(rangesByStream.get(stream)), ranges);
+  }
+
+  private static void includeRanges(Map<String, Range> target, Map<String, Range> added) {
+    target.replaceAll((name, range) -> range.span(added.getOrDefault(name, Range.EMPTY)));
   }
 
   /**
-   * Widens the ranges of {@code output} by what its inputs now give; returns whether they changed.
+   * Widens the ranges of {@code output} by what its inputs now give under {@code component} and
+   * under each of its {@code variants}; returns whether they changed.
    */
-  public boolean updateOutput(Component component, Signature.Output output) {
+  public boolean updateOutput(
+      Component component, Signature.Output output, List<ComponentVariant> variants) {
     Map<String, Range> previous = getRanges(output.stream()).fields();
     boolean isExact = updateCounts.merge(output.stream(), 1, Integer::sum) <= MAX_EXACT_UPDATES;
-    Map<String, Range> ranges = deriveRanges(component, output.schema());
+    Map<String, Range> ranges = deriveRanges(component, Map.of(), output.schema());
+    for (ComponentVariant variant : variants) {
+      includeRanges(
+          ranges, deriveRanges(variant.component(), variant.inputConditions(), output.schema()));
+      includeRanges(ranges, variant.tableRanges());
+    }
     ranges.replaceAll(
         (name, range) -> {
           Range old = Objects.requireNonNull(previous.get(name));
@@ -80,9 +91,24 @@ public final class StreamRanges {
             range.max().equals(old.max()) ? old.max() : limits.max());
   }
 
-  private Map<String, Range> deriveRanges(Component component, Schema schema) {
+  private List<ExpressionRanges> getInputRanges(
+      Component component, Map<Integer, Expression> inputConditions) {
+    List<ExpressionRanges> inputs = new ArrayList<>();
+    component.getInputs().forEach(input -> inputs.add(getRanges(input.stream())));
+    inputConditions.forEach(
+        (index, condition) -> {
+          Map<String, Range> fields = new HashMap<>(inputs.get(index).fields());
+          applyCondition(condition, fields);
+          inputs.set(index, new ExpressionRanges(fields));
+        });
+    return inputs;
+  }
+
+  private Map<String, Range> deriveRanges(
+      Component component, Map<Integer, Expression> inputConditions, Schema schema) {
     Map<String, Range> ranges = createRanges(schema, Range::getDeclared);
-    ExpressionRanges input = getRanges(component.getInputs().getFirst().stream());
+    List<ExpressionRanges> inputs = getInputRanges(component, inputConditions);
+    ExpressionRanges input = inputs.getFirst();
     if (!(component instanceof Component.Custom)) {
       component
           .signature()
@@ -94,20 +120,13 @@ public final class StreamRanges {
     switch (component) {
       case Component.Filter filter -> applyCondition(filter.where(), ranges);
       case Component.Mapping mapping -> addComputedFields(mapping.fields(), input, ranges);
-      case Component.Union union ->
-          union
-              .getInputs()
-              .forEach(
-                  each ->
-                      getRanges(each.stream())
-                          .fields()
-                          .forEach((name, range) -> ranges.merge(name, range, Range::span)));
+      case Component.Union _ ->
+          inputs.forEach(
+              each ->
+                  each.fields().forEach((name, range) -> ranges.merge(name, range, Range::span)));
       case Component.Join join ->
           join.getRightCopies()
-              .forEach(
-                  (copy, original) ->
-                      copyRange(
-                          getRanges(join.getInputs().getLast().stream()), original, ranges, copy));
+              .forEach((copy, original) -> copyRange(inputs.getLast(), original, ranges, copy));
       case Component.Aggregate aggregate -> {
         addComputedFields(aggregate.compute(), input, ranges);
         Optional.ofNullable(aggregate.having()).ifPresent(having -> applyCondition(having, ranges));

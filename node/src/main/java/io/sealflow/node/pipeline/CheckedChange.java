@@ -63,7 +63,8 @@ public record CheckedChange(
                 futureEventTimes,
                 versions.topology().sources().stream().map(Source::name).toList(),
                 status.unboundedSources(),
-                status.sourcesSealedAhead()),
+                status.sourcesSealedAhead(),
+                active.number() > 1),
             bundle,
             overrides.accepted,
             overrides.reset);

@@ -6,6 +6,7 @@ import io.sealflow.model.Component;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
 import io.sealflow.model.Source;
+import io.sealflow.operators.RecordVersions;
 import io.sealflow.operators.custom.CustomFactory;
 import io.sealflow.plan.Plan;
 import io.sealflow.plan.StoredPlans;
@@ -45,6 +46,7 @@ public final class ChangeAnalyzer {
    * @param earlierSources those of earlier versions, which a source of the same name continues
    * @param unboundedSources those with events whose times were not recorded
    * @param sourcesSealedAhead those whose seals may have fired timers beyond their last event time
+   * @param isReplacement whether it has replaced another version
    */
   public record Running(
       Bundle bundle,
@@ -52,17 +54,22 @@ public final class ChangeAnalyzer {
       Map<String, Long> futureEventTimes,
       List<String> earlierSources,
       List<String> unboundedSources,
-      List<String> sourcesSealedAhead) {
-    /** Creates a version that has all sources of its cluster, and knows their event times. */
+      List<String> sourcesSealedAhead,
+      boolean isReplacement) {
+    /**
+     * Creates a version that has all sources of its cluster, and knows their event times and its
+     * stored ranges.
+     */
     public Running(
         Bundle bundle, Map<String, Long> lastEventTimes, Map<String, Long> futureEventTimes) {
-      this(bundle, lastEventTimes, futureEventTimes, List.of(), List.of(), List.of());
+      this(bundle, lastEventTimes, futureEventTimes, List.of(), List.of(), List.of(), false);
     }
   }
 
   private final PlannedVersion before;
   private final PlannedVersion after;
   private final StreamGraph runningGraph;
+  private final StoredRanges runningRanges;
   private final Map<String, Long> futureEventTimes;
   private final List<String> earlierSources;
   private final List<String> unboundedSources;
@@ -84,6 +91,7 @@ public final class ChangeAnalyzer {
     before = PlannedVersion.read(running.bundle(), definitionIds);
     after = PlannedVersion.read(bundle, definitionIds);
     runningGraph = before.plan().graph().startAfter(running.lastEventTimes());
+    runningRanges = StoredRanges.readRanges(before, running.isReplacement());
     details = new ChangeDetails(before, after);
     for (String name : after.analysis().components().keySet()) {
       if (before.hasState(name)) {
@@ -115,13 +123,19 @@ public final class ChangeAnalyzer {
         (_, change) -> addFiredTimerRisk(addUnknownTimeRisk(addFutureEventRisk(change))));
     List<String> restoredNames =
         comparisons.keySet().stream().filter(name -> !losesState(name)).sorted().toList();
-    StoredRanges storedRanges = StoredRanges.inheritRanges(before, after, restoredNames);
-    changes.replaceAll((_, change) -> addMonotonicityRisk(change, storedRanges));
     for (String name : before.analysis().components().keySet()) {
       changes.computeIfAbsent(name, this::analyzeDropped);
     }
 
     var versionPlanner = new RecordVersionPlanner(before, after, changes);
+    RecordVersions recordVersions = versionPlanner.createVersions();
+    var variants =
+        new ComponentVariants(
+            after,
+            recordVersions,
+            name -> findWindowStart(Objects.requireNonNull(changes.get(name))) != null);
+    StoredRanges storedRanges = runningRanges.inheritRanges(after, variants, restoredNames);
+    changes.replaceAll((_, change) -> addMonotonicityRisk(change, storedRanges));
     versionPlanner
         .getRisks()
         .forEach(
@@ -134,11 +148,7 @@ public final class ChangeAnalyzer {
                     .catalog()
                     .withHistory(
                         StateHistories.extendHistory(
-                            before,
-                            after,
-                            restoredNames,
-                            versionPlanner.createVersions(),
-                            storedRanges)),
+                            before, after, restoredNames, recordVersions, storedRanges)),
                 PlannerOptions.parse(after.bundle().options()),
                 findWindowStarts(changes))
             .withKeptShardings(
@@ -240,13 +250,15 @@ public final class ChangeAnalyzer {
   /** A reset of the threshold leaves the rows upstream, so it does not accept this risk. */
   private ComponentChange addStoredRangeRisk(ComponentChange change, StoredRanges storedRanges) {
     String name = change.name();
-    if (!storedRanges.breaksMonotonicity(name) || wasStoredRangeAccepted(name)) {
+    boolean hasWaitingRows =
+        change.start() == ComponentStart.RESTORED && DelayedStreams.isBuffered(before, name, 0);
+    if (!storedRanges.breaksMonotonicity(name, hasWaitingRows) || wasStoredRangeAccepted(name)) {
       return change;
     }
     return change
         .addRisk(
             new Risk(
-                "it is placed none, but its 'when' may not be monotone for the rows that components upstream have stored under other definitions",
+                "it is placed none, but its 'when' may not be monotone for the stored rows, waiting records or aggregates of earlier pipeline versions",
                 "'force_order: true' orders its input; pass --accept "
                     + name
                     + " once no such row remains"))
@@ -254,8 +266,8 @@ public final class ChangeAnalyzer {
   }
 
   private boolean wasStoredRangeAccepted(String name) {
-    return StoredRanges.readRanges(before).breaksMonotonicity(name)
-        && StateHistories.hasEqualUpstream(before, after, name);
+    return runningRanges.breaksMonotonicity(name, false)
+        && ThresholdInputs.hasEqualOperands(before, after, name);
   }
 
   private boolean hasRunningTimers(String name) {

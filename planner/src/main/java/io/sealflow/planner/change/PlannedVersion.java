@@ -40,6 +40,10 @@ record PlannedVersion(Bundle bundle, Analysis analysis, Plan plan, Definitions d
     return Arrays.deepEquals(bundle.jars().toArray(), other.bundle.jars().toArray());
   }
 
+  boolean hasEqualTextAndJars(PlannedVersion other) {
+    return bundle.pipelineText().equals(other.bundle.pipelineText()) && hasEqualJars(other);
+  }
+
   boolean hasOtherCode(PlannedVersion next, String name) {
     return hasOtherCode(name, next, name);
   }

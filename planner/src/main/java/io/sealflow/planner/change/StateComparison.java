@@ -437,8 +437,7 @@ final class StateComparison {
    * An unchanged class is not configured, so that a controller can compare two plans of one bundle.
    */
   private boolean hasEqualClass() {
-    return before.bundle().pipelineText().equals(after.bundle().pipelineText())
-        && before.hasEqualJars(after);
+    return before.hasEqualTextAndJars(after);
   }
 
   /** A slot keeps its value by its name, or else by its position among those of its type. */

@@ -113,7 +113,8 @@ final class StateHistories {
         || !hasEqualUpstream(before, after, name);
   }
 
-  static boolean hasEqualUpstream(PlannedVersion before, PlannedVersion after, String name) {
+  private static boolean hasEqualUpstream(
+      PlannedVersion before, PlannedVersion after, String name) {
     return describeUpstream(before, name).equals(describeUpstream(after, name));
   }
 
