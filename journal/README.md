@@ -306,6 +306,9 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [A delivered record could be skipped](bug-skip-of-delivered-record.md)
 - [A burst of a custom component filled the workers' disks](bug-custom-burst-fills-disks.md)
 - [A skip also applied to equal records that the component could process](bug-skip-of-equal-records.md)
+- [Replicas began a skip at different equal records](bug-skip-point.md)
+- [A skip took a delivered equal record of the same step](bug-skip-within-step.md)
+- [A delivered record could be skipped while neither voter could report](bug-skip-without-voters.md)
 - [A key-range seal released no sliding window or interval join](bug-sliding-key-seal.md)
 - [A record with an extreme time appeared in `errors` once for each sliding window](bug-sliding-overflow-errors.md)
 - [A sliding aggregate lost its open windows when its aggregates changed](bug-sliding-state-layout.md)

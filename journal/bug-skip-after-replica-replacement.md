@@ -13,6 +13,6 @@ a skip needs each committed row from one of the two (`CommittedOutputCheck`). A 
 
 **Cost.** A field in `ShardStatus`, of at most 32 KiB for each output of a stopped replica. If both replicas lack more than 4,096 distinct rows, the skip waits for the third.
 
-**Still open:** `skip-without-voting-replicas`. Only workers store a computed log. If the remaining voter is down too, the leader knows the committed offset only from that replica's last report.
+**Remained:** [the case in which the other voter is down too](bug-skip-without-voters.md).
 
 **Test.** `ReplacedReplicaSkipTest`.

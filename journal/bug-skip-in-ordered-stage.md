@@ -15,4 +15,4 @@ The controllers count only the stops in the last cut, because two replicas may t
 
 **Test.** `PoisonRecordTest.skipInAnOrderedStageKeepsDeliveredEqualRecords`, `PoisonDecisionTest.equalRecordsInDifferentCutsAreDifferentStops`.
 
-**Open.** An independent, model-run test of this fix found the same in mode `ARRIVAL`, where no cut separates the stops at two equal records. `arrival-skip-takes-delivered-equal-records` is expected to fail, as is `skip-takes-delivered-record-of-step` for a large step. No further fix has been tried.
+**Superseded** by [skip points](bug-skip-point.md), which also cover mode `ARRIVAL`, and by [a check within a step](bug-skip-within-step.md).

@@ -32,7 +32,10 @@ class PoisonDecisionTest {
           int cutOffset = cutOffsets.get(placement.nodes().indexOf(nodeId));
           ShardStatus.PoisonStop stop =
               new ShardStatus.PoisonStop(
-                  record, decisionCount, new PoisonDecisions.InputPoint(List.of(), cutOffset, 0));
+                  record,
+                  decisionCount,
+                  new PoisonDecisions.InputPoint(List.of(), cutOffset, 0),
+                  ShardStatus.SkipMode.FROM_CHECKPOINT);
           return new ShardStatus(
               0, 0, List.of(), 0, List.of(), null, true, null, 0, 0, stop, record.getId());
         };

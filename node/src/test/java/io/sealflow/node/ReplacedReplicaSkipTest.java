@@ -17,24 +17,15 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Two replicas stop at a delivered record: one was down, and the other has lost its disk. */
 class ReplacedReplicaSkipTest extends PoisonFixture {
   @ParameterizedTest
   @CsvSource({"NONE, false", "NONE, true", "SEAL, false", "SEAL, true", "ORDER, false"})
   void deliveredRecordCannotBeSkipped(Placement placement, boolean isThirdReplicaDown) {
-    startProducer(placement, 1);
-    simulation.runFor(Duration.ofSeconds(3));
+    deliverRecordAndWipeVoter(placement);
     List<SimulatedNode> workers = getWorkers();
-    workers.get(1).crash();
-    simulation.runFor(Duration.ofSeconds(3));
-    SinkConsumer consumer = await(client.openConsumer(ConsumerOptions.of("subject.out")));
-    await(producer.send(List.of(0L, POISON_ID)));
-    await(producer.seal(HOUR));
-    simulation.runUntil(() -> HourlyTotalsJob.pollBatch(consumer) != null, Duration.ofSeconds(30));
-    workers.get(2).crash();
-    workers.get(2).getDisk().wipe();
-    REMAINING_FAILURES.set(Integer.MAX_VALUE);
     workers.subList(1, 3).forEach(SimulatedNode::restart);
     simulation.runFor(Duration.ofSeconds(20));
     assertThat(getAlarms()).hasSize(2).allMatch(alarm -> alarm.contains("skip-record"));
@@ -52,6 +43,73 @@ class ReplacedReplicaSkipTest extends PoisonFixture {
     assertThat(getAlarms()).isEmpty();
     assertThat(readColumn("subject.out", "id")).containsExactly(POISON_ID);
     assertThat(readColumn("errors", "code")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "SEAL", "FOLD", "ORDER"})
+  void deliveredRecordCannotBeSkippedIfNoVoterReports(Placement placement) {
+    deliverRecordAndWipeVoter(placement);
+    SimulatedNode voter = getWorkers().getFirst();
+    voter.crash();
+    simulation.getNodes().stream()
+        .filter(node -> !node.equals(voter))
+        .forEach(SimulatedNode::restart);
+    simulation.runFor(Duration.ofSeconds(40));
+
+    assertThat(getAlarms()).hasSize(2);
+    assertThatThrownBy(this::skipRecord).hasMessageContaining("may have been delivered");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "SEAL", "FOLD", "ORDER"})
+  void twoReplicasThatRestartAfterTheirStopCanSkip(Placement placement) {
+    startProducer(placement, 1);
+    sendHour(0);
+    getWorkers().getFirst().crash();
+    REMAINING_FAILURES.set(Integer.MAX_VALUE);
+    sendHour(1);
+    await(producer.send(List.of(2 * HOUR, 250L)));
+    await(producer.seal(3 * HOUR));
+
+    for (int count = 0; count < 2; count++) {
+      simulation.runFor(Duration.ofSeconds(10));
+      getWorkers().subList(1, 3).forEach(SimulatedNode::restart);
+      simulation.runFor(Duration.ofSeconds(20));
+      skipRecord();
+    }
+
+    assertThat(readColumn("errors", "code")).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SEAL", "ORDER"})
+  void firstReplicasOfAVersionCanSkipWithoutTheThird(Placement placement) {
+    startProducer(placement, 1);
+    sendHour(0);
+    getWorkers().getFirst().crash();
+    simulation.runFor(Duration.ofSeconds(5));
+    replacePipeline(placement, 2);
+    REMAINING_FAILURES.set(Integer.MAX_VALUE);
+    sendHour(1);
+
+    skipRecord();
+
+    assertThat(readColumn("errors", "code")).containsExactly("POISON_RECORD");
+  }
+
+  private void deliverRecordAndWipeVoter(Placement placement) {
+    startProducer(placement, 1);
+    simulation.runFor(Duration.ofSeconds(3));
+    List<SimulatedNode> workers = getWorkers();
+    workers.get(1).crash();
+    simulation.runFor(Duration.ofSeconds(3));
+    SinkConsumer consumer = await(client.openConsumer(ConsumerOptions.of("subject.out")));
+    await(producer.send(List.of(0L, POISON_ID)));
+    await(producer.seal(HOUR));
+    simulation.runUntil(() -> HourlyTotalsJob.pollBatch(consumer) != null, Duration.ofSeconds(30));
+    workers.get(2).crash();
+    workers.get(2).getDisk().wipe();
+    REMAINING_FAILURES.set(Integer.MAX_VALUE);
   }
 
   /** A trailing byte makes the jar a correction that reproduces the delivered output. */

@@ -18,6 +18,7 @@ import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.simulator.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -82,6 +83,42 @@ public class WaitingPoisonRecordTest extends PoisonFixture {
     assertThat(readColumn("errors", "code")).containsExactly("POISON_RECORD");
   }
 
+  /** One replica gets the queries after their seal, so the merged stop points include them. */
+  @Test
+  void eachSkipTakesOneQueryIfReplicasApplyItsSealInDifferentOrders() {
+    pipelineTemplate = QUERY_PIPELINE;
+    startProducer(Placement.NONE, 1);
+    Producer queries = await(client.openProducer(ProducerOptions.of("queries", "0")));
+    await(producer.seal(HOUR));
+    simulation.runFor(Duration.ofSeconds(10));
+    getWorkers().getFirst().crash();
+    getWorkers()
+        .forEach(
+            worker ->
+                worker.getDisk().setSyncLatency(Duration.ofMillis(400), Duration.ofMillis(401)));
+    getWorkers().getLast().crash();
+    await(queries.send(List.of(HOUR, POISON_ID)));
+    await(queries.send(List.of(HOUR, POISON_ID)));
+    await(queries.send(List.of(HOUR, 1L)));
+    simulation.runFor(Duration.ofSeconds(1));
+    await(producer.seal(2 * HOUR));
+    simulation.runFor(Duration.ofSeconds(20));
+    restartWithoutQueries(getWorkers().subList(0, 1));
+    simulation.runFor(Duration.ofSeconds(5));
+    simulation.getNetwork().setFilter((_, _, _) -> true);
+    getWorkers().getLast().restart();
+
+    for (int count = 0; count < 2; count++) {
+      simulation.runFor(Duration.ofSeconds(30));
+      skipRecord();
+    }
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(getAlarms()).isEmpty();
+    assertThat(readColumn("subject.out", "id")).containsExactly(1L);
+    assertThat(readColumn("errors", "code")).hasSize(2);
+  }
+
   private void restartWithDelayedQueries(Duration delay) {
     pipelineTemplate = QUERY_PIPELINE;
     startProducer(Placement.NONE, 1);
@@ -100,6 +137,11 @@ public class WaitingPoisonRecordTest extends PoisonFixture {
     getWorkers().forEach(SimulatedNode::crash);
     await(producer.seal(2 * HOUR));
     await(queries.send(List.of(0L, 3L)));
+    restartWithoutQueries(getWorkers());
+    simulation.runFor(delay);
+  }
+
+  private void restartWithoutQueries(List<SimulatedNode> workers) {
     simulation
         .getNetwork()
         .setFilter(
@@ -107,10 +149,9 @@ public class WaitingPoisonRecordTest extends PoisonFixture {
                 !(message instanceof FeedMessages.Poll poll
                     && poll.opens().stream()
                         .anyMatch(open -> open.start().group().equals(QUERY_LOGS))));
-    for (SimulatedNode worker : getWorkers()) {
+    for (SimulatedNode worker : workers) {
       worker.getDisk().setSyncLatency(Duration.ofMillis(1), Duration.ofMillis(2));
       worker.restart();
     }
-    simulation.runFor(delay);
   }
 }

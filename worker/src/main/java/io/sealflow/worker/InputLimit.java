@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides how far a running replica may read. In order of precedence, it stops at a boundary until
  * it has a checkpoint there, at the {@link ProcessedInput} of earlier runs until it has reached
- * that, where it is while its replay is suspended, or at a barrier.
+ * that, where it is while its replay is suspended, or at a barrier. On its way to any of these, it
+ * pauses at each of the {@link SkipPoints}.
  */
 final class InputLimit {
   /** About 5 s. Peers that stop at an earlier boundary never let the output commit. */
@@ -31,6 +32,12 @@ final class InputLimit {
   private final boolean isSwitchPoint;
   private final List<String> settledComponents;
   private final @Nullable ProcessedInput processedInput;
+  private final SkipPoints skipPoints;
+  private @Nullable Frontier nextSkipPoint;
+
+  /** The limit apart from {@link #nextSkipPoint}. */
+  private @Nullable Frontier requestedLimit;
+
   private boolean awaitsCheckpoint;
   private @Nullable InputPosition lastPosition;
   private int idleTickCount;
@@ -55,7 +62,10 @@ final class InputLimit {
       Checkpointer checkpointer,
       CheckpointStore store,
       ShardProgram program,
-      @Nullable Frontier poisonBoundary) {
+      @Nullable Frontier poisonBoundary,
+      SkipPoints skipPoints) {
+    this.skipPoints = skipPoints;
+    nextSkipPoint = skipPoints.findNextPoint(replica.getFrontier());
     this.context = context;
     this.replica = replica;
     this.checkpointer = checkpointer;
@@ -75,13 +85,14 @@ final class InputLimit {
         isSwitchPoint ? ShardProgram.findCustomComponents(context, program.pipeline()) : List.of();
     awaitsCheckpoint = isSwitchPoint || poisonBoundary != null;
     if (awaitsCheckpoint) {
-      replica.setInputLimit(isSwitchPoint ? program.switchPoint() : poisonBoundary);
+      requestedLimit = isSwitchPoint ? program.switchPoint() : poisonBoundary;
     } else if (processedInput != null
         && !context.metadata().isSwitching()
         && !context.hasReached(replica.getFrontier(), processedInput.getFrontier())) {
       replayEnd = processedInput.getFrontier();
-      replica.setInputLimit(replayEnd);
+      requestedLimit = replayEnd;
     }
+    applyLimit();
   }
 
   /**
@@ -98,6 +109,12 @@ final class InputLimit {
   void recordProcessedInput() {
     if (processedInput != null) {
       processedInput.releaseOutput(replica);
+    }
+    if (nextSkipPoint != null
+        && replica.isAtInputLimit()
+        && replica.getFrontier().hasReached(nextSkipPoint)) {
+      nextSkipPoint = skipPoints.findNextPoint(replica.getFrontier());
+      applyLimit();
     }
     if (replayEnd != null && replica.isAtInputLimit()) {
       liftLimit();
@@ -130,7 +147,8 @@ final class InputLimit {
     } else if (!isSuspended || context.metadata().isSwitching()) {
       liftLimit();
     } else if (!replica.hasInputLimit()) {
-      replica.setInputLimit(replica.getFrontier());
+      requestedLimit = replica.getFrontier();
+      applyLimit();
     }
     return false;
   }
@@ -156,10 +174,24 @@ final class InputLimit {
     return isSwitchPoint && hasCheckpoint;
   }
 
-  /** The barrier may have changed meanwhile, and its limits replace the lifted one. */
   private void liftLimit() {
     replayEnd = null;
-    if (replica.hasInputLimit()) {
+    if (requestedLimit != null) {
+      requestedLimit = null;
+      applyLimit();
+    }
+  }
+
+  /** The barrier may have changed meanwhile, and its limits replace a lifted one. */
+  private void applyLimit() {
+    Frontier limit =
+        nextSkipPoint == null
+                || (requestedLimit != null && nextSkipPoint.hasReached(requestedLimit))
+            ? requestedLimit
+            : nextSkipPoint;
+    if (limit != null) {
+      replica.setInputLimit(limit);
+    } else if (replica.hasInputLimit()) {
       replica.setInputLimit(null);
       barrier.onReplacementChange();
     }

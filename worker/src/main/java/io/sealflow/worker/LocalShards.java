@@ -8,6 +8,7 @@ import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.NodeRecord;
 import io.sealflow.protocol.metadata.PipelineVersion;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.ShardPlacement;
@@ -20,10 +21,12 @@ import io.sealflow.worker.shard.ShardContext;
 import io.sealflow.worker.shard.ShardId;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +46,11 @@ final class LocalShards {
   private final Map<ShardId, ShardHost> hosts = new LinkedHashMap<>();
   private final Map<ShardId, FinishedShard> finishedShards = new LinkedHashMap<>();
   private final Map<ShardId, FinalCheckpoint> finalCheckpoints = new LinkedHashMap<>();
+
+  /** The shards that were placed before this process registered, or at an earlier update. */
+  private final Set<ShardId> existingShards = new HashSet<>();
+
+  private boolean isRegistered;
   private EventLoop.@Nullable Timer deletionTimer;
 
   LocalShards(
@@ -58,6 +66,25 @@ final class LocalShards {
     this.shardsDirectory = shardsDirectory;
     CheckpointEndpoint.setHandlers(node.network(), this::findEndpoint);
     new ProgressExchange(node, metadata, hosts);
+    trackRegistration();
+    metadata.addListener(_ -> trackRegistration());
+  }
+
+  /** Metadata that names this process includes each shard that an earlier one has run. */
+  private void trackRegistration() {
+    if (!isRegistered) {
+      updateExistingShards();
+      NodeRecord record = metadata.getNode(node.node().id());
+      isRegistered = record != null && record.incarnation() == node.incarnation();
+    }
+  }
+
+  private void updateExistingShards() {
+    existingShards.clear();
+    metadata
+        .getShardPlacements()
+        .forEach(
+            placement -> existingShards.add(new ShardId(placement.stage(), placement.shard())));
   }
 
   /** Returns the replicas of the active version. */
@@ -127,6 +154,7 @@ final class LocalShards {
         openFinishedShard(id, createStore(id), new long[outputCount]);
       }
     }
+    updateExistingShards();
     if (deletionTimer != null) {
       deletionTimer.cancel();
     }
@@ -141,7 +169,8 @@ final class LocalShards {
             pipeline,
             createStore(id),
             old ->
-                finalCheckpoints.computeIfAbsent(old, _ -> openCheckpoint(old, createStore(old))));
+                finalCheckpoints.computeIfAbsent(old, _ -> openCheckpoint(old, createStore(old))),
+            isRegistered && !existingShards.contains(id));
     hosts.put(id, host);
     host.start();
   }

@@ -1,6 +1,7 @@
 package io.sealflow.worker;
 
 import io.sealflow.protocol.control.ShardStatus.PoisonStop;
+import io.sealflow.protocol.control.ShardStatus.SkipMode;
 import io.sealflow.protocol.engine.CallbackPolicy;
 import io.sealflow.protocol.engine.PoisonRecordException;
 import io.sealflow.protocol.engine.RecordOccurrence;
@@ -8,10 +9,12 @@ import io.sealflow.protocol.id.PoisonRecord;
 import io.sealflow.protocol.metadata.PoisonDecisions.Decision;
 import io.sealflow.protocol.metadata.PoisonDecisions.InputPoint;
 import io.sealflow.protocol.wire.RecordCodec;
+import io.sealflow.protocol.wire.SinceRevision;
 import io.sealflow.worker.checkpoint.CheckpointStore;
 import io.sealflow.worker.checkpoint.Manifest;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.ShardContext;
+import io.sealflow.worker.shard.ShardScheduler;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -30,18 +33,21 @@ final class PoisonRecords {
    * A failed callback. It is tried again after a decision, or if the node starts with other limits.
    *
    * @param isFirstAttempt false if this replica has stored output of later input in an earlier run
+   * @param recordNumber the {@link #recordCount} at the failure
+   * @param predecessorOffsets see {@link PredecessorVotes#getEndOffsets}
    */
   public record Marker(
       PoisonStop stop,
       String message,
       boolean isFirstAttempt,
       long timeoutMillis,
-      long heapBytes) {}
+      long heapBytes,
+      @SinceRevision(3) long recordNumber,
+      @SinceRevision(3) long @Nullable [] predecessorOffsets) {}
 
   /**
-   * A run without a known record, up to a checkpoint at the {@link ProcessedInput} or, in an
-   * ordered mode, at the marker's point. A skip would otherwise apply to an equal record whose
-   * output has been released.
+   * A run without a known record, up to a checkpoint at the {@link ProcessedInput}. A skip would
+   * otherwise apply to an equal record whose output has been released.
    */
   private enum EqualRecordReplay {
     NOT_STARTED,
@@ -53,6 +59,7 @@ final class PoisonRecords {
   private final CheckpointStore store;
   private final Duration timeout;
   private final FailedOccurrences occurrences;
+  private final PredecessorVotes predecessorVotes;
   private List<Decision> decisions = List.of();
   private @Nullable Marker marker;
   private EqualRecordReplay equalRecordReplay = EqualRecordReplay.NOT_STARTED;
@@ -63,7 +70,18 @@ final class PoisonRecords {
    */
   private @Nullable Frontier replayEnd;
 
-  PoisonRecords(ShardContext context, CheckpointStore store, Duration timeout) {
+  /**
+   * The value-identified records since the last boundary. It tells equal records of one cut or step
+   * apart, between which no checkpoint can lie.
+   */
+  private long recordCount;
+
+  PoisonRecords(
+      ShardContext context,
+      CheckpointStore store,
+      Duration timeout,
+      PredecessorVotes predecessorVotes) {
+    this.predecessorVotes = predecessorVotes;
     this.context = context;
     this.store = store;
     this.timeout = timeout;
@@ -73,8 +91,7 @@ final class PoisonRecords {
   /** Reads the decisions and the marker for a new run of the replica. */
   void load() {
     decisions = context.getPoisonDecisions();
-    byte[] bytes = store.readMarker();
-    marker = bytes == null ? null : CODEC.decode(bytes);
+    marker = store.readMarker(CODEC);
     if (marker != null
         && (marker.stop.decisionCount() != decisions.size()
             || marker.timeoutMillis != timeout.toMillis()
@@ -117,8 +134,16 @@ final class PoisonRecords {
     return true;
   }
 
+  void onBoundary() {
+    recordCount = 0;
+  }
+
   boolean hasNewDecision() {
     return context.getPoisonDecisions().size() != decisions.size();
+  }
+
+  SkipPoints getSkipPoints() {
+    return new SkipPoints(context, decisions);
   }
 
   /**
@@ -126,6 +151,7 @@ final class PoisonRecords {
    * ends the node, after which the marker stops only this shard.
    */
   CallbackPolicy createPolicy(ShardProgram program, Supplier<ShardReplica> replica) {
+    SkipPoints skipPoints = getSkipPoints();
     return new CallbackPolicy(
         timeout,
         getSkippedRecords(),
@@ -133,7 +159,10 @@ final class PoisonRecords {
         marker == null || equalRecordReplay == EqualRecordReplay.RUNNING
             ? null
             : marker.stop.record(),
+        () -> !isBeforeMarker(replica.get()),
         occurrences.getOccurrences(),
+        record -> skipPoints.getSkipLimit(record, replica.get()::getCompletedFrontier),
+        () -> recordCount++,
         failure -> {
           if (equalRecordReplay == EqualRecordReplay.RUNNING) {
             // A first attempt's marker would repeat the replay, and the exit, after each restart.
@@ -159,10 +188,7 @@ final class PoisonRecords {
         known == null
             || (known.isFirstAttempt && equalRecordReplay == EqualRecordReplay.NOT_STARTED);
     if (replayEnd == null && mayReplay && !context.hasCorrection()) {
-      Frontier processed =
-          known != null && isEarlierEqualRecord(known, replica)
-              ? context.toFrontier(known.stop.point())
-              : ProcessedInput.readFrontier(context, store);
+      Frontier processed = ProcessedInput.readFrontier(context, store);
       if (!context.hasReached(replica.getCompletedFrontier(), processed)) {
         replayEnd = processed;
         equalRecordReplay = known == null ? equalRecordReplay : EqualRecordReplay.RUNNING;
@@ -172,11 +198,11 @@ final class PoisonRecords {
     return storeFailure(failure, program, replica);
   }
 
-  /** All runs of an ordered shard meet the record of {@code known} at the same point. */
-  private boolean isEarlierEqualRecord(Marker known, ShardReplica replica) {
-    return context.getStage().mode().isOrdered()
-        && !context.hasReached(
-            replica.getCompletedFrontier(), context.toFrontier(known.stop.point()));
+  /** All runs of an ordered shard meet the marker's record at its point, after any equal ones. */
+  private boolean isBeforeMarker(ShardReplica replica) {
+    return marker != null
+        && context.getStage().mode().isOrdered()
+        && !SkipPoints.hasReached(context, replica.getCompletedFrontier(), marker.stop.point());
   }
 
   /** Ends a running {@link EqualRecordReplay}; returns true if another run must follow. */
@@ -203,10 +229,16 @@ final class PoisonRecords {
    */
   private boolean storeFailure(
       PoisonRecordException failure, ShardProgram program, ShardReplica replica) {
+    if (isBeforeMarker(replica)) {
+      marker = null;
+    }
+    // After a correction, no run repeats the processed input first.
+    Frontier processed =
+        context.hasCorrection() ? ProcessedInput.readFrontier(context, store) : replayEnd;
     boolean isRecomputing =
         replica.isRecomputing()
-            || (replayEnd != null
-                && !context.hasReached(replica.getCompletedFrontier(), replayEnd));
+            || (processed != null
+                && !context.hasReached(replica.getCompletedFrontier(), processed));
     Marker known = findMarker(failure);
     boolean hasRunCallback = finishEqualRecordReplay() || known == null;
     replayEnd = null;
@@ -214,24 +246,58 @@ final class PoisonRecords {
     InputPoint point =
         (program.switchPoint() == null ? replica.getCompletedFrontier() : getCheckpointedFrontier())
             .toInputPoint();
-    marker =
-        new Marker(
-            new PoisonStop(
-                failure.getRecord(),
-                decisions.size(),
-                marker == null ? point : point.merge(marker.stop.point())),
-            known == null ? String.valueOf(failure.getMessage()) : known.message,
-            known == null
-                ? !isRecomputing
-                : known.isFirstAttempt && !(isRecomputing && isEarlierEqualRecord(known, replica)),
-            timeout.toMillis(),
-            Runtime.getRuntime().maxMemory());
-    store.writeMarker(CODEC.encode(marker));
+    storeMarker(failure, replica, point, isRecomputing);
     RecordOccurrence occurrence = failure.getOccurrence();
     if (occurrence != null && (occurrence.isCounted() || !isRecomputing)) {
       occurrences.addOccurrence(occurrence);
     }
     return !hasRunCallback;
+  }
+
+  private void storeMarker(
+      PoisonRecordException failure,
+      ShardReplica replica,
+      InputPoint point,
+      boolean isRecomputing) {
+    Marker known = findMarker(failure);
+    boolean isFirstAttempt = known == null ? !isRecomputing : known.isFirstAttempt;
+    predecessorVotes.updateEndOffsets(replica);
+    // A replica votes for nothing beyond a known record, so the marker's offsets are still valid.
+    predecessorVotes.lowerEndOffsets(known == null ? null : known.predecessorOffsets);
+    marker =
+        new Marker(
+            new PoisonStop(
+                failure.getRecord(),
+                decisions.size(),
+                marker == null ? point : point.merge(marker.stop.point()),
+                isFirstAttempt ? selectSkipMode(failure, replica) : SkipMode.FORBIDDEN),
+            known == null ? String.valueOf(failure.getMessage()) : known.message,
+            isFirstAttempt,
+            timeout.toMillis(),
+            Runtime.getRuntime().maxMemory(),
+            known == null ? recordCount : known.recordNumber,
+            predecessorVotes.getEndOffsets());
+    store.writeMarker(CODEC.encode(marker));
+  }
+
+  /**
+   * A run with a known record stops at the first one to which a skip would apply. That of a
+   * computed log must not precede a stored entry.
+   */
+  private SkipMode selectSkipMode(PoisonRecordException failure, ShardReplica replica) {
+    if (!failure.isValueIdentified()) {
+      return SkipMode.FROM_CHECKPOINT;
+    }
+    if (context.getStage().mode().hasWrittenOutputs()) {
+      return replica.getRunningStep() == ShardScheduler.NO_STEP
+          ? SkipMode.FROM_POINT
+          : SkipMode.FROM_STEP;
+    }
+    // Runs flush at different records, so stored entries alone do not show an earlier record.
+    Marker known = findMarker(failure);
+    return known != null && recordCount < known.recordNumber && replica.isRecomputing()
+        ? SkipMode.FORBIDDEN
+        : SkipMode.FROM_CHECKPOINT;
   }
 
   private void deleteMarker() {
@@ -256,7 +322,8 @@ final class PoisonRecords {
     return new PoisonStop(
         new PoisonRecord(context.getStage().name(), 0, "an exception outside of callbacks"),
         decisions.size(),
-        context.getInitialFrontier().toInputPoint());
+        context.getInitialFrontier().toInputPoint(),
+        SkipMode.FROM_CHECKPOINT);
   }
 
   /**
@@ -275,7 +342,8 @@ final class PoisonRecords {
         : new PoisonStop(
             decisions.getLast().record(),
             decisions.size(),
-            getCheckpointedFrontier().toInputPoint());
+            getCheckpointedFrontier().toInputPoint(),
+            SkipMode.FORBIDDEN);
   }
 
   private Frontier getCheckpointedFrontier() {
@@ -286,7 +354,13 @@ final class PoisonRecords {
   /** Returns the cause and the remedies of the marker, which must exist. */
   String describeMarker() {
     String retry = "raise the setting callback_timeout or memory and restart the workers";
-    return Objects.requireNonNull(marker).isFirstAttempt
+    if (Objects.requireNonNull(marker).isFirstAttempt
+        && marker.stop.skipMode() == SkipMode.FORBIDDEN) {
+      return ("%s. A skip would also apply to an equal record that may have been delivered, so deploy"
+              + " a corrected jar with --replace, or %s")
+          .formatted(marker.message, retry);
+    }
+    return marker.isFirstAttempt
         ? ("%s. Send it to the sink errors with 'sealflow cluster skip-record %s', deploy a"
                 + " corrected jar with --replace, or %s")
             .formatted(marker.message, marker.stop.record().getId(), retry)

@@ -54,6 +54,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   private final StateTransfer transfer;
   private final ShardReport report;
   private final PoisonRecords poisonRecords;
+  private final PredecessorVotes predecessorVotes;
   private ShardState state = new Loading();
   private ShardProgram program;
 
@@ -68,7 +69,8 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
       WorkerResources resources,
       CompiledPipeline pipeline,
       CheckpointStore store,
-      Function<ShardId, FinalCheckpoint> finalCheckpoints) {
+      Function<ShardId, FinalCheckpoint> finalCheckpoints,
+      boolean isNewShard) {
     this.store = store;
     this.finalCheckpoints = finalCheckpoints;
     this.resources = resources;
@@ -78,8 +80,12 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     task = resources.scheduler().createTask(() -> callGuarded(this::runQuantum));
     checkpointTask = resources.scheduler().createTask(() -> callGuarded(this::continueCheckpoint));
     checkpointTask.setBackground(true);
-    poisonRecords = new PoisonRecords(context, store, resources.settings().callbackTimeout());
-    report = new ShardReport(context, store, resources.dependencies(), task, this::getState);
+    predecessorVotes = new PredecessorVotes(context, isNewShard);
+    poisonRecords =
+        new PoisonRecords(context, store, resources.settings().callbackTimeout(), predecessorVotes);
+    report =
+        new ShardReport(
+            context, store, resources.dependencies(), task, this::getState, predecessorVotes);
     transfer = new StateTransfer(context, store, resources.scheduler(), report, this);
   }
 
@@ -144,6 +150,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   void onTick(long nodeCheckpointNanos) {
     boolean isDiskShort = !resources.journal().hasCredit();
     report.onTick();
+    predecessorVotes.updateEndOffsets(state.replica());
     transfer.onTick(isDiskShort || !resources.hasSpillSpace().getAsBoolean());
     task.setBackground(!transfer.isNeededForQuorum());
     if (state instanceof Stopped stopped && stopped.isPoisoned() && transfer.isOvertaken()) {
@@ -233,6 +240,9 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
 
   private boolean processInput(Running running) {
     ShardReplica replica = running.replica();
+    if (replica.isAtBoundary()) {
+      poisonRecords.onBoundary();
+    }
     boolean hasWorked =
         (replica.isAtBoundary() && running.checkpointer().onBoundary())
             || replica.processInput()
@@ -382,7 +392,14 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
             resources.settings().checkpointInterval());
 
     InputLimit limit =
-        new InputLimit(context, replica, checkpointer, store, program, poisonRecords.getBoundary());
+        new InputLimit(
+            context,
+            replica,
+            checkpointer,
+            store,
+            program,
+            poisonRecords.getBoundary(),
+            poisonRecords.getSkipPoints());
     state = new Running(replica, checkpointer, limit, null);
   }
 

@@ -45,6 +45,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -265,11 +266,18 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
   private boolean processRequiredInput() {
     for (OutputLog output : outputs) {
       Frontier required = output.getRequiredFrontier();
-      if (required != null && processInput(required)) {
+      if (required != null && processInput(limitStep(required))) {
         return true;
       }
     }
     return false;
+  }
+
+  /** The feeds enforce the offsets of the input limit, but not its step. */
+  private Frontier limitStep(Frontier required) {
+    return inputLimit == null || required.step() <= inputLimit.step()
+        ? required
+        : new Frontier(required.feeds(), required.cutOffset(), inputLimit.step());
   }
 
   private boolean lacksSpillSpace() {
@@ -519,10 +527,21 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
     }
   }
 
-  List<ComputedPrefix> getComputedPrefixes() {
+  List<ComputedPrefix> getComputedPrefixes(long[] predecessorOffsets) {
     return context.getStage().mode().hasWrittenOutputs()
         ? missingRowScans.stream().map(MissingRowScan::getPrefix).toList()
-        : getOutputPositions().stream().map(end -> ComputedPrefix.ofOffset(end.offset())).toList();
+        : IntStream.range(0, outputs.size())
+            .mapToObj(
+                index ->
+                    new ComputedPrefix(
+                        outputs.get(index).getPosition().offset(),
+                        new long[0],
+                        predecessorOffsets[index]))
+            .toList();
+  }
+
+  long[] getPeerStoredOffsets() {
+    return outputs.stream().mapToLong(OutputLog::getPeerStoredOffset).toArray();
   }
 
   void close() {

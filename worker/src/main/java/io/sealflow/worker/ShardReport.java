@@ -35,6 +35,7 @@ final class ShardReport {
   private final LogDependencies dependencies;
   private final ShardScheduler.Task task;
   private final Supplier<ShardState> states;
+  private final PredecessorVotes predecessorVotes;
   private int diskWaitTickCount;
   private int heapWaitTickCount;
   private boolean isOutOfStateMemory;
@@ -52,7 +53,9 @@ final class ShardReport {
       CheckpointStore store,
       LogDependencies dependencies,
       ShardScheduler.Task task,
-      Supplier<ShardState> states) {
+      Supplier<ShardState> states,
+      PredecessorVotes predecessorVotes) {
+    this.predecessorVotes = predecessorVotes;
     this.context = context;
     this.store = store;
     this.dependencies = dependencies;
@@ -163,7 +166,7 @@ final class ShardReport {
                 .toList()
             : List.of(),
         state instanceof Stopped stopped && stopped.isPoisoned() && stopped.replica() != null
-            ? stopped.replica().getComputedPrefixes()
+            ? stopped.replica().getComputedPrefixes(predecessorVotes.getEndOffsets())
             : List.of());
   }
 

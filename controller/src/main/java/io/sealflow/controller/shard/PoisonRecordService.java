@@ -14,6 +14,7 @@ import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.control.ControlException.Code;
 import io.sealflow.protocol.control.ShardStatus;
 import io.sealflow.protocol.control.ShardStatus.PoisonStop;
+import io.sealflow.protocol.control.ShardStatus.SkipMode;
 import io.sealflow.protocol.id.PoisonRecord;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.Deployment;
@@ -25,9 +26,11 @@ import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.ShardPlacement;
 import io.sealflow.protocol.topology.Stage;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -58,6 +61,7 @@ public final class PoisonRecordService {
     TopologyLookup.requireDeployment(metadata);
     boolean isReported = false;
     boolean isSkipped = false;
+    boolean isForbidden = false;
     for (ShardPlacement placement : metadata.getActivePlacements()) {
       // The id has no component, so a skipped one can stop the shard again in another component.
       isSkipped |=
@@ -70,16 +74,30 @@ public final class PoisonRecordService {
               .filter(candidate -> candidate.getId().equals(id))
               .findFirst()
               .orElse(null);
-      List<Integer> nodes = record == null ? List.of() : findNodesAtLastOccurrence(record, stops);
+      isForbidden |=
+          stops.values().stream()
+              .anyMatch(
+                  stop -> stop.record().equals(record) && stop.skipMode() == SkipMode.FORBIDDEN);
+      List<Integer> nodes =
+          record == null ? List.of() : findNodesAtLastOccurrence(placement, record, stops);
       isReported |= record != null;
       if (record != null && nodes.size() >= QUORUM) {
         requireComputedOutput(placement, nodes, id);
-        addDecision(placement, new Decision(record, nodes, null), transaction);
+        addDecision(
+            placement,
+            createSkip(placement, record, nodes, nodes.stream().map(stops::get).toList()),
+            transaction);
         isSkipped = true;
       }
     }
     if (isSkipped) {
       return new Done();
+    }
+    if (isForbidden) {
+      throw new ControlException(
+          Code.CONFLICT,
+          "the record '%s', or an equal one to which the skip would apply, may have been delivered. Deploy a corrected jar, or raise the setting callback_timeout or memory and restart the workers"
+              .formatted(id));
     }
     throw isReported
         ? new ControlException(
@@ -91,6 +109,34 @@ public final class PoisonRecordService {
             ("no shard has stopped at a record '%s' that can be skipped; see the alarms in"
                     + " 'sealflow cluster status'")
                 .formatted(id));
+  }
+
+  /**
+   * Replicas that take rows in the order of arrival may have stopped at different equal records. So
+   * the skip begins after all input that one of them has processed. If that includes the step for
+   * which the record has waited, it includes the record. Each replica then skips one equal record,
+   * which gives all of them the same multiset of output.
+   */
+  private Decision createSkip(
+      ShardPlacement placement, PoisonRecord record, List<Integer> nodes, List<PoisonStop> stops) {
+    InputPoint point =
+        stops.stream().map(PoisonStop::point).reduce(InputPoint::merge).orElseThrow();
+    if (getStage(placement).mode().isOrdered()) {
+      return new Decision(record, nodes, null, point, false);
+    }
+    if (stops.stream().allMatch(stop -> stop.skipMode() == SkipMode.FROM_CHECKPOINT)) {
+      return new Decision(record, nodes, null);
+    }
+    // A record that stops the shard again lies before its own skip point.
+    boolean isSingleSkip =
+        getDecisions(placement).stream()
+                .anyMatch(old -> old.skipPoint() != null && old.record().equals(record))
+            || stops.stream()
+                .anyMatch(
+                    stop ->
+                        stop.skipMode() == SkipMode.FROM_STEP
+                            && stop.point().step() < point.step());
+    return new Decision(record, nodes, null, isSingleSkip ? null : point, isSingleSkip);
   }
 
   /** One of {@code stoppedNodes} may have replaced a replica that voted for the record's output. */
@@ -105,7 +151,7 @@ public final class PoisonRecordService {
         && !CommittedOutputCheck.isOutputComputed(stopped, reports.getLastStatuses(placement))) {
       throw new ControlException(
           Code.CONFLICT,
-          "the record '%s' may have been delivered: the stopped replicas on the nodes %s have not reproduced all committed output of the shard. Retry when the third replica has stopped at it, deploy a corrected jar, or raise the setting callback_timeout or memory and restart the workers"
+          "the record '%s' may have been delivered: the stopped replicas on the nodes %s have not reproduced all output that the shard may have committed. Start the third replica if it is down and retry when it has stopped at the record, deploy a corrected jar, or raise the setting callback_timeout or memory and restart the workers"
               .formatted(id, stoppedNodes));
     }
   }
@@ -188,19 +234,31 @@ public final class PoisonRecordService {
     return areAllDifferent ? List.copyOf(stops.keySet()) : findNodesAtRecord(record, stops);
   }
 
-  /** The other replicas may have delivered an equal record of an earlier cut. */
-  private static List<Integer> findNodesAtLastOccurrence(
-      PoisonRecord record, Map<Integer, PoisonStop> stops) {
+  /** The other replicas may have delivered an equal record of an earlier cut or inherited entry. */
+  private List<Integer> findNodesAtLastOccurrence(
+      ShardPlacement placement, PoisonRecord record, Map<Integer, PoisonStop> stops) {
     NavigableMap<Long, List<Integer>> nodesByCutOffset = new TreeMap<>();
     stops.forEach(
         (nodeId, stop) -> {
           if (record.equals(stop.record())) {
             nodesByCutOffset
-                .computeIfAbsent(stop.point().cutOffset(), _ -> new ArrayList<>())
+                .computeIfAbsent(getOrderOffset(placement, stop.point()), _ -> new ArrayList<>())
                 .add(nodeId);
           }
         });
-    return nodesByCutOffset.lastEntry().getValue();
+    return nodesByCutOffset.lastEntry().getValue().stream()
+        .filter(
+            nodeId -> Objects.requireNonNull(stops.get(nodeId)).skipMode() != SkipMode.FORBIDDEN)
+        .toList();
+  }
+
+  private long getOrderOffset(ShardPlacement placement, InputPoint point) {
+    return getStage(placement).mode().readsOneLog()
+        ? point.feedOffsets().stream()
+            .flatMapToLong(offsets -> Arrays.stream(offsets).skip(placement.shard()))
+            .findFirst()
+            .orElse(0)
+        : point.cutOffset();
   }
 
   private static List<Integer> findNodesAtRecord(

@@ -12,6 +12,7 @@ import io.sealflow.protocol.engine.RecordOccurrence;
 import io.sealflow.protocol.id.PoisonRecord;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
@@ -25,11 +26,12 @@ final class CallbackGuard implements GuardedCode {
   private record CapturedCallback(
       CallbackPolicy getPolicy,
       PoisonRecord describeCallback,
-      @Nullable RecordOccurrence occurrence)
+      @Nullable RecordOccurrence occurrence,
+      boolean isValueIdentified)
       implements GuardedCode {
     @Override
     public PoisonRecordException createFailure(String reason) {
-      return new PoisonRecordException(describeCallback, occurrence, reason);
+      return new PoisonRecordException(describeCallback, occurrence, isValueIdentified, reason);
     }
   }
 
@@ -46,6 +48,9 @@ final class CallbackGuard implements GuardedCode {
 
   /** Null if the identity of a callback does not include its state. */
   private final @Nullable LongSupplier stateHash;
+
+  /** Indexed by input. */
+  private final boolean[] hasUnorderedWrites;
 
   private final Map<Long, EqualRecordCounts> countsByHash = new TreeMap<>();
 
@@ -64,6 +69,12 @@ final class CallbackGuard implements GuardedCode {
     this.signature = signature;
     this.keySchema = keySchema;
     this.invocation = invocation;
+    hasUnorderedWrites = new boolean[signature.inputs().size()];
+    if (rules.isAtLeast(RuleVersion.V3) && stateHash == null) {
+      signature
+          .getWriters()
+          .forEach(input -> hasUnorderedWrites[signature.inputs().indexOf(input)] = true);
+    }
     listedHashes =
         Stream.of(
                 policy.skippedRecords().stream(),
@@ -83,6 +94,9 @@ final class CallbackGuard implements GuardedCode {
    * @throws PoisonRecordException if it is known to exceed the limits
    */
   boolean beginCallback() {
+    if (isValueIdentified()) {
+      policy.onValueIdentifiedRecord().run();
+    }
     if (listedHashes.length > 0
         && Arrays.binarySearch(
                 listedPrefixes, CallbackHashes.getPrefix(CallbackHashes.hashArguments(invocation)))
@@ -113,21 +127,29 @@ final class CallbackGuard implements GuardedCode {
             .mapToLong(RecordOccurrence::callbackCount)
             .findFirst()
             .orElse(counts.callbackCount());
-    long decisionCount =
-        policy.skippedRecords().stream().filter(record -> matchesRecord(record, hash)).count();
-    boolean isSkipped =
-        decisionCount > counts.skipCount() && counts.callbackCount() >= selectedCount;
+    int skipLimit = getSkipLimit(hash);
+    boolean isSkipped = skipLimit > counts.skipCount() && counts.callbackCount() >= selectedCount;
     PoisonRecord known = policy.knownRecord();
     if (!isSkipped
         && counts.callbackCount() == selectedCount
         && known != null
+        && policy.isKnownRecordDue().getAsBoolean()
         && known.equals(describeCallback())) {
-      throw new PoisonRecordException(known, "has exceeded its limits before");
+      throw new PoisonRecordException(
+          known, null, isValueIdentified(), "has exceeded its limits before");
     }
-    if (isUnorderedWrite()) {
+    if (isUnorderedWrite() || (isSkipped && skipLimit != CallbackPolicy.ALL_RECORDS)) {
       countsByHash.put(hash, counts.addRecord(isSkipped));
     }
     return isSkipped;
+  }
+
+  private int getSkipLimit(long hash) {
+    List<PoisonRecord> skipped =
+        policy.skippedRecords().stream().filter(record -> matchesRecord(record, hash)).toList();
+    return skipped.isEmpty() || isUnorderedWrite()
+        ? skipped.size()
+        : policy.skipLimit().applyAsInt(skipped.getFirst());
   }
 
   private boolean matchesRecord(PoisonRecord record, long hash) {
@@ -153,14 +175,18 @@ final class CallbackGuard implements GuardedCode {
   /** Returns the identity of the invocation's callback, which later invocations do not change. */
   GuardedCode captureCallback() {
     PoisonRecord record = describeCallback();
-    return new CapturedCallback(policy, record, findOccurrence(record));
+    return new CapturedCallback(policy, record, findOccurrence(record), isValueIdentified());
   }
 
   private boolean isUnorderedWrite() {
+    return invocation.callback == Invocation.Callback.RECORD
+        && hasUnorderedWrites[invocation.input];
+  }
+
+  private boolean isValueIdentified() {
     return rules.isAtLeast(RuleVersion.V3)
-        && stateHash == null
         && invocation.callback == Invocation.Callback.RECORD
-        && signature.getWriters().contains(signature.inputs().get(invocation.input));
+        && !hasUnorderedWrites[invocation.input];
   }
 
   Map<Long, EqualRecordCounts> getEqualRecordCounts() {

@@ -7,7 +7,9 @@ import io.sealflow.protocol.id.PoisonRecord;
 import io.sealflow.protocol.log.LogDependency;
 import io.sealflow.protocol.log.RecordEnd;
 import io.sealflow.protocol.metadata.PoisonDecisions.InputPoint;
+import io.sealflow.protocol.wire.SinceRevision;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,20 +89,38 @@ public record ShardStatus(
    * @param decisionCount the shard's decisions that it knows
    * @param point the input that it has processed
    */
-  public record PoisonStop(PoisonRecord record, int decisionCount, InputPoint point) {}
+  public record PoisonStop(
+      PoisonRecord record,
+      int decisionCount,
+      InputPoint point,
+      @SinceRevision(3) SkipMode skipMode) {
+    /** Selects the mode of the earlier releases if {@code skipMode} is absent. */
+    public PoisonStop {
+      skipMode = Objects.requireNonNullElse(skipMode, SkipMode.FROM_CHECKPOINT);
+    }
+  }
+
+  /** Where a skip of the record of a {@link PoisonStop} can take effect. */
+  public enum SkipMode {
+    /** Nowhere, because it would change output for which the replica may have voted. */
+    FORBIDDEN,
+    /** At each replica's checkpoint. */
+    FROM_CHECKPOINT,
+    /** At one input point for all replicas. The callback ran when the record arrived. */
+    FROM_POINT,
+    /** As {@link #FROM_POINT}, but the record had waited, and its callback ran in the next step. */
+    FROM_STEP
+  }
 
   /**
    * A stopped replica has computed the entries of an output log below {@code endOffset}, except for
    * the rows with {@code missingRowHashes}.
    *
-   * @param committedOffset the end of the entries that it has read from the log since its stop, or
-   *     0
+   * @param committedOffset for a written log, the end of the entries that it has read since its
+   *     stop. For a computed log, the end of the entries that may have been committed without a
+   *     vote that it has stored; {@link Long#MAX_VALUE} while that is unknown
    */
-  public record ComputedPrefix(long endOffset, long[] missingRowHashes, long committedOffset) {
-    public static ComputedPrefix ofOffset(long endOffset) {
-      return new ComputedPrefix(endOffset, new long[0], 0);
-    }
-  }
+  public record ComputedPrefix(long endOffset, long[] missingRowHashes, long committedOffset) {}
 
   /** Entries and steps that a replica has processed. */
   public record Progress(List<GroupOffsets> inputs, long appliedStep) {}

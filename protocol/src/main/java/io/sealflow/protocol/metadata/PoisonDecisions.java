@@ -2,6 +2,7 @@ package io.sealflow.protocol.metadata;
 
 import io.sealflow.protocol.id.GroupPosition;
 import io.sealflow.protocol.id.PoisonRecord;
+import io.sealflow.protocol.wire.SinceRevision;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -16,9 +17,20 @@ public record PoisonDecisions(int stage, int shard, List<Decision> decisions)
    * @param stoppedNodes the replicas that had stopped before the record. Another replica may have
    *     processed it, so its earlier checkpoints are void.
    * @param correction null if the record goes to the sink {@code errors} without a callback
+   * @param skipPoint if not null, the skip applies only to the input after this point
+   * @param isSingleSkip whether the skip applies to only one of several equal records
    */
   public record Decision(
-      PoisonRecord record, List<Integer> stoppedNodes, @Nullable Correction correction) {}
+      PoisonRecord record,
+      List<Integer> stoppedNodes,
+      @Nullable Correction correction,
+      @SinceRevision(3) @Nullable InputPoint skipPoint,
+      @SinceRevision(3) boolean isSingleSkip) {
+    public Decision(
+        PoisonRecord record, List<Integer> stoppedNodes, @Nullable Correction correction) {
+      this(record, stoppedNodes, correction, null, false);
+    }
+  }
 
   /** The shard runs the jars of another bundle for all input after {@code switchPoint}. */
   public record Correction(String fingerprint, int chunkCount, InputPoint switchPoint) {}

@@ -26,7 +26,7 @@ public final class MissingRowScan {
   private final Long2LongCounterMap counts = new Long2LongCounterMap(0);
 
   private Feeds.@Nullable Subscription subscription;
-  private ComputedPrefix prefix = ComputedPrefix.ofOffset(0);
+  private ComputedPrefix prefix = new ComputedPrefix(0, new long[0], 0);
 
   public MissingRowScan(ShardContext context, LogId log, OutputDifference difference) {
     this.context = context;

@@ -213,9 +213,9 @@ public final class CheckpointStore {
   }
 
   /** Returns what {@link #writeMarker} has stored, or null. */
-  public byte @Nullable [] readMarker() {
+  public <T> @Nullable T readMarker(RecordCodec<T> codec) {
     StoredRecord record = readRecord(MARKER_NAME);
-    return record == null ? null : record.bytes;
+    return record == null ? null : codec.decode(record.bytes, record.revision);
   }
 
   /** Stores the description of a poison record. It is not synced, since it only saves time. */

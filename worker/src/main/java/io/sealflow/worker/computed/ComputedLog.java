@@ -178,6 +178,14 @@ final class ComputedLog implements OutputLog {
   }
 
   @Override
+  public long getPeerStoredOffset() {
+    return votesByPeer.values().stream()
+        .mapToLong(PeerVotes::getMinJournalEndOffset)
+        .max()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  @Override
   public long getRepairedEntryCount() {
     return repair.getEntryCount();
   }
@@ -240,11 +248,11 @@ final class ComputedLog implements OutputLog {
 
   void onVote(int nodeId, Vote vote, boolean isSentAfterStart) {
     PeerVotes votes = votesByPeer.get(nodeId);
+    if (votes != null && isSentAfterStart) {
+      votes.recordStoredOffset(vote);
+    }
     if (votes == null || isStopped) {
       return;
-    }
-    if (isSentAfterStart) {
-      votes.recordStoredOffset(vote);
     }
     if (vote.end().offset() > end.offset()) {
       votes.deferVote(vote);

@@ -16,6 +16,7 @@ final class PeerVotes {
   private long matchedOffset;
   private long mismatchOffset;
   private OptionalLong minStoredOffset = OptionalLong.empty();
+  private long minJournalEndOffset = Long.MAX_VALUE;
 
   /**
    * Returns the least end of the peer's entries since this replica started, if a vote has arrived.
@@ -26,7 +27,17 @@ final class PeerVotes {
     return minStoredOffset;
   }
 
+  /**
+   * As {@link #getMinStoredOffset}, but includes the uncommitted entries of a stopped peer, and is
+   * {@link Long#MAX_VALUE} before the first vote.
+   */
+  long getMinJournalEndOffset() {
+    return minJournalEndOffset;
+  }
+
   void recordStoredOffset(Vote vote) {
+    minJournalEndOffset =
+        Math.min(minJournalEndOffset, Math.max(vote.storedOffset(), vote.committedOffset()));
     // The uncommitted entries of a stopped replica may be wrong, and so never be committed.
     long offset = vote.isStopped() ? vote.committedOffset() : vote.storedOffset();
     minStoredOffset = OptionalLong.of(Math.min(offset, minStoredOffset.orElse(Long.MAX_VALUE)));

@@ -126,6 +126,14 @@ public interface OutputLog {
     return false;
   }
 
+  /**
+   * Returns an offset beyond which each peer had no entry at some time after this node started, or
+   * {@link Long#MAX_VALUE} if that is unknown.
+   */
+  default long getPeerStoredOffset() {
+    return Long.MAX_VALUE;
+  }
+
   /** Returns the number of entries that this replica has fetched from peers. */
   default long getRepairedEntryCount() {
     return 0;
